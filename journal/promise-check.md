@@ -1,4 +1,6 @@
-# An independent check of the promises, on real processes
+# Two independent checks of the promises, on real processes
+
+There have been two such checks. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise.
 
 The release build of commit 6d028b0 was checked against the alliance's brief and the project's documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -58,7 +60,7 @@ The driver is not part of this repository.
 One record was doctored in seven ways, and the checker failed each under the expected rule. The ways were a swapped update (error 0.14), other bytes for a version, a node that went back,
 a missing version, a repeated acceptance, a changed audit line, and a log that differed on one node.
 
-## Promises that were not checked
+## Promises that the first check left out
 
 - All of privacy: masks, shares, the retry rule, and that no unmasked update is stored. Nothing on the wire was recorded.
 - Hostile sites and coordinators, convictions, forged or expired credentials, roles and floods.
@@ -67,3 +69,92 @@ a missing version, a repeated acceptance, a changed audit line, and a log that d
 - Changes of nodes, upgrades, backups, the archive, key rotation, and the cases in which a study waits for an operator.
 - That a refusal as `late` or `wrong_round` is true, and that the same bytes get the same receipt from every node.
 - The full size of 300 sites and 20 million parameters, and every figure for speed.
+
+## The second check
+
+The second check was made by someone who had written none of the system, again with a new driver and checker. Every promise about saved models, readers, the audit log and privacy budgets held in every run.
+**One promise was broken: that an online site which delivers within the time box is counted.** Two causes are [mended](#the-broken-promise), and [a limit remains](../docs/promises.md#when-a-punctual-site-is-left-out).
+
+The check began with a list of what the documents promise. `docs/promises.md` had nothing on closing rounds, sick nodes, standby copies, frozen tensors or differential privacy, and one row on several studies.
+It also still said that a site keeps no model on disk, although frozen and local tensors are now kept there. All of that has been added or corrected.
+
+### What was run
+
+Sixteen hospitals ran a real agent and a Python trainer for each of four studies at once, with no pause between rounds:
+
+| Study | Parameters | Time box | What is special |
+|---|---|---|---|
+| `quick` | 90,300 | 8 s | No clipping. Later runs also report a metric that names the counted sites. |
+| `large` | 1,101,000 | 15 s | The default clipping |
+| `closed` | 10,100 | 3 s | It names ten sites and one reader, and one site is often late. |
+| `private` | 20,100 | 3 s | Differential privacy for 70 uploads. Two hospitals set a lower limit. Epsilon is 10,000, so that the checker can find each update in a noised sum. |
+| `long`, added after the first pass | 10,100 | 400 s | One site takes 9 s, and the others 0.3 s. |
+
+Readers and an auditor asked every node throughout, as in the first check. So did a reader that `closed` does not name. At the end every version and the audit log were fetched from every replica.
+
+Faults came at random moments from a timetable that a seed fixes. In a *hurried* timetable, each fault follows 2 to 4.5 s after the last has ended, so it often strikes nodes that are still recovering.
+
+- **Everywhere:** the largest minority, with or without the leader, was killed, frozen, or restarted on old or empty disks. All nodes were killed, also with a minority's disks old or empty. A majority was frozen.
+  Replicas were replaced, both dead ones and running ones, while the leader or all nodes were killed. A disk was swapped only if all replicas had been ready, since more than a minority could otherwise have been lost.
+- **On separate machines,** which were three 2-core VMs and an 8-core VM for the clients: a node's incoming or outgoing connections were blocked, or both, and a clock was wrong by a day, also through a restart.
+  There were partitions, a slow disk, and power losses that dropped unsynced writes: of one node, of all nodes, and of all the hospitals.
+- **At the hospitals:** an agent was killed or frozen every few seconds, and one hospital was revoked.
+
+### The first pass
+
+This was commit `4f166d2`. Each seed ran once. Runs on one machine went two at a time on 8 cores, which overloaded it.
+
+| Seed | Replicas | Machines | Faults of nodes | Of agents | Versions | Receipts | Healthy sites left out |
+|---|---|---|---|---|---|---|---|
+| 1 | 3 | one | 15 | 69 | 415 | 5,607 | 0 of 5,282 |
+| 2 | 5 | one | 15 | 70 | 400 | 5,382 | **2** of 5,058 |
+| 1001, hurried | 3 | one | 45 | 81 | 395 | 5,434 | 0 of 5,007 |
+| 1002, hurried | 5 | one | 44 | 84 | 363 | 4,945 | **6** of 4,583 |
+| 101 | 3 | separate | 34 | 169 | 1,316 | 17,390 | **1** of 15,948 |
+
+The last column counts a site once for each saved round in which it was neither killed, frozen, revoked nor deliberately late. In seed 1002 the driver fell behind and never started the last new node.
+The checker reported that this node served nothing, which was the driver's fault. The change was still waiting for the node, as documented.
+
+### The broken promise
+
+Eight of the nine sites were left out while two of five replicas were frozen, or had just been. Most were in the studies whose box is 3 s, and were simply late after moving to another node.
+But one round of `large` closed after 5.7 s of its 15 s, without a site that had finished training after 1.7 s.
+
+Our first guess was that it takes two frozen nodes, since the site had to time out at both. The timers showed something worse. A site counted as online for 4 s after the last report from its node.
+It notices a frozen node only when its poll goes unanswered, and a poll is held for a twentieth of the box, up to 20 s. So with a box of ten minutes, **one frozen node made its sites look offline for up to 17 s.**
+A round closes as soon as no online site is at work, so it could close without its slowest hospitals. All our boxes had been too short to show this, which is why `long` was added.
+`wardround/tests/alliance/frozen_node.rs` failed in this way before the mend.
+
+| Option | Why, or why not |
+|---|---|
+| Count every site as online for longer | Every round in which a site drops out would wait 40 s more for it. |
+| Hold polls for less time | That multiplies the polls of every idle site. |
+| **Give more time only to the sites in a silent node's last report** | Chosen (`39160703`). They get two holds more, and a site that leaves a healthy node is offline as soon as before. |
+
+A run on separate machines then found a second cause. Three rounds of `long` closed 0.4 to 1.8 s after a partition had healed. The node that was cut off had ended its polls, and its sites had not heard that.
+Its first report afterwards did not name them, which ended their extra time. Since `c4b2e0c3`, a report that follows a silence does not do so.
+
+| Timetable | Sites cut off within the box while at work | Healthy sites left out for any reason |
+|---|---|---|
+| One follower of three is frozen for 6 s, 20 times (seed 2003), before and after the first mend | 22, then **0** | 32 of 4,289, then 2 of 4,325 |
+| Two followers of five are frozen for 6 s, 32 times (seeds 2001 and 2002, without `long`), likewise | 9, then **2** | 74 of 5,061, then 55 of 5,050 |
+| Hurried faults on separate machines (seed 1003), before the second mend, and its first 28 faults after it | 3, then **0** | 4 of 9,623, then 2 of 5,646 |
+
+The sites that are still left out needed longer to find a working node than their box of a few seconds allowed, or than the 5 s for which such a box keeps them online.
+Before the second mend, seed 1003 also held the hospitals' link to 30 Mbit/s for 70 s, through two power losses. Its 805 versions broke no other promise.
+
+### The check can fail
+
+One record was doctored in five ways, and the checker failed each under the expected rule: a swapped model, an audit line changed on one node, a line changed on all, a node that went back, and a charge missing from a budget.
+
+### The mends to changes of replicas
+
+We also read `changes.rs`, `recovery/survey.rs` and `serve.rs` in `crates/io/replica`, and found no fault. The first pass completed 26 replacements among its faults. It never had two or four replicas, so it did not test the mend for those.
+
+### Promises that the second check left out
+
+- Masks, shares and the retry rule, since nothing on the wire was recorded. No round failed after its sum was open, so no retry arose.
+- Hostile sites and coordinators, credentials, floods, and full or damaged disks.
+- Aggregators, adding or revoking a node, upgrades, backups, the archive and key rotation.
+- Optimizers other than the plain mean, frozen and local tensors, the patient as the unit of privacy, and the time of a private upload.
+- Whether a standby copy was used, the full size, and every figure for speed.
