@@ -435,3 +435,13 @@ the voters in its kit and in the logs that it had seen, and waited for ever. The
 
 In seed 1012975 at `bd2f33c`, a node held an offer for a moment, and the round was sealed meanwhile. The node answered "wait" where it owed the refusal `late`. The site's next offer would have got that refusal,
 so nothing was miscounted. A node now judges an offer again before it tells the site to wait, and the seed passes with that change. We first blamed the wait for memory alone, and mending only that changed nothing.
+
+## Shares of a round that a node skipped stayed on its disk
+
+Eleven of 35,000 seeds at `24eace8`, such as 3003049, ended with files of encrypted shares on a node. We think that the node took copies while its ledger lagged, and then skipped their round by a snapshot,
+so that it saw no round end. It now looks for such files whenever any study moves on.
+
+## Open: a site that missed the replacement of every node
+
+In seed 3013721 at `24eace8`, all three nodes were replaced within 11 s. Both studies finished, but one site never heard that they had. This looks like [the stated limit](../docs/operations.md#addresses)
+for a kit that sleeps through the loss of every node that it knows, but we have not confirmed that.

@@ -124,9 +124,14 @@ impl Shares {
     }
 
     /// A file can arrive after its round has ended. If that round was its study's last, nothing else would remove it.
+    /// Nor would anything remove the file of a round that this node's ledger skips, as it does by a snapshot.
     async fn remove_latecomers(&self) {
-        let mut additions = self.store.additions();
-        while additions.changed().await.is_ok() {
+        let (mut additions, mut progress) = (self.store.additions(), self.log.machine.cursors());
+        loop {
+            tokio::select! {
+                _ = additions.changed() => {}
+                _ = progress.changed() => {}
+            }
             let cursors = self.log.ledger().studies().cursors();
             self.store.remove(|round| cursors.has_ended(round)).await;
         }
