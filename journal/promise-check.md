@@ -73,7 +73,7 @@ a missing version, a repeated acceptance, a changed audit line, and a log that d
 ## The second check
 
 The second check was made by someone who had written none of the system, again with a new driver and checker. Every promise about saved models, readers, the audit log and privacy budgets held in every run.
-**One promise was broken: that an online site which delivers within the time box is counted.** Two causes are [mended](#the-broken-promise), and [a limit remains](../docs/promises.md#when-a-punctual-site-is-left-out).
+**One promise was broken: that an online site which delivers within the time box is counted.** Two causes are [mended](#the-broken-promise), but the last pass shows that it [still does not always hold](../docs/promises.md#when-a-punctual-site-is-left-out) when nodes fail.
 
 The check began with a list of what the documents promise. `docs/promises.md` had nothing on closing rounds, sick nodes, standby copies, frozen tensors or differential privacy, and one row on several studies.
 It also still said that a site keeps no model on disk, although frozen and local tensors are now kept there. All of that has been added or corrected.
@@ -140,8 +140,46 @@ Its first report afterwards did not name them, which ended their extra time. Sin
 | Two followers of five are frozen for 6 s, 32 times (seeds 2001 and 2002, without `long`), likewise | 9, then **2** | 74 of 5,061, then 55 of 5,050 |
 | Hurried faults on separate machines (seed 1003), before the second mend, and its first 28 faults after it | 3, then **0** | 4 of 9,623, then 2 of 5,646 |
 
-The sites that are still left out needed longer to find a working node than their box of a few seconds allowed, or than the 5 s for which such a box keeps them online.
+In these runs, the sites that were still left out seem to have needed longer to find a working node than their box of a few seconds allowed, or than the 5 s for which such a box keeps them online.
 Before the second mend, seed 1003 also held the hospitals' link to 30 Mbit/s for 70 s, through two power losses. Its 805 versions broke no other promise.
+
+### The last pass
+
+This was commit `ea7ea20c`, with both mends, all five studies and new seeds. Each seed ran once.
+
+| Seed | Replicas | Machines | Faults of nodes | Of agents | Versions | Receipts | Healthy sites left out |
+|---|---|---|---|---|---|---|---|
+| 3 | 5 | one | 15 | 66 | 345 | 4,675 | **2** of 4,332 |
+| 1004, hurried | 3 | one | 45 | 83 | 398 | 5,473 | 0 of 4,997 |
+| 1005, hurried | 3 | separate | 34 | 119 | 837 | 10,964 | **13** of 9,477 |
+
+Seven of those 15 were late in a box of 3 or 8 s that an outage had used up. **The other eight were in `long`, whose rounds closed well within their box. That is not mended.**
+
+- Five had been accepted and then voided by a power loss of all nodes, and the round closed before they sent their uploads again.
+- Two are the same site, which missed two rounds that began within 10 s of one node's power loss.
+- One was still training when the leader stopped taking connections.
+
+We have not confirmed the cause. A power loss closes no connection, so a site with nothing to send waits out its hold of 20 s. A node that has restarted remembers no sites, and takes them to have reconnected after 2 s.
+The next thing to try is to let that time cover a whole hold.
+
+### The verdicts
+
+| Promise | First pass: 2,889 versions | Last pass: 1,580 versions |
+|---|---|---|
+| Each tensor of a step is within 1e-3 of the weighted mean of the counted updates | Held; the worst error was 6.1e-5 | The same |
+| A version has a quorum, and counts exactly the sites accepted and not voided, once each | Held | Held, and a pooled metric named the same sites |
+| Versions form one chain, and no node or reader goes back or sees one that is withdrawn | Held | Held |
+| Every replica serves every version byte for byte, and trainers get those bytes | Held, with 12,252 downloads during faults | Held, with 6,350 |
+| No update is accepted late, uninvited, from outside its study or after revocation | Held | Held |
+| Each receipt, and each verdict that a site heard, is in the log | Held for 38,758 receipts | Held for 21,112 |
+| The log is identical on all replicas, only grows, and is signed; no line is dated by a wrong clock | Held, with 1,933 exports | Held, with 1,037 |
+| A reader that a study does not name gets none of its models | Held | Held, and a site's export withheld other studies' lines |
+| No fault of a minority voids an acceptance, and no healthy site trains twice for a round | Held | Held |
+| No site hears a verdict while a majority is frozen | Held | Held |
+| No budget is exceeded, and each update in a sum was paid for, also through the hospitals' power loss | Held | Held |
+| Each noised sum has every counted site's noise | Held; 0.986 to 1.014 of the expected deviation | Held; 0.984 to 1.014 |
+| Faults abort no round, convict nobody and need no operator | Held; the longest gap between versions was 24 s, against a limit of 45 s | Held; 25 s |
+| A healthy, punctual site is counted | **Broken** in 9 of 35,878 cases | **Broken** in 15 of 18,806, of which 8 were in the study that the first pass lacked |
 
 ### The check can fail
 
