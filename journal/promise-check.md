@@ -162,6 +162,8 @@ Seven of those 15 were late in a box of 3 or 8 s that an outage had used up. **T
 We have not confirmed the cause. A power loss closes no connection, so a site with nothing to send waits out its hold of 20 s. A node that has restarted remembers no sites, and takes them to have reconnected after 2 s.
 The next thing to try is to let that time cover a whole hold.
 
+One mend followed, `0821c1c4`. A short run on it, on one machine (seed 1006: 9 faults of nodes, 175 versions), broke no promise.
+
 ### The verdicts
 
 | Promise | First pass: 2,889 versions | Last pass: 1,580 versions |
