@@ -428,7 +428,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 ## A replica that had missed two replacements never started
 
-Seed 1002831 at `bd2f33c`, like 2013421 and 2040302, replaced both peers that a replica's kit listed while that replica was down with an old disk. The replica heard of the new nodes, but its recovery gate asked only
+Seed 1002831 at `bd2f33c`, like 2013421, 2040302 and 2073030, replaced both peers that a replica's kit listed while that replica was down with an old disk. The replica heard of the new nodes, but its recovery gate asked only
 the voters in its kit and in the logs that it had seen, and waited for ever. The study went on without it. The gate now also asks the replicas that the node has heard of. It still goes by their logs.
 
 ## An offer that was held across the seal was told to wait
@@ -445,3 +445,12 @@ so that it saw no round end. It now looks for such files whenever any study move
 
 In seed 3013721 at `24eace8`, all three nodes were replaced within 11 s. Both studies finished, but one site never heard that they had. This looks like [the stated limit](../docs/operations.md#addresses)
 for a kit that sleeps through the loss of every node that it knows, but we have not confirmed that.
+
+## Open: two seeds of the last sweep
+
+We ran 60,000 seeds at `bd2f33c`, 35,000 at `24eace8` and 15,400 at `0821c1c`. A further 5,000 at `24eace8` did not finish on the slowest machine. The failures of the first two sweeps are above.
+The last sweep had no leftover shares, and these two failures, which are not mended. Replay them at that commit.
+
+- **Seed 4000668: a saved model was on only one of the replicas' disks.** A replica was revoked and voted out, which left two, and one of those lacked version 0. It seems that a revocation does not wait for the models to be copied, as a replacement does.
+  Nothing was lost, but a lost disk at that moment would have left only the revoked node's copy.
+- **Seed 4070432: a site did not send its upload again after its acceptance was voided.** It logged a receipt 3.4 s after the voiding. We have not found why it took that receipt as final.
