@@ -511,3 +511,14 @@ These are the other verdicts.
 | Not recorded: a seed may blame a site for a refusal that the intruder provoked in its name | Yes without an intruder. With one, that site is excused for that reason during the whole run. |
 
 The same review [planted ten bugs](sick-nodes-review.md#ten-planted-bugs), and made three of the seeds' checks stricter. Those changes have not had an independent check.
+
+## The seventh check
+
+This independent check read the changes that the sixth left, and ran nothing.
+
+| Change | As strict? |
+|---|---|
+| The seeds' checks for leftovers, for shares on disk, and for receipts of voided uploads | Stricter, but for one loosening. The scripts that take one file from every disk marked each node as damaged, which also excused it for models and sealed batches. They now excuse only that file, as the check advised. |
+| A process that ran out of open files counts as the simulator's failure | Yes, since such a run still fails. But a real leak of open files would be reported as a limit that is too low. |
+| The binding test lists a round's age and a node's stepping aside as harmless | Yes. The age cannot shorten training below the charter's least time, and stepping aside only moves a site to another node. |
+| The test of another release's format | Yes. Only the number changed. |

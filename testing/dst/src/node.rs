@@ -23,6 +23,8 @@ pub struct Node {
     pub is_damaged: bool,
     /// How often the disk was wiped or rolled back, or lost a file.
     pub losses: u32,
+    /// The files that a script has taken from the disk. The node is excused for these alone.
+    pub lost_files: Vec<Digest>,
     /// `None` while it is down.
     pub process: Option<Process>,
 }

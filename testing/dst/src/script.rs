@@ -107,7 +107,8 @@ impl Env {
             self.crash(Party::Node(id), aftermath);
             let node = self.node(id);
             node.disk.lose_file(file);
-            (node.is_damaged, node.losses) = (true, node.losses + 1);
+            node.lost_files.push(file);
+            node.losses += 1;
         }
     }
 

@@ -13,7 +13,8 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Looks at the disks themselves for as long as a round has its cohort. A lost disk is excused only until its node is ready.
+    /// Looks at the disks themselves for as long as a round has its cohort. A lost disk is excused only until its
+    /// node is ready and has the saved models again.
     pub fn look(&mut self, env: &Env) -> Finding {
         let new_lines = env.history.new_lines(&mut self.lines_seen);
         let is_a_new_round = new_lines.iter().any(|line| matches!(line.event, Event::Invited { .. }));
@@ -22,8 +23,9 @@ impl Watch {
             return Ok(());
         };
         for (hash, _) in round.share_files() {
-            let has_it_or_is_excused =
-                env.nodes.values().filter(|node| node.is_damaged || node.disk.durable_file(hash).is_some());
+            let has_it_or_is_excused = env.nodes.values().filter(|node| {
+                node.is_damaged || node.lost_files.contains(hash) || node.disk.durable_file(hash).is_some()
+            });
             let copies = has_it_or_is_excused.count();
             ensure!(copies > self.minority, "the file of shares {hash:.8} is on {copies} disk(s)");
         }
