@@ -522,3 +522,11 @@ This independent check read the changes that the sixth left, and ran nothing.
 | A process that ran out of open files counts as the simulator's failure | Yes, since such a run still fails. But a real leak of open files would be reported as a limit that is too low. |
 | The binding test lists a round's age and a node's stepping aside as harmless | Yes. The age cannot shorten training below the charter's least time, and stepping aside only moves a site to another node. |
 | The test of another release's format | Yes. Only the number changed. |
+
+## The leader's deadlines
+
+This change has not had an independent check.
+
+| Change | Reason |
+|---|---|
+| Nine waits in the ledger's tests (`waits.rs`, `giving_up.rs`, `retries.rs`) are expected to end exactly at their deadline, and not one look of 100 ms later | The leader now sleeps until the deadline itself. The tests are as exact as before. Their rig also fails if any decision comes before the time that the scheduler gave for its next look. |

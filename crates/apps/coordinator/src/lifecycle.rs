@@ -1,7 +1,7 @@
 //! How far this node has come between its start and its stop. Only sickness comes and goes; the other steps are final.
 
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use wardround_ledger::NodeId;
 use wardround_protocol::{Sickness, Timing};
 
@@ -34,6 +34,12 @@ impl Lifecycle {
     /// Whether this node has served for long enough that the sites which want it have found it again.
     pub fn has_its_sites(&self, timing: Timing) -> bool {
         self.caught_up.borrow().is_some_and(|since| since.elapsed() >= timing.reconnection())
+    }
+
+    pub async fn until_it_has_its_sites(&self, timing: Timing) {
+        self.until_caught_up().await;
+        let since = self.caught_up.borrow().expect("this step is final");
+        sleep_until(since + timing.reconnection()).await;
     }
 
     /// The silent replicas whose lists of models this node needs before it may vote.

@@ -15,8 +15,14 @@ use tokio::time::Instant;
 use wardround_ledger::Cursors;
 use wardround_protocol::{RoundId, Work};
 
+use crate::signals::Wakers;
+
 #[derive(Default)]
-pub struct OpenRounds(Mutex<BTreeMap<RoundId, (Instant, RoundNotes)>>);
+pub struct OpenRounds {
+    rounds: Mutex<BTreeMap<RoundId, (Instant, RoundNotes)>>,
+    /// Wakes a study's tasks when one of its sites has got further, or has come online.
+    pub wakers: Wakers,
+}
 
 /// One round at one moment. Each figure only grows.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -38,37 +44,43 @@ impl OpenRounds {
     }
 
     pub fn age(&self, round: RoundId) -> Option<Duration> {
-        self.0.lock().get(&round).map(|(taken, notes)| notes.age + taken.elapsed())
+        self.rounds.lock().get(&round).map(|(taken, notes)| notes.age + taken.elapsed())
     }
 
     pub fn notes(&self, round: RoundId) -> RoundNotes {
-        self.0.lock().get(&round).map(as_of_now).unwrap_or_default()
+        self.rounds.lock().get(&round).map(as_of_now).unwrap_or_default()
     }
 
     pub fn note_work(&self, round: RoundId, site: u32, work: Work) {
-        if let Some((_, notes)) = self.0.lock().get_mut(&round) {
-            notes.note_work(site, work);
+        if let Some((_, notes)) = self.rounds.lock().get_mut(&round)
+            && notes.note_work(site, work)
+        {
+            self.wakers.wake(round.study);
         }
     }
 
     /// The notes on every open round, for telling the other nodes.
     pub fn all(&self) -> Vec<(RoundId, RoundNotes)> {
-        self.0.lock().iter().map(|(&round, entry)| (round, as_of_now(entry))).collect()
+        self.rounds.lock().iter().map(|(&round, entry)| (round, as_of_now(entry))).collect()
     }
 
     pub fn hear(&self, from_a_peer: &[(RoundId, RoundNotes)]) {
-        let mut rounds = self.0.lock();
+        let mut rounds = self.rounds.lock();
         for (round, theirs) in from_a_peer {
             let Some((taken, notes)) = rounds.get_mut(round) else { continue };
-            if theirs.age > notes.age + taken.elapsed() {
+            let mut has_changed = theirs.age > notes.age + taken.elapsed();
+            if has_changed {
                 (*taken, notes.age) = (Instant::now(), theirs.age);
             }
-            (0..).zip(&theirs.work).for_each(|(site, &work)| notes.note_work(site, work));
+            (0..).zip(&theirs.work).for_each(|(site, &work)| has_changed |= notes.note_work(site, work));
+            if has_changed {
+                self.wakers.wake(round.study);
+            }
         }
     }
 
     fn keep_only(&self, open: Vec<RoundId>) {
-        let mut rounds = self.0.lock();
+        let mut rounds = self.rounds.lock();
         rounds.retain(|round, _| open.contains(round));
         for round in open {
             rounds.entry(round).or_insert_with(|| (Instant::now(), RoundNotes::default()));
@@ -81,10 +93,13 @@ impl RoundNotes {
         self.work.get(site as usize).copied().unwrap_or_default()
     }
 
-    fn note_work(&mut self, site: u32, work: Work) {
+    /// Returns whether the site has got further.
+    fn note_work(&mut self, site: u32, work: Work) -> bool {
         let site = site as usize;
         self.work.resize(self.work.len().max(site + 1), Work::Idle);
-        self.work[site] = self.work[site].max(work);
+        let before = self.work[site];
+        self.work[site] = before.max(work);
+        work > before
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::sync::watch;
 use wardround_identity::Digest;
 use wardround_ledger::BootId;
 use wardround_protocol::Timing;
@@ -55,9 +56,16 @@ impl Presence {
 
     pub fn polling(&self, study: PolledFor, site: u32) -> Polling<'_> {
         let mut seen = self.seen(study, site);
+        self.announce_if_new(study, &seen, Instant::now());
         seen.open_polls += 1;
         self.polling_here.fetch_add(u32::from(seen.open_polls == 1), Relaxed);
         Polling { presence: self, study, site }
+    }
+
+    /// Changes when one of the study's sites comes online, or gets further in its round. A site goes offline without any
+    /// event, at the time that [`Self::online_or_moving`] gives.
+    pub fn changes(&self, study: Digest) -> watch::Receiver<()> {
+        self.rounds.wakers.subscribe(study)
     }
 
     pub fn sites_polling_here(&self) -> u32 {
@@ -88,6 +96,7 @@ impl Presence {
             let known = all.entry(*study).or_default();
             for &site in sites {
                 let seen = entry_of(known, site);
+                self.announce_if_new(*study, seen, now);
                 (seen.elsewhere, seen.named_by) = (Some(now), Some(peer));
             }
         }
@@ -95,23 +104,41 @@ impl Presence {
 
     /// Whether each site is online at any node, by enrolment number.
     pub fn online(&self, study: PolledFor) -> Vec<bool> {
-        self.online_or_moving(study, self.linger)
+        self.online_or_moving(study, self.linger).0
     }
 
     /// The same, but a site that was polling a peer when that fell silent gets `time_to_move` to reach another node.
-    /// The silence is the peer's, and says nothing about the site.
-    pub fn online_or_moving(&self, study: PolledFor, time_to_move: Duration) -> Vec<bool> {
-        let (studies, now) = (self.studies.lock(), Instant::now());
-        let lately = |seen: &Seen| {
+    /// The silence is the peer's, and says nothing about the site. It also returns the time until the next site will go
+    /// offline, unless that site is heard from.
+    pub fn online_or_moving(&self, study: PolledFor, time_to_move: Duration) -> (Vec<bool>, Duration) {
+        let (studies, now, mut soonest) = (self.studies.lock(), Instant::now(), Duration::MAX);
+        let mut lately = |seen: &Seen| {
             let was_left_there = seen.named_by.is_some() && seen.elsewhere > seen.here;
             let linger = if was_left_there { time_to_move } else { self.linger };
-            seen.here.max(seen.elsewhere).is_some_and(|at| now - at < linger)
+            seen.time_left(linger, now).inspect(|&left| soonest = soonest.min(left)).is_some()
         };
-        studies.get(&study).into_iter().flatten().map(|seen| seen.open_polls > 0 || lately(seen)).collect()
+        let sites = studies.get(&study).into_iter().flatten();
+        (sites.map(|seen| seen.open_polls > 0 || lately(seen)).collect(), soonest)
+    }
+
+    fn announce_if_new(&self, study: PolledFor, before: &Seen, now: Instant) {
+        if let Some(study) = study
+            && before.open_polls == 0
+            && before.time_left(self.linger, now).is_none()
+        {
+            self.rounds.wakers.wake(study);
+        }
     }
 
     fn seen(&self, study: PolledFor, site: u32) -> MappedMutexGuard<'_, Seen> {
         MutexGuard::map(self.studies.lock(), |studies| entry_of(studies.entry(study).or_default(), site))
+    }
+}
+
+impl Seen {
+    /// How much is left of a time that began when the site was last seen, if anything.
+    fn time_left(&self, linger: Duration, now: Instant) -> Option<Duration> {
+        linger.checked_sub(now - self.here.max(self.elsewhere)?).filter(|left| !left.is_zero())
     }
 }
 
@@ -148,8 +175,8 @@ mod tests {
         drop(presence.polling(None, 3));
         presence.seen_elsewhere(restarted, &[]);
         presence.linger = Duration::ZERO;
-        assert_eq!(presence.online_or_moving(None, Duration::MAX), [true, false, false, false]);
-        assert_eq!(presence.online_or_moving(None, Duration::ZERO), [false; 4]);
+        assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [true, false, false, false]);
+        assert_eq!(presence.online_or_moving(None, Duration::ZERO).0, [false; 4]);
     }
 
     #[test]
@@ -159,6 +186,6 @@ mod tests {
         std::thread::sleep(presence.linger);
         presence.seen_elsewhere(PEER, &[]);
         presence.seen_elsewhere(PEER, &[]);
-        assert_eq!(presence.online_or_moving(None, Duration::MAX), [true]);
+        assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [true]);
     }
 }

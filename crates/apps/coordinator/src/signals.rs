@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use wardround_identity::Digest;
@@ -167,6 +168,22 @@ impl Keeping {
     fn of(round: &Round) -> Self {
         let batches = round.batches().map(|(id, kept)| (*id, kept.stored_by.len())).collect();
         Self { awaits_seal: round.awaits_seal(), is_closed: round.is_closed(), batches }
+    }
+}
+
+/// A channel for each study, for changes that are not in the ledger.
+#[derive(Default)]
+pub struct Wakers(Mutex<BTreeMap<Digest, watch::Sender<()>>>);
+
+impl Wakers {
+    pub fn subscribe(&self, study: Digest) -> watch::Receiver<()> {
+        self.0.lock().entry(study).or_default().subscribe()
+    }
+
+    pub fn wake(&self, study: Digest) {
+        if let Some(channel) = self.0.lock().get(&study) {
+            channel.send_replace(());
+        }
     }
 }
 

@@ -9,7 +9,7 @@ pub mod validate;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::info;
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Liveness, Outcome, Scheduler};
@@ -25,9 +25,6 @@ use crate::shares::Shares;
 use crate::signals::StudySignals;
 use crate::upkeep::reconfiguration::Reconfiguration;
 
-/// How often the scheduler is asked while the ledger does not change, so that its deadlines can pass.
-const TICK: Duration = Duration::from_millis(50);
-
 /// The task that does the leader's work whenever this node is elected.
 pub struct Leader {
     pub log: Arc<Log>,
@@ -38,6 +35,13 @@ pub struct Leader {
     pub shares: Arc<Shares>,
     pub finisher: Arc<Finisher>,
     pub reconfiguration: Reconfiguration,
+}
+
+/// What came of asking a study's scheduler.
+enum Next {
+    Propose(Box<Command>),
+    /// Nothing is to be done for this long, unless something changes.
+    LookIn(Duration),
 }
 
 impl Leader {
@@ -57,45 +61,59 @@ impl Leader {
         std::future::pending().await
     }
 
-    /// Asks one study's scheduler for the next step whenever something has changed, and proposes it.
+    /// Asks one study's scheduler for the next step whenever something has changed or a wait has ended, and proposes it.
     async fn schedule(self: Arc<Self>, signals: Arc<StudySignals>, term: u64) {
         // The waits for keys and deals are so short that they could run out before the sites are back.
         if signals.milestones().borrow().cursor.stage < Stage::Upload {
-            while !self.sites_have_reconnected() {
-                sleep(TICK).await;
-            }
+            self.until_sites_have_reconnected().await;
         }
-        let mut scheduler = Scheduler::new(term, rand::random(), self.log.timing);
-        let (mut changes, began) = (signals.changes(), Instant::now());
+        let (timing, began) = (self.log.timing, Instant::now());
+        let mut scheduler = Scheduler::new(term, rand::random(), timing);
+        let (mut entries, mut sites) = (signals.changes(), self.presence.changes(signals.study));
         loop {
             signals.until(|milestone| !milestone.finished).await;
-            changes.mark_unchanged();
-            let looked = Instant::now();
-            let command = if self.log.in_touch() {
-                self.look(signals.study, &mut scheduler, began.elapsed())
-            } else {
-                None
+            _ = self.log.replica.status().wait_for(|status| status.in_touch).await;
+            entries.mark_unchanged();
+            sites.mark_unchanged();
+            let (looked, have_reconnected) = (Instant::now(), self.sites_have_reconnected());
+            let inventories = self.gossip.inventories();
+            let next_look_in = match self.look(signals.study, &mut scheduler, began.elapsed()) {
+                Next::Propose(command) => {
+                    self.propose(*command).await;
+                    continue;
+                }
+                Next::LookIn(time) => time,
             };
-            match command {
-                Some(mut command) => {
-                    if let Command::Decide { study, round, decision, .. } = &mut command {
-                        let round = RoundId { study: *study, number: *round };
-                        *decision = self.shares.with_evidence(round, decision.clone()).await;
-                    }
-                    if self.log.propose(command).await != Ok(Outcome::Done) {
-                        sleep(TICK).await;
-                    }
-                }
-                None => {
-                    // A look takes time in proportion to the number of sites, and each site adds entries that wake
-                    // this loop. Resting after a costly look keeps that work from growing with the square.
-                    let cost = looked.elapsed();
-                    if cost > Duration::from_micros(250) {
-                        sleep((cost * 8).min(TICK)).await;
-                    }
-                    _ = timeout(TICK, changes.changed()).await;
-                }
+            // A look takes time in proportion to the number of sites, and each site adds entries that wake this loop.
+            // Resting after a costly look keeps that work from growing with the square.
+            let cost = looked.elapsed();
+            if cost > Duration::from_micros(250) {
+                sleep((cost * 8).min(timing.retry_pause() / 2)).await;
             }
+            tokio::select! {
+                _ = entries.changed() => {}
+                _ = sites.changed() => {}
+                () = self.gossip.until(|| self.gossip.inventories() != inventories) => {}
+                () = self.until_sites_have_reconnected(), if !have_reconnected => {}
+                () = sleep_until(looked + next_look_in) => {}
+            }
+        }
+    }
+
+    async fn propose(&self, mut command: Command) {
+        if let Command::Decide { study, round, decision, .. } = &mut command {
+            let round = RoundId { study: *study, number: *round };
+            *decision = self.shares.with_evidence(round, decision.clone()).await;
+        }
+        if self.log.propose(command).await != Ok(Outcome::Done) {
+            sleep(self.log.timing.retry_pause()).await;
+        }
+    }
+
+    async fn until_sites_have_reconnected(&self) {
+        tokio::select! {
+            () = self.lifecycle.until_it_has_its_sites(self.log.timing) => {}
+            () = self.gossip.until(|| self.gossip.any_peer_has_its_sites()) => {}
         }
     }
 
@@ -105,15 +123,16 @@ impl Leader {
         self.lifecycle.has_its_sites(self.log.timing) || self.gossip.any_peer_has_its_sites()
     }
 
-    fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Option<Command> {
+    fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Next {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
         let sites_have_reconnected = self.sites_have_reconnected();
         let ledger = self.log.ledger();
-        let study = ledger.studies().get(study)?;
+        let study = ledger.studies().get(study).expect("no study is ever removed");
         let time_box = Duration::from_millis(study.settings.expected_training_ms);
         let time_to_move = self.log.timing.online_after_its_node(time_box);
-        let online = self.presence.online_or_moving(Some(study.digest), time_to_move);
+        let (online, first_goes_offline_in) =
+            self.presence.online_or_moving(Some(study.digest), time_to_move);
         let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();
         let liveness = Liveness {
             now,
@@ -126,6 +145,9 @@ impl Leader {
             held: &inventories.into_values().flatten().collect(),
             has_shares: study.round().is_none_or(|round| self.shares.has_all_of(round)),
         };
-        scheduler.decide(study, ledger.roster(), &liveness)
+        match scheduler.decide(study, ledger.roster(), &liveness) {
+            Some(command) => Next::Propose(command.into()),
+            None => Next::LookIn(scheduler.next_look_in().min(first_goes_offline_in)),
+        }
     }
 }

@@ -7,6 +7,7 @@ use wardround_identity::{Digest, Name, Time};
 use wardround_protocol::{Timing, Work};
 use wardround_secagg::retry::Rule;
 
+use super::alarm::Alarm;
 use super::pace::Pace;
 use super::waits::{Wait, Waits};
 use crate::{BootId, Roster, Round, Study};
@@ -42,6 +43,7 @@ pub(super) struct SchedulerContext<'a> {
     pub liveness: &'a Liveness<'a>,
     pub pace: &'a mut Pace,
     pub timing: Timing,
+    pub alarm: &'a Alarm,
 }
 
 impl<'a> SchedulerContext<'a> {
@@ -59,7 +61,16 @@ impl<'a> SchedulerContext<'a> {
 
     /// Whether the round is old enough, and arrivals have stopped for long enough, to end this wait.
     pub fn has_passed(&self, wait: Wait) -> bool {
-        self.liveness.round_age >= wait.floor && self.pace.has_paused(wait)
+        self.is_round_as_old_as(wait.floor) && self.has_been_quiet_for(self.pace.busy_for().max(wait.quiet))
+    }
+
+    pub fn is_round_as_old_as(&self, age: Duration) -> bool {
+        self.alarm.has_reached(self.liveness.round_age, age)
+    }
+
+    /// Whether nothing has arrived in this phase for so long.
+    pub fn has_been_quiet_for(&self, span: Duration) -> bool {
+        self.alarm.has_reached(self.pace.quiet(), span)
     }
 
     /// The best set of these sites that has a quorum and that the retry rule allows. Earlier sites are preferred.
@@ -69,11 +80,11 @@ impl<'a> SchedulerContext<'a> {
 
     /// Whether nothing has arrived for so long that the sites which the round needs are taken to be gone.
     pub fn has_timed_out(&self) -> bool {
-        self.pace.quiet() > self.waits.abort_timeout
+        self.has_been_quiet_for(self.waits.abort_timeout)
     }
 
     /// Whether this leader has wanted a round for long enough that sites which were about to answer have done so.
     pub fn has_stood_still(&self) -> bool {
-        self.pace.wanted_for() > self.waits.abort_timeout
+        self.alarm.has_reached(self.pace.wanted_for(), self.waits.abort_timeout)
     }
 }

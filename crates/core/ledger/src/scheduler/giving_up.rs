@@ -22,12 +22,15 @@ impl SchedulerContext<'_> {
         })
     }
 
-    /// Stops the deadlines for the time since the last look, if the round is waiting for sites in an outage.
-    pub(super) fn wait_out_an_outage(&mut self, round: &Round, since_last_look: Duration) {
+    /// Stops the deadlines for the time since the last look, if the round is waiting for sites in an outage. Returns
+    /// whether it is.
+    pub(super) fn wait_out_an_outage(&mut self, round: &Round, since_last_look: Duration) -> bool {
         let (arrived, needed) = round.count();
-        if arrived < needed && self.is_in_an_outage(round) {
+        let is_waiting = arrived < needed && self.is_in_an_outage(round);
+        if is_waiting {
             self.pace.stand_still(since_last_look, self.waits.outage);
         }
+        is_waiting
     }
 
     /// Whether too few sites are online for a new round to start.

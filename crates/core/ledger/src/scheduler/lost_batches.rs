@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use wardround_identity::Digest;
 
-use super::context::Liveness;
-use super::waits::Waits;
+use super::context::{Liveness, SchedulerContext};
 use crate::{Kept, Round};
 
 #[derive(Default)]
@@ -18,13 +17,8 @@ impl LostBatches {
     /// Decides what to do about a batch that no node reports. Before the seal, losing a batch only makes its sites send
     /// again. After it the round is lost too, so a node that has the batch on disk gets the time that a site would get
     /// to come back.
-    pub fn lost_batch(
-        &mut self,
-        round: &Round,
-        liveness: &Liveness,
-        now: Duration,
-        waits: &Waits,
-    ) -> Option<Digest> {
+    pub fn lost_batch(&mut self, round: &Round, context: &SchedulerContext, now: Duration) -> Option<Digest> {
+        let SchedulerContext { liveness, waits, alarm, .. } = context;
         let unseen = || round.batches().filter(|(id, _)| !liveness.held.contains(id));
         self.unseen_since =
             unseen().map(|(id, _)| (*id, self.unseen_since.get(id).copied().unwrap_or(now))).collect();
@@ -35,7 +29,9 @@ impl LostBatches {
             _ if has_live_storing_node(kept, liveness) => waits.unlisted_batch,
             _ => waits.lost_batch,
         };
-        unseen().find(|(id, kept)| now - self.unseen_since[id] >= wait(kept)).map(|(id, _)| *id)
+        unseen()
+            .find(|(id, kept)| alarm.has_reached(now - self.unseen_since[id], wait(kept)))
+            .map(|(id, _)| *id)
     }
 }
 

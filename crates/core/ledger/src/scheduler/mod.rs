@@ -8,6 +8,7 @@
 //! - `start`, `setup` and `uploads` say which wait applies, in the order of a round.
 //! - `closing` has the rules by which a round with a quorum stops taking uploads.
 
+mod alarm;
 mod closing;
 mod context;
 mod giving_up;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use wardround_protocol::{AbortReason, Stage, Timing};
 
+use self::alarm::Alarm;
 pub use self::closing::{AtWork, ClosingRule, Tally};
 pub use self::context::Liveness;
 use self::context::SchedulerContext;
@@ -33,10 +35,8 @@ use self::waits::Waits;
 use crate::round::Phase;
 use crate::{Command, Decision, Roster, Round, Study};
 
-/// Time in which the leader was not looking, such as while it was frozen, counts against nobody.
-const LONGEST_BLINK: Duration = Duration::from_millis(500);
-
-/// The leader's policy for one study. Call [`Scheduler::decide`] whenever the ledger changes, and about ten times a second.
+/// The leader's policy for one study. Call [`Scheduler::decide`] whenever the ledger or the [`Liveness`] changes, and
+/// otherwise after [`Scheduler::next_look_in`].
 pub struct Scheduler {
     term: u64,
     /// The seed from which invitations are drawn.
@@ -49,6 +49,7 @@ pub struct Scheduler {
     lost_batches: LostBatches,
     /// When the leader last had the shares that the round needed, by `clock`.
     had_shares: Duration,
+    next_look_in: Duration,
 }
 
 impl Scheduler {
@@ -62,14 +63,22 @@ impl Scheduler {
             pace: Pace::default(),
             lost_batches: LostBatches::default(),
             had_shares: Duration::ZERO,
+            next_look_in: Duration::ZERO,
         }
+    }
+
+    /// How long after the last look its first unfinished wait ends. That is never more than [`Timing::suspicion`],
+    /// because nothing announces a jump of the wall clock, or that this process was frozen.
+    pub fn next_look_in(&self) -> Duration {
+        self.next_look_in
     }
 
     /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Study::unmasking`].
     pub fn decide(&mut self, study: &Study, roster: &Roster, liveness: &Liveness) -> Option<Command> {
-        let since_last_look =
-            self.last_look.replace(liveness.now).map(|last| liveness.now.saturating_sub(last));
-        let since_last_look = since_last_look.unwrap_or_default().min(LONGEST_BLINK);
+        let gap = self.last_look.replace(liveness.now).map(|last| liveness.now.saturating_sub(last));
+        // A gap far longer than any that was asked for means that the leader was frozen, which counts against nobody.
+        let since_last_look = gap.filter(|&gap| gap <= 2 * self.timing.suspicion()).unwrap_or_default();
+        let alarm = Alarm::new(self.timing.suspicion());
         self.clock += since_last_look;
         let (arrivals, needed) = study.round().map_or((study.inquests.findings, 0), Round::count);
         self.pace.observe(self.clock, study.cursor(), arrivals, needed);
@@ -79,7 +88,7 @@ impl Scheduler {
         if liveness.has_shares || study.cursor().stage != Stage::Upload {
             self.had_shares = self.clock;
         }
-        let are_shares_lost = self.clock - self.had_shares > waits.abort_timeout;
+        let are_shares_lost = alarm.has_reached(self.clock - self.had_shares, waits.abort_timeout);
         let mut context = SchedulerContext {
             roster,
             study,
@@ -88,18 +97,23 @@ impl Scheduler {
             liveness,
             pace: &mut self.pace,
             timing: self.timing,
+            alarm: &alarm,
         };
-        let (round, decision) = match study.round() {
-            None => (study.last_round + 1, context.start_round(self.seed)?),
-            Some(round) if are_shares_lost => (round.number(), Decision::Abort(AbortReason::SharesLost)),
+        let is_standing_still =
+            study.round().is_some_and(|round| context.wait_out_an_outage(round, since_last_look));
+        let decision = match study.round() {
+            None => context.start_round(self.seed),
+            Some(_) if are_shares_lost => Some(Decision::Abort(AbortReason::SharesLost)),
             Some(round) => {
-                context.wait_out_an_outage(round, since_last_look);
-                let lost =
-                    self.lost_batches.lost_batch(round, liveness, self.clock, &waits).map(Decision::Void);
-                (round.number(), lost.or_else(|| context.conduct(round))?)
+                let lost = self.lost_batches.lost_batch(round, &context, self.clock);
+                lost.map(Decision::Void).or_else(|| context.conduct(round))
             }
         };
-        Some(Command::Decide { term: self.term, study: study.digest, round, decision })
+        // A deadline that stands still just short of its end must not keep the leader busy.
+        let least = if is_standing_still { self.timing.retry_pause() } else { Duration::ZERO };
+        self.next_look_in = alarm.rings_in().max(least);
+        let round = study.round().map_or(study.last_round + 1, Round::number);
+        Some(Command::Decide { term: self.term, study: study.digest, round, decision: decision? })
     }
 }
 
@@ -113,8 +127,7 @@ impl SchedulerContext<'_> {
     }
 
     fn next_step(&mut self, round: &Round) -> Option<Decision> {
-        let give_up =
-            |reason, abort_timeout| (self.pace.quiet() > abort_timeout).then_some(Decision::Abort(reason));
+        let give_up = |reason, timeout| self.has_been_quiet_for(timeout).then_some(Decision::Abort(reason));
         match &round.phase {
             _ if round.is_beyond_unmasking() => Some(Decision::Abort(AbortReason::BadShares)),
             Phase::Setup(setup) if setup.stage() == Stage::Keys => self.gather_keys(round),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_protocol::Cursor;
 
-use super::waits::Wait;
+use super::alarm::Alarm;
 
 /// What the scheduler remembers of a round's progress. Each moment is by the scheduler's clock.
 #[derive(Default)]
@@ -87,15 +87,15 @@ impl Pace {
         self.now - self.last_arrival
     }
 
-    /// Whether arrivals have stopped for long enough, to end this wait.
-    pub fn has_paused(&self, wait: Wait) -> bool {
-        let were_coming_for = self.last_arrival - self.phase_began;
-        self.quiet() >= were_coming_for.max(wait.quiet)
+    /// The time from the start of the phase to its last arrival.
+    pub fn busy_for(&self) -> Duration {
+        self.last_arrival - self.phase_began
     }
 
     /// Whether the phase has had enough arrivals for as long as it took to get them, or for `ceiling` if that is less.
-    pub fn has_given_as_long_again(&self, ceiling: Duration) -> bool {
-        self.had_enough.is_some_and(|at| self.now - at >= at.saturating_sub(self.phase_began).min(ceiling))
+    pub fn has_given_as_long_again(&self, ceiling: Duration, alarm: &Alarm) -> bool {
+        let took = |at: Duration| at.saturating_sub(self.phase_began);
+        self.had_enough.is_some_and(|at| alarm.has_reached(self.now - at, took(at).min(ceiling)))
     }
 
     /// For how long every look has found this holdup, and no new arrival.

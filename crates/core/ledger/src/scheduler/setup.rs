@@ -40,7 +40,7 @@ impl SchedulerContext<'_> {
         // Each further holder lets the round survive more dropouts. Once the committee is full, later keys only spread
         // it over more regions. A site that misses the committee can still deal.
         let waits = if answers.done >= MAX_HOLDERS as usize {
-            answers.unheard > 0 && self.liveness.round_age < self.waits.spread_of_holders
+            answers.unheard > 0 && !self.is_round_as_old_as(self.waits.spread_of_holders)
         } else {
             self.awaits_unheard(round, &answers, self.waits.keys)
         };
@@ -55,7 +55,7 @@ impl SchedulerContext<'_> {
         if !self.has_allowed_dealers(round) {
             return self.give_up_on_dealers(round);
         }
-        let is_free = self.liveness.round_age < self.waits.open_cohort && 10 * answers.trained < answers.done;
+        let is_free = !self.is_round_as_old_as(self.waits.open_cohort) && 10 * answers.trained < answers.done;
         let waits = answers.offline + answers.unheard > 0 && is_free
             || answers.under_way > 0 && !self.has_passed(self.waits.deals)
             || self.awaits_unheard(round, &answers, self.waits.unheard_deals);
@@ -66,9 +66,9 @@ impl SchedulerContext<'_> {
     /// round has to spare, a node has probably frozen with their polls, and they get the time to reach another.
     fn awaits_unheard(&self, round: &Round, answers: &Answers, until: Duration) -> bool {
         let many_may_be_moving = answers.unheard > answers.done - round.quorum()
-            && self.pace.round_age() < self.waits.site_failover;
-        let have_had_their_time = self.liveness.round_age >= until
-            && self.pace.has_given_as_long_again(self.waits.after_the_quorum);
+            && !self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover);
+        let have_had_their_time = self.is_round_as_old_as(until)
+            && self.pace.has_given_as_long_again(self.waits.after_the_quorum, self.alarm);
         answers.unheard > 0 && (many_may_be_moving || !have_had_their_time)
     }
 

@@ -12,7 +12,7 @@ impl SchedulerContext<'_> {
             self.pace.pause();
             return None;
         }
-        if self.awaits_proofs() || self.pace.phase_age() < self.waits.backoff {
+        if self.awaits_proofs() || !self.alarm.has_reached(self.pace.phase_age(), self.waits.backoff) {
             return None;
         }
         if let Some(start) = self.study.misdated_wait(self.liveness.wall_clock) {
@@ -40,7 +40,7 @@ impl SchedulerContext<'_> {
         let sites = || self.study.sites_in_good_standing(self.roster, self.liveness.wall_clock);
         let online = sites().filter(|(_, site)| (self.liveness.online)(site.number)).count();
         let places = sites().count().min(self.study.settings.invite as usize);
-        online < places && self.pace.steady_for(online) < self.waits.gathering
+        online < places && !self.alarm.has_reached(self.pace.steady_for(online), self.waits.gathering)
     }
 
     /// Once the charter's deadline has passed: the sites whose exemption frees the study, if the retry rule holds it up.

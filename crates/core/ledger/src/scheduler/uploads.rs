@@ -56,7 +56,7 @@ impl SchedulerContext<'_> {
             records: intake.records(),
             at_work,
         };
-        age < rule.closes_at(&tally)
+        !self.is_round_as_old_as(rule.closes_at(&tally))
     }
 
     fn has_waited_out(&mut self, holdup: Holdup) -> bool {
@@ -65,7 +65,7 @@ impl SchedulerContext<'_> {
             Holdup::Uploads => self.waits.uploads,
             Holdup::Absence => self.waits.abort_timeout,
         };
-        self.pace.held_up_for(holdup) > limit || self.has_passed(self.waits.trainers)
+        self.alarm.has_reached(self.pace.held_up_for(holdup), limit) || self.has_passed(self.waits.trainers)
     }
 
     /// Whether the window rule would hold if every site that can still upload did so.

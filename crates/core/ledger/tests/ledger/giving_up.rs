@@ -98,7 +98,7 @@ fn a_few_sites_that_vanish_before_the_seal_are_awaited_if_no_new_round_could_sta
     let mut rig = Rig::sized(12, 10);
     rig.play_until(Stage::Upload);
     rig.accept(0..9);
-    assert_eq!(Leader::new(0..9).next(&rig), (105_100, Decision::Abort(AbortReason::TooFewUploads)));
+    assert_eq!(Leader::new(0..9).next(&rig), (105_000, Decision::Abort(AbortReason::TooFewUploads)));
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn absent_sites_may_return_for_as_long_as_most_of_the_others_are_training() {
     rig.play_until(Stage::Upload);
     assert_eq!(leader.within(Duration::from_secs(300), &rig), None);
     rig.accept(3..8);
-    assert_eq!(leader.next(&rig), (15_100, Decision::Abort(AbortReason::TooFewUploads)));
+    assert_eq!(leader.next(&rig), (15_000, Decision::Abort(AbortReason::TooFewUploads)));
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn sites_that_train_far_longer_than_declared_still_get_their_time_to_upload() {
     let (rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
     assert_eq!(leader.within(Duration::from_secs(500), &rig), None);
     leader.work = Work::Uploading;
-    assert_eq!(leader.next(&rig), (30_100, Decision::Abort(AbortReason::TooFewUploads)));
+    assert_eq!(leader.next(&rig), (30_000, Decision::Abort(AbortReason::TooFewUploads)));
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn a_retry_that_needs_a_suspended_site_takes_it_back_once_the_study_has_stood_st
     rig.order(Decision::Abort(AbortReason::TooFewShares));
     let (waited_ms, Decision::Invite(sites)) = Leader::new(0..INVITED + 1).next(&rig) else { panic!() };
     assert!(
-        waited_ms > 15_000 && sites.iter().any(|site| rig.ledger.suspended().contains(site)),
+        waited_ms == 15_000 && sites.iter().any(|site| rig.ledger.suspended().contains(site)),
         "{sites:?}"
     );
 }

@@ -10,7 +10,6 @@ use crate::rig::*;
 
 /// For a study whose training takes a second. The wait ends on the first look after it.
 const ABORT_TIMEOUT: u128 = 15_000;
-const LOOK: u128 = 100;
 const STAGES: [Stage; 6] =
     [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask];
 
@@ -149,7 +148,7 @@ fn a_network_ten_times_as_slow_gets_ten_times_as_long_for_keys_batches_and_confi
     let leader = || Leader::with_timing(0..INVITED, Timing::new(1_000.try_into().unwrap()));
     assert_eq!(leader().next(Rig::at(Stage::Keys).send_keys(1..INVITED)), (5_000, Decision::FormCommittee));
     assert_eq!(leader().next(Rig::at(Stage::Keys).send_keys(0..QUORUM)), (30_000, Decision::FormCommittee));
-    assert_eq!(leader().next(&Rig::at(Stage::Confirm)).0, 10 * ABORT_TIMEOUT + LOOK);
+    assert_eq!(leader().next(&Rig::at(Stage::Confirm)).0, 10 * ABORT_TIMEOUT);
     let (mut rig, mut leader) = (Rig::at(Stage::Upload), leader());
     let batch = rig.accept([0]);
     (leader.sees_batches, leader.alive) = (false, boot_ids(&[2]).into_iter().collect());
@@ -164,14 +163,14 @@ fn each_stage_waits_with_abort_timeout_for_sites_that_are_gone_and_longest_once_
         let others = (INVITED + 1..2 * INVITED).map(|site| membership(site, &key(site))).collect();
         rig.operate(Operation::Enrol(others));
         rig.play_until(stage);
-        Leader::new(INVITED..2 * INVITED).next(&rig).0 - LOOK
+        Leader::new(INVITED..2 * INVITED).next(&rig).0
     });
     assert_eq!(waits, [1, 1, 1, 1, 1, 3].map(|times| times * ABORT_TIMEOUT));
 }
 
 #[test]
 fn an_outage_that_never_ends_adds_ninety_seconds_to_each_wait() {
-    let waits = STAGES.map(|stage| Leader::new(0..0).next(&Rig::at(stage)).0 - LOOK);
+    let waits = STAGES.map(|stage| Leader::new(0..0).next(&Rig::at(stage)).0);
     assert_eq!(waits, [1, 1, 1, 1, 1, 3].map(|times| times * ABORT_TIMEOUT + 90_000));
 }
 
@@ -183,7 +182,7 @@ fn a_round_of_ten_minutes_waits_out_an_outage_of_an_hour() {
     rig.play_until(Stage::Confirm);
     let mut leader = Leader::new(0..0);
     assert_eq!(leader.within(Duration::from_secs(3_600), &rig), None);
-    assert_eq!(leader.next(&rig).0, 300_000 + LOOK);
+    assert_eq!(leader.next(&rig).0, 300_000);
 }
 
 #[test]
@@ -216,7 +215,7 @@ fn at_an_inclusion_of_zero_a_round_closes_at_its_quorum() {
 fn every_answer_renews_the_wait() {
     let (mut rig, mut leader) = (Rig::at(Stage::Confirm), Leader::new(0..INVITED));
     assert_eq!(leader.within(Duration::from_secs(14), &rig), None);
-    assert_eq!(leader.next(rig.send_confirmations(0..1)).0, ABORT_TIMEOUT + LOOK);
+    assert_eq!(leader.next(rig.send_confirmations(0..1)).0, ABORT_TIMEOUT);
 }
 
 #[test]

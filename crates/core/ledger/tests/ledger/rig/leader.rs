@@ -81,10 +81,16 @@ impl Leader {
 
     pub fn within(&mut self, span: Duration, rig: &Rig) -> Option<(u128, Decision)> {
         let began = self.now;
+        let mut alarm = began;
         while self.now - began < span {
             if let Some(decision) = self.look(&rig.ledger, rig.now) {
+                assert!(
+                    self.now >= alarm,
+                    "a leader that slept until {alarm:?} would be late with {decision:?}"
+                );
                 return Some(((self.now - began).as_millis(), decision));
             }
+            alarm = self.now + self.scheduler.next_look_in();
             self.now += TICK;
         }
         None
