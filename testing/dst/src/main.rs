@@ -10,12 +10,8 @@ use std::thread::available_parallelism;
 use std::time::Instant;
 
 use clap::Parser;
-use rlimit::Resource;
 use wardround_dst::{Plan, Run, Runner, Script, simulate};
 use wardround_planted::Bug;
-
-/// A seed that takes this much processor time has a task that spins, so that virtual time stands still.
-const MOST_CPU_S: u64 = 600;
 
 /// Simulates whole studies under faults, in virtual time, and checks each against the promises.
 #[derive(Parser)]
@@ -46,7 +42,6 @@ struct Arguments {
 fn main() -> ExitCode {
     let Arguments { seeds, replay, json, no_story, plant, script, threads } = Arguments::parse();
     let passed = if let Some(seed) = replay {
-        _ = Resource::CPU.set(MOST_CPU_S, MOST_CPU_S);
         let plan = script.map_or_else(|| Plan::draw(seed), |script| script.plan(seed));
         let plan = Plan { bug: plant, narrate: !no_story, ..plan };
         let run = simulate(plan.clone());
@@ -60,7 +55,7 @@ fn main() -> ExitCode {
         let threads = threads.or(available_parallelism().ok()).map_or(1, NonZero::get);
         let began = Instant::now();
         let program = std::env::current_exe().expect("this program knows its path");
-        let summary = Runner { program, bug: plant, script }.sweep(seeds, threads);
+        let summary = Runner { bug: plant, script, ..Runner::new(program) }.sweep(seeds, threads);
         println!("{summary}, in {:.1?} on {threads} threads", began.elapsed());
         summary.failures.is_empty()
     };

@@ -1,8 +1,11 @@
 //! Many seeds side by side, each in a process of its own.
 
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Output, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
 use std::{fmt, thread};
 
 use clap::ValueEnum;
@@ -17,6 +20,8 @@ pub struct Runner {
     pub program: PathBuf,
     pub bug: Option<Bug>,
     pub script: Option<Script>,
+    /// A seed that takes longer is ended, and fails. It has a task that spins, or a thread that waits for ever.
+    pub longest_run: Duration,
 }
 
 /// The same for any number of threads.
@@ -34,6 +39,10 @@ pub struct Summary {
 const SEEDS_SHOWN: usize = 20;
 
 impl Runner {
+    pub fn new(program: PathBuf) -> Self {
+        Self { program, bug: None, script: None, longest_run: Duration::from_secs(600) }
+    }
+
     /// With `narrate`, the run has its story.
     pub fn run(&self, seed: u64, narrate: bool) -> Run {
         let mut command = Command::new(&self.program);
@@ -44,10 +53,17 @@ impl Runner {
         if let Some(script) = self.script.and_then(|script| script.to_possible_value()) {
             command.args(["--script", script.get_name()]);
         }
-        let output = command.output().expect("the program can be started");
+        let failure =
+            |promise, detail| Run { violations: vec![Violation { promise, detail }], ..Run::default() };
+        let Some(output) = output_within(command, self.longest_run) else {
+            return failure(
+                Promise::Progress,
+                format!("the seed hangs; it was ended after {:?}", self.longest_run),
+            );
+        };
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
-            let detail = format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
-            Run { violations: vec![Violation { promise: Promise::NoPanic, detail }], ..Run::default() }
+            let stderr = String::from_utf8_lossy(&output.stderr);
+            failure(Promise::NoPanic, format!("{}: {}", output.status, stderr.trim()))
         })
     }
 
@@ -57,12 +73,37 @@ impl Runner {
         let work = || {
             while let Some(seed) = next() {
                 let run = self.run(seed, false);
+                if self.bug.is_none() {
+                    // A sweep that is broken off has then still named its failures.
+                    run.violations.iter().for_each(|violation| eprintln!("--replay {seed}: {violation}"));
+                }
                 summary.lock().add(seed, run);
             }
         };
         thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
         summary.into_inner()
     }
+}
+
+/// Runs a program to its end. If that takes longer than `limit`, it kills the program and returns `None`.
+fn output_within(mut command: Command, limit: Duration) -> Option<Output> {
+    let spawned = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let mut child = spawned.expect("the program can be started");
+    let stdout = read_in_background(child.stdout.take().expect("it is piped"));
+    let stderr = read_in_background(child.stderr.take().expect("it is piped"));
+    let stdout = stdout.recv_timeout(limit).inspect_err(|_| _ = child.kill());
+    let status = child.wait().expect("the program was started");
+    Some(Output { status, stdout: stdout.ok()?, stderr: stderr.recv().unwrap_or_default() })
+}
+
+fn read_in_background(mut pipe: impl Read + Send + 'static) -> mpsc::Receiver<Vec<u8>> {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        let mut bytes = Vec::new();
+        _ = pipe.read_to_end(&mut bytes);
+        _ = sender.send(bytes);
+    });
+    receiver
 }
 
 impl Summary {

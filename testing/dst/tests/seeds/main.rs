@@ -8,6 +8,7 @@ mod scripted;
 use std::num::NonZero;
 use std::process::{Child, Command, Stdio};
 use std::thread::available_parallelism;
+use std::time::Duration;
 
 use wardround_dst::Runner;
 use wardround_planted::Bug;
@@ -113,8 +114,15 @@ fn a_failure_found_in_a_sweep_replays_exactly() {
     }
 }
 
+/// No seed ends within the time that this sweep allows.
+#[test]
+fn a_sweep_ends_and_names_a_seed_that_hangs() {
+    let summary = Runner { longest_run: Duration::ZERO, ..runner(None) }.sweep(7..8, 1);
+    assert!(summary.to_string().contains("--replay 7: Progress is broken: the seed hangs"), "{summary}");
+}
+
 fn runner(bug: Option<Bug>) -> Runner {
-    Runner { program: env!("CARGO_BIN_EXE_wardround-dst").into(), bug, script: None }
+    Runner { bug, ..Runner::new(env!("CARGO_BIN_EXE_wardround-dst").into()) }
 }
 
 fn threads() -> usize {
