@@ -441,10 +441,23 @@ so nothing was miscounted. A node now judges an offer again before it tells the 
 Eleven of 35,000 seeds at `24eace8`, such as 3003049, ended with files of encrypted shares on a node. We think that the node took copies while its ledger lagged, and then skipped their round by a snapshot,
 so that it saw no round end. It now looks for such files whenever any study moves on.
 
-## Open: a site that missed the replacement of every node
+## A removed node that had restarted told no site where the others were
 
-In seed 3013721 at `24eace8`, all three nodes were replaced within 11 s. Both studies finished, but one site never heard that they had. This looks like [the stated limit](../docs/operations.md#addresses)
-for a kit that sleeps through the loss of every node that it knows, but we have not confirmed that.
+- **Found by** seed 3013721 at `24eace8`. All three nodes were replaced within 11 s, while one site's wrong clock kept it away. That site never heard that its studies had ended.
+- **Cause.** We took this for [the stated limit](../docs/operations.md#addresses) for a kit that sleeps through the loss of every node, and blamed the check. But the removed nodes were still running, and the site asked them every few seconds.
+  They had restarted, and a removed node applies no log. So each had an empty list of sites, and turned the site away as not enrolled.
+- **Fix.** A removed node also gives the addresses to a site that it does not know, if the root signed its membership and that has not ended. A revoked site can so learn the addresses, which need no trust. The script `missed-replacements` plays it.
+
+## A late verdict gave a receipt for a voided upload
+
+- **Found by** seed 4070432 at `0821c1c`. A site logged a receipt 3.4 s after its acceptance was voided, and never sent its upload again.
+- **Cause.** The leader's answer to a follower's batch was 3.4 s late. Meanwhile the batch was voided, and the site heard so and offered its upload again. The follower still had the bytes staged, so the new request waited for their verdict, and got the old one.
+- **Fix.** A verdict only wakes the request, and the receipt is read from the ledger. The script `late-verdict` plays it.
+
+## A sweep that never ended
+
+Seeds 3050000 to 3055000 at `24eace8` did not finish on one machine, and the sweep printed nothing until its end. We ran them again at that commit on two 8-core VMs, in six minutes, and no seed hung. So that machine was slow.
+A seed that spun was already ended by a limit on its CPU time, but one that waited for ever was not. A sweep now ends any seed after ten minutes and names it, and it prints each failure at once.
 
 ## Open: two seeds of the last sweep
 
@@ -453,4 +466,3 @@ The last sweep had no leftover shares, and these two failures, which are not men
 
 - **Seed 4000668: a saved model was on only one of the replicas' disks.** A replica was revoked and voted out, which left two, and one of those lacked version 0. It seems that a revocation does not wait for the models to be copied, as a replacement does.
   Nothing was lost, but a lost disk at that moment would have left only the revoked node's copy.
-- **Seed 4070432: a site did not send its upload again after its acceptance was voided.** It logged a receipt 3.4 s after the voiding. We have not found why it took that receipt as final.

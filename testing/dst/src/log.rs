@@ -20,6 +20,8 @@ pub struct Log {
     pub entries: BTreeMap<u64, Committed>,
     pub ledger: Ledger,
     pub in_view: Option<Name>,
+    /// The batch that was last proposed, and the node that made it.
+    pub last_batch: Option<(Digest, NodeId)>,
     boots: Boots,
 }
 
@@ -101,6 +103,9 @@ impl Env {
     fn commit(&mut self, entry: Entry) -> Applied {
         let (command, path) = (entry.command.clone(), self.path_if_done(&entry.command));
         let applied = self.log.ledger.apply(&self.cast.authority, entry);
+        if let Command::Batch(batch) = &command {
+            self.log.last_batch = Some((batch.id(), batch.maker.node));
+        }
         let is_stale = matches!(command, Command::Decide { term, .. } if self.is_superseded(term));
         let paths = match &applied.outcome {
             Outcome::Done => [path, is_stale.then_some("log: deposed leader obeyed")],

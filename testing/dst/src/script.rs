@@ -5,10 +5,11 @@
 
 use clap::ValueEnum;
 use wardround_identity::Digest;
-use wardround_protocol::{Event, Operation, Stage};
+use wardround_ledger::{Command, Decision};
+use wardround_protocol::{Event, Operation, RoundId, Stage};
 
 use crate::Plan;
-use crate::env::{Env, Ms, Party};
+use crate::env::{Env, Ms, Party, Phase, TICK};
 use crate::faults::{Aftermath, Fault};
 use crate::plan::{Links, Storm};
 
@@ -26,10 +27,16 @@ pub enum Script {
     CrashInAReplacement,
     /// Just after a site's upload is accepted, every node crashes, and so does that site, which loses its copy.
     LostUpload,
+    /// A batch is accepted and voided, and only seconds later does its maker hear that it was accepted.
+    LateVerdict,
+    /// A site is cut off while every node is replaced, and then the removed nodes restart.
+    MissedReplacements,
 }
 
 /// Long enough for the operator's abort to be logged before the holders' last shares.
 const HOLDERS_CUT_OFF: Ms = 3_000;
+/// Long enough for a site to hear that its upload was voided, and to offer it again.
+const VERDICT_DELAY: Ms = 3_000;
 
 impl Script {
     /// The seed's plan with four sites, and with this script in place of its storm.
@@ -55,6 +62,9 @@ impl Script {
             // A site has some rounds to answer a spot check, so the study must outlast them.
             Self::WipedDebtor => Plan { quorum: 4, versions: 5, spot_check_millionths: 1_000_000, ..plan },
             Self::LostUpload => Plan { quorum: 4, ..plan },
+            // Only after the storm must a site send a voided upload again in time.
+            Self::LateVerdict => Plan { quorum: 4, storm: Storm { longest: 1_000, ..plan.storm }, ..plan },
+            Self::MissedReplacements => Plan { nodes: 3, quorum: 4, ..plan },
             Self::LostSealedBatch
             | Self::LostShares
             | Self::RevokedAfterOpening
@@ -72,6 +82,8 @@ impl Env {
             Some(Script::RevokedAfterOpening) => self.revoke_after_opening(aftermath),
             Some(Script::CrashInAReplacement) => self.crash_in_a_replacement(aftermath),
             Some(Script::LostUpload) => self.lose_an_upload(aftermath),
+            Some(Script::LateVerdict) => self.delay_a_verdict(aftermath),
+            Some(Script::MissedReplacements) => self.replace_every_node(aftermath),
             None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
@@ -120,6 +132,35 @@ impl Env {
         (1..=self.plan.nodes).for_each(|id| self.crash(Party::Node(id), aftermath));
         self.crash(Party::Site(site), aftermath);
         self.sites[site].disk.lose_file("masked-upload");
+        Some(())
+    }
+
+    /// The maker must be a follower, since a leader's verdicts do not cross the network.
+    fn delay_a_verdict(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        let (round, leader) = (self.log.round()?, self.leader()?);
+        let (batch, maker) = self.log.last_batch.filter(|&(_, maker)| maker != leader)?;
+        let (_, kept) = round.batches().find(|(id, _)| **id == batch)?;
+        let (RoundId { study, number }, storing_nodes) = (round.id(), kept.storing_nodes.clone());
+        let term = self.raft_statuses().map(|status| status.term).max()?;
+        self.delay_raft_replies_to(maker, self.now + VERDICT_DELAY);
+        // A leader gives a batch up once its storing nodes have been silent. The checkers take any absence as the cause.
+        for boot_id in storing_nodes {
+            self.ailments_mut(Party::Node(boot_id.node)).frozen = self.now + 1;
+        }
+        let void = Command::Decide { term, study, round: number, decision: Decision::Void(batch) };
+        aftermath.proposals.push((leader, void));
+        Some(())
+    }
+
+    fn replace_every_node(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        self.log.study().filter(|_| self.phase != Phase::SettingUp)?;
+        self.ailments_mut(Party::Site(0)).cut_off = self.now + TICK;
+        if let Some(&founder) = self.members().range(..=self.plan.nodes).next() {
+            self.replace_node(founder, aftermath);
+            return None;
+        }
+        (1..=self.plan.nodes).for_each(|id| self.crash(Party::Node(id), aftermath));
+        self.coverage.reach("nodes: all replaced while a site was away");
         Some(())
     }
 

@@ -37,6 +37,18 @@ fn a_cluster_that_crashes_in_the_middle_of_a_replacement_starts_again() {
     assert_finishes_by(Script::CrashInAReplacement, "nodes: all crashed in a replacement");
 }
 
+/// The site offers its upload again at the maker, which still has it staged and has yet to hear the old verdict.
+#[test]
+fn a_site_gets_no_receipt_for_an_acceptance_that_it_knows_to_be_voided() {
+    assert_finishes_by(Script::LateVerdict, "round: batch voided");
+}
+
+/// A removed node that has restarted has no ledger, and so no list of the sites.
+#[test]
+fn a_site_that_missed_the_replacement_of_every_node_finds_the_cluster_through_a_restarted_one() {
+    assert_finishes_by(Script::MissedReplacements, "nodes: all replaced while a site was away");
+}
+
 /// The retry counts the same sites but the revoked one, so in some seeds the two sums differ by just that site.
 #[test]
 fn a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site() {

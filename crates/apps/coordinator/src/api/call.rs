@@ -80,7 +80,7 @@ impl Call {
     pub async fn member_at_any_time(&self) -> Reply<()> {
         let is_a_node =
             self.caller.membership().is_some_and(|member| matches!(member.role, Role::Node { .. }));
-        if is_a_node || self.member_in_good_standing().is_some() {
+        if is_a_node || self.member_in_good_standing().is_some() || self.may_be_a_forgotten_site() {
             Ok(())
         } else {
             self.member(|_| true).await.map(drop)
@@ -278,6 +278,18 @@ impl Call {
         let is_a_node = matches!(member.role, Role::Node { .. });
         let now = if is_a_node { self.log.clock.earliest() } else { self.log.now() };
         self.log.ledger().roster().check(member, now).is_ok().then_some(member)
+    }
+
+    /// A removed node that has restarted has no ledger, so it cannot tell which sites are enrolled. The root's signature
+    /// on a membership that has not ended is then all that it can ask for.
+    fn may_be_a_forgotten_site(&self) -> bool {
+        let now = self.log.now();
+        let is_unknown = |member: &Membership| {
+            member.not_after >= now
+                && self.log.ledger().roster().check(member, now) == Err(Refusal::NotEnrolled)
+        };
+        self.access.peers.is_shut_out(self.log.boot_id.node)
+            && self.caller.membership().is_some_and(is_unknown)
     }
 
     /// Whether the caller must renew its certificate first. That also holds for a certificate that a wrong clock dated

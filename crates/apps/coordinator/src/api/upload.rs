@@ -63,16 +63,18 @@ pub async fn receive(State(intake): State<Arc<Intake>>, mut call: Call, body: Bo
         Err(failure) = fill(&call, &intake.staging, &slot, offset, body) => return Err(failure),
         () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
-    let seq = match verdict {
-        Verdict::Accepted { seq } => seq,
+    let admission = match verdict {
+        // The verdict can reach this node late, when the acceptance has been voided and the site has offered its upload
+        // again. That offer brought this node's ledger up to date, so the ledger knows of the voiding.
+        Verdict::Accepted { .. } => call.judge(|ledger| ledger.admit(&slot.upload, call.log.now())).await?,
         Verdict::Refused(reason) => return Err(call.refuse(reason).await),
         Verdict::Again if is_planted(Bug::LateUploadNotRefused) => return Err(offer_again()),
-        Verdict::Again => match admit(&call, &slot.upload).await? {
-            Admission::Accepted { seq } => seq,
-            Admission::Welcome => return Err(offer_again()),
-        },
+        Verdict::Again => admit(&call, &slot.upload).await?,
     };
-    Ok(codec::encode(&receipt(&call.log, seq).await?))
+    match admission {
+        Admission::Accepted { seq } => Ok(codec::encode(&receipt(&call.log, seq).await?)),
+        Admission::Welcome => Err(offer_again()),
+    }
 }
 
 /// A node that lags might give a receipt for an acceptance that has been voided, and the site would not send again.

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use axum::http::request;
 use bytes::Bytes;
 use wardround_coordinator::simulation::peer_route::{RAFT, REPORT};
+use wardround_ledger::NodeId;
 
 use self::handshake::Handshakes;
 pub use self::http::{Incoming, call};
@@ -91,6 +92,15 @@ impl Env {
         }
         self.network.exchanges = exchanges;
         incoming
+    }
+
+    /// Holds up the answers to this node's proposals that are on their way to it.
+    pub fn delay_raft_replies_to(&mut self, node: NodeId, until: Ms) {
+        for Exchange { route, pipes } in self.network.exchanges.values_mut() {
+            if (route.client, route.traffic) == (Party::Node(node), Traffic::Raft) {
+                pipes[Direction::Reply as usize].delay(until);
+            }
+        }
     }
 
     /// Returns the server's end of the request's pipe, and the client's end of the reply's.

@@ -69,6 +69,11 @@ impl Pipe {
         }
     }
 
+    /// Delivers nothing of what has been written before then.
+    pub fn delay(&mut self, until: Ms) {
+        self.queue.iter_mut().for_each(|(due, _)| *due = until.max(*due));
+    }
+
     pub fn close(&mut self, due: Ms) {
         self.closes_at.get_or_insert(due);
     }
