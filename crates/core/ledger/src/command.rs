@@ -12,9 +12,9 @@ use wardround_protocol::{
     AbortReason, Attestation, Charter, Conviction, InquestCause, Operation, Refusal, RoundId, Settings,
     SiteMessage, Upload, Version, WrongSecret,
 };
-use wardround_secagg::Pass;
 use wardround_secagg::encoding::{Calibration, RepeatCause, Width};
 use wardround_secagg::inquest::{Claim, Projections, Scope, Shape};
+use wardround_secagg::{Pass, RingIndex};
 
 use crate::{BootId, NodeId, ShareCheck};
 
@@ -204,7 +204,7 @@ pub struct Inquiry {
     pub shape: Shape,
     pub scope: Scope,
     /// The claim about each counted site, by ring index.
-    pub claims: BTreeMap<u32, Claim>,
+    pub claims: BTreeMap<RingIndex, Claim>,
 }
 
 /// What a node found on checking an answer or an opening.
@@ -212,8 +212,8 @@ pub struct Inquiry {
 pub enum Finding {
     /// The answer of the site at this ring index holds. `edges` are by its neighbours' ring indices.
     Sound {
-        ring_index: u32,
-        edges: Vec<(u32, Attestation)>,
+        ring_index: RingIndex,
+        edges: Vec<(RingIndex, Attestation)>,
     },
     Guilty(Vec<Conviction>),
 }

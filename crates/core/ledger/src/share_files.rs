@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, codec};
 use wardround_merkle::Tree;
 use wardround_protocol::{Committee, Deal, Release, SiteEvent, SiteEvents, SiteMessage};
-use wardround_secagg::{Delivery, EncryptedShares, ShareKey, shares_tree};
+use wardround_secagg::{
+    ByHolderIndex, ByRingIndex, Delivery, EncryptedShares, HolderIndex, RingIndex, ShareKey, shares_tree,
+};
 
 use crate::BootId;
 
@@ -31,7 +33,7 @@ pub enum ShareCheck {
     /// For a release or a confirmation: each share in it is the one that was dealt.
     Genuine,
     /// For a release or a confirmation: the shares of these dealers are not. `first` is what the first of them dealt.
-    Forged { ring_indices: Vec<u32>, first: Delivery },
+    Forged { ring_indices: Vec<RingIndex>, first: Delivery },
     /// For a complaint: what the accused dealer dealt to the holder.
     Delivered(Delivery),
 }
@@ -50,7 +52,7 @@ pub type StoredShareFiles = BTreeMap<Digest, Vec<BootId>>;
 pub struct ShareTable {
     /// The digest to which the dealer bound its shares.
     binding: Digest,
-    by_holder_index: Vec<EncryptedShares>,
+    by_holder_index: ByHolderIndex<EncryptedShares>,
     tree: Tree,
 }
 
@@ -63,7 +65,7 @@ pub struct ShareFile {
 /// The shares of a whole cohort. Using them needs no lock on the ledger.
 pub struct CohortShares {
     pub(crate) committee: Arc<Committee>,
-    pub(crate) by_ring_index: Vec<Arc<ShareTable>>,
+    pub(crate) by_ring_index: ByRingIndex<Arc<ShareTable>>,
 }
 
 impl ShareTable {
@@ -78,18 +80,18 @@ impl ShareTable {
         fits.then_some(table)
     }
 
-    fn new(binding: Digest, by_holder_index: Vec<EncryptedShares>, holders: &[ShareKey]) -> Self {
+    fn new(binding: Digest, by_holder_index: ByHolderIndex<EncryptedShares>, holders: &[ShareKey]) -> Self {
         Self { binding, tree: shares_tree(holders, &by_holder_index), by_holder_index }
     }
 
-    fn delivery(&self, holder_index: u32) -> Option<Delivery> {
-        let ciphertext = *self.by_holder_index.get(holder_index as usize)?;
+    fn delivery(&self, holder_index: HolderIndex) -> Option<Delivery> {
+        let ciphertext = *self.by_holder_index.get(holder_index)?;
         Some(Delivery { ciphertext, proof: self.tree.prove(holder_index.into()) })
     }
 }
 
 /// A file's bytes hold the holders' keys, and each dealer's binding and shares.
-type Stored = (Vec<ShareKey>, Vec<(Digest, Vec<EncryptedShares>)>);
+type Stored = (Vec<ShareKey>, Vec<(Digest, ByHolderIndex<EncryptedShares>)>);
 
 impl ShareFile {
     pub fn new(committee: &Committee, tables: impl IntoIterator<Item = ShareTable>) -> Self {
@@ -152,8 +154,8 @@ impl CohortShares {
         check.unwrap_or_default()
     }
 
-    pub(crate) fn delivery(&self, ring_index: u32, holder_index: u32) -> Option<Delivery> {
-        self.by_ring_index.get(ring_index as usize)?.delivery(holder_index)
+    pub(crate) fn delivery(&self, ring_index: RingIndex, holder_index: HolderIndex) -> Option<Delivery> {
+        self.by_ring_index.get(ring_index)?.delivery(holder_index)
     }
 
     fn check_release(
@@ -161,8 +163,8 @@ impl CohortShares {
         &Release { holder_index, secret, ref shares, .. }: &Release,
     ) -> Option<ShareCheck> {
         let mut ring_indices = Vec::new();
-        for ((ring_index, table), share) in (0..).zip(&self.by_ring_index).zip(shares) {
-            let dealt = table.by_holder_index.get(holder_index as usize)?;
+        for ((ring_index, table), share) in self.by_ring_index.indexed().zip(shares) {
+            let dealt = table.by_holder_index.get(holder_index)?;
             let is_forged = |share| !dealt.commits_to(table.binding.as_bytes(), holder_index, secret, share);
             if share.as_ref().is_some_and(is_forged) {
                 ring_indices.push(ring_index);

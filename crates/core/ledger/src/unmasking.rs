@@ -13,7 +13,7 @@ use wardround_model::{Metrics, Model, Next, Optimizer};
 use wardround_protocol::{AbortReason, Charter, Context, InquestCause, Version, weights_of};
 use wardround_secagg::encoding::{Mean, Repeat, Review, UploadFormat, Verdict, Weights};
 use wardround_secagg::inquest::{Challenge, Claim, Projections, Projector, Scope};
-use wardround_secagg::{Dealer, Masks, Pass, Unmasker};
+use wardround_secagg::{ByRingIndex, Dealer, Masks, Pass, RingIndex, Unmasker};
 
 use crate::{Decision, Inquiry, NewVersion, Study};
 
@@ -29,11 +29,11 @@ pub struct Unmasking {
     context: Context,
     threshold: u32,
     /// Indexed by [`Pass`].
-    dealers: [Vec<Dealer>; 2],
+    dealers: [ByRingIndex<Dealer>; 2],
     counted: Weights,
     challenge: Challenge,
     /// Each counted site's ring index and weight, and its upload's projections.
-    uploads: Vec<(u32, u32, Projections)>,
+    uploads: Vec<(RingIndex, u32, Projections)>,
     spot_check: bool,
     allows_repair: bool,
 }
@@ -67,8 +67,8 @@ impl Study {
         let round = self.round()?;
         let sealed = round.with_shares_of(pass)?;
         let (intake, dealt) = (&sealed.intake, &sealed.intake.dealt);
-        let upload = |(site, &ring_index): (&Name, &u32)| {
-            let weight = dealt.cohort.members[ring_index as usize].dealing.body.weight;
+        let upload = |(site, &ring_index): (&Name, &RingIndex)| {
+            let weight = dealt.cohort.members[ring_index].dealing.body.weight;
             intake.accepted.contains_key(site).then(|| (ring_index, weight, intake.projections[site].clone()))
         };
         Some(Unmasking {
@@ -207,14 +207,18 @@ impl Unmasking {
         let shape = encoding.shape();
         let probe = Projector::new(&self.challenge, shape).probe(scope);
         let claims = self.uploads.par_iter().map(|(ring_index, weight, upload)| {
-            let residue = probe.residue(upload, &masks[*ring_index as usize]);
+            let residue = probe.residue(upload, &masks[*ring_index]);
             (*ring_index, Claim { residue, bounds: scope.update.then(|| encoding.bounds(*weight)) })
         });
         Ok(Inquiry { cause, after, shape, scope, claims: claims.collect() })
     }
 
     /// What one pass takes off each site's upload.
-    fn masks_by_ring_index(&self, pass: Pass, encoding: &UploadFormat) -> Result<Vec<Masks>, Decision> {
+    fn masks_by_ring_index(
+        &self,
+        pass: Pass,
+        encoding: &UploadFormat,
+    ) -> Result<ByRingIndex<Masks>, Decision> {
         let unmasker = Unmasker {
             context: *self.context.digest().as_bytes(),
             ring: self.context.ring,

@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use wardround_secagg::ByRingIndex;
 
 use crate::MAX_INVITED;
 
@@ -13,8 +14,10 @@ pub fn events<'de, D: Deserializer<'de>, T: Deserialize<'de>>(list: D) -> Result
     list.deserialize_seq(AtMost(16, PhantomData))
 }
 
-pub fn by_ring_index<'de, D: Deserializer<'de>, T: Deserialize<'de>>(list: D) -> Result<Vec<T>, D::Error> {
-    list.deserialize_seq(AtMost(MAX_INVITED as usize, PhantomData))
+pub fn by_ring_index<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    list: D,
+) -> Result<ByRingIndex<T>, D::Error> {
+    list.deserialize_seq(AtMost(MAX_INVITED as usize, PhantomData)).map(ByRingIndex::from)
 }
 
 struct AtMost<T>(usize, PhantomData<T>);

@@ -3,15 +3,15 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, codec};
 use wardround_merkle::{Hash, Tree};
-use wardround_secagg::End;
 use wardround_secagg::encoding::Weights;
+use wardround_secagg::{ByRingIndex, End, RingIndex};
 
 use crate::{Context, Dealing};
 
 /// A member's index is its *ring index*: its place on the ring.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cohort {
-    pub members: Vec<Member>,
+    pub members: ByRingIndex<Member>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct Member {
 /// One member with the proof of its ring index, for sites that need not see the whole cohort.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placed {
-    pub ring_index: u32,
+    pub ring_index: RingIndex,
     pub member: Member,
     pub proof: Vec<Hash>,
 }
@@ -43,7 +43,7 @@ impl Cohort {
         members.sort_by(|a, b| a.site().cmp(b.site()));
         let seed = Digest::of_value("wardround ring seed v1", &members);
         members.sort_by_cached_key(|member| Digest::of_value("wardround place v1", &(seed, member.site())));
-        Self { members }
+        Self { members: members.into() }
     }
 
     pub fn tree(&self) -> Tree {
@@ -56,7 +56,7 @@ impl Cohort {
 }
 
 impl Member {
-    pub fn end(&self, ring_index: u32) -> End {
+    pub fn end(&self, ring_index: RingIndex) -> End {
         End { ring_index, key: self.dealing.body.mask_key }
     }
 

@@ -7,7 +7,7 @@ use wardround_identity::{Digest, PublicKey, Signature, Signed, Statement};
 use wardround_secagg::inquest::{
     Challenge, Claim, Commitments, Edge, Probe, Projection, Projector, Scope, Shape, Smallness,
 };
-use wardround_secagg::{Disclosure, End};
+use wardround_secagg::{Disclosure, End, RingIndex};
 
 use crate::{Committee, Endorsement, Placement, SealSummary};
 
@@ -52,7 +52,7 @@ pub struct ProofRequest {
     /// False once the log has the site's answer.
     pub wants_answer: bool,
     /// What neighbours signed that differs from what this site did, by their ring indices.
-    pub disputes: Vec<(u32, Attestation)>,
+    pub disputes: Vec<(RingIndex, Attestation)>,
 }
 
 /// What all the sites of one inquest are asked.
@@ -113,7 +113,7 @@ pub struct AnsweredEdge {
 pub struct EdgeOpening {
     pub study: Digest,
     pub round: u64,
-    pub other: u32,
+    pub other: RingIndex,
     pub disclosure: Disclosure,
 }
 

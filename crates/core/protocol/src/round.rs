@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
 use wardround_model::Layout;
 use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, UploadFormat, Weights};
-use wardround_secagg::{DealTerms, EncryptedShares, KeyProof, MaskKey, Ring, Secret, Share, ShareKey};
+use wardround_secagg::{
+    ByHolderIndex, ByRingIndex, DealTerms, EncryptedShares, HolderIndex, KeyProof, MaskKey, Ring, Secret,
+    Share, ShareKey,
+};
 
 use crate::{Charter, Version};
 
@@ -48,7 +51,7 @@ pub struct Keys {
 /// The sites that hold a round's shares, sorted by name. A holder's index is its *holder index*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Committee {
-    pub holders: Vec<Holder>,
+    pub holders: ByHolderIndex<Holder>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +82,7 @@ pub struct Dealing {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Deal {
     pub dealing: Signed<Dealing>,
-    pub encrypted_shares: Vec<EncryptedShares>,
+    pub encrypted_shares: ByHolderIndex<EncryptedShares>,
 }
 
 /// Everything that a round's masks are bound to. Sites that were told different things produce noise.
@@ -114,14 +117,14 @@ pub struct Upload {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seal {
     #[serde(deserialize_with = "crate::bounded::by_ring_index")]
-    pub uploads: Vec<Option<Signed<Upload>>>,
+    pub uploads: ByRingIndex<Option<Signed<Upload>>>,
 }
 
 /// Enough of a [`Seal`] to check what the holders confirmed, without every site's signature.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SealSummary {
     /// Whether each site is counted, by ring index.
-    pub counted: Vec<bool>,
+    pub counted: ByRingIndex<bool>,
     pub uploads: Digest,
 }
 
@@ -147,7 +150,7 @@ pub struct Confirm {
 /// A threshold of holders' signatures, by ascending holder index, over one [`Confirmation`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Endorsement {
-    pub signatures: Vec<(u32, Signature)>,
+    pub signatures: Vec<(HolderIndex, Signature)>,
 }
 
 /// A holder's shares of one kind of secret: a seed of each counted site, or the mask key of each absent one.
@@ -157,12 +160,12 @@ pub struct Release {
     pub round: u64,
     pub context: Digest,
     /// Says which of each dealer's encrypted shares the holder answers for.
-    pub holder_index: u32,
+    pub holder_index: HolderIndex,
     pub secret: Secret,
     /// The shares, by ring index. One is `None` where the seal does not open this secret, or the dealer's ciphertext
     /// did not open.
     #[serde(deserialize_with = "crate::bounded::by_ring_index")]
-    pub shares: Vec<Option<Share>>,
+    pub shares: ByRingIndex<Option<Share>>,
 }
 
 /// A site's word that it will upload nothing more in this round. It goes on holding shares, unless the cause
@@ -220,18 +223,18 @@ impl Committee {
 
     /// # Panics
     /// If there is no such holder index.
-    pub fn share_key(&self, holder_index: u32) -> ShareKey {
-        self.holders[holder_index as usize].keys.body.share_key
+    pub fn share_key(&self, holder_index: HolderIndex) -> ShareKey {
+        self.holders[holder_index].keys.body.share_key
     }
 
     /// The holders' keys, by holder index.
     pub fn share_keys(&self) -> Vec<ShareKey> {
-        (0..self.size()).map(|holder_index| self.share_key(holder_index)).collect()
+        self.holders.iter().map(|holder| holder.keys.body.share_key).collect()
     }
 
-    pub fn holder_index_of(&self, site: &Name) -> Option<u32> {
-        let holder_index = self.holders.binary_search_by(|holder| holder.keys.body.site.cmp(site)).ok()?;
-        Some(holder_index as u32)
+    pub fn holder_index_of(&self, site: &Name) -> Option<HolderIndex> {
+        let position = self.holders.binary_search_by(|holder| holder.keys.body.site.cmp(site)).ok()?;
+        Some(HolderIndex(position as u32))
     }
 }
 
@@ -290,7 +293,7 @@ impl Seal {
     }
 
     /// Whether each site is counted, by ring index.
-    pub fn counted(&self) -> Vec<bool> {
+    pub fn counted(&self) -> ByRingIndex<bool> {
         self.uploads.iter().map(Option::is_some).collect()
     }
 }

@@ -3,7 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Signed, Statement};
-use wardround_secagg::{Culprit, Dealer, Delivery, Disclosure, Secret, Share, ShareKey, wrong_dealers};
+use wardround_secagg::{
+    Culprit, Dealer, Delivery, Disclosure, HolderIndex, RingIndex, Secret, Share, ShareKey, wrong_dealers,
+};
 
 use crate::{Context, Dealing, Placed, Release};
 
@@ -13,8 +15,8 @@ pub struct Complaint {
     pub study: Digest,
     pub round: u64,
     pub context: Digest,
-    pub holder_index: u32,
-    pub ring_index: u32,
+    pub holder_index: HolderIndex,
+    pub ring_index: RingIndex,
     /// Lets anyone try the ciphertext. `None` if the dealer's ephemeral key may be another's.
     pub disclosure: Option<Disclosure>,
 }
@@ -52,7 +54,7 @@ pub struct WrongSecret {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DealtShare {
-    pub holder_index: u32,
+    pub holder_index: HolderIndex,
     pub share: Share,
     pub holder: ShareKey,
     pub delivery: Delivery,
@@ -64,7 +66,7 @@ impl Exhibit {
     }
 
     /// Whether a holder that took this holder index in this context can have accepted no other ciphertext from this dealer.
-    fn is_traced(&self, context: Digest, holder_index: u32) -> bool {
+    fn is_traced(&self, context: Digest, holder_index: HolderIndex) -> bool {
         self.context.digest() == context
             && self.dealer.is_in(&self.context.cohort, self.context.ring.size())
             && self.dealing().body.terms.delivers(holder_index, &self.holder, &self.delivery)
@@ -74,7 +76,7 @@ impl Exhibit {
 impl WrongShare {
     pub(crate) fn convicts(&self, holder: &Membership) -> bool {
         let (Ok(release), exhibit) = (self.release.verify(&holder.key), &self.exhibit) else { return false };
-        let Some(Some(share)) = release.shares.get(exhibit.dealer.ring_index as usize) else { return false };
+        let Some(Some(share)) = release.shares.get(exhibit.dealer.ring_index) else { return false };
         let binding = exhibit.dealing().body.binding();
         exhibit.is_traced(release.context, release.holder_index)
             && !exhibit.delivery.ciphertext.commits_to(
@@ -116,7 +118,7 @@ impl WrongSecret {
         let shares = self.shares.iter().map(|dealt| (dealt.holder_index, dealt.share.clone())).collect();
         let dealer = Dealer { mask_key, terms, binding, counted: self.secret != Secret::MaskKey, shares };
         self.shares.iter().all(was_dealt)
-            && !wrong_dealers(terms.threshold(), self.secret.pass(), &[dealer]).is_empty()
+            && !wrong_dealers(terms.threshold(), self.secret.pass(), &vec![dealer].into()).is_empty()
     }
 }
 

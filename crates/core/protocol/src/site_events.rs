@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
-use wardround_secagg::Delivery;
+use wardround_secagg::{ByRingIndex, Delivery};
 
 use crate::{
     Cohort, Committee, Context, Endorsement, Invitation, PendingProofs, Placement, Seal, TrainingKept,
@@ -151,5 +151,5 @@ pub struct Holding {
     pub context: Context,
     pub cohort: Arc<Cohort>,
     /// The shares dealt to this holder, by the dealer's ring index.
-    pub encrypted_shares: Vec<Delivery>,
+    pub encrypted_shares: ByRingIndex<Delivery>,
 }

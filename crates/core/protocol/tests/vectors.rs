@@ -11,7 +11,7 @@ use wardround_identity::{
 };
 use wardround_model::{DType, Layout, Tensor, UpdateLimits};
 use wardround_protocol::*;
-use wardround_secagg::{Ring, Secret, Secrets};
+use wardround_secagg::{HolderIndex, ListIndex, Ring, RingIndex, Secret, Secrets};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/vectors/messages.json");
 const ROUND: u64 = 7;
@@ -89,7 +89,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         calibration: Default::default(),
     };
     let by_ring_index =
-        || cohort.members.iter().map(|member| committee.holder_index_of(member.site()).unwrap() as usize);
+        || cohort.members.iter().map(|member| committee.holder_index_of(member.site()).unwrap().position());
     let seal = Seal { uploads: by_ring_index().map(|index| Some(sites[index].upload(&context))).collect() };
     let first = &sites[0];
     let confirmation = first.key.sign(Confirmation {
@@ -103,14 +103,14 @@ fn vectors() -> BTreeMap<&'static str, String> {
         ("rotation", hex(&rotation(&root))),
         ("charter", hex(&charter)),
         ("invitation", hex(&invitation)),
-        ("keys", hex(&committee.holders[0].keys)),
+        ("keys", hex(&committee.holders[HolderIndex(0)].keys)),
         ("dealing", hex(&deals[0].dealing)),
         ("binding", hex(&deals[0].dealing.body.binding())),
         ("context", hex(&context)),
         ("upload", hex(&first.upload(&context))),
         ("seal", hex(&seal)),
         ("confirmation", hex(&confirmation)),
-        ("complaint", hex(&first.complaint(&context, &cohort.members[1].dealing.body))),
+        ("complaint", hex(&first.complaint(&context, &cohort.members[RingIndex(1)].dealing.body))),
         ("release", hex(&first.release(&context, by_ring_index().map(|index| &deals[index])))),
     ])
 }
@@ -180,8 +180,8 @@ impl Site {
             study: context.study,
             round: ROUND,
             context: context.digest(),
-            holder_index: 0,
-            ring_index: 1,
+            holder_index: HolderIndex(0),
+            ring_index: RingIndex(1),
             disclosure,
         })
     }
@@ -192,7 +192,13 @@ impl Site {
             let (binding, terms) = (dealing.body.binding(), &dealing.body.terms);
             Some(
                 self.secrets
-                    .open(binding.as_bytes(), terms, 0, &encrypted_shares[0], Secret::SelfSeed)
+                    .open(
+                        binding.as_bytes(),
+                        terms,
+                        HolderIndex(0),
+                        &encrypted_shares[HolderIndex(0)],
+                        Secret::SelfSeed,
+                    )
                     .unwrap(),
             )
         };
@@ -200,7 +206,7 @@ impl Site {
             study: context.study,
             round: ROUND,
             context: context.digest(),
-            holder_index: 0,
+            holder_index: HolderIndex(0),
             secret: Secret::SelfSeed,
             shares: deals.map(open).collect(),
         })

@@ -9,8 +9,9 @@ use std::time::Instant;
 use rand::prelude::*;
 use rayon::prelude::*;
 use wardround_secagg::{
-    DealTerms, Dealer, Delivery, EncryptedShares, MAX_HOLDERS, Masks, Pass, Ring, Secret, Secrets, Unmasker,
-    default_colluders, retry, shares_tree, threshold,
+    ByHolderIndex, ByRingIndex, DealTerms, Dealer, Delivery, EncryptedShares, HolderIndex, MAX_HOLDERS,
+    Masks, Pass, Ring, RingIndex, Secret, Secrets, Unmasker, default_colluders, retry, shares_tree,
+    threshold,
 };
 
 const CONTEXT: [u8; 32] = [1; 32];
@@ -38,8 +39,9 @@ fn main() {
 
 /// Returns the seconds that one mask of a full-size update takes.
 fn masking() -> f64 {
-    let neighbours: Vec<_> = (1..=48).map(|ring_index| (ring_index, site(ring_index).mask_key())).collect();
-    let masks = site(0).pairwise_masks(&CONTEXT, 0, &neighbours).expect("the keys are honest");
+    let neighbours: Vec<_> =
+        (1..=48).map(|ring_index| (RingIndex(ring_index), site(ring_index).mask_key())).collect();
+    let masks = site(0).pairwise_masks(&CONTEXT, RingIndex(0), &neighbours).expect("the keys are honest");
     let mut update = vec![1; UPDATE_WORDS];
     let mask_s = best_s(|| masks.apply(0, black_box(&mut update))) / masks.len() as f64;
     println!(
@@ -60,13 +62,24 @@ fn steps() {
     report("deal to 128 holders", best_s(deal));
     report("check that terms cover it", best_s(|| terms.covers(&shares_tree(&committee, &encrypted_shares))));
     let delivery = Delivery {
-        ciphertext: encrypted_shares[0],
+        ciphertext: encrypted_shares[HolderIndex(0)],
         proof: shares_tree(&committee, &encrypted_shares).prove(0),
     };
-    report("check one ciphertext's proof", best_s(|| terms.delivers(0, &committee[0], &delivery)));
+    report(
+        "check one ciphertext's proof",
+        best_s(|| terms.delivers(HolderIndex(0), &committee[0], &delivery)),
+    );
     report(
         "open one ciphertext",
-        best_s(|| site(0).open(&BINDING, &terms, 0, &encrypted_shares[0], Secret::SelfSeed)),
+        best_s(|| {
+            site(0).open(
+                &BINDING,
+                &terms,
+                HolderIndex(0),
+                &encrypted_shares[HolderIndex(0)],
+                Secret::SelfSeed,
+            )
+        }),
     );
     report(
         "encode and decode 3,000 deals",
@@ -82,7 +95,7 @@ fn steps() {
 fn round_trip(encrypted_shares: &[EncryptedShares], bytes: &[u8]) {
     let _ = black_box((
         postcard::to_stdvec(black_box(encrypted_shares)),
-        postcard::from_bytes::<Vec<EncryptedShares>>(bytes),
+        postcard::from_bytes::<ByHolderIndex<EncryptedShares>>(bytes),
     ));
 }
 
@@ -93,7 +106,7 @@ fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
     let unmasker =
         Unmasker { context: CONTEXT, ring, threshold: cohort.threshold, first_histogram: UPDATE_WORDS };
     let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread starts");
-    let unmask = |(pass, dealers): &(Pass, Vec<Dealer>)| {
+    let unmask = |(pass, dealers): &(Pass, ByRingIndex<Dealer>)| {
         unmasker.unmask(*pass, dealers).expect("the dealers are honest")
     };
     let rebuild = || one_core.install(|| passes.iter().map(unmask).fold(Masks::default(), Masks::and));
@@ -115,7 +128,7 @@ fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
 
 struct Cohort {
     threshold: u32,
-    deals: Vec<(DealTerms, Vec<EncryptedShares>)>,
+    deals: Vec<(DealTerms, ByHolderIndex<EncryptedShares>)>,
 }
 
 impl Cohort {
@@ -128,7 +141,7 @@ impl Cohort {
         Self { threshold, deals: (0..size).into_par_iter().map(deal).collect() }
     }
 
-    fn release(&self, pass: Pass, absent: u32) -> Vec<Dealer> {
+    fn release(&self, pass: Pass, absent: u32) -> ByRingIndex<Dealer> {
         let mut counted: Vec<_> =
             (0..self.deals.len() as u32).map(|ring_index| ring_index >= absent).collect();
         counted.shuffle(&mut StdRng::seed_from_u64(1));
@@ -136,17 +149,18 @@ impl Cohort {
             .into_par_iter()
             .enumerate()
             .map(|(ring_index, counted)| self.dealer(pass, ring_index, counted))
-            .collect()
+            .collect::<Vec<_>>()
+            .into()
     }
 
     fn dealer(&self, pass: Pass, ring_index: usize, counted: bool) -> Dealer {
         let (terms, encrypted_shares) = &self.deals[ring_index];
-        let open = |(holder_index, ciphertext)| {
+        let open = |(holder_index, ciphertext): (HolderIndex, _)| {
             let share =
-                site(holder_index).open(&BINDING, terms, holder_index, ciphertext, pass.secret(counted)?);
+                site(holder_index.0).open(&BINDING, terms, holder_index, ciphertext, pass.secret(counted)?);
             Some((holder_index, share.expect("the dealer is honest")))
         };
-        let shares = (0..self.threshold).zip(encrypted_shares).filter_map(open).collect();
+        let shares = encrypted_shares.indexed().take(self.threshold as usize).filter_map(open).collect();
         Dealer {
             mask_key: site(ring_index as u32).mask_key(),
             terms: *terms,

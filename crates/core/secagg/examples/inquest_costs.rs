@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use wardround_secagg::encoding::{Calibration, Encoding, Rounding, Terms, Weights, ZeroModel};
 use wardround_secagg::inquest::{Challenge, Claim, Edge, Projector, Scope, Smallness};
-use wardround_secagg::{End, Secrets};
+use wardround_secagg::{End, RingIndex, Secrets};
 
 const CONTEXT: [u8; 32] = [1; 32];
 
@@ -20,11 +20,12 @@ fn main() {
         .unwrap()
         .words;
     let secrets = |ring_index: u32| Secrets::from_seed([ring_index as u8; 32]);
-    let keys: Vec<_> = (1..=48).map(|ring_index| (ring_index, secrets(ring_index).mask_key())).collect();
+    let keys: Vec<_> =
+        (1..=48).map(|ring_index| (RingIndex(ring_index), secrets(ring_index).mask_key())).collect();
     let (own, (counted, absent)) = (secrets(0), keys.split_at(32));
     let masks_with = |neighbours| {
-        let pairwise = own.pairwise_masks(&CONTEXT, 0, neighbours).unwrap();
-        pairwise.and(own.own_masks(&CONTEXT, 0, encoding.histogram_words().start))
+        let pairwise = own.pairwise_masks(&CONTEXT, RingIndex(0), neighbours).unwrap();
+        pairwise.and(own.own_masks(&CONTEXT, RingIndex(0), encoding.histogram_words().start))
     };
     let masks = masks_with(&keys);
     timed("site, every round: mask the update", || masks.apply(0, black_box(&mut words.clone())));
@@ -40,7 +41,8 @@ fn main() {
         );
         let probe = projector.probe(Scope { histograms: Default::default(), update });
         let residue = timed("leader and site: one residue", || probe.residue(&upload, &cancel));
-        let edge = |&(ring_index, key)| own.edge(&CONTEXT, &probe, 0, End { ring_index, key }).unwrap();
+        let edge =
+            |&(ring_index, key)| own.edge(&CONTEXT, &probe, RingIndex(0), End { ring_index, key }).unwrap();
         let edges: Vec<_> = timed("site: project its edges", || counted.iter().map(edge).collect());
         let commitments: Vec<_> =
             timed("site: commit to them", || edges.iter().map(Edge::commitments).collect());

@@ -4,7 +4,10 @@ use curve25519_dalek::Scalar;
 use zeroize::Zeroizing;
 
 use crate::kdf::Label;
-use crate::{DealTerms, EncryptedShares, MAX_HOLDERS, Secret, Share, ShareKey, shamir, shares_tree};
+use crate::{
+    ByHolderIndex, DealTerms, EncryptedShares, HolderIndex, ListIndex, MAX_HOLDERS, Secret, Share, ShareKey,
+    shamir, shares_tree,
+};
 
 /// Why a site cannot deal to a committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,10 +21,8 @@ pub enum DealError {
     )]
     BadThreshold { threshold: u32, holders: usize },
     /// A holder's key fails [`ShareKey::is_valid`].
-    #[error(
-        "the holder in holder index {holder_index} has an invalid share key; choose a committee without it"
-    )]
-    InvalidShareKey { holder_index: u32 },
+    #[error("holder {holder_index} has an invalid share key; choose a committee without it")]
+    InvalidShareKey { holder_index: HolderIndex },
 }
 
 /// A committee that has been checked, and the randomness for dealing to it.
@@ -52,7 +53,10 @@ impl<'a> Dealing<'a> {
     }
 
     /// `secrets` is indexed by [`Secret`].
-    pub(crate) fn deal(&self, secrets: [&Scalar; 3]) -> Result<(DealTerms, Vec<EncryptedShares>), DealError> {
+    pub(crate) fn deal(
+        &self,
+        secrets: [&Scalar; 3],
+    ) -> Result<(DealTerms, ByHolderIndex<EncryptedShares>), DealError> {
         let ephemeral = Label::EphemeralKey.scalar(&[&*self.randomness]);
         let encrypted_shares = self.encrypted_shares(&ephemeral, secrets)?;
         let tree = shares_tree(self.holders, &encrypted_shares);
@@ -63,14 +67,13 @@ impl<'a> Dealing<'a> {
         &self,
         ephemeral: &Scalar,
         secrets: [&Scalar; 3],
-    ) -> Result<Vec<EncryptedShares>, DealError> {
+    ) -> Result<ByHolderIndex<EncryptedShares>, DealError> {
         let by_secret = Secret::ALL.map(|which| self.split(which, secrets[which as usize]));
-        (0..)
+        HolderIndex::all()
             .zip(self.holders)
             .map(|(holder_index, holder)| {
-                let shares = by_secret
-                    .each_ref()
-                    .map(|by_holder_index| by_holder_index[holder_index as usize].clone());
+                let shares =
+                    by_secret.each_ref().map(|by_holder_index| by_holder_index[holder_index].clone());
                 let holder = holder.point().ok_or(DealError::InvalidShareKey { holder_index })?;
                 let agreed = Zeroizing::new((holder * ephemeral).compress());
                 Ok(EncryptedShares::pack(self.binding, holder_index, &agreed, &shares))
@@ -78,8 +81,8 @@ impl<'a> Dealing<'a> {
             .collect()
     }
 
-    fn split(&self, which: Secret, secret: &Scalar) -> Vec<Share> {
+    fn split(&self, which: Secret, secret: &Scalar) -> ByHolderIndex<Share> {
         let coefficients = Label::Polynomial.stream(&[&*self.randomness, &[which as u8]]);
-        shamir::split(secret, self.threshold as usize, self.holders.len(), coefficients)
+        shamir::split(secret, self.threshold as usize, self.holders.len(), coefficients).into()
     }
 }

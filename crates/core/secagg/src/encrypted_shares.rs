@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::kdf::Label;
-use crate::{Secret, Share};
+use crate::{HolderIndex, Secret, Share};
 
 /// One holder's three shares of one dealer's secrets, which only that holder can open.
 ///
@@ -53,14 +53,20 @@ impl EncryptedShares {
     }
 
     /// Whether the dealer gave `holder_index` this share. If not, the holder who released it is at fault.
-    pub fn commits_to(&self, binding: &[u8; 32], holder_index: u32, which: Secret, share: &Share) -> bool {
+    pub fn commits_to(
+        &self,
+        binding: &[u8; 32],
+        holder_index: HolderIndex,
+        which: Secret,
+        share: &Share,
+    ) -> bool {
         self.0.as_chunks().0[which as usize] == commitment(binding, holder_index, which, share)
     }
 
     /// `shares` is indexed by [`Secret`]; `agreed` is the Diffie-Hellman point of dealer and holder.
     pub(crate) fn pack(
         binding: &[u8; 32],
-        holder_index: u32,
+        holder_index: HolderIndex,
         agreed: &CompressedRistretto,
         shares: &[Share; 3],
     ) -> Self {
@@ -80,7 +86,7 @@ impl EncryptedShares {
     pub(crate) fn open(
         &self,
         binding: &[u8; 32],
-        holder_index: u32,
+        holder_index: HolderIndex,
         agreed: &CompressedRistretto,
     ) -> Result<[Share; 3], OpenError> {
         let (aad, msg) = self.0.split_at(HEADER_BYTES);
@@ -102,11 +108,16 @@ impl fmt::Debug for EncryptedShares {
     }
 }
 
-fn commitment(binding: &[u8; 32], holder_index: u32, which: Secret, share: &Share) -> [u8; COMMITMENT_BYTES] {
+fn commitment(
+    binding: &[u8; 32],
+    holder_index: HolderIndex,
+    which: Secret,
+    share: &Share,
+) -> [u8; COMMITMENT_BYTES] {
     Label::ShareCommitment.bytes(&[binding, &holder_index.to_le_bytes(), &[which as u8], share.as_bytes()])
 }
 
-fn cipher(binding: &[u8; 32], holder_index: u32, agreed: &CompressedRistretto) -> Aes256Gcm {
+fn cipher(binding: &[u8; 32], holder_index: HolderIndex, agreed: &CompressedRistretto) -> Aes256Gcm {
     let key = Zeroizing::new(Label::SharesKey.bytes::<32>(&[
         binding,
         &holder_index.to_le_bytes(),

@@ -9,9 +9,9 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use crate::MaskKey;
 use crate::expand::{Sign, expand};
 use crate::kdf::Label;
+use crate::{MaskKey, RingIndex};
 
 /// A list of masks, each to be added to a range of words or subtracted from it.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -19,10 +19,10 @@ pub struct Masks(pub(crate) Vec<Mask>);
 
 /// A site on the ring has a key with which no mask can be agreed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the site at place {ring_index} has an invalid mask key; form a cohort without it")]
+#[error("the site at ring index {ring_index} has an invalid mask key; form a cohort without it")]
 pub struct InvalidMaskKey {
     /// The site at fault.
-    pub ring_index: u32,
+    pub ring_index: RingIndex,
 }
 
 impl Masks {
@@ -92,7 +92,7 @@ const ALL_WORDS: Range<usize> = 0..usize::MAX;
 /// One end of an edge of the ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct End {
-    pub ring_index: u32,
+    pub ring_index: RingIndex,
     pub key: MaskKey,
 }
 
@@ -100,7 +100,7 @@ impl Mask {
     /// The self mask of the site at `ring_index`, which covers all words but the size histograms.
     pub(crate) fn own(
         context: &[u8; 32],
-        ring_index: u32,
+        ring_index: RingIndex,
         self_seed: &Scalar,
         first_histogram: usize,
     ) -> Self {
@@ -111,7 +111,7 @@ impl Mask {
     /// The histogram mask of the site at `ring_index`, which covers the size histograms.
     pub(crate) fn histogram(
         context: &[u8; 32],
-        ring_index: u32,
+        ring_index: RingIndex,
         histogram_seed: &Scalar,
         first_histogram: usize,
     ) -> Self {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::RingIndex;
 use crate::sizing;
 
 /// The mask graph: `size` places on a circle, each joined to those within `reach` on either side.
@@ -37,6 +38,11 @@ impl Ring {
         self.size
     }
 
+    /// Every ring index, in ascending order.
+    pub fn indices(self) -> impl Iterator<Item = RingIndex> + Clone + use<> {
+        (0..self.size).map(RingIndex)
+    }
+
     /// How many neighbours each place has.
     pub fn degree(self) -> u32 {
         if self.is_complete() { self.size.saturating_sub(1) } else { 2 * self.reach }
@@ -48,10 +54,10 @@ impl Ring {
     }
 
     /// The places that `ring_index` masks with, in ascending order; none if it is not on the ring.
-    pub fn neighbours(self, ring_index: u32) -> impl Iterator<Item = u32> + use<> {
+    pub fn neighbours(self, ring_index: RingIndex) -> impl Iterator<Item = RingIndex> + use<> {
         let (size, centre, reach) = (u64::from(self.size), u64::from(ring_index), u64::from(self.reach));
         // An arc around the place, which may run past the last place and on from the first.
-        let (start, end) = if ring_index >= self.size {
+        let (start, end) = if ring_index.0 >= self.size {
             (0, 0)
         } else if self.is_complete() {
             (0, size)
@@ -61,7 +67,7 @@ impl Ring {
         };
         (0..end.saturating_sub(size))
             .chain(start..end.min(size))
-            .map(|other| other as u32)
+            .map(|other| RingIndex(other as u32))
             .filter(move |&other| other != ring_index)
     }
 
@@ -69,7 +75,7 @@ impl Ring {
     ///
     /// Cutting a ring takes two such gaps, so no colluders can then split the honest counted sites and learn the
     /// sum of a part. The complete graph cannot be cut, and only needs more counted sites than colluders.
-    /// `counted` is indexed by ring index; the rule fails if it has another length.
+    /// `counted` is in ring order; the rule fails if it has another length.
     pub fn window_rule_holds(self, counted: &[bool], colluders: u32) -> bool {
         if counted.len() != self.size as usize {
             return false;

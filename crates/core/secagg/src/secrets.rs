@@ -12,8 +12,8 @@ use crate::kdf::Label;
 use crate::masks::{End, Mask};
 use crate::proof::Purpose;
 use crate::{
-    DealError, DealTerms, Disclosure, EncryptedShares, InvalidMaskKey, KeyProof, MaskKey, Masks, OpenError,
-    Secret, Share, ShareKey,
+    ByHolderIndex, DealError, DealTerms, Disclosure, EncryptedShares, HolderIndex, InvalidMaskKey, KeyProof,
+    MaskKey, Masks, OpenError, RingIndex, Secret, Share, ShareKey,
 };
 
 /// One site's secrets for one round. All follow from one seed, so a site that stores it survives a reboot.
@@ -58,7 +58,7 @@ impl Secrets {
         binding: &[u8; 32],
         holders: &[ShareKey],
         threshold: u32,
-    ) -> Result<(DealTerms, Vec<EncryptedShares>), DealError> {
+    ) -> Result<(DealTerms, ByHolderIndex<EncryptedShares>), DealError> {
         Dealing::new(&self.seed, binding, holders, threshold)?.deal([
             &self.self_seed(),
             &self.mask_secret(),
@@ -72,7 +72,7 @@ impl Secrets {
         &self,
         binding: &[u8; 32],
         terms: &DealTerms,
-        holder_index: u32,
+        holder_index: HolderIndex,
         ciphertext: &EncryptedShares,
     ) -> Result<[Share; 3], OpenError> {
         let ephemeral = terms.ephemeral_key.point().ok_or(OpenError::Unreadable)?;
@@ -84,7 +84,7 @@ impl Secrets {
         &self,
         binding: &[u8; 32],
         terms: &DealTerms,
-        holder_index: u32,
+        holder_index: HolderIndex,
         ciphertext: &EncryptedShares,
         which: Secret,
     ) -> Result<Share, OpenError> {
@@ -108,8 +108,8 @@ impl Secrets {
     pub fn pairwise_masks(
         &self,
         context: &[u8; 32],
-        ring_index: u32,
-        neighbours: &[(u32, MaskKey)],
+        ring_index: RingIndex,
+        neighbours: &[(RingIndex, MaskKey)],
     ) -> Result<Masks, InvalidMaskKey> {
         let (secret, own) = (self.mask_secret(), End { ring_index, key: self.mask_key() });
         let pairwise = neighbours
@@ -120,7 +120,7 @@ impl Secrets {
 
     /// The masks that the site adds beside the [pairwise](Self::pairwise_masks) ones: the self mask on the words before
     /// `first_histogram`, and the histogram mask on the rest.
-    pub fn own_masks(&self, context: &[u8; 32], ring_index: u32, first_histogram: usize) -> Masks {
+    pub fn own_masks(&self, context: &[u8; 32], ring_index: RingIndex, first_histogram: usize) -> Masks {
         Masks(vec![
             Mask::own(context, ring_index, &self.self_seed(), first_histogram),
             Mask::histogram(context, ring_index, &self.histogram_seed(), first_histogram),
@@ -132,7 +132,7 @@ impl Secrets {
         &self,
         context: &[u8; 32],
         probe: &Probe,
-        ring_index: u32,
+        ring_index: RingIndex,
         other: End,
     ) -> Result<Edge, InvalidMaskKey> {
         let mask =

@@ -1,4 +1,4 @@
-//! Shamir sharing over the scalars of Curve25519. The holder in holder index `s` gets the polynomial's value at `s + 1`.
+//! Shamir sharing over the scalars of Curve25519. The holder with index `s` gets the polynomial's value at `s + 1`.
 
 use std::convert::Infallible;
 use std::fmt;
@@ -8,6 +8,8 @@ use rand_core::{TryCryptoRng, TryRng};
 use serde::{Deserialize, Serialize};
 use vsss_rs::{IdentifierPrimeField, PrimeFieldShare};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+
+use crate::HolderIndex;
 
 /// One holder's share of one secret.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
@@ -63,7 +65,7 @@ pub(crate) struct Weights(Vec<Scalar>);
 
 impl Weights {
     /// The holder indices must be distinct.
-    pub(crate) fn of(holder_indices: &[u32]) -> Self {
+    pub(crate) fn of(holder_indices: &[HolderIndex]) -> Self {
         let xs: Vec<_> =
             holder_indices.iter().map(|&holder_index| Scalar::from(u64::from(holder_index) + 1)).collect();
         let product: Scalar = xs.iter().product();

@@ -6,7 +6,7 @@ use wardround_merkle::{Hash, Tree, verify_inclusion};
 
 use crate::kdf::Label;
 use crate::proof::Purpose;
-use crate::{Disclosure, EncryptedShares, KeyProof, Secret, ShareKey};
+use crate::{Disclosure, EncryptedShares, HolderIndex, KeyProof, Secret, ShareKey};
 
 /// The small public part of a deal, which the dealer signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ impl DealTerms {
     }
 
     /// Whether this is the one ciphertext that the dealer made for `holder_index`, and `holder` the key that it made it for.
-    pub fn delivers(&self, holder_index: u32, holder: &ShareKey, delivery: &Delivery) -> bool {
+    pub fn delivers(&self, holder_index: HolderIndex, holder: &ShareKey, delivery: &Delivery) -> bool {
         let (leaf, size) = (leaf(holder, &delivery.ciphertext), self.holders.into());
         verify_inclusion(&leaf, holder_index.into(), size, &delivery.proof, &self.shares_root)
     }
@@ -64,7 +64,7 @@ impl DealTerms {
     pub fn judge(
         &self,
         binding: &[u8; 32],
-        holder_index: u32,
+        holder_index: HolderIndex,
         holder: &ShareKey,
         ciphertext: &EncryptedShares,
         disclosure: Option<&Disclosure>,

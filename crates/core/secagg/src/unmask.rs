@@ -7,7 +7,9 @@ use rayon::prelude::*;
 
 use crate::masks::{End, Mask};
 use crate::shamir::Weights;
-use crate::{DealTerms, InvalidMaskKey, MaskKey, Masks, Pass, Ring, Secret, Share};
+use crate::{
+    ByRingIndex, DealTerms, HolderIndex, InvalidMaskKey, MaskKey, Masks, Pass, Ring, RingIndex, Secret, Share,
+};
 
 /// What unmasking needs to know of a round, besides the shares.
 #[derive(Clone, Copy, Debug)]
@@ -35,25 +37,25 @@ pub struct Dealer {
     ///
     /// Pass only those that [`EncryptedShares::commits_to`](crate::EncryptedShares::commits_to) accepts, or a holder's lie is
     /// blamed on the dealer.
-    pub shares: Vec<(u32, Share)>,
+    pub shares: Vec<(HolderIndex, Share)>,
 }
 
 /// Why the sum cannot be unmasked. If several sites are at fault, it names the same one every time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnmaskError {
     /// The caller did not pass one dealer for each ring index.
-    #[error("got {dealers} dealers for a ring of {ring_indices} places; pass one for each place, in order")]
+    #[error("got {dealers} dealers for a ring of {ring_indices} sites; pass one for each site, in order")]
     WrongCohortSize { dealers: usize, ring_indices: u32 },
     /// A secret that is needed has too few shares so far.
     #[error(
-        "the site at place {ring_index} has {shares} of the {threshold} shares needed; wait for more holders"
+        "the site at ring index {ring_index} has {shares} of the {threshold} shares needed; wait for more holders"
     )]
-    TooFewShares { ring_index: u32, shares: usize, threshold: u32 },
+    TooFewShares { ring_index: RingIndex, shares: usize, threshold: u32 },
     /// The dealer's shares are not of the secret that it committed to.
     #[error(
-        "the site at place {ring_index} dealt shares of a wrong secret; abort the round and shut that site out"
+        "the site at ring index {ring_index} dealt shares of a wrong secret; abort the round and shut that site out"
     )]
-    WrongSecret { ring_index: u32 },
+    WrongSecret { ring_index: RingIndex },
     /// A counted site's key fails [`MaskKey::is_valid`].
     #[error(transparent)]
     InvalidMaskKey(#[from] InvalidMaskKey),
@@ -65,13 +67,17 @@ impl Unmasker {
     ///
     /// `dealers` lists the whole cohort by ring index. An absent site with no counted neighbour left nothing in the sum,
     /// and needs no shares.
-    pub fn unmask(&self, pass: Pass, dealers: &[Dealer]) -> Result<Masks, UnmaskError> {
+    pub fn unmask(&self, pass: Pass, dealers: &ByRingIndex<Dealer>) -> Result<Masks, UnmaskError> {
         Ok(self.unmask_each(pass, dealers)?.into_iter().fold(Masks::default(), Masks::and))
     }
 
     /// The same masks, by the ring index whose upload holds what they cancel. The first pass cancels masks with absent sites
     /// on all words, so use [`Masks::within`] to have the size histograms alone.
-    pub fn unmask_each(&self, pass: Pass, dealers: &[Dealer]) -> Result<Vec<Masks>, UnmaskError> {
+    pub fn unmask_each(
+        &self,
+        pass: Pass,
+        dealers: &ByRingIndex<Dealer>,
+    ) -> Result<ByRingIndex<Masks>, UnmaskError> {
         if dealers.len() != self.ring.size() as usize {
             return Err(UnmaskError::WrongCohortSize {
                 dealers: dealers.len(),
@@ -79,7 +85,9 @@ impl Unmasker {
             });
         }
         let cohort = Cohort { round: self, dealers };
-        let quorums: Vec<_> = (0..self.ring.size())
+        let quorums: Vec<_> = self
+            .ring
+            .indices()
             .filter(|&ring_index| cohort.left_masks(ring_index))
             .filter_map(|ring_index| Some((ring_index, pass.secret(cohort.dealer(ring_index).counted)?)))
             .map(|(ring_index, which)| {
@@ -98,18 +106,16 @@ impl Unmasker {
                 cohort.cancel(quorum.ring_index, *which, &secret)
             })
             .collect();
-        let mut by_ring_index = vec![Masks::default(); dealers.len()];
+        let mut by_ring_index = ByRingIndex::from(vec![Masks::default(); dealers.len()]);
         for cancelling in masks {
-            cancelling?
-                .into_iter()
-                .for_each(|(ring_index, mask)| by_ring_index[ring_index as usize].0.push(mask));
+            cancelling?.into_iter().for_each(|(ring_index, mask)| by_ring_index[ring_index].0.push(mask));
         }
         Ok(by_ring_index)
     }
 }
 
 /// The index of each dealer whose `threshold` lowest holder indices give another secret than the one that it committed to.
-pub fn wrong_dealers(threshold: u32, pass: Pass, dealers: &[Dealer]) -> Vec<u32> {
+pub fn wrong_dealers(threshold: u32, pass: Pass, dealers: &ByRingIndex<Dealer>) -> Vec<RingIndex> {
     let mut weights = BTreeMap::new();
     let mut is_wrong = |ring_index, dealer: &Dealer| {
         let Some(which) = pass.secret(dealer.counted) else { return false };
@@ -122,8 +128,8 @@ pub fn wrong_dealers(threshold: u32, pass: Pass, dealers: &[Dealer]) -> Vec<u32>
             },
         )
     };
-    (0..)
-        .zip(dealers)
+    dealers
+        .indexed()
         .filter(|(ring_index, dealer)| is_wrong(*ring_index, dealer))
         .map(|(ring_index, _)| ring_index)
         .collect()
@@ -140,14 +146,14 @@ impl Dealer {
 
 /// The shares from which one dealer's secret is rebuilt.
 struct Quorum<'a> {
-    ring_index: u32,
-    holder_indices: Vec<u32>,
+    ring_index: RingIndex,
+    holder_indices: Vec<HolderIndex>,
     shares: Vec<&'a Share>,
 }
 
 impl<'a> Quorum<'a> {
     /// Takes the lowest holder indices, so that as many dealers as possible use the same weights.
-    fn choose(ring_index: u32, dealer: &'a Dealer, threshold: u32) -> Result<Self, UnmaskError> {
+    fn choose(ring_index: RingIndex, dealer: &'a Dealer, threshold: u32) -> Result<Self, UnmaskError> {
         let by_holder_index: BTreeMap<_, _> =
             dealer.shares.iter().map(|(holder_index, share)| (*holder_index, share)).collect();
         if by_holder_index.len() < threshold as usize {
@@ -160,21 +166,21 @@ impl<'a> Quorum<'a> {
 
 struct Cohort<'a> {
     round: &'a Unmasker,
-    dealers: &'a [Dealer],
+    dealers: &'a ByRingIndex<Dealer>,
 }
 
 impl Cohort<'_> {
-    fn left_masks(&self, ring_index: u32) -> bool {
+    fn left_masks(&self, ring_index: RingIndex) -> bool {
         self.dealer(ring_index).counted || self.counted_neighbours(ring_index).next().is_some()
     }
 
     /// Checks a rebuilt secret, and returns the masks that cancel what it left in each counted upload.
     fn cancel(
         &self,
-        ring_index: u32,
+        ring_index: RingIndex,
         which: Secret,
         secret: &Scalar,
-    ) -> Result<Vec<(u32, Mask)>, UnmaskError> {
+    ) -> Result<Vec<(RingIndex, Mask)>, UnmaskError> {
         let Unmasker { ref context, first_histogram, .. } = *self.round;
         if !self.dealer(ring_index).committed_to(which, secret) {
             return Err(UnmaskError::WrongSecret { ring_index });
@@ -198,15 +204,15 @@ impl Cohort<'_> {
         }
     }
 
-    fn counted_neighbours(&self, ring_index: u32) -> impl Iterator<Item = u32> {
+    fn counted_neighbours(&self, ring_index: RingIndex) -> impl Iterator<Item = RingIndex> {
         self.round.ring.neighbours(ring_index).filter(|&other| self.dealer(other).counted)
     }
 
-    fn end(&self, ring_index: u32) -> End {
+    fn end(&self, ring_index: RingIndex) -> End {
         End { ring_index, key: self.dealer(ring_index).mask_key }
     }
 
-    fn dealer(&self, ring_index: u32) -> &Dealer {
-        &self.dealers[ring_index as usize]
+    fn dealer(&self, ring_index: RingIndex) -> &Dealer {
+        &self.dealers[ring_index]
     }
 }

@@ -1,7 +1,7 @@
 //! The ring and its window rule, against brute force.
 
 use rand::prelude::*;
-use wardround_secagg::Ring;
+use wardround_secagg::{Ring, RingIndex};
 
 /// Every ring of up to `largest` places, with its reach.
 fn small_rings(largest: u32) -> impl Iterator<Item = (Ring, u32)> {
@@ -16,8 +16,8 @@ fn is_connected(ring: Ring, set: u32) -> bool {
     let grow = |reached: u32, _| {
         let ring_indices = (0..ring.size()).filter(|ring_index| reached >> ring_index & 1 == 1);
         ring_indices
-            .flat_map(|ring_index| ring.neighbours(ring_index))
-            .fold(reached, |reached, next| reached | (1 << next & set))
+            .flat_map(|ring_index| ring.neighbours(RingIndex(ring_index)))
+            .fold(reached, |reached, next| reached | (1 << next.0 & set))
     };
     (0..ring.size()).fold(set & set.wrapping_neg(), grow) == set
 }
@@ -77,12 +77,14 @@ fn neighbours_are_the_ring_indices_within_reach_in_ascending_order() {
         for ring_index in 0..ring.size() {
             let distance =
                 |other: u32| other.abs_diff(ring_index).min(ring.size() - other.abs_diff(ring_index));
-            let near: Vec<_> =
-                (0..ring.size()).filter(|&other| (1..=reach).contains(&distance(other))).collect();
-            assert_eq!(ring.neighbours(ring_index).collect::<Vec<_>>(), near);
+            let near: Vec<_> = (0..ring.size())
+                .filter(|&other| (1..=reach).contains(&distance(other)))
+                .map(RingIndex)
+                .collect();
+            assert_eq!(ring.neighbours(RingIndex(ring_index)).collect::<Vec<_>>(), near);
             assert_eq!(ring.degree() as usize, near.len());
         }
-        assert_eq!(ring.neighbours(ring.size()).count(), 0);
+        assert_eq!(ring.neighbours(RingIndex(ring.size())).count(), 0);
     }
 }
 
@@ -120,7 +122,7 @@ fn no_numbers_from_outside_cause_a_panic() {
         assert_eq!(Ring::for_cohort(a, b, c).size(), a);
         let ring: Ring = postcard::from_bytes(&postcard::to_stdvec(&(a, b)).unwrap()).unwrap();
         assert!(ring.degree() <= a);
-        assert!(ring.neighbours(c).take(10).all(|ring_index| ring_index < a && ring_index != c));
+        assert!(ring.neighbours(RingIndex(c)).take(10).all(|RingIndex(other)| other < a && other != c));
         assert!(!ring.window_rule_holds(&vec![true; a.min(7) as usize], c) || c < a);
     }
 }

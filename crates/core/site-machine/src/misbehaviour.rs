@@ -4,6 +4,7 @@ use serde::Serialize;
 use wardround_identity::Name;
 use wardround_protocol::privacy::BadPrivacy;
 use wardround_protocol::{ForbiddenChange, Version};
+use wardround_secagg::{HolderIndex, RingIndex};
 
 /// Exactly how the coordinator broke the protocol. No crash, delay or lost message can cause any of these.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize)]
@@ -81,14 +82,14 @@ pub enum Misbehaviour {
     #[error("{site} dealt to another committee")]
     DealtElsewhere { site: Name },
 
-    #[error("it gave this site the place of {site}")]
+    #[error("it gave this site the ring index of {site}")]
     WrongRingIndex { site: Name },
     #[error("the neighbours are not those of this site's place on the ring")]
     WrongNeighbours,
-    #[error("place {ring_index} is not proved to be in the cohort")]
-    NotInCohort { ring_index: u32 },
-    #[error("the neighbour at place {ring_index} has an invalid mask key")]
-    InvalidMaskKey { ring_index: u32 },
+    #[error("ring index {ring_index} is not proved to be in the cohort")]
+    NotInCohort { ring_index: RingIndex },
+    #[error("the neighbour at ring index {ring_index} has an invalid mask key")]
+    InvalidMaskKey { ring_index: RingIndex },
 
     #[error("it asked this site to hold shares without a holder index on the committee")]
     NotAHolder,
@@ -111,8 +112,8 @@ pub enum Misbehaviour {
     SecondSeal,
     #[error("it asked for shares on the word of {signed} distinct holders, and needs {threshold}")]
     TooFewConfirmations { signed: usize, threshold: u32 },
-    #[error("the holder in holder index {holder_index} did not confirm this set")]
-    ForgedConfirmation { holder_index: u32 },
+    #[error("holder {holder_index} did not confirm this set")]
+    ForgedConfirmation { holder_index: HolderIndex },
 
     #[error("it summoned this site to an inquest on a set that does not count it")]
     NotCounted,
@@ -123,9 +124,9 @@ pub enum Misbehaviour {
     #[error("it asked about a histogram row that uploads do not have")]
     NoSuchRow,
     #[error(
-        "it asked for the mask with place {ring_index}, which has signed nothing that contradicts this site"
+        "it asked for the mask with ring index {ring_index}, which has signed nothing that contradicts this site"
     )]
-    FalseDispute { ring_index: u32 },
+    FalseDispute { ring_index: RingIndex },
 }
 
 impl Misbehaviour {

@@ -2,7 +2,7 @@
 
 use wardround_protocol::{Context, Placed, Placement};
 use wardround_secagg::encoding::UploadFormat;
-use wardround_secagg::{Masks, Secrets};
+use wardround_secagg::{Masks, RingIndex, Secrets};
 
 use super::memory::WriteAheadRecord;
 use super::misbehaviour::{SitOut, require};
@@ -11,7 +11,7 @@ use super::{Identity, Misbehaviour};
 
 /// A site's ring index, with the masks that it has agreed with its real neighbours.
 pub(super) struct CheckedRingIndex {
-    ring_index: u32,
+    ring_index: RingIndex,
     pairwise: Masks,
 }
 

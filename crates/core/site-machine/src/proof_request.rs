@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use wardround_identity::{Digest, Signed};
 use wardround_protocol::{Confirmation, Cursor, PendingProofs, Placed, ProofRequest, Question, Stage};
-use wardround_secagg::Secrets;
 use wardround_secagg::inquest::{Claim, Projection};
+use wardround_secagg::{RingIndex, Secrets};
 
 use super::memory::{Case, Cases, only};
 use super::misbehaviour::require;
@@ -26,7 +26,7 @@ pub(super) struct Witness {
     pub upload: Option<(u64, Bytes)>,
     /// The proofs given so far. Each is a round with the ring index whose edge was opened, or with `None` for the
     /// answer.
-    given: BTreeSet<(u64, Option<u32>)>,
+    given: BTreeSet<(u64, Option<RingIndex>)>,
 }
 
 /// The most rounds for which a site keeps what an inquest needs. An honest coordinator lists fewer.
@@ -87,7 +87,7 @@ impl Witness {
             (context.study, context.round, proof_request.challenge, proof_request.scope);
         require(scope.fits(case.shape), Misbehaviour::NoSuchRow)?;
         let question = Question { study, round, context: case.context, challenge, shape: case.shape, scope };
-        let is_counted = |placed: &&Placed| proof_request.seal.counted[placed.ring_index as usize];
+        let is_counted = |placed: &&Placed| proof_request.seal.counted[placed.ring_index];
         let (counted, absent): (Vec<_>, Vec<_>) =
             proof_request.placement.neighbours.iter().partition(is_counted);
 
@@ -142,7 +142,7 @@ fn residue_of(
     upload: &[u8],
     question: &Question,
     secrets: &Secrets,
-    ring_index: u32,
+    ring_index: RingIndex,
     absent: &[&Placed],
 ) -> Result<Projection, Misbehaviour> {
     let absent: Vec<_> = absent.iter().map(|other| (other.ring_index, other.end().key)).collect();
@@ -186,10 +186,10 @@ fn check(me: &Identity, case: &Case, proof_request: &ProofRequest) -> Result<(),
     require(signed >= threshold as usize, Misbehaviour::TooFewConfirmations { signed, threshold })?;
     for (holder_index, signature) in by_holder_index {
         let (holder, signed) =
-            (committee.holders.get(holder_index as usize), Signed { body: confirmation.clone(), signature });
+            (committee.holders.get(holder_index), Signed { body: confirmation.clone(), signature });
         let is_genuine = holder.is_some_and(|holder| signed.verify(&holder.membership.body.key).is_ok());
         require(is_genuine, Misbehaviour::ForgedConfirmation { holder_index })?;
     }
     require(seal.counted.len() == context.ring.size() as usize, Misbehaviour::SealSize)?;
-    require(seal.counted[own.ring_index as usize], Misbehaviour::NotCounted)
+    require(seal.counted[own.ring_index], Misbehaviour::NotCounted)
 }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_protocol::{Committee, Dealing, Event, Holding};
-use wardround_secagg::Secret;
+use wardround_secagg::{HolderIndex, RingIndex, Secret};
 
 use super::pool::Pool;
 use super::{Finding, ensure};
@@ -19,8 +19,8 @@ struct Adversary<'a> {
     pool: &'a Pool,
     holding: &'a Holding,
     /// The colluders hold these, and can open all shares in each of their encrypted shares.
-    holder_indices: BTreeSet<u32>,
-    ring_indices: BTreeSet<u32>,
+    holder_indices: BTreeSet<HolderIndex>,
+    ring_indices: BTreeSet<RingIndex>,
     threshold: usize,
 }
 
@@ -38,7 +38,10 @@ pub fn check(env: &Env) -> Finding {
         for colluders in (0..everyone).filter(|set| set.count_ones() == env.plan.colluders) {
             let adversary = Adversary::new(colluders, &pool, committee, holding, env);
             for seed in [Secret::SelfSeed, Secret::HistogramSeed] {
-                for group in (0..holding.context.ring.size())
+                for group in holding
+                    .context
+                    .ring
+                    .indices()
                     .filter_map(|ring_index| adversary.bare_group(ring_index, seed))
                 {
                     ensure!(
@@ -74,33 +77,33 @@ impl<'a> Adversary<'a> {
     fn new(colluders: u32, pool: &'a Pool, committee: &Committee, holding: &'a Holding, env: &Env) -> Self {
         let sites = env.cast.hospitals.iter().enumerate().filter(|(number, _)| colluders >> number & 1 == 1);
         let names: Vec<_> = sites.map(|(_, hospital)| &hospital.name).collect();
-        let members = (0..).zip(&holding.cohort.members);
         Self {
             pool,
             holding,
             holder_indices: names.iter().filter_map(|name| committee.holder_index_of(name)).collect(),
-            ring_indices: members
-                .filter(|(_, member)| names.contains(&member.site()))
-                .map(|(ring_index, _)| ring_index)
+            ring_indices: holding
+                .cohort
+                .members
+                .indices_where(|member| names.contains(&member.site()))
                 .collect(),
             threshold: (committee.holders.len() + env.plan.colluders as usize) / 2 + 1,
         }
     }
 
-    fn knows(&self, ring_index: u32, secret: Secret) -> bool {
+    fn knows(&self, ring_index: RingIndex, secret: Secret) -> bool {
         self.ring_indices.contains(&ring_index)
             || self.pool.holder_indices(ring_index, secret).union(&self.holder_indices).count()
                 >= self.threshold
     }
 
     /// The honest sites that are tied to this one, if every mask can be taken off their sum where `seed` masks it.
-    fn bare_group(&self, first: u32, seed: Secret) -> Option<BTreeSet<u32>> {
+    fn bare_group(&self, first: RingIndex, seed: Secret) -> Option<BTreeSet<RingIndex>> {
         let (mut group, mut unvisited) = (BTreeSet::from([first]), vec![first]);
         while let Some(ring_index) = unvisited.pop() {
             if self.ring_indices.contains(&ring_index) || !self.knows(ring_index, seed) {
                 return None;
             }
-            let is_tied = |&other: &u32| {
+            let is_tied = |&other: &RingIndex| {
                 !self.knows(ring_index, Secret::MaskKey) && !self.knows(other, Secret::MaskKey)
             };
             let tied = self.holding.context.ring.neighbours(ring_index).filter(is_tied);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wardround_secagg::Secret;
+use wardround_secagg::{ListIndex, RingIndex, Secret};
 
 use super::pool::Pool;
 use super::{Finding, ensure};
@@ -22,13 +22,13 @@ pub fn check(env: &Env) -> Finding {
             );
         }
         let pool = Pool::of(round);
-        for place in 0..env.plan.sites as u32 {
-            let seeds = &pool.holder_indices(place, Secret::SelfSeed)
-                | &pool.holder_indices(place, Secret::HistogramSeed);
-            let both = &seeds & &pool.holder_indices(place, Secret::MaskKey);
+        for dealer in RingIndex::all().take(env.plan.sites) {
+            let seeds = &pool.holder_indices(dealer, Secret::SelfSeed)
+                | &pool.holder_indices(dealer, Secret::HistogramSeed);
+            let both = &seeds & &pool.holder_indices(dealer, Secret::MaskKey);
             ensure!(
                 both.is_empty(),
-                "holder indices {both:?} gave a seed and the mask key of place {place} in round {number}"
+                "holder indices {both:?} gave a seed and the mask key of dealer {dealer} in round {number}"
             );
         }
     }

@@ -154,7 +154,7 @@ impl Tap {
         let deals =
             members.iter().map(|member| round.deals.iter().find(|deal| deal.dealing == member.dealing));
         let shares = deals.zip(&release.shares).map(|(deal, honest)| {
-            let (dealing, ciphertext) = (&deal?.dealing.body, &deal?.encrypted_shares[holder_index as usize]);
+            let (dealing, ciphertext) = (&deal?.dealing.body, &deal?.encrypted_shares[holder_index]);
             secrets
                 .open(dealing.binding().as_bytes(), &dealing.terms, holder_index, ciphertext, secret)
                 .ok()

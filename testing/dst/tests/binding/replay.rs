@@ -6,6 +6,7 @@ use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_identity::Digest;
 use wardround_model::UpdateLimits;
 use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, Stage, Steering};
+use wardround_secagg::RingIndex;
 use wardround_secagg::encoding::{Calibration, Weights};
 use wardround_site::machine::{Effect, Input, TrainJob};
 
@@ -178,7 +179,7 @@ fn run(number: usize, approved: Digest, story: Vec<Input>, trains_on: impl Fn(&T
 }
 
 /// The round and the place of each placement in an input.
-fn ring_indices_in(input: &Input) -> Vec<(u64, u32)> {
+fn ring_indices_in(input: &Input) -> Vec<(u64, RingIndex)> {
     let Input::SiteEvents(site_events) = input else { return Vec::new() };
     let ring_index = |event: &SiteEvent| match event {
         SiteEvent::Placement(placement) => Some((placement.context.round, placement.own.ring_index)),

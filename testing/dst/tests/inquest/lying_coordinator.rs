@@ -7,8 +7,8 @@ use wardround_identity::{Digest, Role};
 use wardround_protocol::{
     Answer, Attestation, Conviction, FalseEdge, InquestProof, Offence, Poll, ProofRequest,
 };
-use wardround_secagg::End;
 use wardround_secagg::inquest::Projection;
+use wardround_secagg::{End, RingIndex};
 use wardround_site::machine::{Effect, Input, Misbehaviour, Silence};
 
 use crate::alliance::Alliance;
@@ -58,7 +58,7 @@ fn neighbour_of(answer: &Answer, alliance: &Alliance) -> usize {
 }
 
 /// What `from` signed of its edge with `to`.
-fn dispute(from: &Answer, to: &Answer) -> (u32, Attestation) {
+fn dispute(from: &Answer, to: &Answer) -> (RingIndex, Attestation) {
     (from.own.ring_index, from.edges.iter().find(|edge| edge.other == to.own).unwrap().attestation())
 }
 

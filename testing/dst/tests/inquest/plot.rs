@@ -10,9 +10,9 @@ use wardround_model::{Model, UpdateLimits};
 use wardround_protocol::{
     Answer, AnsweredEdge, Attestation, Context, InquestProof, Placed, ProofRequest, Question,
 };
-use wardround_secagg::End;
 use wardround_secagg::encoding::{Encoding, Rounding, ZeroModel};
 use wardround_secagg::inquest::{Claim, Edge, Projection, Smallness};
+use wardround_secagg::{End, RingIndex};
 
 use crate::alliance::NOW;
 use crate::hospital::{Hospital, STEP};
@@ -75,7 +75,7 @@ pub struct Plot {
     /// By round.
     attackers: BTreeMap<u64, Vec<usize>>,
     /// What is added to a mask's projection, by round, the place that lies, and the other end.
-    shifts: BTreeMap<(u64, u32, u32), Projection>,
+    shifts: BTreeMap<(u64, RingIndex, RingIndex), Projection>,
     planned: BTreeSet<(u64, usize)>,
 }
 
@@ -347,7 +347,7 @@ impl Case {
             scope: proof_request.scope,
         };
         let mut neighbours = proof_request.placement.neighbours.clone();
-        neighbours.retain(|other| proof_request.seal.counted[other.ring_index as usize]);
+        neighbours.retain(|other| proof_request.seal.counted[other.ring_index]);
         let edge = |other: &Placed| {
             secrets.edge(question.context.as_bytes(), &question.probe(), own.ring_index, other.end()).unwrap()
         };

@@ -7,7 +7,7 @@ use wardround_protocol::{
     Confirmation, Cursor, Offer, Operation, Receipt, Refusal, Release, Seal, SiteEvent, SiteEvents,
     SiteMessage, Upload, Version, WithdrawalCause,
 };
-use wardround_secagg::Secret;
+use wardround_secagg::{RingIndex, Secret};
 
 use super::{Fact, Recorder, now_us};
 
@@ -64,7 +64,7 @@ pub enum Request {
     },
     Complain {
         round: u64,
-        ring_index: u32,
+        ring_index: RingIndex,
     },
     Withdraw {
         round: u64,

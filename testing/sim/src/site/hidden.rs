@@ -122,7 +122,7 @@ fn bluff(actor: &Actor, kit: &Kit, proof_request: &ProofRequest) -> Option<Inque
         .placement
         .neighbours
         .iter()
-        .filter(|other| proof_request.seal.counted[other.ring_index as usize]);
+        .filter(|other| proof_request.seal.counted[other.ring_index]);
     let edge = |other: &Placed| AnsweredEdge {
         other: other.end(),
         commitments: Default::default(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wardround_protocol::{Committee, Confirm, Deal, Dealing, Release, SiteMessage};
-use wardround_secagg::{Secret, Secrets, Share};
+use wardround_secagg::{ListIndex, Secret, Secrets, Share};
 
 use super::actor::{Actor, State};
 use crate::scenario::GarbageKind;
@@ -47,7 +47,7 @@ pub fn spoil(state: &State, message: &SiteMessage) -> Option<SiteMessage> {
 /// begins to lie, and each of the three gets tried.
 fn wrong_release(honest: &Release) -> Option<Release> {
     let in_order = [Secret::HistogramSeed, Secret::MaskKey, Secret::SelfSeed];
-    let lies = in_order[honest.holder_index as usize % in_order.len()..].contains(&honest.secret);
+    let lies = in_order[honest.holder_index.position() % in_order.len()..].contains(&honest.secret);
     let wrong = |share: &Share| Share::from_bytes(share.as_bytes().map(|byte| !byte));
     let shares = honest.shares.iter().map(|share| share.as_ref().map(wrong)).collect();
     lies.then(|| Release { shares, ..honest.clone() })

@@ -3,7 +3,7 @@ use std::fs;
 use tokio::time::sleep;
 use wardround_identity::codec;
 use wardround_protocol::{SiteEvent, SiteMessage, Stage, WithdrawalCause};
-use wardround_secagg::Secret;
+use wardround_secagg::{RingIndex, Secret};
 use wardround_site::Stopped;
 use wardround_trainer::Failure;
 
@@ -12,7 +12,7 @@ use crate::play::*;
 use crate::rig::*;
 
 /// The other sites upload, and the agent confirms a set without the sites at the `absent` places.
-async fn confirm(rig: &mut Rig, formed: &Formed, absent: &[usize]) {
+async fn confirm(rig: &mut Rig, formed: &Formed, absent: &[RingIndex]) {
     let play = &mut rig.play;
     play.tell_each(1..SITES, Stage::Upload, |play, site| SiteEvent::Placement(play.placement(formed, site)));
     play.tell_each(1..HOLDERS, Stage::Upload, |play, site| SiteEvent::Holding(play.holding(formed, site)));
@@ -113,7 +113,7 @@ async fn a_confirmation_outlasts_a_power_cut() {
     rig.state().events.pop();
     rig.announce(
         Stage::Confirm,
-        [SiteEvent::Sealed(rig.play.seal(&formed, &[own, (own + 1) % SITES]).into())],
+        [SiteEvent::Sealed(rig.play.seal(&formed, &[own, RingIndex((own.0 + 1) % SITES as u32)]).into())],
     );
     rig.boot();
     rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;

@@ -4,7 +4,7 @@ use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{
     Answer, AnsweredEdge, Conviction, EdgeClaim, EdgeOpening, FalseEdge, InquestProof, Offence, Refusal,
 };
-use wardround_secagg::Disclosure;
+use wardround_secagg::{Disclosure, RingIndex};
 
 use super::record::Record;
 use crate::round::require;
@@ -63,7 +63,7 @@ impl Record {
     /// An answer to some other question proves nothing either way, and counts as silence.
     fn answer_of<'a>(
         &self,
-        ring_index: u32,
+        ring_index: RingIndex,
         answer: &'a Signed<Answer>,
     ) -> Result<Option<Matter<'a>>, Refusal> {
         let (witness, Answer { question, own, claim, edges, .. }) =
@@ -77,7 +77,11 @@ impl Record {
         Ok(Some(Matter::Answer { answer, signer: Box::new(self.member(ring_index).membership.clone()) }))
     }
 
-    fn opening_by(&self, ring_index: u32, opening: &EdgeOpening) -> Result<Option<Matter<'static>>, Refusal> {
+    fn opening_by(
+        &self,
+        ring_index: RingIndex,
+        opening: &EdgeOpening,
+    ) -> Result<Option<Matter<'static>>, Refusal> {
         let EdgeOpening { other, disclosure, .. } = *opening;
         if !self.is_disputed(ring_index, other) {
             // A node that has not heard of the dispute yet must not let the site think that it has done its part.

@@ -2,6 +2,7 @@
 
 use wardround_identity::{Digest, Name};
 use wardround_protocol::{PendingProofs, ProofRequest};
+use wardround_secagg::RingIndex;
 
 use super::Inquests;
 use super::record::Record;
@@ -13,9 +14,9 @@ const MOST_ROUNDS: usize = 6;
 /// A site's part in one inquest.
 struct Duty<'a> {
     record: &'a Record,
-    ring_index: u32,
+    ring_index: RingIndex,
     wants_answer: bool,
-    disputes: Vec<u32>,
+    disputes: Vec<RingIndex>,
 }
 
 impl Inquests {

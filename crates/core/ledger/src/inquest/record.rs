@@ -1,13 +1,14 @@
 //! One inquest: who has yet to answer, and which edges have found no match.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_protocol::{Attestation, Endorsement, Event, InquestCause, Member, Question, SealSummary};
-use wardround_secagg::End;
 use wardround_secagg::inquest::Claim;
+use wardround_secagg::{End, RingIndex};
 
 use crate::audit::Audit;
 use crate::round::{Dealt, Phase, Releasing};
@@ -27,13 +28,13 @@ pub(crate) struct Record {
     pub endorsement: Arc<Endorsement>,
     pub cause: InquestCause,
     /// The counted sites, by ring index, but for those that were excused.
-    pub witnesses: BTreeMap<u32, Witness>,
+    pub witnesses: BTreeMap<RingIndex, Witness>,
     /// The signed edges that have found no match yet, by signer and then by the other end. An edge that both ends sign
     /// alike is forgotten.
-    pub unmatched: BTreeMap<(u32, u32), Attestation>,
+    pub unmatched: BTreeMap<(RingIndex, RingIndex), Attestation>,
     /// Edges whose ends differ, the later to answer first. Only that one owes the opening, so a site that has
     /// answered need not keep its secrets for a neighbour that may never return.
-    pub disputes: BTreeSet<(u32, u32)>,
+    pub disputes: BTreeSet<(RingIndex, RingIndex)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,8 +61,7 @@ impl Record {
             shape,
             scope,
         };
-        let counted =
-            (0..).zip(&seal.counted).filter(|&(_, &counted)| counted).map(|(ring_index, _)| ring_index);
+        let counted = seal.counted.indices_where(|&counted| counted);
         let witness = |(ring_index, claim)| {
             (ring_index, Witness { claim, has_answered: false, owes: true, is_suspended: false })
         };
@@ -77,15 +77,15 @@ impl Record {
         })
     }
 
-    pub fn member(&self, ring_index: u32) -> &Member {
-        &self.dealt.cohort.members[ring_index as usize]
+    pub fn member(&self, ring_index: RingIndex) -> &Member {
+        &self.dealt.cohort.members[ring_index]
     }
 
-    pub fn end(&self, ring_index: u32) -> End {
+    pub fn end(&self, ring_index: RingIndex) -> End {
         self.member(ring_index).end(ring_index)
     }
 
-    pub fn witness(&self, site: &Name) -> Option<(u32, &Witness)> {
+    pub fn witness(&self, site: &Name) -> Option<(RingIndex, &Witness)> {
         let ring_index = *self.dealt.ring_indices.get(site)?;
         Some((ring_index, self.witnesses.get(&ring_index)?))
     }
@@ -94,16 +94,16 @@ impl Record {
         self.witness(site).is_some()
     }
 
-    pub fn counted_neighbours(&self, ring_index: u32) -> impl Iterator<Item = u32> {
-        self.dealt.context.ring.neighbours(ring_index).filter(|&other| self.seal.counted[other as usize])
+    pub fn counted_neighbours(&self, ring_index: RingIndex) -> impl Iterator<Item = RingIndex> {
+        self.dealt.context.ring.neighbours(ring_index).filter(|&other| self.seal.counted[other])
     }
 
     /// The neighbours whose match this site's edges have not found.
-    pub fn unmatched_with(&self, ring_index: u32) -> impl Iterator<Item = u32> {
-        self.unmatched.range((ring_index, 0)..=(ring_index, u32::MAX)).map(|(&(_, other), _)| other)
+    pub fn unmatched_with(&self, ring_index: RingIndex) -> impl Iterator<Item = RingIndex> {
+        self.unmatched.range(pairs_from(ring_index)).map(|(&(_, other), _)| other)
     }
 
-    pub fn is_disputed(&self, one: u32, other: u32) -> bool {
+    pub fn is_disputed(&self, one: RingIndex, other: RingIndex) -> bool {
         self.disputes.contains(&(one, other)) || self.disputes.contains(&(other, one))
     }
 
@@ -139,7 +139,11 @@ impl Record {
     }
 
     /// Returns how many disputes it raised, or `None` if no answer was wanted.
-    pub fn take_answer(&mut self, ring_index: u32, edges: Vec<(u32, Attestation)>) -> Option<usize> {
+    pub fn take_answer(
+        &mut self,
+        ring_index: RingIndex,
+        edges: Vec<(RingIndex, Attestation)>,
+    ) -> Option<usize> {
         self.witnesses.get_mut(&ring_index).filter(|witness| !witness.has_answered)?.has_answered = true;
         let before = self.disputes.len();
         for (other, own) in edges {
@@ -169,10 +173,10 @@ impl Record {
             members.filter(|member| !roster.still_has(member)).map(|member| member.name.clone()).collect();
         gone.iter().for_each(|site| _ = self.excuse(site));
         for (&ring_index, witness) in &mut self.witnesses {
-            let must_open = || self.disputes.range((ring_index, 0)..=(ring_index, u32::MAX)).next().is_some();
+            let must_open = || self.disputes.range(pairs_from(ring_index)).next().is_some();
             if witness.owes && witness.has_answered && !must_open() {
                 witness.owes = false;
-                let site = self.dealt.cohort.members[ring_index as usize].site().clone();
+                let site = self.dealt.cohort.members[ring_index].site().clone();
                 audit.record(Event::Answered { round: self.question.round, site });
             }
         }
@@ -183,8 +187,13 @@ impl Record {
             self.witnesses.iter_mut().filter(|(_, witness)| witness.owes && !witness.is_suspended)
         {
             witness.is_suspended = true;
-            let site = self.dealt.cohort.members[ring_index as usize].site().clone();
+            let site = self.dealt.cohort.members[ring_index].site().clone();
             audit.record(Event::Suspended { round: self.question.round, site });
         }
     }
+}
+
+/// The range of all pairs that begin with this ring index.
+fn pairs_from(first: RingIndex) -> RangeInclusive<(RingIndex, RingIndex)> {
+    (first, RingIndex(0))..=(first, RingIndex(u32::MAX))
 }

@@ -11,7 +11,7 @@ use wardround_protocol::{
 };
 use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::Challenge;
-use wardround_secagg::{Delivery, Ring};
+use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex};
 
 use super::{Phase, Round};
 use crate::audit::Audit;
@@ -24,7 +24,7 @@ use crate::{Authority, BootId, CohortShares, Outcome, ShareFile};
 pub(crate) struct Dealt {
     pub holders: Holders,
     pub cohort: Arc<Cohort>,
-    pub ring_indices: BTreeMap<Name, u32>,
+    pub ring_indices: BTreeMap<Name, RingIndex>,
     /// Where each member's encrypted shares are, by ring index.
     pub share_places: Vec<SharePlace>,
     pub share_files: StoredShareFiles,
@@ -86,7 +86,7 @@ impl Round {
             sites: dealt.context.ring.size(),
             holders: dealt.holders.committee.size(),
             threshold: dealt.holders.threshold,
-            neighbours: dealt.context.ring.neighbours(0).count() as u32,
+            neighbours: dealt.context.ring.degree(),
         });
         self.phase = Phase::uploading(dealt);
         Outcome::Done
@@ -95,7 +95,7 @@ impl Round {
 
 impl Dealt {
     pub fn member(&self, site: &Name) -> Option<&Member> {
-        self.ring_indices.get(site).map(|&ring_index| &self.cohort.members[ring_index as usize])
+        self.ring_indices.get(site).map(|&ring_index| &self.cohort.members[ring_index])
     }
 
     /// The weight in the site's dealing, or 0 if it is not in the cohort.
@@ -103,7 +103,7 @@ impl Dealt {
         self.member(site).map_or(0, |member| member.dealing.body.weight)
     }
 
-    pub fn placement(&self, ring_index: u32) -> Placement {
+    pub fn placement(&self, ring_index: RingIndex) -> Placement {
         let neighbours =
             self.context.ring.neighbours(ring_index).map(|neighbour| self.placed(neighbour)).collect();
         Placement { context: self.context.clone(), own: self.placed(ring_index), neighbours }
@@ -111,19 +111,28 @@ impl Dealt {
 
     /// What every holder is told. [`CohortShares::deliver`] adds the shares that were dealt to it.
     pub fn holding(&self) -> Holding {
-        Holding { context: self.context.clone(), cohort: self.cohort.clone(), encrypted_shares: Vec::new() }
+        Holding {
+            context: self.context.clone(),
+            cohort: self.cohort.clone(),
+            encrypted_shares: Default::default(),
+        }
     }
 
-    pub fn placed(&self, ring_index: u32) -> Placed {
+    pub fn placed(&self, ring_index: RingIndex) -> Placed {
         let tree = self.tree.get_or_init(|| Arc::new(self.cohort.tree()));
         Placed {
             ring_index,
-            member: self.cohort.members[ring_index as usize].clone(),
+            member: self.cohort.members[ring_index].clone(),
             proof: tree.prove(ring_index.into()),
         }
     }
 
-    pub(super) fn exhibit(&self, ring_index: u32, holder_index: u32, delivery: Delivery) -> Exhibit {
+    pub(super) fn exhibit(
+        &self,
+        ring_index: RingIndex,
+        holder_index: HolderIndex,
+        delivery: Delivery,
+    ) -> Exhibit {
         Exhibit {
             context: self.context.clone(),
             dealer: self.placed(ring_index),
@@ -161,7 +170,7 @@ impl Dealt {
         let sites = || cohort.members.iter().map(Member::site);
         Self {
             holders,
-            ring_indices: sites().cloned().zip(0..).collect(),
+            ring_indices: sites().cloned().zip(RingIndex::all()).collect(),
             share_places: sites().filter_map(|site| setup.shares_of(site)).collect(),
             share_files: setup.files.clone(),
             context_digest: context.digest(),

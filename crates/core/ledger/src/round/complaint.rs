@@ -2,7 +2,7 @@
 
 use wardround_identity::{Membership, Signed};
 use wardround_protocol::{Complaint, Conviction, Grievance, Offence, Refusal};
-use wardround_secagg::Culprit;
+use wardround_secagg::{Culprit, HolderIndex, RingIndex};
 
 use super::{Round, require};
 use crate::audit::Audit;
@@ -22,8 +22,7 @@ impl Round {
         let &Complaint { round, context, holder_index, ring_index, .. } =
             complaint.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
         require((context, holder_index) == (dealt.context_digest, own_holder_index), Refusal::WrongContext)?;
-        let dealer =
-            dealt.cohort.members.get(ring_index as usize).ok_or(Refusal::Malformed)?.membership.clone();
+        let dealer = dealt.cohort.members.get(ring_index).ok_or(Refusal::Malformed)?.membership.clone();
         if self.has_upheld(ring_index, holder_index) {
             return Ok(Outcome::NoOp);
         }
@@ -40,7 +39,7 @@ impl Round {
         Ok(Outcome::Done)
     }
 
-    pub(crate) fn has_upheld(&self, ring_index: u32, holder_index: u32) -> bool {
+    pub(crate) fn has_upheld(&self, ring_index: RingIndex, holder_index: HolderIndex) -> bool {
         self.unreadable.get(&ring_index).is_some_and(|holder_indices| holder_indices.contains(&holder_index))
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Signature, Signed};
 use wardround_protocol::{Confirm, Endorsement, Event, Refusal};
-use wardround_secagg::{Pass, Secret};
+use wardround_secagg::{HolderIndex, Pass, Secret};
 
 use super::{Phase, Releasing, Round, Sealed, require};
 use crate::audit::Audit;
@@ -18,7 +18,7 @@ use crate::{Outcome, Roster, ShareCheck};
 pub(crate) struct Confirming {
     pub sealed: Sealed,
     /// The holders' signatures so far, by holder index.
-    pub signatures: BTreeMap<u32, Signature>,
+    pub signatures: BTreeMap<HolderIndex, Signature>,
 }
 
 impl Round {

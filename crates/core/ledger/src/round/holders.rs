@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use wardround_identity::{Name, Time};
 use wardround_protocol::{Holder, WithdrawalCause};
-use wardround_secagg::Secret;
+use wardround_secagg::{HolderIndex, Secret};
 
 use super::Round;
 use crate::Roster;
@@ -14,8 +14,8 @@ impl Round {
     /// A holder that is only offline may come back, so it counts as able.
     pub(crate) fn may_get_enough_shares(&self, roster: &Roster, now: Time) -> bool {
         let Some(holders) = self.holders() else { return true };
-        let holder_indices = (0..).zip(&holders.committee.holders);
-        let able: BTreeSet<u32> = holder_indices
+        let holder_indices = holders.committee.holders.indexed();
+        let able: BTreeSet<HolderIndex> = holder_indices
             .filter(|(_, holder)| self.can_answer(holder, roster, now))
             .map(|(holder_index, _)| holder_index)
             .collect();

@@ -18,9 +18,9 @@ use wardround_model::Layout;
 use wardround_protocol::{
     Charter, Context, Event, Invitation, Refusal, RoundId, SiteMessage, Stage, WithdrawalCause,
 };
-use wardround_secagg::Pass;
 use wardround_secagg::encoding::UploadFormat;
 use wardround_secagg::inquest::Challenge;
+use wardround_secagg::{HolderIndex, Pass, RingIndex};
 
 pub(crate) use self::cohort::Dealt;
 pub(crate) use self::confirm::Confirming;
@@ -48,7 +48,7 @@ pub struct Round {
     /// The sites that have said that they no longer have their secrets, and so cannot answer as holders.
     without_secrets: BTreeSet<Name>,
     /// For each dealer's ring index, the holder indices whose complaints were upheld.
-    unreadable: BTreeMap<u32, BTreeSet<u32>>,
+    unreadable: BTreeMap<RingIndex, BTreeSet<HolderIndex>>,
     pub(crate) phase: Phase,
 }
 

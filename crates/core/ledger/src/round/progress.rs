@@ -2,6 +2,7 @@
 
 use wardround_identity::Name;
 use wardround_protocol::Progress;
+use wardround_secagg::{HolderIndex, ListIndex};
 
 use super::{Phase, Round};
 
@@ -60,7 +61,7 @@ impl Round {
     fn awaited(&self) -> Vec<Name> {
         let sites =
             |owes: &dyn Fn(&Name) -> bool| self.invited.iter().filter(|site| owes(site)).cloned().collect();
-        let holders = |answered: &dyn Fn(u32) -> bool| {
+        let holders = |answered: &dyn Fn(HolderIndex) -> bool| {
             self.indexed_holders()
                 .filter(|&(holder_index, _)| !answered(holder_index))
                 .map(|(_, site)| site.clone())
@@ -79,8 +80,8 @@ impl Round {
     }
 
     /// The holders, each with its holder index.
-    fn indexed_holders(&self) -> impl Iterator<Item = (u32, &Name)> {
+    fn indexed_holders(&self) -> impl Iterator<Item = (HolderIndex, &Name)> {
         let holders = self.holders().into_iter().flat_map(|holders| &holders.committee.holders);
-        (0..).zip(holders.map(|holder| &holder.keys.body.site))
+        HolderIndex::all().zip(holders.map(|holder| &holder.keys.body.site))
     }
 }

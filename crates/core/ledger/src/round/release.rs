@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{Conviction, Endorsement, Offence, Refusal, Release, WrongSecret};
-use wardround_secagg::{Pass, wrong_dealers};
+use wardround_secagg::{HolderIndex, Pass, wrong_dealers};
 
 use super::{Phase, Round, Sealed};
 use crate::audit::Audit;
@@ -95,7 +95,7 @@ impl Round {
 
 impl Releasing {
     /// Whether the holder has released all that the pass under way asks of it.
-    pub fn has_answered(&self, holder_index: u32) -> bool {
+    pub fn has_answered(&self, holder_index: HolderIndex) -> bool {
         self.sealed.has_answered(holder_index, self.pass)
     }
 

@@ -41,7 +41,7 @@ impl Setup {
         if self.holders.is_some() || self.keys.len() < quorum {
             return Outcome::NoOp;
         }
-        let committee = Committee { holders: choose_holders(round, self.keys.values()) };
+        let committee = Committee { holders: choose_holders(round, self.keys.values()).into() };
         let (digest, threshold) = (committee.digest(), committee.threshold(colluders));
         self.holders = Some(Holders { committee: Arc::new(committee), digest, threshold });
         Outcome::Done

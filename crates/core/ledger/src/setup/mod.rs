@@ -12,6 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name};
 use wardround_protocol::{Committee, Holder, Member, Refusal, Stage};
+use wardround_secagg::HolderIndex;
 
 use crate::share_files::{SharePlace, StoredShareFiles};
 
@@ -67,12 +68,10 @@ impl Setup {
 
 impl Holders {
     /// The other holders know a holder index by its key, so a site that was given a new one has lost its holder index.
-    pub(crate) fn holder_index_of(&self, site: &Membership) -> Result<u32, Refusal> {
+    pub(crate) fn holder_index_of(&self, site: &Membership) -> Result<HolderIndex, Refusal> {
         let holder_index = self.committee.holder_index_of(&site.name);
         holder_index
-            .filter(|&holder_index| {
-                self.committee.holders[holder_index as usize].membership.body.key == site.key
-            })
+            .filter(|&holder_index| self.committee.holders[holder_index].membership.body.key == site.key)
             .ok_or(Refusal::Forbidden)
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use wardround_identity::Name;
 use wardround_protocol::{Refusal, Release, SiteMessage, Stage};
-use wardround_secagg::Pass;
+use wardround_secagg::{HolderIndex, Pass};
 
 use super::Study;
 use crate::Round;
@@ -84,7 +84,7 @@ impl Round {
     }
 }
 
-fn wants(sealed: &Sealed, holder_index: u32, release: &Release) -> Result<bool, Refusal> {
+fn wants(sealed: &Sealed, holder_index: HolderIndex, release: &Release) -> Result<bool, Refusal> {
     of_length(&release.shares, sealed.seal.uploads.len())?;
     Ok(sealed.wants(holder_index, release.secret))
 }

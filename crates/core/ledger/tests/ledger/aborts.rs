@@ -3,6 +3,7 @@
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{AbortReason, Event, InquestCause, Stage, Steering};
+use wardround_secagg::RingIndex;
 use wardround_secagg::encoding::RepeatCause;
 
 use crate::rig::*;
@@ -35,7 +36,7 @@ fn window_rule_when_the_absent_sites_are_all_neighbours() {
     let mut rig = Rig::sized(sites, quorum);
     rig.play_until(Stage::Upload);
     let one_side: Vec<_> =
-        (0..sites).filter(|&site| rig.placement(site).own.ring_index < quorum as u32).collect();
+        (0..sites).filter(|&site| rig.placement(site).own.ring_index < RingIndex(quorum as u32)).collect();
     rig.accept(one_side);
     assert_eq!(rig.decide(Decision::Close), Outcome::NoOp);
     rig.is_given_up(AbortReason::WindowRule);

@@ -8,6 +8,7 @@ use wardround_identity::{
 };
 use wardround_ledger::{Command, Decision, Outcome, Rejection, Verdict};
 use wardround_protocol::{Complaint, Confirm, NodeChange, Operation, Refusal, SiteMessage, Stage};
+use wardround_secagg::HolderIndex;
 
 use crate::rig::*;
 use crate::upkeep::{address, advance, replacement};
@@ -68,7 +69,7 @@ fn a_complaint_must_be_the_senders_own_and_about_this_cohort() {
     let own = rig.complaint(0, 2).body;
     let flawed = [
         (key(1).sign(own.clone()), Refusal::BadSignature),
-        (key(0).sign(Complaint { holder_index: 1, ..own.clone() }), Refusal::WrongContext),
+        (key(0).sign(Complaint { holder_index: HolderIndex(1), ..own.clone() }), Refusal::WrongContext),
         (key(0).sign(Complaint { context: Digest::of(b"other"), ..own }), Refusal::WrongContext),
     ];
     for (complaint, reason) in flawed {

@@ -7,7 +7,7 @@ use wardround_protocol::{
     AbortReason, Complaint, Confirm, Conviction, Deal, DealtShare, Event, Exhibit, Grievance, Offence,
     Refusal, SiteMessage, Stage, WrongSecret, WrongShare,
 };
-use wardround_secagg::{Delivery, EncryptedShares, Secret, Share, shares_tree};
+use wardround_secagg::{Delivery, EncryptedShares, HolderIndex, Secret, Share, shares_tree};
 
 use crate::rig::*;
 
@@ -18,7 +18,7 @@ const SPARE_HOLDERS: usize = INVITED - THRESHOLD;
 #[test]
 fn a_wrong_share_convicts_its_holder_and_the_others_suffice() {
     let mut rig = Rig::at(Stage::Unmask);
-    let counted = rig.placement(1).own.ring_index as usize;
+    let counted = rig.placement(1).own.ring_index;
     let lie = rig.release(0, |release| release.shares[counted] = Some(Share::from_bytes([1; 32])));
     rig.send(0, SiteMessage::Release(lie));
     assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
@@ -37,14 +37,15 @@ fn a_holder_that_releases_nothing_costs_nothing() {
 #[test]
 fn a_holder_cannot_answer_for_another_holder_index() {
     let mut rig = Rig::at(Stage::Unmask);
-    let outcome = rig.send(0, SiteMessage::Release(rig.release(0, |release| release.holder_index = 1)));
+    let outcome =
+        rig.send(0, SiteMessage::Release(rig.release(0, |release| release.holder_index = HolderIndex(1))));
     assert!(matches!(outcome, Outcome::Refused { reason: Refusal::WrongContext, .. }));
 }
 
 #[test]
 fn a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice() {
     let mut rig = Rig::at(Stage::Histograms);
-    let absent = rig.placement(LIAR).own.ring_index as usize;
+    let absent = rig.placement(LIAR).own.ring_index;
     let lie = rig.release_of(Secret::MaskKey, 0, |it| it.shares[absent] = Some(Share::from_bytes([1; 32])));
     rig.send(0, SiteMessage::Release(lie));
     assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
@@ -55,7 +56,7 @@ fn a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice() {
 #[test]
 fn a_wrong_share_of_a_histogram_seed_convicts_its_holder_and_a_later_confirmation_makes_up_for_it() {
     let mut rig = Rig::at(Stage::Confirm);
-    let counted = rig.placement(1).own.ring_index as usize;
+    let counted = rig.placement(1).own.ring_index;
     // The share of another secret of the same site.
     let other = rig.release(0, |_| {}).body.shares[counted].clone();
     let histogram_seeds = rig.release_of(Secret::HistogramSeed, 0, |release| release.shares[counted] = other);
@@ -160,7 +161,7 @@ fn no_exhibit_makes_an_honest_dealers_ciphertext_look_unreadable() {
     let rig = Rig::at(Stage::Upload);
     // Holder 1 is in league with the coordinator, and discloses its own point for holder index 0 as well.
     let own = rig.complaint(1, LIAR);
-    for complaint in [key(1).sign(Complaint { holder_index: 0, ..own.body.clone() }), own] {
+    for complaint in [key(1).sign(Complaint { holder_index: HolderIndex(0), ..own.body.clone() }), own] {
         for exhibit in rig.exhibits_true_and_doctored() {
             let grievance = Grievance { complaint: complaint.clone(), exhibit };
             assert!(!rig.proves(LIAR, Offence::UnreadableShares(grievance.into())));
@@ -182,9 +183,8 @@ fn no_choice_of_shares_makes_an_honest_dealers_secret_look_wrong() {
     let rig = Rig::at(Stage::Unmask);
     let dealt = |holder_index: usize| {
         let Exhibit { dealer, holder, delivery, .. } = rig.exhibit(0, holder_index);
-        let share =
-            rig.release(holder_index, |_| {}).body.shares[dealer.ring_index as usize].clone().unwrap();
-        DealtShare { holder_index: holder_index as u32, share, holder, delivery }
+        let share = rig.release(holder_index, |_| {}).body.shares[dealer.ring_index].clone().unwrap();
+        DealtShare { holder_index: HolderIndex(holder_index as u32), share, holder, delivery }
     };
     let honest: Vec<_> = (0..THRESHOLD).map(dealt).collect();
     let but_first = |first: DealtShare| [&[first], &honest[1..]].concat();
@@ -192,7 +192,7 @@ fn no_choice_of_shares_makes_an_honest_dealers_secret_look_wrong() {
         honest.clone(),
         honest[1..].to_vec(),
         but_first(dealt(1)),
-        but_first(DealtShare { holder_index: 0, ..dealt(THRESHOLD) }),
+        but_first(DealtShare { holder_index: HolderIndex(0), ..dealt(THRESHOLD) }),
         but_first(DealtShare { share: dealt(1).share, ..dealt(0) }),
     ];
     for (shares, secret) in choices.iter().flat_map(|it| Secret::ALL.map(|secret| (it, secret))) {
@@ -208,7 +208,7 @@ impl Rig {
     fn with_unreadable_shares(holder_indices: usize) -> Self {
         let mut rig = Self::at(Stage::Deal);
         let mut deal = rig.deal(LIAR, |_| {});
-        deal.encrypted_shares[..holder_indices]
+        deal.encrypted_shares.as_mut_slice()[..holder_indices]
             .fill(EncryptedShares::from_bytes([0; EncryptedShares::BYTES]));
         let root = codec::encode(&shares_tree(&rig.committee().share_keys(), &deal.encrypted_shares).root());
         edit_terms(LIAR, &mut deal, |terms| terms[66..98].copy_from_slice(&root));
@@ -239,7 +239,7 @@ impl Rig {
             study: self.study(),
             round,
             context,
-            holder_index: site as u32,
+            holder_index: HolderIndex(site as u32),
             ring_index,
             disclosure,
         })
@@ -247,7 +247,7 @@ impl Rig {
 
     fn exhibit(&self, dealer: usize, holder_index: usize) -> Exhibit {
         let (holding, dealer) = (self.holding(holder_index), self.placement(dealer).own);
-        let delivery = holding.encrypted_shares[dealer.ring_index as usize].clone();
+        let delivery = holding.encrypted_shares[dealer.ring_index].clone();
         Exhibit { context: holding.context, dealer, holder: self.secrets(holder_index).share_key(), delivery }
     }
 

@@ -6,7 +6,7 @@ use super::projection::{CHECK_ROWS, ELEMENT_ROWS, HISTOGRAM_ROWS};
 use super::*;
 use crate::checks::CHECK_WORDS;
 use crate::histogram_rows::{CELLS, ROW_WORDS};
-use crate::{End, Masks, Secrets};
+use crate::{End, Masks, RingIndex, Secrets};
 
 const CONTEXT: [u8; 32] = [9; 32];
 const SHAPE: Shape = Shape { elements: 1000, limbs: 10, extra_words: 0, tensors: 1 };
@@ -81,21 +81,25 @@ fn secrets(ring_index: u32) -> Secrets {
 }
 
 fn end(ring_index: u32) -> End {
-    End { ring_index, key: secrets(ring_index).mask_key() }
+    End { ring_index: RingIndex(ring_index), key: secrets(ring_index).mask_key() }
 }
 
 impl Witness {
     fn new(probe: &Probe, mut words: Vec<u32>) -> Self {
         let (own, neighbours) = (secrets(1), [end(0), end(2)]);
-        let pairwise =
-            own.pairwise_masks(&CONTEXT, 1, &neighbours.map(|end| (end.ring_index, end.key))).unwrap();
-        let open = own.own_masks(&CONTEXT, 1, SHAPE.histogram_words().start);
+        let pairwise = own
+            .pairwise_masks(&CONTEXT, RingIndex(1), &neighbours.map(|end| (end.ring_index, end.key)))
+            .unwrap();
+        let open = own.own_masks(&CONTEXT, RingIndex(1), SHAPE.histogram_words().start);
         pairwise.and(open.clone()).apply(0, &mut words);
         let cancel = open.negated();
         let residue = probe.residue(&probe.projector.project(&words), &cancel);
         assert_eq!(residue, probe.residue_of_words(&words, &cancel));
         let claim = Claim { residue, bounds: probe.scope.update.then(bounds) };
-        Self { claim, edges: neighbours.map(|other| own.edge(&CONTEXT, probe, 1, other).unwrap()).into() }
+        Self {
+            claim,
+            edges: neighbours.map(|other| own.edge(&CONTEXT, probe, RingIndex(1), other).unwrap()).into(),
+        }
     }
 
     fn prove(&self) -> Option<Smallness> {
@@ -257,7 +261,9 @@ fn garbage_cannot_be_proved_small_and_a_proof_of_wider_bounds_is_no_use() {
 fn both_ends_and_whoever_sees_the_edge_opened_make_the_same_commitments() {
     let mut rng = SmallRng::seed_from_u64(5);
     let probe = weak_probe(&mut rng);
-    let made = |probe, own, other| secrets(own).edge(&CONTEXT, probe, own, end(other)).unwrap().commitments();
+    let made = |probe, own, other| {
+        secrets(own).edge(&CONTEXT, probe, RingIndex(own), end(other)).unwrap().commitments()
+    };
     assert_eq!(made(&probe, 1, 2), made(&probe, 2, 1));
     let opening = secrets(2).open_edge(&CONTEXT, &end(1).key).unwrap();
     let opened = |ends| Edge::opened(&CONTEXT, &probe, ends, &opening).map(|edge| edge.commitments());

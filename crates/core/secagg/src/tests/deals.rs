@@ -2,8 +2,8 @@
 
 use super::{Round, Site};
 use crate::{
-    Culprit, DealError, DealTerms, Delivery, EncryptedShares, OpenError, Secret, Secrets, ShareKey,
-    shares_tree,
+    Culprit, DealError, DealTerms, Delivery, EncryptedShares, HolderIndex, OpenError, Secret, Secrets,
+    ShareKey, shares_tree,
 };
 
 fn committee(holders: u8) -> Vec<ShareKey> {
@@ -16,14 +16,20 @@ fn flipped<const N: usize>(mut bytes: [u8; N], index: usize) -> [u8; N] {
 }
 
 #[test]
-fn a_ciphertext_opens_only_for_its_holder_holder_index_binding_and_terms() {
+fn a_ciphertext_opens_only_for_its_holder_index_binding_and_terms() {
     let round = Round::small();
     let (Site { binding, terms, encrypted_shares, .. }, other) = (round.site(8), round.site(9));
     let open = |holder, binding, terms, holder_index| {
         round
             .site(holder)
             .secrets
-            .open(binding, terms, holder_index, &encrypted_shares[2], Secret::SelfSeed)
+            .open(
+                binding,
+                terms,
+                HolderIndex(holder_index),
+                &encrypted_shares[HolderIndex(2)],
+                Secret::SelfSeed,
+            )
             .map(drop)
     };
     assert_eq!(open(2, binding, terms, 2), Ok(()));
@@ -39,9 +45,16 @@ fn a_ciphertext_with_any_byte_changed_is_neither_covered_nor_opened() {
     let Site { binding, terms, encrypted_shares, .. } = round.site(8);
     for index in 0..EncryptedShares::BYTES {
         let mut encrypted_shares = encrypted_shares.clone();
-        encrypted_shares[2] = EncryptedShares::from_bytes(flipped(*encrypted_shares[2].as_bytes(), index));
+        encrypted_shares[HolderIndex(2)] =
+            EncryptedShares::from_bytes(flipped(*encrypted_shares[HolderIndex(2)].as_bytes(), index));
         assert!(!terms.covers(&shares_tree(&committee(7), &encrypted_shares)));
-        let opened = round.site(2).secrets.open(binding, terms, 2, &encrypted_shares[2], Secret::MaskKey);
+        let opened = round.site(2).secrets.open(
+            binding,
+            terms,
+            HolderIndex(2),
+            &encrypted_shares[HolderIndex(2)],
+            Secret::MaskKey,
+        );
         assert_eq!(opened, Err(OpenError::Unreadable));
     }
 }
@@ -55,7 +68,7 @@ fn terms_cover_only_their_own_encrypted_shares_and_holders() {
     };
     assert!(covers(&committee(7), encrypted_shares));
     assert!(!covers(&committee(8)[1..], encrypted_shares));
-    assert!(!covers(&committee(7), &encrypted_shares[..6]));
+    assert!(!covers(&committee(7), &encrypted_shares.as_slice()[..6]));
     assert!(!covers(&committee(7), &encrypted_shares.iter().rev().copied().collect::<Vec<_>>()));
 }
 
@@ -63,13 +76,19 @@ fn terms_cover_only_their_own_encrypted_shares_and_holders() {
 fn a_ciphertext_is_delivered_only_to_its_own_holder_index_and_key() {
     let (round, keys) = (Round::small(), committee(7));
     let Site { terms, encrypted_shares, .. } = round.site(8);
-    let delivery =
-        Delivery { ciphertext: encrypted_shares[2], proof: shares_tree(&keys, encrypted_shares).prove(2) };
-    assert!(terms.delivers(2, &keys[2], &delivery));
-    assert!(!terms.delivers(3, &keys[2], &delivery));
-    assert!(!terms.delivers(2, &keys[3], &delivery));
-    assert!(!round.site(9).terms.delivers(2, &keys[2], &delivery));
-    assert!(!terms.delivers(2, &keys[2], &Delivery { ciphertext: encrypted_shares[3], ..delivery }));
+    let delivery = Delivery {
+        ciphertext: encrypted_shares[HolderIndex(2)],
+        proof: shares_tree(&keys, encrypted_shares).prove(2),
+    };
+    assert!(terms.delivers(HolderIndex(2), &keys[2], &delivery));
+    assert!(!terms.delivers(HolderIndex(3), &keys[2], &delivery));
+    assert!(!terms.delivers(HolderIndex(2), &keys[3], &delivery));
+    assert!(!round.site(9).terms.delivers(HolderIndex(2), &keys[2], &delivery));
+    assert!(!terms.delivers(
+        HolderIndex(2),
+        &keys[2],
+        &Delivery { ciphertext: encrypted_shares[HolderIndex(3)], ..delivery }
+    ));
 }
 
 #[test]
@@ -77,15 +96,15 @@ fn a_complaint_names_the_dealer_only_if_the_true_point_fails_to_open_the_ciphert
     let round = Round::small();
     let Site { binding, terms, encrypted_shares, .. } = round.site(8);
     let judge = |ciphertext, disclosure: Option<_>| {
-        terms.judge(binding, 2, &committee(7)[2], ciphertext, disclosure.as_ref())
+        terms.judge(binding, HolderIndex(2), &committee(7)[2], ciphertext, disclosure.as_ref())
     };
     let [own, anothers] =
         [2, 3].map(|holder_index| round.site(holder_index).secrets.complain(binding, terms));
     let of_another_dealer = round.site(2).secrets.complain(&round.site(9).binding, &round.site(9).terms);
-    assert_eq!(judge(&encrypted_shares[3], own), Culprit::Dealer);
-    assert_eq!(judge(&encrypted_shares[2], own), Culprit::Holder);
+    assert_eq!(judge(&encrypted_shares[HolderIndex(3)], own), Culprit::Dealer);
+    assert_eq!(judge(&encrypted_shares[HolderIndex(2)], own), Culprit::Holder);
     for false_point in [None, anothers, of_another_dealer] {
-        assert_eq!(judge(&encrypted_shares[2], false_point), Culprit::Holder);
+        assert_eq!(judge(&encrypted_shares[HolderIndex(2)], false_point), Culprit::Holder);
     }
 }
 
@@ -98,7 +117,13 @@ fn a_dealer_that_borrows_anothers_ephemeral_key_gets_nothing_disclosed_and_is_na
     assert_eq!(terms.ephemeral_key, victim.terms.ephemeral_key);
     assert_eq!(round.site(2).secrets.complain(&thief.binding, &terms), None);
     assert_eq!(
-        terms.judge(&thief.binding, 2, &committee(7)[2], &thief.encrypted_shares[2], None),
+        terms.judge(
+            &thief.binding,
+            HolderIndex(2),
+            &committee(7)[2],
+            &thief.encrypted_shares[HolderIndex(2)],
+            None
+        ),
         Culprit::Dealer
     );
 }
@@ -107,7 +132,8 @@ fn a_dealer_that_borrows_anothers_ephemeral_key_gets_nothing_disclosed_and_is_na
 fn a_wrong_share_names_its_holder() {
     let round = Round::small();
     let Site { binding, encrypted_shares, .. } = round.site(8);
-    let accepts = |share| encrypted_shares[2].commits_to(binding, 2, Secret::MaskKey, &share);
+    let accepts =
+        |share| encrypted_shares[HolderIndex(2)].commits_to(binding, HolderIndex(2), Secret::MaskKey, &share);
     assert!(accepts(round.share(8, 2, Secret::MaskKey)));
     assert!(!accepts(round.share(8, 2, Secret::SelfSeed)));
     assert!(!accepts(round.share(8, 2, Secret::HistogramSeed)));
@@ -142,7 +168,7 @@ fn an_unusable_committee_is_refused() {
         assert!(!key.is_valid());
         assert_eq!(
             deal(&[committee(2), vec![key]].concat(), 2),
-            Err(DealError::InvalidShareKey { holder_index: 2 })
+            Err(DealError::InvalidShareKey { holder_index: HolderIndex(2) })
         );
     }
 }

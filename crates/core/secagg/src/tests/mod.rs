@@ -7,7 +7,8 @@ mod sums;
 mod vectors;
 
 use crate::{
-    DealTerms, Dealer, EncryptedShares, Masks, Pass, Ring, Secret, Secrets, Share, UnmaskError, Unmasker,
+    ByHolderIndex, ByRingIndex, DealTerms, Dealer, EncryptedShares, HolderIndex, MaskKey, Masks, Pass, Ring,
+    RingIndex, Secret, Secrets, Share, UnmaskError, Unmasker,
 };
 
 const CONTEXT: [u8; 32] = [0xc0; 32];
@@ -15,7 +16,7 @@ const WORDS: usize = 2004;
 /// It lies inside an AES block.
 const FIRST_HISTOGRAM: usize = 1001;
 
-/// A cohort that has dealt. Its first places are also the committee's holder indices.
+/// A cohort that has dealt. Its first sites are also the committee's holders, so the methods take plain numbers for both.
 struct Round {
     ring: Ring,
     holders: u32,
@@ -28,7 +29,7 @@ struct Site {
     secrets: Secrets,
     binding: [u8; 32],
     terms: DealTerms,
-    encrypted_shares: Vec<EncryptedShares>,
+    encrypted_shares: ByHolderIndex<EncryptedShares>,
 }
 
 impl Round {
@@ -58,34 +59,33 @@ impl Round {
         &self.sites[ring_index as usize]
     }
 
-    fn upload(&self, context: &[u8; 32], ring_index: u32) -> Vec<u32> {
-        let neighbours: Vec<_> = self
-            .ring
-            .neighbours(ring_index)
-            .map(|other| (other, self.site(other).secrets.mask_key()))
-            .collect();
-        let secrets = &self.site(ring_index).secrets;
-        let own = secrets.own_masks(context, ring_index, self.first_histogram);
-        applied(
-            &own.and(secrets.pairwise_masks(context, ring_index, &neighbours).unwrap()),
-            update(ring_index),
-        )
+    fn mask_key(&self, ring_index: RingIndex) -> MaskKey {
+        self.site(ring_index.0).secrets.mask_key()
     }
 
-    fn share(&self, ring_index: u32, holder_index: u32, which: Secret) -> Share {
+    fn upload(&self, context: &[u8; 32], site: u32) -> Vec<u32> {
+        let (secrets, update, ring_index) = (&self.site(site).secrets, update(site), RingIndex(site));
+        let neighbours: Vec<_> =
+            self.ring.neighbours(ring_index).map(|other| (other, self.mask_key(other))).collect();
+        let own = secrets.own_masks(context, ring_index, self.first_histogram);
+        applied(&own.and(secrets.pairwise_masks(context, ring_index, &neighbours).unwrap()), update)
+    }
+
+    fn share(&self, ring_index: u32, holder: u32, which: Secret) -> Share {
+        let holder_index = HolderIndex(holder);
         let Site { binding, terms, encrypted_shares, .. } = self.site(ring_index);
-        self.site(holder_index)
+        self.site(holder)
             .secrets
-            .open(binding, terms, holder_index, &encrypted_shares[holder_index as usize], which)
+            .open(binding, terms, holder_index, &encrypted_shares[holder_index], which)
             .unwrap()
     }
 
     /// What the coordinator gets in one pass, if every holder answers a seal of `counted`.
-    fn release(&self, pass: Pass, counted: &[u32]) -> Vec<Dealer> {
+    fn release(&self, pass: Pass, counted: &[u32]) -> ByRingIndex<Dealer> {
         let dealer = |(ring_index, site): (u32, &Site)| {
             let counted = counted.contains(&ring_index);
             let share = |holder_index| {
-                Some((holder_index, self.share(ring_index, holder_index, pass.secret(counted)?)))
+                Some((HolderIndex(holder_index), self.share(ring_index, holder_index, pass.secret(counted)?)))
             };
             let shares = (0..self.holders).filter_map(share).collect();
             Dealer {
@@ -108,12 +108,12 @@ impl Round {
         }
     }
 
-    fn unmask(&self, pass: Pass, dealers: &[Dealer]) -> Result<Masks, UnmaskError> {
+    fn unmask(&self, pass: Pass, dealers: &ByRingIndex<Dealer>) -> Result<Masks, UnmaskError> {
         self.unmasker().unmask(pass, dealers)
     }
 
     /// The masks of both passes for a seal of `counted`, once `edit` has changed each pass's shares.
-    fn unmask_all(&self, counted: &[u32], mut edit: impl FnMut(&mut [Dealer])) -> Masks {
+    fn unmask_all(&self, counted: &[u32], mut edit: impl FnMut(&mut ByRingIndex<Dealer>)) -> Masks {
         let [first, second] = [Pass::Histograms, Pass::Updates].map(|pass| {
             let mut dealers = self.release(pass, counted);
             edit(&mut dealers);

@@ -6,7 +6,7 @@ use vsss_rs::{PrimeFieldShare, ReadableShareSet};
 use super::{CONTEXT, FIRST_HISTOGRAM, Round, applied, assert_noise, plain_sum, sum, update};
 use crate::masks::{End, Mask};
 use crate::shamir::Weights;
-use crate::{Masks, Pass, Ring, Secret, Share};
+use crate::{HolderIndex, Masks, Pass, Ring, RingIndex, Secret, Share};
 
 const VICTIM: u32 = 4;
 
@@ -29,15 +29,16 @@ fn secret(round: &Round, which: Secret) -> Scalar {
 
 fn without_pairwise_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
     let secret = secret(round, Secret::MaskKey);
-    let end = |ring_index| End { ring_index, key: round.site(ring_index).secrets.mask_key() };
-    let edge = |other| Mask::pairwise(&CONTEXT, &secret, end(VICTIM), end(other)).unwrap().negated();
-    applied(&Masks(round.ring.neighbours(VICTIM).map(edge).collect()), upload)
+    let end = |ring_index| End { ring_index, key: round.mask_key(ring_index) };
+    let edge =
+        |other| Mask::pairwise(&CONTEXT, &secret, end(RingIndex(VICTIM)), end(other)).unwrap().negated();
+    applied(&Masks(round.ring.neighbours(RingIndex(VICTIM)).map(edge).collect()), upload)
 }
 
 fn own_masks(round: &Round, context: &[u8; 32]) -> Masks {
     Masks(vec![
-        Mask::own(context, VICTIM, &secret(round, Secret::SelfSeed), FIRST_HISTOGRAM),
-        Mask::histogram(context, VICTIM, &secret(round, Secret::HistogramSeed), FIRST_HISTOGRAM),
+        Mask::own(context, RingIndex(VICTIM), &secret(round, Secret::SelfSeed), FIRST_HISTOGRAM),
+        Mask::histogram(context, RingIndex(VICTIM), &secret(round, Secret::HistogramSeed), FIRST_HISTOGRAM),
     ])
 }
 
@@ -48,7 +49,7 @@ fn without_own_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
 #[test]
 fn one_share_short_of_the_threshold_recovers_nothing() {
     let round = Round::new(Ring::complete(12), 12, 7);
-    let all_holder_indices: Vec<_> = (0..7).collect();
+    let all_holder_indices: Vec<_> = (0..7).map(HolderIndex).collect();
     for which in Secret::ALL {
         let truth = secret(&round, which);
         for first in 0..=6 {
@@ -107,7 +108,7 @@ fn the_window_rule_refuses_a_seal_that_would_bare_a_site() {
 
     // The shares for that seal include all that unmasking the victim alone needs.
     let masks = round.unmask_all(&counted, |dealers| {
-        [0, 1, 7, 8, 9].into_iter().for_each(|ring_index| dealers[ring_index].counted = false);
+        [0, 1, 7, 8, 9].into_iter().for_each(|ring_index| dealers[RingIndex(ring_index)].counted = false);
     });
     assert_eq!(applied(&masks, round.upload(&CONTEXT, VICTIM)), update(VICTIM));
 }
@@ -128,7 +129,7 @@ fn a_site_shown_another_context_turns_the_sum_into_noise() {
 fn secrets_print_redacted() {
     let round = Round::small();
     let secrets = &round.site(0).secrets;
-    let masks = secrets.own_masks(&CONTEXT, 0, FIRST_HISTOGRAM);
+    let masks = secrets.own_masks(&CONTEXT, RingIndex(0), FIRST_HISTOGRAM);
     let printed = format!("{secrets:?} {:?} {masks:?}", round.share(0, 0, Secret::SelfSeed));
     assert_eq!(printed, "Secrets(redacted) Share(redacted) Masks(2 redacted)");
 }

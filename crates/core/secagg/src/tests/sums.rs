@@ -3,7 +3,9 @@
 use rand::prelude::*;
 
 use super::{CONTEXT, FIRST_HISTOGRAM, Round, WORDS, applied, plain_sum, update};
-use crate::{InvalidMaskKey, MaskKey, Pass, Ring, Secret, UnmaskError, wrong_dealers};
+use crate::{
+    HolderIndex, InvalidMaskKey, MaskKey, Pass, Ring, RingIndex, Secret, UnmaskError, wrong_dealers,
+};
 
 #[test]
 fn the_sum_is_exact_for_every_set_of_dropouts() {
@@ -28,7 +30,7 @@ fn any_threshold_of_holders_will_do_and_they_may_differ_between_dealers() {
     let mut rng = StdRng::seed_from_u64(1);
     for _ in 0..20 {
         let masks = round.unmask_all(&counted, |dealers| {
-            for dealer in dealers {
+            for dealer in dealers.iter_mut() {
                 dealer.shares.shuffle(&mut rng);
                 dealer.shares.truncate(round.threshold as usize);
             }
@@ -40,7 +42,7 @@ fn any_threshold_of_holders_will_do_and_they_may_differ_between_dealers() {
 #[test]
 fn an_absent_site_with_no_counted_neighbour_needs_no_shares_and_costs_no_mask() {
     let (round, counted) = (Round::small(), [0, 1, 2, 3, 4]);
-    let masks = round.unmask_all(&counted, |dealers| dealers[7].shares.clear());
+    let masks = round.unmask_all(&counted, |dealers| dealers[RingIndex(7)].shares.clear());
     assert_eq!(masks.len(), 2 * counted.len() + 6, "three edges cross each end of the gap");
     assert_eq!(applied(&masks, round.masked_sum(&counted)), plain_sum(&counted));
 }
@@ -49,11 +51,11 @@ fn an_absent_site_with_no_counted_neighbour_needs_no_shares_and_costs_no_mask() 
 fn a_holder_index_that_answers_twice_counts_once() {
     let round = Round::small();
     let mut dealers = round.release(Pass::Updates, &[0, 1, 2]);
-    dealers[2].shares.truncate(3);
-    dealers[2].shares.push((0, round.share(2, 0, Secret::SelfSeed)));
+    dealers[RingIndex(2)].shares.truncate(3);
+    dealers[RingIndex(2)].shares.push((HolderIndex(0), round.share(2, 0, Secret::SelfSeed)));
     assert_eq!(
         round.unmask(Pass::Updates, &dealers).unwrap_err(),
-        UnmaskError::TooFewShares { ring_index: 2, shares: 3, threshold: 4 }
+        UnmaskError::TooFewShares { ring_index: RingIndex(2), shares: 3, threshold: 4 }
     );
 }
 
@@ -62,11 +64,11 @@ fn shares_of_the_wrong_secret_name_their_dealer() {
     let round = Round::small();
     for (pass, ring_index) in [(Pass::Histograms, 1), (Pass::Histograms, 3), (Pass::Updates, 1)] {
         let mut dealers = round.release(pass, &[0, 1, 2]);
-        let right = pass.secret(dealers[ring_index as usize].counted);
+        let right = pass.secret(dealers[RingIndex(ring_index)].counted);
         for wrong in Secret::ALL.into_iter().filter(|&secret| Some(secret) != right) {
-            dealers[ring_index as usize].shares = (0..4)
-                .map(|holder_index| (holder_index, round.share(ring_index, holder_index, wrong)))
-                .collect();
+            dealers[RingIndex(ring_index)].shares =
+                (0..4).map(|holder| (HolderIndex(holder), round.share(ring_index, holder, wrong))).collect();
+            let ring_index = RingIndex(ring_index);
             assert_eq!(round.unmask(pass, &dealers).unwrap_err(), UnmaskError::WrongSecret { ring_index });
             assert_eq!(wrong_dealers(round.threshold, pass, &dealers), [ring_index]);
         }
@@ -78,16 +80,14 @@ fn the_first_pass_leaves_each_sites_histograms_under_its_masks_with_counted_site
     let (round, counted) = (Round::small(), [0, 2, 3, 6, 7, 9]);
     let by_ring_index =
         round.unmasker().unmask_each(Pass::Histograms, &round.release(Pass::Histograms, &counted)).unwrap();
-    for ring_index in counted {
-        let upload = round.upload(&CONTEXT, ring_index);
-        let stripped = applied(
-            &by_ring_index[ring_index as usize].clone().within(FIRST_HISTOGRAM..WORDS),
-            upload.clone(),
-        );
-        let neighbours = round.ring.neighbours(ring_index).filter(|other| counted.contains(other));
-        let keys: Vec<_> = neighbours.map(|other| (other, round.site(other).secrets.mask_key())).collect();
-        let closed = round.site(ring_index).secrets.pairwise_masks(&CONTEXT, ring_index, &keys).unwrap();
-        assert_eq!(stripped[FIRST_HISTOGRAM..], applied(&closed, update(ring_index))[FIRST_HISTOGRAM..]);
+    for site in counted {
+        let (upload, ring_index) = (round.upload(&CONTEXT, site), RingIndex(site));
+        let stripped =
+            applied(&by_ring_index[ring_index].clone().within(FIRST_HISTOGRAM..WORDS), upload.clone());
+        let neighbours = round.ring.neighbours(ring_index).filter(|other| counted.contains(&other.0));
+        let keys: Vec<_> = neighbours.map(|other| (other, round.mask_key(other))).collect();
+        let closed = round.site(site).secrets.pairwise_masks(&CONTEXT, ring_index, &keys).unwrap();
+        assert_eq!(stripped[FIRST_HISTOGRAM..], applied(&closed, update(site))[FIRST_HISTOGRAM..]);
         assert_eq!(stripped[..FIRST_HISTOGRAM], upload[..FIRST_HISTOGRAM]);
     }
 }
@@ -97,13 +97,13 @@ fn an_invalid_mask_key_names_its_site() {
     let round = Round::small();
     for key in [[0; 32], [0xff; 32]].map(MaskKey::from_bytes) {
         assert!(!key.is_valid());
-        let refused = round.site(0).secrets.pairwise_masks(&CONTEXT, 0, &[(2, key)]);
-        assert_eq!(refused.unwrap_err(), InvalidMaskKey { ring_index: 2 });
+        let refused = round.site(0).secrets.pairwise_masks(&CONTEXT, RingIndex(0), &[(RingIndex(2), key)]);
+        assert_eq!(refused.unwrap_err(), InvalidMaskKey { ring_index: RingIndex(2) });
         let mut dealers = round.release(Pass::Histograms, &[0, 1, 2]);
-        dealers[2].mask_key = key;
+        dealers[RingIndex(2)].mask_key = key;
         assert_eq!(
             round.unmask(Pass::Histograms, &dealers).unwrap_err(),
-            InvalidMaskKey { ring_index: 2 }.into()
+            InvalidMaskKey { ring_index: RingIndex(2) }.into()
         );
     }
 }
@@ -111,7 +111,9 @@ fn an_invalid_mask_key_names_its_site() {
 #[test]
 fn a_cohort_that_does_not_fill_the_ring_is_refused() {
     let round = Round::small();
-    let refused = round.unmask(Pass::Histograms, &round.release(Pass::Histograms, &[0])[..9]);
+    let mut dealers = round.release(Pass::Histograms, &[0]);
+    dealers.truncate(9);
+    let refused = round.unmask(Pass::Histograms, &dealers);
     assert_eq!(refused.unwrap_err(), UnmaskError::WrongCohortSize { dealers: 9, ring_indices: 10 });
 }
 

@@ -4,7 +4,7 @@
 
 use wardround_identity::{Digest, PublicKey, Signed};
 use wardround_protocol::{Committee, Deal, Dealing, Holder, SiteMessage, Stage, binding};
-use wardround_secagg::MAX_HOLDERS;
+use wardround_secagg::{ByHolderIndex, HolderIndex, MAX_HOLDERS};
 
 use crate::Misbehaviour;
 use crate::invitation::Invited;
@@ -18,8 +18,8 @@ pub(crate) struct CheckedCommittee {
     digest: Digest,
     threshold: u32,
     /// Identity keys, by holder index.
-    signers: Vec<PublicKey>,
-    own_holder_index: Option<u32>,
+    signers: ByHolderIndex<PublicKey>,
+    own_holder_index: Option<HolderIndex>,
 }
 
 impl Round {
@@ -39,10 +39,7 @@ impl Round {
             turn.me.is(&holder.membership.body)
                 && holder.keys.body.share_key == turn.write_ahead.secrets.share_key()
         };
-        if checked
-            .own_holder_index
-            .is_some_and(|holder_index| !is_own(&committee.holders[holder_index as usize]))
-        {
+        if checked.own_holder_index.is_some_and(|holder_index| !is_own(&committee.holders[holder_index])) {
             return Err(SitOut::KeysLost);
         }
         if turn.stage <= Stage::Deal && turn.write_ahead.contribution.is_none() {
@@ -82,11 +79,11 @@ impl CheckedCommittee {
         self.threshold
     }
 
-    pub fn signer(&self, holder_index: u32) -> Option<&PublicKey> {
-        self.signers.get(holder_index as usize)
+    pub fn signer(&self, holder_index: HolderIndex) -> Option<&PublicKey> {
+        self.signers.get(holder_index)
     }
 
-    pub fn own_holder_index(&self) -> Option<u32> {
+    pub fn own_holder_index(&self) -> Option<HolderIndex> {
         self.own_holder_index
     }
 }
@@ -96,8 +93,8 @@ fn check(
     committee: &Committee,
     invited: &Invited,
     peers: &mut Peers,
-) -> Result<Vec<PublicKey>, Misbehaviour> {
-    let holders = &committee.holders;
+) -> Result<ByHolderIndex<PublicKey>, Misbehaviour> {
+    let holders = committee.holders.as_slice();
     let (size, least, most) = (holders.len(), invited.invitation().quorum.min(MAX_HOLDERS), MAX_HOLDERS);
     require(
         (least as usize..=most as usize).contains(&size),
@@ -113,6 +110,6 @@ fn check(
     let signed_keys = Vec::from_iter(holders.iter().map(|holder| &holder.keys).zip(&signers));
     match for_another_round.or_else(|| Signed::first_forged(&signed_keys)) {
         Some(index) => Err(Misbehaviour::ForgedKeys { site: holders[index].keys.body.site.clone() }),
-        None => Ok(signers),
+        None => Ok(signers.into()),
     }
 }

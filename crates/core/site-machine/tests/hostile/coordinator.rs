@@ -83,11 +83,7 @@ impl Coordinator {
     }
 
     /// Each site has an update ready, and uploads it if it takes its place.
-    pub fn ring_index(
-        &mut self,
-        sites: impl IntoIterator<Item = usize> + Clone,
-        formed: &Formed,
-    ) -> Refusals {
+    pub fn place(&mut self, sites: impl IntoIterator<Item = usize> + Clone, formed: &Formed) -> Refusals {
         sites.clone().into_iter().for_each(|site| drop(self.play.train(site, site as f32 / 100.0)));
         self.tell(sites, Stage::Upload, |play, site| SiteEvent::Placement(play.placement(formed, site)))
     }
@@ -143,8 +139,9 @@ impl Coordinator {
             seal: seal.digest(),
         };
         let given = self.confirmations.iter().filter(|(_, signed)| signed.body == wanted);
-        let given = given.map(|(holder_index, signed)| (*holder_index as u32, signed.signature));
-        let colluders = (COLLUDER as u32, self.play.kits[COLLUDER].key.sign(wanted.clone()).signature);
+        let given = given.map(|(holder, signed)| (holder_index_of(*holder), signed.signature));
+        let colluders =
+            (holder_index_of(COLLUDER), self.play.kits[COLLUDER].key.sign(wanted.clone()).signature);
         Endorsement { signatures: [colluders].into_iter().chain(given).collect() }
     }
 
@@ -156,11 +153,11 @@ impl Coordinator {
     /// The honest sites from whose update or size histograms all masks can be removed.
     pub fn bare_sites(&self, formed: &Formed) -> Vec<usize> {
         let is_bare = |&site: &usize| {
-            let mut neighbours = formed.context.ring.neighbours(self.play.ring_index_of(formed, site) as u32);
+            let mut neighbours = formed.context.ring.neighbours(self.play.ring_index_of(formed, site));
             let has_key = |site| self.knows(formed, site, Secret::MaskKey);
             self.knows_a_seed(formed, site)
                 && (has_key(site)
-                    || neighbours.all(|ring_index| has_key(self.play.site_at(formed, ring_index as usize))))
+                    || neighbours.all(|ring_index| has_key(self.play.site_at(formed, ring_index))))
         };
         (0..SITES).filter(|&site| site != COLLUDER).filter(is_bare).collect()
     }
@@ -173,13 +170,9 @@ impl Coordinator {
     pub fn knows(&self, formed: &Formed, site: usize, secret: Secret) -> bool {
         let (deal, ring_index) = (&self.play.sent.deals[&site], self.play.ring_index_of(formed, site));
         let binding = deal.dealing.body.binding();
-        let is_of = |holder_index: usize, share: &Share| {
-            deal.encrypted_shares[holder_index].commits_to(
-                binding.as_bytes(),
-                holder_index as u32,
-                secret,
-                share,
-            )
+        let is_of = |holder: usize, share: &Share| {
+            let holder_index = holder_index_of(holder);
+            deal.encrypted_shares[holder_index].commits_to(binding.as_bytes(), holder_index, secret, share)
         };
         let released = self.releases.iter().filter_map(|(holder_index, release)| {
             release.shares[ring_index]

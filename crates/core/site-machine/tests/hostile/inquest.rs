@@ -10,8 +10,8 @@ use wardround_protocol::{
     Attestation, Cohort, Confirmation, Context, Cursor, Dealing, EdgeClaim, Endorsement, PendingProofs,
     ProofRequest, Question, SealSummary, SiteEvent, SiteEvents, Stage,
 };
-use wardround_secagg::Ring;
 use wardround_secagg::inquest::{Challenge, Projection, Scope};
+use wardround_secagg::{ListIndex, Ring, RingIndex};
 use wardround_site_machine::{Effect, Input, Misbehaviour};
 
 use crate::coordinator::VICTIM;
@@ -82,7 +82,10 @@ fn it_changes_one_part_of_a_proof_request_that_the_victim_would_answer() {
         (changed(&|it| it.placement.neighbours.truncate(1)), Misbehaviour::WrongNeighbours),
         (changed(&|it| it.scope.histograms.0[0].row = 1_000), Misbehaviour::NoSuchRow),
         (counting(vec![true; SITES + 1]), Misbehaviour::SealSize),
-        (counting((0..SITES).map(|place| place != own).collect()), Misbehaviour::NotCounted),
+        (
+            counting(RingIndex::all().take(SITES).map(|other| other != own).collect()),
+            Misbehaviour::NotCounted,
+        ),
     ];
     let unchanged = changed(&|_| ());
     play.reboot(VICTIM);
@@ -167,10 +170,11 @@ fn false_residue_in(mut play: Play) -> (Play, ProofRequest) {
 /// A request to the victim with a false residue, about a counted set that every holder has signed.
 fn proof_request(play: &Play, formed: &Formed, counted: Vec<bool>) -> ProofRequest {
     let (seal, Context { study, round, .. }) =
-        (SealSummary { counted, uploads: Digest::default() }, &formed.context);
+        (SealSummary { counted: counted.into(), uploads: Digest::default() }, &formed.context);
     let confirmation =
         Confirmation { study: *study, round: *round, context: formed.context.digest(), seal: seal.digest() };
-    let sign = |holder: usize| (holder as u32, play.kits[holder].key.sign(confirmation.clone()).signature);
+    let sign =
+        |holder: usize| (holder_index_of(holder), play.kits[holder].key.sign(confirmation.clone()).signature);
     ProofRequest {
         placement: play.placement(formed, VICTIM),
         committee: Arc::new(play.committee()),

@@ -15,8 +15,8 @@ mod terms;
 
 use wardround_identity::Digest;
 use wardround_protocol::{Cohort, Committee, Context, Endorsement, Invitation, SiteEvent, Stage};
-use wardround_secagg::Ring;
 use wardround_secagg::encoding::Calibration;
+use wardround_secagg::{HolderIndex, Ring};
 use wardround_site_machine::Misbehaviour::{self, *};
 
 use crate::coordinator::{Coordinator, HONEST_HOLDERS, VICTIM, all};
@@ -51,7 +51,10 @@ fn it_tells_holders_different_sets() {
     let too_few = TooFewConfirmations { signed: threshold as usize - 1, threshold };
     assert_eq!(liar.endorse(even.clone(), &short), all(even, too_few));
     let padded = Endorsement { signatures: [&short.signatures, &enough.signatures[1..2]].concat() };
-    assert_eq!(liar.endorse(odd.clone(), &padded), all(odd, ForgedConfirmation { holder_index: 1 }));
+    assert_eq!(
+        liar.endorse(odd.clone(), &padded),
+        all(odd, ForgedConfirmation { holder_index: HolderIndex(1) })
+    );
     assert_eq!(liar.secrets_of_victim(&formed), (false, true));
     assert!(liar.bare_sites(&formed).is_empty());
 }
@@ -89,17 +92,16 @@ fn it_names_different_committees() {
     assert_eq!(liar.hold(2..HOLDERS, &formed), all(2..HOLDERS, elsewhere));
     formed.context.committee = other.digest();
     let neighbour = liar.play.placement(&formed, VICTIM).neighbours[0].member.site().clone();
-    assert_eq!(liar.ring_index([VICTIM], &formed), all([VICTIM], DealtElsewhere { site: neighbour }));
+    assert_eq!(liar.place([VICTIM], &formed), all([VICTIM], DealtElsewhere { site: neighbour }));
     assert!(liar.play.sent.uploads.is_empty());
 }
 
 #[test]
 fn it_declares_a_victims_neighbours_absent() {
     let (mut liar, formed) = Coordinator::after_uploads();
-    let neighbours = formed.context.ring.neighbours(liar.play.ring_index_of(&formed, VICTIM) as u32);
+    let neighbours = formed.context.ring.neighbours(liar.play.ring_index_of(&formed, VICTIM));
     // As many as the quorum can spare, so that only the window rule stands in the way.
-    let absent: Vec<_> =
-        neighbours.map(|ring_index| ring_index as usize).take(SITES - QUORUM as usize).collect();
+    let absent: Vec<_> = neighbours.take(SITES - QUORUM as usize).collect();
     assert!(absent.len() + COLLUDERS as usize >= formed.context.ring.degree() as usize);
     let seal = liar.play.seal(&formed, &absent);
     assert_eq!(liar.seal(HONEST_HOLDERS, &seal), all(HONEST_HOLDERS, WindowRule));
@@ -114,7 +116,7 @@ fn it_surrounds_a_victim_with_sites_of_its_own_making() {
     members[VICTIM] = liar.play.members().remove(VICTIM);
     let formed = liar.play.form_of(Cohort::arrange(members));
     let neighbour = liar.play.placement(&formed, VICTIM).neighbours[0].member.site().clone();
-    assert_eq!(liar.ring_index([VICTIM], &formed), all([VICTIM], InventedSite { site: neighbour }));
+    assert_eq!(liar.place([VICTIM], &formed), all([VICTIM], InventedSite { site: neighbour }));
     let first = formed.cohort.members.iter().find(|member| *member.site() != liar.play.kits[VICTIM].name());
     let invented = InventedSite { site: first.unwrap().site().clone() };
     assert_eq!(liar.hold(HONEST_HOLDERS, &formed), all(HONEST_HOLDERS, invented));
@@ -126,7 +128,7 @@ fn it_lowers_the_quorum() {
     refused_at_invitation(|it| it.quorum = 3, QuorumBelowCharter { quorum: 3, least: QUORUM });
     refused_in_context(|context| context.quorum = 3, ContextAgainstInvitation);
     let (mut liar, formed) = Coordinator::after_uploads();
-    let three = liar.play.seal(&formed, &Vec::from_iter(3..SITES));
+    let three = liar.play.seal(&formed, &Vec::from_iter(formed.context.ring.indices().skip(3)));
     let lie = SealBelowQuorum { counted: 3, quorum: QUORUM };
     assert_eq!(liar.seal(HONEST_HOLDERS, &three), all(HONEST_HOLDERS, lie));
     liar.endorse(HONEST_HOLDERS, &liar.endorsement(&three));
@@ -161,7 +163,7 @@ fn it_tells_all_sites_but_a_victim_not_to_train() {
     ];
     for change in changes {
         let (mut liar, usual) = Coordinator::after_other_invitation(0..VICTIM, change);
-        assert_eq!(liar.ring_index(0..SITES, &usual), all(0..VICTIM, ContextAgainstInvitation));
+        assert_eq!(liar.place(0..SITES, &usual), all(0..VICTIM, ContextAgainstInvitation));
         assert!(liar.play.sent.uploads.keys().eq([&VICTIM]));
     }
 }
@@ -201,7 +203,7 @@ fn it_replays_an_earlier_round() {
     assert!(liar.seal(4..HOLDERS, &liar.play.seal(&next, &[])).is_empty());
     assert_eq!(
         liar.endorse(4..HOLDERS, &old_endorsement),
-        all(4..HOLDERS, ForgedConfirmation { holder_index: 0 })
+        all(4..HOLDERS, ForgedConfirmation { holder_index: HolderIndex(0) })
     );
 
     liar.play.invitation.round += 1;
@@ -227,7 +229,7 @@ fn two_contexts_give_noise(mut liar: Coordinator, change: impl FnOnce(&mut Conte
     let usual = liar.play.form();
     let mut victims = usual.clone();
     change(&mut victims.context);
-    assert!(liar.ring_index(0..VICTIM, &usual).is_empty() && liar.ring_index([VICTIM], &victims).is_empty());
+    assert!(liar.place(0..VICTIM, &usual).is_empty() && liar.place([VICTIM], &victims).is_empty());
     assert!(liar.hold(HONEST_HOLDERS, &usual).is_empty());
     let shown = |site| if site == VICTIM { &victims } else { &usual };
     assert!(sums::is_noise(&sums::less_self_masks(&liar.play, shown)));
@@ -250,6 +252,6 @@ fn refused_in_context(change: impl FnOnce(&mut Context), lie: Misbehaviour) {
     let mut liar = Coordinator::new(Play::dealt());
     let mut formed = liar.play.form();
     change(&mut formed.context);
-    assert_eq!(liar.ring_index(0..SITES, &formed), all(0..SITES, lie));
+    assert_eq!(liar.place(0..SITES, &formed), all(0..SITES, lie));
     assert!(liar.play.sent.uploads.is_empty());
 }

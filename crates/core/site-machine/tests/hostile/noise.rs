@@ -111,7 +111,7 @@ fn an_upload_holds_nothing_but_the_noised_values_and_their_check_words_and_every
     liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
     liar.deal();
     let formed = liar.play.form();
-    liar.ring_index([VICTIM], &formed);
+    liar.place([VICTIM], &formed);
     let (play, upload) = (&liar.play, liar.play.sent.uploads[&VICTIM].bytes.as_ref().unwrap());
     let words = play.unmask_noised(&formed, VICTIM, play.stored[VICTIM].secrets().unwrap(), upload, |_| true);
     let (checked, histogram_row) = words.split_at(NOISED_PARAMETERS + 128);
@@ -144,7 +144,7 @@ fn upload_all(liar: &mut Coordinator) -> Formed {
     assert!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()).is_empty());
     liar.deal();
     let formed = liar.play.form();
-    assert!(liar.ring_index(0..SITES, &formed).is_empty() && liar.hold(HONEST_HOLDERS, &formed).is_empty());
+    assert!(liar.place(0..SITES, &formed).is_empty() && liar.hold(HONEST_HOLDERS, &formed).is_empty());
     formed
 }
 

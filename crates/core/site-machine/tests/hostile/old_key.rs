@@ -5,7 +5,7 @@
 
 use wardround_identity::{Kit, Role, Terms, codec};
 use wardround_protocol::{Cohort, Dealing, Member, Seal, SiteEvent, Stage, Upload};
-use wardround_secagg::{EncryptedShares, shares_tree};
+use wardround_secagg::{ByRingIndex, EncryptedShares, ListIndex, RingIndex, shares_tree};
 
 use crate::coordinator::{Coordinator, HONEST_HOLDERS, VICTIM};
 use crate::play::*;
@@ -44,7 +44,7 @@ fn it_has_a_victims_self_seed_released_in_a_cohort_that_the_victim_never_saw() {
     for disguise in DISGUISES {
         let mut liar = Coordinator::new(Play::dealt());
         let (old, real) = (old_kit(&liar.play), liar.play.form());
-        assert!(liar.ring_index([VICTIM], &real).is_empty());
+        assert!(liar.place([VICTIM], &real).is_empty());
         let shown = with_impostor(&liar.play, &old, disguise);
         count_impostor(&mut liar, &old, &shown);
         assert_eq!(liar.secrets_of_victim(&shown), (false, false));
@@ -62,7 +62,7 @@ fn it_waits_for_a_victim_to_change_its_key_in_mid_round() {
     liar.play.reboot(VICTIM);
     let story = [liar.play.invitation(), SiteEvent::Committee(liar.play.committee().into())];
     liar.play.tell(VICTIM, Stage::Deal, story);
-    liar.ring_index([VICTIM], &liar.play.form());
+    liar.place([VICTIM], &liar.play.form());
     let has_uploaded = liar.play.sent.uploads.contains_key(&VICTIM);
 
     liar.play.sent.deals.insert(VICTIM, first_deal);
@@ -80,7 +80,7 @@ fn spoil_shares(play: &mut Play) {
     let (true_root, mut terms) = (root_of(&deal.encrypted_shares), codec::encode(&deal.dealing.body.terms));
     let at = terms.windows(true_root.len()).position(|bytes| bytes == true_root).unwrap();
     terms[at..at + true_root.len()].copy_from_slice(&root_of(&junk));
-    (deal.dealing.body.terms, deal.encrypted_shares) = (codec::decode(&terms).unwrap(), junk);
+    (deal.dealing.body.terms, deal.encrypted_shares) = (codec::decode(&terms).unwrap(), junk.into());
 }
 
 fn disclosures(play: &Play) -> usize {
@@ -102,11 +102,11 @@ fn with_impostor(play: &Play, old: &Kit, disguise: fn(&mut Dealing, &Kit)) -> Fo
 
 /// Plays the round out, as far as the sites go along, with an upload that the old key signed in the victim's place.
 fn count_impostor(liar: &mut Coordinator, old: &Kit, shown: &Formed) {
-    liar.ring_index(0..VICTIM, shown);
+    liar.place(0..VICTIM, shown);
     liar.hold(HONEST_HOLDERS, shown);
     let upload = |site| liar.play.sent.uploads.get(&site).map(|outgoing| outgoing.upload.clone());
-    let mut uploads: Vec<_> =
-        (0..SITES).map(|ring_index| upload(liar.play.site_at(shown, ring_index))).collect();
+    let mut uploads: ByRingIndex<_> =
+        RingIndex::all().take(SITES).map(|ring_index| upload(liar.play.site_at(shown, ring_index))).collect();
     let forged = Upload {
         study: shown.context.study,
         round: ROUND,

@@ -22,9 +22,7 @@ fn two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns() {
         assert!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()).is_empty());
         liar.deal();
         let formed = liar.play.form();
-        assert!(
-            liar.ring_index(0..SITES, &formed).is_empty() && liar.hold(HONEST_HOLDERS, &formed).is_empty()
-        );
+        assert!(liar.place(0..SITES, &formed).is_empty() && liar.hold(HONEST_HOLDERS, &formed).is_empty());
         let warned = if counts_victim { 0..0 } else { 0..SITES };
         assert_eq!(liar.play.sent.warnings, warned.map(|site| (site, 2)).collect());
         let seal =
@@ -61,9 +59,7 @@ fn the_count_of_uploads_outlasts_a_reboot_and_a_new_version_number_and_ends_with
         liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
         liar.deal();
         let formed = liar.play.form();
-        assert!(
-            liar.ring_index([VICTIM], &formed).is_empty() && liar.play.sent.uploads.contains_key(&VICTIM)
-        );
+        assert!(liar.place([VICTIM], &formed).is_empty() && liar.play.sent.uploads.contains_key(&VICTIM));
         liar.play.sent.warnings.get(&VICTIM).copied()
     };
     assert_eq!(upload(|_| {}), None);

@@ -8,8 +8,7 @@ pub fn less_self_masks<'a>(play: &Play, shown: impl Fn(usize) -> &'a Formed) -> 
     for &site in play.sent.uploads.keys() {
         let words = play.sent.uploads[&site].bytes.as_ref().unwrap().as_chunks().0;
         sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(u32::from_le_bytes(*word)));
-        let (context, ring_index) =
-            (shown(site).context.digest(), play.ring_index_of(shown(site), site) as u32);
+        let (context, ring_index) = (shown(site).context.digest(), play.ring_index_of(shown(site), site));
         let first_histogram = play.encoding(shown(site)).histogram_words().start;
         let own =
             play.stored[site].secrets().unwrap().own_masks(context.as_bytes(), ring_index, first_histogram);

@@ -1,6 +1,6 @@
 use wardround_identity::{Digest, Role, Root, Terms};
 use wardround_protocol::{Cohort, Context, Dealing, Member, Placement, SiteEvent, Stage};
-use wardround_secagg::Ring;
+use wardround_secagg::{Ring, RingIndex};
 use wardround_site_machine::{Effect, Misbehaviour};
 
 use crate::play::*;
@@ -28,8 +28,8 @@ fn refuse_member(tamper: impl FnOnce(&Play, &mut Member), lie: impl Fn(&Play) ->
     let mut members = play.members();
     tamper(&play, &mut members[3]);
     let formed = play.form_of(Cohort::arrange(members));
-    let neighbours = formed.context.ring.neighbours(play.ring_index_of(&formed, 3) as u32);
-    let neighbour = neighbours.map(|ring_index| play.site_at(&formed, ring_index as usize)).max().unwrap();
+    let neighbours = formed.context.ring.neighbours(play.ring_index_of(&formed, 3));
+    let neighbour = neighbours.map(|ring_index| play.site_at(&formed, ring_index)).max().unwrap();
     let placement = SiteEvent::Placement(play.placement(&formed, neighbour));
     assert_caught(&play.tell(neighbour, Stage::Upload, [placement]), lie(&play));
     assert_caught(&hold(&mut play, &formed), lie(&play));
@@ -40,7 +40,7 @@ fn sign_again(play: &Play, member: &mut Member, change: impl FnOnce(&mut Dealing
     member.dealing = play.kits[3].key.sign(member.dealing.body.clone());
 }
 
-fn ring_index(tamper: impl FnOnce(&mut Placement)) -> Vec<Effect> {
+fn place(tamper: impl FnOnce(&mut Placement)) -> Vec<Effect> {
     let mut play = Play::dealt();
     let mut placement = play.placement(&play.form(), MEMBER);
     tamper(&mut placement);
@@ -139,13 +139,13 @@ fn a_weightless_member_is_refused() {
 
 #[test]
 fn a_member_masks_with_no_fewer_neighbours_than_the_ring_says() {
-    assert_caught(&ring_index(|placement| placement.neighbours.truncate(1)), Misbehaviour::WrongNeighbours);
+    assert_caught(&place(|placement| placement.neighbours.truncate(1)), Misbehaviour::WrongNeighbours);
 }
 
 #[test]
 fn a_neighbour_must_be_proved_at_its_place() {
-    let mut first = 0;
-    let effects = ring_index(|Placement { neighbours, .. }| {
+    let mut first = RingIndex(0);
+    let effects = place(|Placement { neighbours, .. }| {
         first = neighbours[0].ring_index;
         let [a, b, ..] = &mut neighbours[..] else { unreachable!() };
         std::mem::swap(&mut a.member, &mut b.member);
@@ -184,7 +184,7 @@ fn a_holder_refuses_a_colluder_that_fills_two_ring_indices() {
 #[test]
 fn a_holder_refuses_an_order_that_the_coordinator_chose() {
     let mut play = Play::dealt();
-    let formed = play.form_of(Cohort { members: play.members() });
+    let formed = play.form_of(Cohort { members: play.members().into() });
     assert_caught(&hold(&mut play, &formed), Misbehaviour::ChosenOrder);
 }
 
@@ -192,7 +192,7 @@ fn a_holder_refuses_an_order_that_the_coordinator_chose() {
 fn a_holder_refuses_another_cohort_than_the_members_were_shown() {
     let mut play = Play::dealt();
     let mut formed = play.form();
-    formed.context.cohort = Cohort { members: play.members() }.tree().root();
+    formed.context.cohort = Cohort { members: play.members().into() }.tree().root();
     assert_caught(&hold(&mut play, &formed), Misbehaviour::WrongCohort);
 }
 

@@ -2,7 +2,7 @@
 
 use wardround_identity::codec;
 use wardround_protocol::{SiteEvent, Stage};
-use wardround_secagg::{Culprit, EncryptedShares, Secret, shares_tree};
+use wardround_secagg::{Culprit, EncryptedShares, HolderIndex, Secret, shares_tree};
 use wardround_site_machine::Misbehaviour;
 
 use crate::play::{HOLDERS, Play, SITES};
@@ -27,20 +27,20 @@ fn an_unreadable_shares_brings_a_complaint_that_names_its_dealer_and_costs_only_
         play.sent
             .complaints
             .iter()
-            .all(|it| (it.body.holder_index, it.body.ring_index) == (0, ring_index as u32))
+            .all(|it| (it.body.holder_index, it.body.ring_index) == (HolderIndex(0), ring_index))
     );
-    let (binding, key) = (dealing.binding(), play.committee().share_key(0));
+    let (binding, key) = (dealing.binding(), play.committee().share_key(HolderIndex(0)));
     let culprit = dealing.terms.judge(
         binding.as_bytes(),
-        0,
+        HolderIndex(0),
         &key,
-        &deal.encrypted_shares[0],
+        &deal.encrypted_shares[HolderIndex(0)],
         complaint.disclosure.as_ref(),
     );
     assert_eq!(culprit, Culprit::Dealer);
     for secret in [Secret::HistogramSeed, Secret::SelfSeed] {
         let shares = &play.sent.releases[&(0, secret)].body.shares;
-        assert!(shares.iter().enumerate().all(|(other, share)| share.is_some() == (other != ring_index)));
+        assert!(shares.indexed().all(|(other, share)| share.is_some() == (other != ring_index)));
     }
 }
 
@@ -59,7 +59,7 @@ fn a_ciphertext_that_the_coordinator_damaged_brings_no_complaint_that_would_open
 #[test]
 fn a_readable_ciphertext_that_the_dealer_did_not_sign_for_is_refused() {
     let mut play = Play::dealt();
-    let readable = play.sent.deals[&DEALER].encrypted_shares[0];
+    let readable = play.sent.deals[&DEALER].encrypted_shares[HolderIndex(0)];
     spoil_first_ciphertext(&mut play);
     let formed = play.form();
     let mut holding = play.holding(&formed, 0);
@@ -71,7 +71,7 @@ fn a_readable_ciphertext_that_the_dealer_did_not_sign_for_is_refused() {
 fn spoil_first_ciphertext(play: &mut Play) {
     let keys = play.committee().share_keys();
     let deal = play.sent.deals.get_mut(&DEALER).unwrap();
-    deal.encrypted_shares[0] = EncryptedShares::from_bytes([0; EncryptedShares::BYTES]);
+    deal.encrypted_shares[HolderIndex(0)] = EncryptedShares::from_bytes([0; EncryptedShares::BYTES]);
     let mut dealing = deal.dealing.body.clone();
     let mut terms = codec::encode(&dealing.terms);
     terms[66..98].copy_from_slice(&codec::encode(&shares_tree(&keys, &deal.encrypted_shares).root()));

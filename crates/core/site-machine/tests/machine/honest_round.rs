@@ -1,7 +1,7 @@
 use wardround_identity::{Digest, codec};
 use wardround_protocol::{Cursor, SiteEvent, Stage, WithdrawalCause};
 use wardround_secagg::encoding::Weights;
-use wardround_secagg::{Dealer, Pass, Secret, Unmasker};
+use wardround_secagg::{ByRingIndex, Dealer, Pass, RingIndex, Secret, Unmasker};
 use wardround_site_machine::Input;
 
 use crate::play::*;
@@ -9,13 +9,18 @@ use crate::{NOTHING, kinds, withdrawal};
 
 #[test]
 fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
-    let absent = [0, 7, 8, 30];
+    let absent = [0, 7, 8, 30].map(RingIndex);
     let (mut play, formed) = Play::confirmed(&absent);
     play.tell_each(0..HOLDERS, Stage::Histograms, |play, _| SiteEvent::Endorsed(play.endorsement().into()));
     assert!(play.sent.releases.keys().all(|(_, secret)| *secret != Secret::SelfSeed));
     play.tell_each(0..HOLDERS, Stage::Unmask, |play, _| SiteEvent::Opened(play.endorsement().into()));
-    let counted: Vec<_> =
-        (0..SITES).filter(|p| !absent.contains(p)).map(|p| play.site_at(&formed, p)).collect();
+    let counted: Vec<_> = formed
+        .context
+        .ring
+        .indices()
+        .filter(|p| !absent.contains(p))
+        .map(|p| play.site_at(&formed, p))
+        .collect();
 
     let encoding = play.encoding(&formed);
     let mut sum = vec![0u32; encoding.words()];
@@ -155,13 +160,13 @@ fn a_lagging_node_does_not_end_the_round() {
     assert_eq!(kinds(&play.tell_at(1, lagging, [])), NOTHING);
 }
 
-fn dealers(play: &Play, formed: &Formed, absent: &[usize], pass: Pass) -> Vec<Dealer> {
-    let dealer = |(ring_index, member): (usize, &wardround_protocol::Member)| {
+fn dealers(play: &Play, formed: &Formed, absent: &[RingIndex], pass: Pass) -> ByRingIndex<Dealer> {
+    let dealer = |(ring_index, member): (RingIndex, &wardround_protocol::Member)| {
         let counted = !absent.contains(&ring_index);
         let releases =
             play.sent.releases.iter().filter(|((_, secret), _)| Some(*secret) == pass.secret(counted));
-        let shares = releases.map(|(&(holder_index, _), release)| {
-            (holder_index as u32, release.body.shares[ring_index].clone().unwrap())
+        let shares = releases.map(|(&(holder, _), release)| {
+            (holder_index_of(holder), release.body.shares[ring_index].clone().unwrap())
         });
         let dealing = &member.dealing.body;
         Dealer {
@@ -172,5 +177,5 @@ fn dealers(play: &Play, formed: &Formed, absent: &[usize], pass: Pass) -> Vec<De
             shares: shares.collect(),
         }
     };
-    formed.cohort.members.iter().enumerate().map(dealer).collect()
+    formed.cohort.members.indexed().map(dealer).collect()
 }

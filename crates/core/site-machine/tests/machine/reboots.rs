@@ -1,5 +1,5 @@
 use wardround_protocol::{Cursor, Refusal, SiteEvent, Stage, WithdrawalCause};
-use wardround_secagg::Ring;
+use wardround_secagg::{Ring, RingIndex};
 use wardround_site_machine::{Input, Misbehaviour};
 
 use crate::play::*;
@@ -66,14 +66,19 @@ fn a_site_that_reboots_after_masking_refuses_another_context() {
 
 #[test]
 fn a_holder_that_reboots_after_releasing_sends_the_same_again_and_asks_for_its_receipt() {
-    let (mut play, formed) = Play::confirmed(&[9]);
+    let (mut play, formed) = Play::confirmed(&[RingIndex(9)]);
     let endorsed = SiteEvent::Endorsed(play.endorsement().into());
     let opened = SiteEvent::Opened(play.endorsement().into());
     play.tell(0, Stage::Unmask, [endorsed.clone(), opened.clone()]);
     let before = (play.sent.confirmations[&0].clone(), play.sent.releases.clone());
     play.reboot(0);
     let mut story = play.story(&formed, 0);
-    story.extend([SiteEvent::Closed, SiteEvent::Sealed(play.seal(&formed, &[9]).into()), endorsed, opened]);
+    story.extend([
+        SiteEvent::Closed,
+        SiteEvent::Sealed(play.seal(&formed, &[RingIndex(9)]).into()),
+        endorsed,
+        opened,
+    ]);
     assert_eq!(kinds(&play.tell(0, Stage::Unmask, story)), ["confirm", "release", "release", "upload"]);
     assert_eq!((play.sent.confirmations[&0].clone(), play.sent.releases.clone()), before);
 }

@@ -1,6 +1,6 @@
 use wardround_identity::Digest;
 use wardround_protocol::{Endorsement, Seal, SiteEvent, Stage, Upload};
-use wardround_secagg::Secret;
+use wardround_secagg::{HolderIndex, ListIndex, RingIndex, Secret};
 use wardround_site_machine::{Effect, Misbehaviour};
 
 use crate::play::*;
@@ -20,19 +20,25 @@ fn open(play: &mut Play, holder: usize, endorsement: Endorsement) -> Vec<Effect>
 
 #[test]
 fn no_holder_gives_a_sites_mask_key_together_with_one_of_its_seeds() {
-    let (mut play, formed) = Play::confirmed(&[9]);
+    let (mut play, formed) = Play::confirmed(&[RingIndex(9)]);
     let endorsement = play.endorsement();
     for holder in 0..HOLDERS {
         endorse(&mut play, holder, endorsement.clone());
         open(&mut play, holder, endorsement.clone());
         for secret in Secret::ALL {
-            for (ring_index, share) in play.sent.releases[&(holder, secret)].body.shares.iter().enumerate() {
+            for (ring_index, share) in play.sent.releases[&(holder, secret)].body.shares.indexed() {
                 let deal = &play.sent.deals[&play.site_at(&formed, ring_index)];
                 let binding = deal.dealing.body.binding();
+                let holder_index = holder_index_of(holder);
                 let is_of_secret = |it| {
-                    deal.encrypted_shares[holder].commits_to(binding.as_bytes(), holder as u32, secret, it)
+                    deal.encrypted_shares[holder_index].commits_to(
+                        binding.as_bytes(),
+                        holder_index,
+                        secret,
+                        it,
+                    )
                 };
-                let is_due = (ring_index == 9) == (secret == Secret::MaskKey);
+                let is_due = (ring_index == RingIndex(9)) == (secret == Secret::MaskKey);
                 assert_eq!(share.as_ref().map(is_of_secret), is_due.then_some(true));
             }
         }
@@ -52,10 +58,10 @@ fn no_holder_gives_a_sites_mask_key_together_with_one_of_its_seeds() {
 fn holders_that_were_told_different_sets_release_no_mask_key_or_self_seed() {
     let (mut play, formed) = Play::uploaded();
     for holder in 0..HOLDERS {
-        let set = play.seal(&formed, if holder < HOLDERS / 2 { &[] } else { &[9] });
+        let set = play.seal(&formed, if holder < HOLDERS / 2 { &[] } else { &[RingIndex(9)] });
         seal(&mut play, holder, set);
     }
-    let (mixed, half) = (play.endorsement(), HOLDERS as u32 / 2);
+    let (mixed, half) = (play.endorsement(), holder_index_of(HOLDERS / 2));
     assert_caught(
         &endorse(&mut play, 0, mixed.clone()),
         Misbehaviour::ForgedConfirmation { holder_index: half },
@@ -66,7 +72,7 @@ fn holders_that_were_told_different_sets_release_no_mask_key_or_self_seed() {
     );
     assert_caught(
         &endorse(&mut play, HOLDERS - 1, mixed),
-        Misbehaviour::ForgedConfirmation { holder_index: 0 },
+        Misbehaviour::ForgedConfirmation { holder_index: HolderIndex(0) },
     );
 }
 
@@ -75,8 +81,11 @@ fn a_victims_neighbours_cannot_be_declared_absent() {
     let (mut play, formed) = Play::uploaded();
     let reach = formed.context.ring.degree() as usize / 2;
     // As many of the victim's neighbours as the quorum can spare, so that only the window rule stands in the way.
-    let absent: Vec<_> =
-        (0..=2 * reach).filter(|&ring_index| ring_index != reach).take(SITES - QUORUM as usize).collect();
+    let absent: Vec<_> = RingIndex::all()
+        .take(2 * reach + 1)
+        .filter(|ring_index| ring_index.position() != reach)
+        .take(SITES - QUORUM as usize)
+        .collect();
     assert!(absent.len() + COLLUDERS as usize >= 2 * reach, "colluders could take the places that are left");
     let set = play.seal(&formed, &absent);
     assert_caught(&seal(&mut play, 0, set), Misbehaviour::WindowRule);
@@ -85,7 +94,7 @@ fn a_victims_neighbours_cannot_be_declared_absent() {
 #[test]
 fn a_set_below_the_quorum_is_refused() {
     let (mut play, formed) = Play::uploaded();
-    let absent: Vec<_> = (0..SITES).step_by(2).take(SITES - QUORUM as usize + 1).collect();
+    let absent: Vec<_> = formed.context.ring.indices().step_by(2).take(SITES - QUORUM as usize + 1).collect();
     let set = play.seal(&formed, &absent);
     let lie = Misbehaviour::SealBelowQuorum { counted: QUORUM as usize - 1, quorum: QUORUM };
     assert_caught(&seal(&mut play, 0, set), lie);
@@ -95,7 +104,7 @@ fn a_set_below_the_quorum_is_refused() {
 fn a_set_cannot_be_padded_beyond_the_ring() {
     let (mut play, formed) = Play::uploaded();
     let mut set = play.seal(&formed, &[]);
-    set.uploads.push(set.uploads[0].clone());
+    set.uploads.extend_from_within(..1);
     assert_caught(&seal(&mut play, 0, set), Misbehaviour::SealSize);
 }
 
@@ -134,10 +143,10 @@ fn a_site_without_a_holder_index_cannot_confirm() {
     let (mut play, _) = Play::confirmed(&[]);
     let mut endorsement = play.endorsement();
     let outsider = play.kits[HOLDERS].key.sign(play.sent.confirmations[&0].body.clone());
-    endorsement.signatures[0] = (HOLDERS as u32, outsider.signature);
+    endorsement.signatures[0] = (holder_index_of(HOLDERS), outsider.signature);
     assert_caught(
         &endorse(&mut play, 0, endorsement),
-        Misbehaviour::ForgedConfirmation { holder_index: HOLDERS as u32 },
+        Misbehaviour::ForgedConfirmation { holder_index: holder_index_of(HOLDERS) },
     );
 }
 
@@ -151,7 +160,7 @@ fn a_holder_releases_nothing_for_a_set_that_it_has_not_checked() {
 
 #[test]
 fn the_second_pass_needs_an_endorsement_of_its_own() {
-    let (mut play, _) = Play::confirmed(&[9]);
+    let (mut play, _) = Play::confirmed(&[RingIndex(9)]);
     let mut endorsement = play.endorsement();
     let threshold = endorsement.signatures.len();
     endorse(&mut play, 0, endorsement.clone());

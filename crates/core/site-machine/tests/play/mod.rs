@@ -12,7 +12,7 @@ use wardround_model::{DType, Model, Tensor, Trained, UpdateLimits};
 use wardround_protocol::privacy::{Noise, Noised, Privacy, Request, StudySize, Unit};
 use wardround_protocol::*;
 use wardround_secagg::encoding::Encoding;
-use wardround_secagg::{Delivery, Ring, Secret, Secrets, shares_tree};
+use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex, Secret, Secrets, shares_tree};
 use wardround_site_machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 
 /// Enough for a ring that is not the complete graph.
@@ -187,7 +187,7 @@ impl Play {
     }
 
     /// Every holder has confirmed a set without the sites at the `absent` places.
-    pub fn confirmed(absent: &[usize]) -> (Self, Formed) {
+    pub fn confirmed(absent: &[RingIndex]) -> (Self, Formed) {
         let (mut play, formed) = Self::uploaded();
         play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| {
             SiteEvent::Sealed(play.seal(&formed, absent).into())
@@ -262,7 +262,7 @@ impl Play {
     ) -> Vec<u32> {
         let Placement { context, own, neighbours } = self.placement(formed, site);
         let format = context.format(self.model.layout(), &self.invitation.charter.body).unwrap();
-        let gone = neighbours.iter().filter(|other| gone(self.site_at(formed, other.ring_index as usize)));
+        let gone = neighbours.iter().filter(|other| gone(self.site_at(formed, other.ring_index)));
         let (gone, digest) = (Vec::from_iter(gone.map(|it| (it.ring_index, it.end().key))), context.digest());
         let own_masks = secrets.own_masks(digest.as_bytes(), own.ring_index, format.histogram_words().start);
         let masks = secrets.pairwise_masks(digest.as_bytes(), own.ring_index, &gone).unwrap().and(own_masks);
@@ -333,42 +333,42 @@ impl Play {
         formed.context.encoding(self.model.layout(), &self.invitation.charter.body).unwrap()
     }
 
-    pub fn ring_index_of(&self, formed: &Formed, site: usize) -> usize {
-        formed.cohort.members.iter().position(|member| *member.site() == self.kits[site].name()).unwrap()
+    pub fn ring_index_of(&self, formed: &Formed, site: usize) -> RingIndex {
+        formed.cohort.members.indices_where(|member| *member.site() == self.kits[site].name()).next().unwrap()
     }
 
-    pub fn site_at(&self, formed: &Formed, ring_index: usize) -> usize {
+    pub fn site_at(&self, formed: &Formed, ring_index: RingIndex) -> usize {
         self.kits.iter().position(|kit| kit.name() == *formed.cohort.members[ring_index].site()).unwrap()
     }
 
     pub fn placement(&self, formed: &Formed, site: usize) -> Placement {
-        let (Formed { cohort, context }, own) = (formed, self.ring_index_of(formed, site) as u32);
+        let (Formed { cohort, context }, own) = (formed, self.ring_index_of(formed, site));
         let tree = cohort.tree();
-        let placed = |ring_index: u32| Placed {
+        let placed = |ring_index: RingIndex| Placed {
             ring_index,
-            member: cohort.members[ring_index as usize].clone(),
+            member: cohort.members[ring_index].clone(),
             proof: tree.prove(ring_index.into()),
         };
         let neighbours = context.ring.neighbours(own).map(placed).collect();
         Placement { context: context.clone(), own: placed(own), neighbours }
     }
 
-    pub fn holding(&self, formed: &Formed, holder_index: usize) -> Holding {
-        let keys = self.committee().share_keys();
+    pub fn holding(&self, formed: &Formed, holder: usize) -> Holding {
+        let (keys, holder_index) = (self.committee().share_keys(), holder_index_of(holder));
         let ciphertext = |ring_index| {
             let encrypted_shares = &self.sent.deals[&self.site_at(formed, ring_index)].encrypted_shares;
             Delivery {
                 ciphertext: encrypted_shares[holder_index],
-                proof: shares_tree(&keys, encrypted_shares).prove(holder_index as u64),
+                proof: shares_tree(&keys, encrypted_shares).prove(holder_index.into()),
             }
         };
-        let encrypted_shares = (0..formed.cohort.members.len()).map(ciphertext).collect();
+        let encrypted_shares = RingIndex::all().take(formed.cohort.members.len()).map(ciphertext).collect();
         Holding { context: formed.context.clone(), cohort: Arc::new(formed.cohort.clone()), encrypted_shares }
     }
 
-    pub fn seal(&self, formed: &Formed, absent: &[usize]) -> Seal {
+    pub fn seal(&self, formed: &Formed, absent: &[RingIndex]) -> Seal {
         let upload = |ring_index| self.sent.uploads[&self.site_at(formed, ring_index)].upload.clone();
-        let ring_indices = 0..formed.cohort.members.len();
+        let ring_indices = RingIndex::all().take(formed.cohort.members.len());
         Seal {
             uploads: ring_indices
                 .map(|ring_index| (!absent.contains(&ring_index)).then(|| upload(ring_index)))
@@ -382,7 +382,7 @@ impl Play {
             .sent
             .confirmations
             .iter()
-            .map(|(&holder_index, signed)| (holder_index as u32, signed.signature));
+            .map(|(&holder, signed)| (holder_index_of(holder), signed.signature));
         Endorsement { signatures: signatures.take(self.committee().threshold(COLLUDERS) as usize).collect() }
     }
 
@@ -429,4 +429,9 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
 
 fn boot(kit: &Kit, approved: Digest, memory: Memory, samples: u64) -> Site {
     Site::new(Identity { name: kit.name(), key: kit.key.clone(), root: kit.root }, approved, memory, samples)
+}
+
+/// The first sites are the committee, in their own order.
+pub fn holder_index_of(site: usize) -> HolderIndex {
+    HolderIndex(site as u32)
 }

@@ -12,8 +12,8 @@ use rand::{Rng, RngExt, SeedableRng};
 use wardround_identity::{Digest, Role, Terms, Time, codec};
 use wardround_model::{DType, Evaluation, Model, Tensor, Trained};
 use wardround_protocol::{Cohort, Committee, Context, Cursor, Deal, SiteEvent, Stage, layout_digest};
-use wardround_secagg::Ring;
 use wardround_secagg::encoding::Rounding;
+use wardround_secagg::{Ring, RingIndex};
 use wardround_site_machine::{Effect, Input, Memory};
 
 use crate::play::{Formed, Play, ROUND, site_events};
@@ -68,7 +68,7 @@ impl Study {
             Committee { holders: (0..self.sites.min(128)).map(|site| play.holder(site)).collect() };
         let formed = self.form_cohort(&mut play, &committee);
         for &place in places {
-            let site = play.site_at(&formed, place);
+            let site = play.site_at(&formed, RingIndex(place as u32));
             self.check_deal(&play, site, &committee);
             self.check_upload(&mut play, &formed, site, place);
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Signed};
 use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Release, WrongSecret, WrongShare};
-use wardround_secagg::{Dealer, Pass, Secret, Share};
+use wardround_secagg::{ByRingIndex, Dealer, HolderIndex, Pass, RingIndex, Secret, Share};
 
 use super::Sealed;
 use crate::audit::Audit;
@@ -15,7 +15,7 @@ use crate::{CohortShares, Roster, ShareCheck};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Shares {
     /// What each dealer's encrypted shares are bound to, by ring index.
-    bindings: Vec<Digest>,
+    bindings: ByRingIndex<Digest>,
     /// Indexed by [`Secret`].
     openings: [Opening; 3],
 }
@@ -24,19 +24,18 @@ pub(crate) struct Shares {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Opening {
     /// The holder indices that have answered.
-    pub released: BTreeSet<u32>,
+    pub released: BTreeSet<HolderIndex>,
     /// For each ring index of which the seal opens this secret: the shares that match the dealer's commitments, with their holder indices.
-    by_ring_index: BTreeMap<u32, Vec<(u32, Share)>>,
+    by_ring_index: BTreeMap<RingIndex, Vec<(HolderIndex, Share)>>,
 }
 
 impl Shares {
-    /// `counted` is by ring index.
-    pub fn new(dealt: &Dealt, counted: &[bool]) -> Self {
+    pub fn new(dealt: &Dealt, counted: &ByRingIndex<bool>) -> Self {
         let opening = |secret: Secret| {
-            let ring_indices = (0..).zip(counted).filter(|&(_, &counted)| secret.may_open(counted));
+            let ring_indices = counted.indices_where(|&counted| secret.may_open(counted));
             Opening {
                 released: BTreeSet::new(),
-                by_ring_index: ring_indices.map(|(ring_index, _)| (ring_index, Vec::new())).collect(),
+                by_ring_index: ring_indices.map(|ring_index| (ring_index, Vec::new())).collect(),
             }
         };
         let bindings = dealt.cohort.members.iter().map(|member| member.dealing.body.binding()).collect();
@@ -63,12 +62,12 @@ impl Sealed {
     }
 
     /// Whether this holder's shares of this secret could still make a difference.
-    pub fn wants(&self, holder_index: u32, secret: Secret) -> bool {
+    pub fn wants(&self, holder_index: HolderIndex, secret: Secret) -> bool {
         !self.shares.of(secret).released.contains(&holder_index) && !self.has_enough(secret)
     }
 
     /// Whether this holder has released all that the pass asks of it.
-    pub fn has_answered(&self, holder_index: u32, pass: Pass) -> bool {
+    pub fn has_answered(&self, holder_index: HolderIndex, pass: Pass) -> bool {
         let mut openings = pass.secrets().map(|secret| self.shares.of(secret));
         openings.all(|opening| opening.by_ring_index.is_empty() || opening.released.contains(&holder_index))
     }
@@ -77,7 +76,7 @@ impl Sealed {
     pub(in crate::round) fn take_shares(
         &mut self,
         holder: &Signed<Membership>,
-        holder_index: u32,
+        holder_index: HolderIndex,
         release: Signed<Release>,
         check: ShareCheck,
         roster: &mut Roster,
@@ -96,12 +95,12 @@ impl Sealed {
         let opening = &mut self.shares.openings[body.secret as usize];
         opening.released.insert(holder_index);
         for (&ring_index, good) in &mut opening.by_ring_index {
-            let share = body.shares[ring_index as usize]
-                .as_ref()
-                .filter(|_| forged.binary_search(&ring_index).is_err());
+            let share =
+                body.shares[ring_index].as_ref().filter(|_| forged.binary_search(&ring_index).is_err());
             good.extend(share.map(|share| (holder_index, share.clone())));
         }
-        let first_dealer = forged.first().filter(|&&ring_index| ring_index < dealt.context.ring.size());
+        let first_dealer =
+            forged.first().filter(|&&ring_index| dealt.cohort.members.get(ring_index).is_some());
         if let Some((&ring_index, delivery)) = first_dealer.zip(first_forged) {
             let offence = Offence::WrongShare(
                 WrongShare { release, exhibit: dealt.exhibit(ring_index, holder_index, delivery) }.into(),
@@ -115,12 +114,12 @@ impl Sealed {
     }
 
     /// The cohort by ring index, with the shares of one pass.
-    pub fn dealers(&self, pass: Pass) -> Vec<Dealer> {
-        let ring_indices = (0..).zip(&self.intake.dealt.cohort.members).zip(self.seal.counted());
+    pub fn dealers(&self, pass: Pass) -> ByRingIndex<Dealer> {
+        let ring_indices = self.intake.dealt.cohort.members.indexed().zip(self.seal.counted());
         let dealers = ring_indices.map(|((ring_index, member), counted)| Dealer {
             mask_key: member.dealing.body.mask_key,
             terms: member.dealing.body.terms,
-            binding: *self.shares.bindings[ring_index as usize].as_bytes(),
+            binding: *self.shares.bindings[ring_index].as_bytes(),
             counted,
             shares: pass
                 .secret(counted)
@@ -132,13 +131,13 @@ impl Sealed {
     /// The evidence against a dealer whose shares in this pass do not give its secret.
     pub(in crate::round) fn wrong_secret(
         &self,
-        ring_index: u32,
+        ring_index: RingIndex,
         pass: Pass,
         dealt_shares: &CohortShares,
     ) -> Option<WrongSecret> {
         let dealt = &self.intake.dealt;
-        let secret = pass.secret(self.seal.uploads[ring_index as usize].is_some())?;
-        let traced = |(holder_index, share): (u32, Share)| {
+        let secret = pass.secret(self.seal.uploads[ring_index].is_some())?;
+        let traced = |(holder_index, share): (HolderIndex, Share)| {
             Some(DealtShare {
                 holder_index,
                 share,
@@ -147,7 +146,7 @@ impl Sealed {
             })
         };
         Some(WrongSecret {
-            dealing: dealt.cohort.members[ring_index as usize].dealing.clone(),
+            dealing: dealt.cohort.members[ring_index].dealing.clone(),
             secret,
             shares: self.shares.of(secret).by_ring_index[&ring_index]
                 .iter()

@@ -109,7 +109,7 @@ impl Rig {
                 &self.model,
                 WEIGHT,
                 &[0; Evaluation::WORDS],
-                &Rounding { seed: own.ring_index, split_key: self.secrets(site).split_key() },
+                &Rounding { seed: own.ring_index.0, split_key: self.secrets(site).split_key() },
             )
             .unwrap()
             .words;

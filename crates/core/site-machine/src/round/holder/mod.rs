@@ -8,7 +8,7 @@ mod seal;
 use std::sync::Arc;
 
 use wardround_protocol::{Cohort, Complaint, Confirmation, Context, Holding, Member, Release, SiteMessage};
-use wardround_secagg::{Delivery, Secret, Share};
+use wardround_secagg::{ByRingIndex, Delivery, HolderIndex, ListIndex, RingIndex, Secret, Share};
 
 use self::release::Endorsed;
 pub(super) use self::seal::CheckedSeal;
@@ -21,9 +21,9 @@ use crate::{Effect, Misbehaviour};
 pub(crate) struct CheckedCohort {
     context: Context,
     cohort: Arc<Cohort>,
-    holder_index: u32,
+    holder_index: HolderIndex,
     /// The shares from each dealer, by ring index. They are `None` where the ciphertext did not open.
-    shares: Vec<Option<[Share; 3]>>,
+    shares: ByRingIndex<Option<[Share; 3]>>,
 }
 
 impl Round {
@@ -39,7 +39,7 @@ impl Round {
         distinct(cohort.members.iter().map(|member| &member.membership))?;
         check_members(turn.peers, context, &cohort.members)?;
         require(cohort.weights() == context.weights, Misbehaviour::WrongWeights)?;
-        require(Cohort::arrange(cohort.members.clone()) == **cohort, Misbehaviour::ChosenOrder)?;
+        require(Cohort::arrange(cohort.members.to_vec()) == **cohort, Misbehaviour::ChosenOrder)?;
         let shares = unpack(turn, &holding, holder_index)?;
         self.cohort =
             Some(CheckedCohort { context: holding.context, cohort: holding.cohort, holder_index, shares });
@@ -81,8 +81,8 @@ impl CheckedCohort {
 fn unpack(
     turn: &mut Turn,
     holding: &Holding,
-    holder_index: u32,
-) -> Result<Vec<Option<[Share; 3]>>, Misbehaviour> {
+    holder_index: HolderIndex,
+) -> Result<ByRingIndex<Option<[Share; 3]>>, Misbehaviour> {
     let dealt = || holding.cohort.members.iter().zip(&holding.encrypted_shares);
     let (secrets, round, context) =
         (&turn.write_ahead.secrets, holding.context.round, holding.context.digest());
@@ -93,7 +93,7 @@ fn unpack(
     {
         return Err(Misbehaviour::ForgedShares { site: member.site().clone() });
     }
-    let unpack = |(ring_index, (member, delivery)): (u32, (&Member, &Delivery))| {
+    let unpack = |(ring_index, (member, delivery)): (RingIndex, (&Member, &Delivery))| {
         let (binding, terms) = (member.dealing.body.binding(), &member.dealing.body.terms);
         let shares = secrets.unpack(binding.as_bytes(), terms, holder_index, &delivery.ciphertext).ok();
         if shares.is_none() {
@@ -110,5 +110,5 @@ fn unpack(
         }
         shares
     };
-    Ok((0..).zip(dealt()).map(unpack).collect())
+    Ok(RingIndex::all().zip(dealt()).map(unpack).collect())
 }

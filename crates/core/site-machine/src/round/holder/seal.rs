@@ -4,6 +4,7 @@
 
 use wardround_identity::Signed;
 use wardround_protocol::{Confirm, Confirmation, Member, Seal, SiteMessage, Upload};
+use wardround_secagg::ByRingIndex;
 
 use super::CheckedCohort;
 use crate::Misbehaviour;
@@ -14,7 +15,7 @@ use crate::round::{Round, Turn};
 /// A set whose sum is safe to reveal, and the only one that this holder has confirmed.
 pub(crate) struct CheckedSeal {
     confirmation: Confirmation,
-    counted: Vec<bool>,
+    counted: ByRingIndex<bool>,
 }
 
 impl Round {
