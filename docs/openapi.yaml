@@ -9,8 +9,8 @@ info:
     checks against the alliance's root key. The only key exchange is X25519MLKEM768, which takes OpenSSL 3.5 or its like.
 
     `x-roles` lists who may use a route. Anyone else is refused as `forbidden`, or without a membership as
-    `unknown_credential`. A path or method that is not listed here is refused as `malformed`. A caller may name its
-    protocol in a `wardround-protocol` header, and gets 503 from a node that speaks another.
+    `unknown_credential`. A path or method that is not listed here is refused as `malformed`. A caller may name the
+    protocols that it speaks in a `wardround-protocol` header, as `6` or `6-8`. It gets 503 from a node that speaks none.
 
     A site or a reader that a study's charter does not name is refused as `not_in_study`. While several of the caller's
     studies are unfinished, a request for a model, a version or archiving must name its `study`, or it gets 422.
@@ -864,6 +864,10 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Count"}
         release: {type: string}
+        formats:
+          type: object
+          description: The formats in which that release can run the cluster.
+          properties: {oldest: {$ref: "#/components/schemas/Count"}, newest: {$ref: "#/components/schemas/Count"}}
         key_epoch: {type: integer, minimum: 1, description: Of the cluster key that the node uses.}
         ready: {type: boolean}
         leaving: {type: boolean}
@@ -874,6 +878,7 @@ components:
     ClusterStatus:
       type: object
       properties:
+        format: {$ref: "#/components/schemas/MaybeCount"}
         cluster_config: {$ref: "#/components/schemas/ClusterConfig"}
         leader: {$ref: "#/components/schemas/MaybeCount"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}

@@ -14,6 +14,7 @@ use tracing::{info, warn};
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Cursors, Ledger};
 use wardround_planted::{Bug, is_planted};
+use wardround_protocol::release::formats;
 
 use crate::files::{Files, PARALLEL_RESTORES};
 use crate::lifecycle::Lifecycle;
@@ -127,7 +128,11 @@ impl CatchUp {
             (self.log.replica.status(), self.log.machine.cluster_configs());
         while cluster_configs.borrow_and_update().replicas.is_empty() {
             let members = status.borrow_and_update().members.clone();
-            let found = Command::Found { replicas: members.voters(), aggregators: members.learners.clone() };
+            let found = Command::Found {
+                format: formats().newest,
+                replicas: members.voters(),
+                aggregators: members.learners.clone(),
+            };
             if members.voters().contains(&self.log.boot_id.node) {
                 // A proposal that fails has already waited for as long as an election takes.
                 _ = self.log.propose(found).await;

@@ -12,6 +12,7 @@
 //! | `budget`, `throttle`, `study_queues`, `open_rounds`, `presence` | Ration memory and the link among the studies; time the open rounds; know which sites are online |
 //! | `peers` | Calls the other nodes, and knows which of them are alive |
 //! | `signals` | Wakes each study's tasks and polls when the ledger changes for that study |
+//! | `format` | Refuses a folder, a snapshot or a cluster whose format this release cannot read |
 //! | `machine` | Applies the log's entries to the ledger and the audit log |
 //! | `log` | Proposes commands, and rides out elections |
 //! | `lifecycle`, `copies`, `files`, `refusals` | Know whether the node serves; copy to peers; store models; record refusals |
@@ -26,6 +27,7 @@ mod catch_up;
 mod config;
 mod copies;
 mod files;
+mod format;
 mod intake;
 mod lead;
 mod lifecycle;

@@ -18,6 +18,7 @@ use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{ClusterConfig, RoundId, Stage};
 
+use crate::format;
 use crate::peers::Peers;
 use crate::signals::{Signals, send_if_different};
 
@@ -35,6 +36,8 @@ pub trait Observer: Send + Sync {
 
 pub struct Machine {
     kit: Kit,
+    /// The node's data folder.
+    disk: Disk,
     /// The cluster key that signs audit lines. It follows the ledger's rotations of the cluster key, and is changed
     /// only under the ledger's lock.
     authority: RwLock<Arc<Authority>>,
@@ -61,7 +64,8 @@ impl Machine {
         Ok(Self {
             authority: Arc::new(authority(&kit, None)?).into(),
             kit,
-            audit: Arc::new(Store::open(disk)?),
+            audit: Arc::new(Store::open(disk.sub("audit")?)?),
+            disk,
             lines_stored: watch::Sender::default(),
             ledger: RwLock::default(),
             aligned: AtomicBool::new(false),
@@ -203,7 +207,12 @@ impl wardround_replica::Machine for Machine {
         let study = entry.command.only_study();
         let mut ledger = self.ledger.write();
         let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));
+        let format_before = ledger.format();
         let applied = ledger.apply(&self.authority.read(), entry);
+        if let Some(raised) = ledger.format().filter(|&now| Some(now) != format_before) {
+            // This is under the lock, so that no other part writes in the new format before the folder is marked.
+            format::follow(&self.disk, raised)?;
+        }
         self.follow_rotation(&ledger)?;
         // A revoked node must not get the entries that follow, so this waits for neither the disk nor the addresses.
         self.peers.shut_out(&ledger.cluster_config().removed);
@@ -224,7 +233,11 @@ impl wardround_replica::Machine for Machine {
     }
 
     async fn restore(&self, snapshot: &[u8]) -> io::Result<()> {
-        let ledger: Ledger = codec::decode(snapshot).map_err(io::Error::other)?;
+        let ledger = format::read_snapshot(snapshot)?;
+        if let Some(format) = ledger.format() {
+            let disk = self.disk.clone();
+            blocking(move || format::follow(&disk, format)).await?;
+        }
         self.fetch_audit_up_to(ledger.audit_frontier()).await?;
         self.aligned.store(true, Ordering::Relaxed);
         self.lines_stored.send_replace(ledger.audit_frontier().size());

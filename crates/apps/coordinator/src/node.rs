@@ -14,6 +14,7 @@ use crate::budget::Budget;
 use crate::catch_up::CatchUp;
 use crate::config::Config;
 use crate::files::Files;
+use crate::format;
 use crate::intake::accumulate::Batcher;
 use crate::intake::replication::BatchReplication;
 use crate::intake::shapes::Shapes;
@@ -40,7 +41,7 @@ use crate::upkeep::archive::{Archive, OptionalArchive};
 use crate::upkeep::reconfiguration::Reconfiguration;
 use crate::upkeep::report::Reporter;
 use crate::upkeep::space::Gauge;
-use crate::upkeep::{format, leave, readiness, rotation, tidy};
+use crate::upkeep::{leave, readiness, rotation, tidy};
 
 pub struct Node {
     config: Config,
@@ -62,12 +63,12 @@ impl Node {
     pub fn start(config: Config, observer: Option<Box<dyn Observer>>) -> Result<Self> {
         let Config { kit, disk, .. } = &config;
         let raft = log::founding(kit, config.trust_disk)?;
-        format::check(disk)?;
+        format::check_folder(disk)?;
         let boot_id = BootId { node: raft.id, nonce: rand::random() };
         let (peers, budget) = (Peers::new(kit, boot_id.node), Budget::default());
         let timing = Timing::of(kit);
         let throttle = Arc::new(Throttle::new(timing));
-        let machine = Arc::new(Machine::open(kit.clone(), disk.sub("audit")?, peers.clone(), observer)?);
+        let machine = Arc::new(Machine::open(kit.clone(), disk.clone(), peers.clone(), observer)?);
         let archive = config.upkeep.archive.as_deref().map(Archive::open).transpose()?;
         let files = Files::open(disk.sub("models")?, peers.clone(), budget.clone())
             .context("cannot open the model store")?;

@@ -25,6 +25,11 @@ pub fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, Malfor
     if encode(&value) == bytes { Ok(value) } else { Err(Malformed::NotCanonical) }
 }
 
+/// Reads only the first value of a longer encoding, such as the number that says how to read the rest.
+pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes).map_err(Malformed::Unreadable)
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

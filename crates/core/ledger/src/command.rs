@@ -80,8 +80,9 @@ pub enum Command {
     },
     /// Signs the audit log, unless its last line already does.
     Checkpoint,
-    /// Names the nodes with which the cluster formed. It comes before all else.
+    /// Names the format and the nodes with which the cluster formed. It comes before all else.
     Found {
+        format: u32,
         replicas: BTreeSet<NodeId>,
         aggregators: BTreeSet<NodeId>,
     },

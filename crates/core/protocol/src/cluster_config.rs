@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, NodeAddress};
 use wardround_planted::{Bug, is_planted};
 
+use crate::release::Supported;
+
 /// The nodes, as the log has them. It is empty until the cluster has formed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterConfig {
@@ -47,6 +49,8 @@ pub struct NodeChange {
 pub struct NodeStatus {
     pub id: u64,
     pub release: String,
+    /// The formats in which that release can run the cluster.
+    pub formats: Supported,
     /// The key epoch of the cluster key that the node uses.
     pub key_epoch: u32,
     /// Whether the node serves, votes if it should, and has its share of what is kept, so that another node may be
@@ -73,12 +77,22 @@ pub struct Recovery {
 /// One node's view of them all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
+    /// The format in which the cluster works, or `None` until it has formed.
+    pub format: Option<u32>,
     pub cluster_config: ClusterConfig,
     pub leader: Option<u64>,
     /// Those that answer.
     pub nodes: Vec<NodeStatus>,
     /// For each study that has archived versions, the first version that is not archived.
     pub archived_before: BTreeMap<Name, u64>,
+}
+
+impl ClusterStatus {
+    /// The newest format that every node can work in, or `None` while one of them does not answer.
+    pub fn newest_common_format(&self) -> Option<u32> {
+        let newest = |id| self.nodes.iter().find(|node| node.id == id).map(|node| node.formats.newest);
+        self.cluster_config.nodes().into_iter().map(newest).min().flatten()
+    }
 }
 
 impl ClusterConfig {

@@ -284,6 +284,11 @@ pub enum AllianceEvent {
         rotation: Box<Signed<Rotation>>,
         by: Name,
     },
+    /// An upgrade is finished. The lines below may be of kinds that only releases with this format know.
+    FormatRaised {
+        format: u32,
+        by: Name,
+    },
     /// The cluster's signature over all the lines before this one.
     Checkpoint {
         checkpoint: Signed<Checkpoint>,

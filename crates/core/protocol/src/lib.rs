@@ -16,6 +16,7 @@ mod offence;
 mod operation;
 mod receipt;
 mod refusal;
+pub mod release;
 mod retry;
 mod round;
 mod series;

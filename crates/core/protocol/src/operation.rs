@@ -38,6 +38,8 @@ pub enum Operation {
     RevokeNode(u64),
     /// Change over to a new cluster key, which the root has made for exactly the nodes that remain.
     RotateKey(Box<Signed<Rotation>>),
+    /// Finish an upgrade: from this entry on, the cluster works in this format. No older release can follow it there.
+    RaiseFormat(u32),
 }
 
 /// An operator's act on one study.

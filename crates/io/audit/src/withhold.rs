@@ -79,6 +79,7 @@ impl SiteView {
             | AllianceEvent::NodesChanged { .. }
             | AllianceEvent::NodeMoveOrdered { .. }
             | AllianceEvent::NodeMoved { .. }
+            | AllianceEvent::FormatRaised { .. }
             | AllianceEvent::BackedUp { .. } => false,
         }
     }

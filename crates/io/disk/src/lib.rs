@@ -11,6 +11,7 @@ mod device;
 mod error;
 mod file;
 mod folder;
+mod format;
 mod local;
 mod volume;
 mod waits;

@@ -33,3 +33,15 @@ fn a_name_cannot_leave_the_folder() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_folders_format_never_falls_even_if_a_crash_left_two_marks() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Disk::open(folder.path()).unwrap();
+    assert_eq!(disk.format(8).unwrap(), 8);
+    disk.raise_format(10).unwrap();
+    disk.raise_format(9).unwrap();
+    assert_eq!(disk.list().unwrap(), ["format-10"]);
+    disk.write_atomically("format-8", &[]).unwrap();
+    assert_eq!(disk.format(8).unwrap(), 10);
+}

@@ -8,15 +8,14 @@ use parking_lot::{Mutex, MutexGuard};
 use reqwest::header::{HeaderMap, HeaderName};
 use reqwest::{IntoUrl, Method, Proxy, Request, RequestBuilder, Response};
 use wardround_identity::{Certificate, Kit};
+use wardround_protocol::release;
 
 use crate::lanes::{LANES, Lane, MOST_MISSES};
 use crate::proxy::{environment, proxy};
 use crate::threads::{BETWEEN_NODES, run_on};
 use crate::tls::{self, Target};
 
-/// The version of all that goes over the wire. Raise it with any change that the release before would misread.
-pub const PROTOCOL: &str = "5";
-/// Sent with every request.
+/// Every request says in this header which versions of the protocol its sender speaks.
 pub const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("wardround-protocol");
 
 /// A client that talks only to nodes of the kit's alliance, and with `expect_node` only to that one.
@@ -178,9 +177,10 @@ struct Open {
 }
 
 fn build(tls: rustls::ClientConfig, proxy: Option<Proxy>, idle_limit: Duration) -> reqwest::Client {
+    let protocols = release::protocols().to_string().parse().expect("digits and a hyphen");
     let builder = reqwest::Client::builder()
         .tls_backend_preconfigured(tls)
-        .default_headers(HeaderMap::from_iter([(PROTOCOL_HEADER, PROTOCOL.parse().expect("a number"))]))
+        .default_headers(HeaderMap::from_iter([(PROTOCOL_HEADER, protocols)]))
         .https_only(true)
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(Duration::from_secs(20))

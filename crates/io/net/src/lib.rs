@@ -19,9 +19,7 @@ mod tls;
 mod turns;
 
 pub use body::{BodyError, Pace, PacedBody, read_body};
-pub use client::{
-    Client, PROTOCOL, PROTOCOL_HEADER, SimulatedNetwork, client, lanes, simulate, urgent_client,
-};
+pub use client::{Client, PROTOCOL_HEADER, SimulatedNetwork, client, lanes, simulate, urgent_client};
 pub use limits::{Limits, raise_open_file_limit};
 pub use low_water::LongBody;
 pub use plain::serve_plain;

@@ -36,7 +36,13 @@ pub(crate) trait ByteMachine: Send + Sync {
 
 impl<M: Machine> ByteMachine for M {
     fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes> {
-        Ok(encode(&Machine::apply(self, index, decode(command)?)?)?.into())
+        let command = decode(command).map_err(|error| {
+            io::Error::other(format!(
+                "this release cannot read command {index} of the log ({error}), and may not skip it; run the newest \
+                 release that any node of the cluster has run"
+            ))
+        })?;
+        Ok(encode(&Machine::apply(self, index, command)?)?.into())
     }
 
     fn snapshot(&self) -> io::Result<Vec<u8>> {
@@ -45,5 +51,38 @@ impl<M: Machine> ByteMachine for M {
 
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
         Box::pin(Machine::restore(self, snapshot))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Echo;
+
+    impl Machine for Echo {
+        type Command = Option<u8>;
+        type Outcome = Option<u8>;
+
+        fn apply(&self, _: u64, command: Option<u8>) -> io::Result<Option<u8>> {
+            Ok(command)
+        }
+
+        fn snapshot(&self) -> io::Result<Vec<u8>> {
+            Ok(Vec::new())
+        }
+
+        async fn restore(&self, _: &[u8]) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_command_with_an_unknown_variant_or_one_more_field_is_not_applied() {
+        assert!(ByteMachine::apply(&Echo, 7, &[1, 9]).is_ok());
+        for command in [&[2, 9][..], &[1, 9, 9]] {
+            let error = ByteMachine::apply(&Echo, 7, command).unwrap_err();
+            assert!(error.to_string().contains("cannot read command 7"), "{error}");
+        }
     }
 }

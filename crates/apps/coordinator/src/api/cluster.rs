@@ -10,7 +10,7 @@ use futures::future::join_all;
 use wardround_identity::{Digest, Name, Role, codec};
 use wardround_ledger::{Backup, Command, NodeId, Rejection};
 use wardround_net::blocking;
-use wardround_protocol::{ClusterConfig, ClusterStatus, Operation, Recovery, Version};
+use wardround_protocol::{ClusterConfig, ClusterStatus, NodeStatus, Operation, Recovery, Version};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -52,6 +52,7 @@ pub async fn status(State(reporter): State<Arc<Reporter>>, call: Call) -> Reply<
     let (nodes, replica) = (reporter.statuses().await, call.log.replica.status().borrow().clone());
     let ledger = call.log.ledger();
     Ok(Json(ClusterStatus {
+        format: ledger.format(),
         cluster_config: ledger.cluster_config().clone(),
         leader: replica.leader.filter(|_| replica.in_touch),
         nodes,
@@ -141,6 +142,25 @@ pub async fn check_that_it_can_be_spared(call: &Call, reporter: &Reporter, revok
     let is_ready = |id| id != revoked && nodes.iter().any(|node| node.id == id && node.ready);
     if votes && !cluster_config.has_majority_of(is_ready) {
         return Err(Failure::Rejected(Rejection::NoMajorityLeft(revoked).to_string()));
+    }
+    Ok(())
+}
+
+/// Rejects a new format unless every node says now that it can work in it. Any other would have to stop.
+pub async fn check_that_all_can_use(call: &Call, reporter: &Reporter, format: u32) -> Reply<()> {
+    call.log.barrier().await?;
+    let (statuses, nodes) = (reporter.statuses().await, call.log.ledger().cluster_config().nodes());
+    for id in nodes {
+        let obstacle = match statuses.iter().find(|status| status.id == id) {
+            Some(status) if status.formats.contains(format) => continue,
+            Some(NodeStatus { release, formats, .. }) => {
+                format!("runs release {release}, which reads only format {formats}; upgrade it first")
+            }
+            None => "does not answer; start it with the new release, or remove it".into(),
+        };
+        return Err(Failure::Rejected(format!(
+            "the cluster cannot go over to format {format}: node {id} {obstacle}"
+        )));
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use wardround_identity::{Digest, Kit, Membership, Role, Time};
 use wardround_ledger::{Round, Study};
+use wardround_protocol::release::RELEASE;
 use wardround_protocol::{Health, PeerHealth, Status};
 
 use crate::lifecycle::Lifecycle;
@@ -106,7 +107,7 @@ impl Monitor {
         let audit_lines = self.log.ledger().audit_frontier().size();
         Health {
             node: self.log.boot_id.node,
-            release: env!("CARGO_PKG_VERSION").into(),
+            release: RELEASE.into(),
             voter: replicas.contains(&self.log.boot_id.node),
             leads: replica.is_leader && replica.in_touch,
             in_touch: replica.in_touch,

@@ -18,8 +18,7 @@ use wardround_ledger::{Backup, Study};
 use wardround_merkle::Frontier;
 use wardround_protocol::Version;
 
-use super::format::{self, FORMAT};
-use crate::{files, log, machine};
+use crate::{files, format, log, machine};
 
 pub const LEDGER: &str = "ledger";
 pub const AUDIT: &str = "audit.jsonl";
@@ -33,9 +32,10 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// The format, the snapshot, and a hash of both.
+    /// The format, the snapshot, and a hash of both. The format is the cluster's, so any release that the cluster can run
+    /// can restore the backup.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = [&FORMAT.to_le_bytes()[..], &codec::encode(self)].concat();
+        let mut bytes = [&self.backup.format().to_le_bytes()[..], &codec::encode(self)].concat();
         bytes.extend(*blake3::hash(&bytes).as_bytes());
         bytes
     }
@@ -44,11 +44,7 @@ impl Snapshot {
         let checked = bytes.split_last_chunk().filter(|(body, hash)| blake3::hash(body) == **hash);
         let (format, body) =
             checked.and_then(|(body, _)| body.split_first_chunk()).context("it is damaged")?;
-        let format = u32::from_le_bytes(*format);
-        ensure!(
-            format == FORMAT,
-            "it is in format {format}, and this release reads format {FORMAT}; use the release that made it"
-        );
+        format::check("it", u32::from_le_bytes(*format))?;
         Ok(codec::decode(body)?)
     }
 
@@ -87,7 +83,7 @@ pub async fn restore(folder: &Path, kit: &Kit, disk: Disk) -> Result<BTreeMap<Na
     let raft = log::founding(kit, false)?;
     let authority = machine::authority(kit, snapshot.backup.rotation())?;
 
-    format::check(&disk)?;
+    disk.raise_format(snapshot.backup.format())?;
     copy_models(&snapshot, &folder.join(MODELS), &disk.sub("models")?)?;
     let audit = Store::open(disk.sub("audit")?)?;
     copy_audit(snapshot.backup.audit_frontier(), &folder.join(AUDIT), &audit)?;

@@ -5,7 +5,6 @@
 pub mod addresses;
 pub mod archive;
 pub mod backup;
-pub mod format;
 pub mod leave;
 mod moves;
 pub mod readiness;

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use wardround_identity::{Kit, Time};
 use wardround_protocol::NodeStatus;
+use wardround_protocol::release::{RELEASE, formats};
 
 use super::space::Gauge;
 use crate::intake::Intake;
@@ -53,7 +54,8 @@ impl Reporter {
         let space = self.space.measure();
         NodeStatus {
             id: self.log.boot_id.node,
-            release: env!("CARGO_PKG_VERSION").into(),
+            release: RELEASE.into(),
+            formats: formats(),
             key_epoch: self.kit.epoch(),
             ready: self.lifecycle.is_ready(&self.log),
             leaving: self.lifecycle.is_leaving(),

@@ -30,6 +30,7 @@ use wardround_client::failover::Backoff;
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Kit, Role};
 use wardround_protocol::Timing;
+use wardround_protocol::release::STATE_FORMATS;
 use wardround_trainer::Trainer;
 
 use self::driver::{Driver, Records};
@@ -110,6 +111,8 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         }
         let me = Identity { name: kit.name(), key: kit.key.clone(), root: kit.root };
         let nodes = Nodes::new(kit, links, longest_hold)?;
+        let format = disk.format(STATE_FORMATS.oldest)?;
+        STATE_FORMATS.check(format).map_err(|unknown| Stopped::UnknownFormat(disk.path().into(), unknown))?;
         let evidence = Evidence::open(disk.clone())?;
         let (store, memory) = Store::open(&disk, &me, approval.charter)?;
         let (receipts, witness) = Receipts::open(disk.clone(), me.root)?;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use wardround_identity::{Digest, KitError, Name, Role};
 use wardround_protocol::Refusal;
+use wardround_protocol::release::UnknownFormat;
 
 use crate::budget::BudgetError;
 use crate::policy::AgainstPolicy;
@@ -39,6 +40,8 @@ pub enum Stopped {
     Disk(#[from] io::Error),
     #[error("{0} belongs to another site, study or alliance; give each agent a state folder of its own")]
     ForeignState(PathBuf),
+    #[error("{0} {1}")]
+    UnknownFormat(PathBuf, UnknownFormat),
     #[error("{0} is damaged; remove it, and the site will sit out the round under way")]
     DamagedState(PathBuf),
     #[error(

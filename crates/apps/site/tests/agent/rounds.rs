@@ -198,6 +198,16 @@ async fn a_damaged_or_foreign_state_folder_stops_the_site() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_later_releases_state_folder_stops_the_site_and_is_not_taken_for_damage() {
+    let (mut rig, _) = Rig::running().await;
+    rig.cut_power().await;
+    std::fs::write(rig.path("format-999"), []).unwrap();
+    (0..2).for_each(|copy| damage(&rig, copy));
+    rig.boot();
+    assert!(matches!(rig.exit().await, Err(Stopped::UnknownFormat(..))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_site_that_cannot_store_its_keys_does_not_send_them() {
     let (mut rig, _) = Rig::running().await;
     wardround_faulty_disk::set_full(rig.path(""), true).unwrap();

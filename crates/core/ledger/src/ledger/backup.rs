@@ -26,6 +26,11 @@ impl Backup {
         Self { ledger, open_rounds }
     }
 
+    /// The cluster's format. Only a cluster that has formed makes backups, so it has one.
+    pub fn format(&self) -> u32 {
+        self.ledger.format().unwrap_or_default()
+    }
+
     pub fn studies(&self) -> &Studies {
         self.ledger.studies()
     }

@@ -25,6 +25,8 @@ use crate::{
 /// The coordinator's replicated state. Its canonical encoding is the snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
+    /// This field must stay the first, since it tells every release whether it can read the rest of a snapshot.
+    format: Option<u32>,
     roster: Roster,
     nodes: Nodes,
     studies: Studies,
@@ -59,6 +61,12 @@ impl Ledger {
             }
             outcome
         })
+    }
+
+    /// The format in which the cluster works, or `None` until it has formed. Whatever a release changes in the entries, in
+    /// what they do or in the snapshot must wait until this has reached the format that brings the change.
+    pub fn format(&self) -> Option<u32> {
+        self.format
     }
 
     pub fn roster(&self) -> &Roster {
@@ -173,9 +181,11 @@ impl Ledger {
                 self.in_study(study, authority, audit, |study, shared| study.decide(round, decision, shared))
                     .unwrap_or(Outcome::NoOp)
             }
-            Command::Found { replicas, aggregators } => {
+            Command::Found { format, replicas, aggregators } => {
                 let outcome = self.nodes.found(replicas, aggregators);
                 if outcome == Outcome::Done {
+                    // A cluster that is restored from a backup keeps the backup's format.
+                    self.format.get_or_insert(format);
                     self.note_cluster_formed(audit);
                 }
                 outcome

@@ -60,6 +60,7 @@ impl Ledger {
             Operation::MoveNode { node, url } => nodes.move_node(node, url, by, audit)?,
             Operation::RotateKey(rotation) => self.rotate_key(*rotation, &authority.root, by, audit)?,
             Operation::Steer { study, act } => self.steer(study, act, by, authority, audit)?,
+            Operation::RaiseFormat(format) => self.raise_format(format, by, audit),
             Operation::NoteBackup => {
                 audit.record(AllianceEvent::BackedUp { by: by.clone() });
                 audit.checkpoint(authority);
@@ -95,6 +96,14 @@ impl Ledger {
         };
         self.in_study(digest, authority, audit, |study, shared| study.steer(act, by, shared))
             .ok_or(Rejection::NoStudy)?
+    }
+
+    /// The ledger cannot know which releases the nodes run, so the node that proposes this has asked them all.
+    fn raise_format(&mut self, format: u32, by: &Name, audit: &mut Audit) {
+        if self.format < Some(format) {
+            self.format = Some(format);
+            audit.record(AllianceEvent::FormatRaised { format, by: by.clone() });
+        }
     }
 
     fn reinstate(&mut self, site: Name, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::{Backup, Command, Decision, Outcome, Rejection};
+use wardround_protocol::release::formats;
 use wardround_protocol::{
     AbortReason, Event, Operation, Refusal, Restoration, RetryWait, RetryWaiver, Settings, Stage, Steering,
 };
@@ -449,7 +450,11 @@ fn a_waiver_after_a_backup_is_no_good_when_that_backup_is_restored_again() {
     let restore = |rig: &mut Rig| {
         rig.ledger = backup.clone().restore(&rig.authority).0;
         rig.now = rig.now + Duration::from_secs(1);
-        rig.apply(Command::Found { replicas: [0, 1, 2].into(), aggregators: [].into() });
+        rig.apply(Command::Found {
+            format: formats().newest,
+            replicas: [0, 1, 2].into(),
+            aggregators: [].into(),
+        });
     };
     restore(&mut rig);
     let allow = Steering::AllowRetry(waiver_after_backup(&rig));

@@ -7,6 +7,7 @@ use wardround_identity::{
     Anchor, Digest, Membership, NodeAddress, Role, Root, Rotation, Signed, SigningKey, Time,
 };
 use wardround_ledger::{Command, Decision, Outcome, Rejection, Verdict};
+use wardround_protocol::release::formats;
 use wardround_protocol::{Complaint, Confirm, NodeChange, Operation, Refusal, SiteMessage, Stage};
 use wardround_secagg::HolderIndex;
 
@@ -118,7 +119,7 @@ fn an_enrolment_lists_a_name_once_and_may_be_repeated() {
 
 #[test]
 fn a_cluster_is_founded_once() {
-    let found = Command::Found { replicas: [7].into(), aggregators: [].into() };
+    let found = Command::Found { format: formats().newest, replicas: [7].into(), aggregators: [].into() };
     assert_eq!(Rig::new().apply(found), Outcome::NoOp);
 }
 
@@ -171,7 +172,7 @@ fn a_change_names_a_free_id_and_leaves_three_replicas() {
 fn a_sole_replica_gets_no_second() {
     let mut rig = Rig::new();
     rig.ledger = Default::default();
-    rig.apply(Command::Found { replicas: [1].into(), aggregators: [].into() });
+    rig.apply(Command::Found { format: formats().newest, replicas: [1].into(), aggregators: [].into() });
     assert_eq!(rig.operate(add(address(2))), Outcome::Rejected(Rejection::SoleReplica));
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use wardround_identity::{Digest, Name, PublicKey, Signed, Time};
+use wardround_protocol::release::{UnknownFormat, formats};
 use wardround_protocol::{AllianceEvent, Charter, Event, Line, Settings, Subject};
 
 use super::flaw::{Flaw, ensure};
@@ -86,6 +87,12 @@ impl History {
             }
             AllianceEvent::RestoredClusterFormed => {
                 self.studies.values_mut().for_each(|study| study.retries.restored_at = Some(line.at));
+            }
+            AllianceEvent::FormatRaised { format, .. } => {
+                // An old log stays verifiable after this release has stopped running clusters in its format.
+                if let Err(unknown @ UnknownFormat::TooNew { .. }) = formats().check(*format) {
+                    return Err(Flaw::Unreadable(format!("from here on the log {unknown}")));
+                }
             }
             // The verifier has checked these against the tree.
             AllianceEvent::Checkpoint { .. } | AllianceEvent::KeyRotated { .. } => {}

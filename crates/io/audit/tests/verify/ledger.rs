@@ -2,6 +2,7 @@
 
 use wardround_identity::{Membership, Role, Time};
 use wardround_ledger::{Authority, BootId, Command, Decision, Entry, Ledger, Refused};
+use wardround_protocol::release::formats;
 use wardround_protocol::{AbortReason, Event, Operation, Refusal, Steering};
 
 use crate::story::*;
@@ -13,7 +14,7 @@ fn the_ledgers_log_verifies_at_every_entry_though_the_nodes_clocks_disagree() {
     let authority = Authority { root, cluster_key: cluster.key, cluster_membership: cluster.membership };
     let (mut ledger, mut lines) = (Ledger::default(), Vec::new());
     let mut clocks = [Time(START + 500), Time(START), Time(START + 90)].into_iter().cycle();
-    let command = Command::Found { replicas: [1].into(), aggregators: [].into() };
+    let command = Command::Found { format: formats().newest, replicas: [1].into(), aggregators: [].into() };
     ledger.apply(&authority, Entry { at: Time(START), command });
     for command in two_aborted_rounds(&mut story) {
         for command in [command, Command::Checkpoint] {

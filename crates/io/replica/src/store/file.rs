@@ -167,7 +167,10 @@ fn seal(value: &impl Serialize) -> io::Result<Vec<u8>> {
 fn unseal<T: DeserializeOwned>(record: &[u8]) -> Result<T, Fault> {
     let checked = record.split_last_chunk().filter(|(body, checksum)| blake3::hash(body) == **checksum);
     match checked.and_then(|(body, _)| body.split_first()) {
-        Some((&FORMAT, value)) => Ok(decode(value)?),
+        // The checksum shows that this is no damage, so the file must not be set aside.
+        Some((&FORMAT, value)) => decode(value).map_err(|error| {
+            Fault::Fatal(format!("a record cannot be read ({error}); run the version that wrote it"))
+        }),
         Some((other, _)) => {
             Err(Fault::Fatal(format!("it has format {other}; run the version that wrote it")))
         }
@@ -205,5 +208,15 @@ impl From<Fault> for Error {
     fn from(fault: Fault) -> Self {
         let (Fault::Damage(reason) | Fault::Fatal(reason)) = fault;
         Self::Storage(reason)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sound_record_that_cannot_be_read_is_not_taken_for_damage() {
+        assert!(matches!(unseal::<(u8, u8)>(&seal(&1_u8).unwrap()), Err(Fault::Fatal(_))));
     }
 }

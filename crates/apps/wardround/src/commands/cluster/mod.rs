@@ -71,6 +71,10 @@ pub enum Command {
         #[command(flatten)]
         session: Session,
     },
+    /// Once every node runs a new release, have the cluster use that release's format
+    ///
+    /// Until then any node can go back to the release before. Afterwards none can, so take a backup first.
+    FinishUpgrade(Session),
     /// Move old versions to the nodes' --archive; `model get` still fetches them
     Archive {
         /// The oldest version that stays on the replicas
@@ -129,6 +133,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             operate(&session, Operation::MoveNode { node: id, url: url.trim_end_matches('/').into() }).await?
         }
         Command::RotateKey { rotation, session } => rotate_key(&session, &rotation).await?,
+        Command::FinishUpgrade(session) => finish_upgrade(&session).await?,
         Command::Archive { before, session } => return archive(&session, before, output).await,
         Command::Backup { folder, session } => return backup::make(&session, &folder, output).await,
         Command::Restore { backup, kit, data } => return backup::restore(&backup, &kit, &data, output).await,
@@ -146,6 +151,18 @@ pub async fn revoke(session: &Session, id: u64) -> Result<ClusterStatus> {
         (!is_out).then(|| format!("node {id} is not shut out yet; {}", doing()))
     })
     .await
+}
+
+/// Says what is left to do of an upgrade that is under way.
+pub fn upgrade(status: &ClusterStatus) -> Option<String> {
+    let newest = status.nodes.iter().map(|node| node.formats.newest).max()?;
+    let format = status.format.filter(|&format| format < newest)?;
+    let next = if status.newest_common_format() == Some(newest) {
+        "`wardround cluster finish-upgrade` takes it to"
+    } else {
+        "not every node is known to read"
+    };
+    Some(format!("the cluster is in format {format}, and {next} format {newest}"))
 }
 
 pub fn space(node: &NodeStatus) -> String {
@@ -209,6 +226,12 @@ async fn rotate_key(session: &Session, path: &Path) -> Result<ClusterStatus> {
         Ok(status)
     });
     Ok(shown.await?)
+}
+
+async fn finish_upgrade(session: &Session) -> Result<ClusterStatus> {
+    // The cluster names any node that lacks this format, or that does not answer.
+    let newest = look(session).await?.nodes.iter().map(|node| node.formats.newest).max();
+    operate(session, Operation::RaiseFormat(newest.context("no node answers")?)).await
 }
 
 async fn wait(
@@ -284,8 +307,9 @@ fn describe(status: &ClusterStatus) -> String {
             "starting"
         };
         format!(
-            "node {id:<3} {role:<10}  {state:<8}  release {}  cluster key {}  {}",
+            "node {id:<3} {role:<10}  {state:<8}  release {}  format {}  cluster key {}  {}",
             node.release,
+            node.formats,
             node.key_epoch,
             space(node)
         )
@@ -304,6 +328,7 @@ fn describe(status: &ClusterStatus) -> String {
         .map(row)
         .chain(status.nodes.iter().flat_map(|node| &node.sickness).map(ToString::to_string))
         .chain(what_is_changing(status))
+        .chain(upgrade(status))
         .chain(moves)
         .chain(archived)
         .chain(no_leader);

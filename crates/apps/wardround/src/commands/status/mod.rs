@@ -11,7 +11,7 @@ use wardround_client::{Client, Error};
 use wardround_identity::Name;
 use wardround_program::output::{self, Output};
 use wardround_protocol::privacy::Privacy;
-use wardround_protocol::{Coverage, Mode, NodeStatus, PrivacySpent, Stage, Standing, Status};
+use wardround_protocol::{ClusterStatus, Coverage, Mode, NodeStatus, PrivacySpent, Stage, Standing, Status};
 
 use self::waiting::Waiting;
 use crate::commands::{cluster, metrics};
@@ -60,10 +60,13 @@ pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
     if study.is_none() {
         obvious_study(status)?;
     }
-    let nodes = node_statuses(&client, status).await;
-    let disks =
-        nodes.iter().map(|node| format!("\n{:<8} {}", format!("node {}", node.id), cluster::space(node)));
-    let text = look.describe() + &disks.collect::<String>();
+    let cluster = cluster_status(&client, status).await;
+    let upgrade = cluster.as_ref().and_then(cluster::upgrade).map(|text| format!("\nupgrade  {text}"));
+    let nodes = cluster.map(|cluster| cluster.nodes).unwrap_or_default();
+    let row = |node: &NodeStatus| {
+        format!("\n{:<8} release {}, {}", format!("node {}", node.id), node.release, cluster::space(node))
+    };
+    let text = look.describe() + &nodes.iter().map(row).chain(upgrade).collect::<String>();
     output.print(Report { look, nodes }, text)
 }
 
@@ -90,13 +93,9 @@ impl Look {
 }
 
 /// From the node that has just answered. The study's status is worth showing without them.
-async fn node_statuses(client: &Client, status: &Status) -> Vec<NodeStatus> {
-    let Some(node) = client.nodes().iter().find(|node| node.id() == status.node).or(client.nodes().first())
-    else {
-        return Vec::new();
-    };
-    let answer = tokio::time::timeout(NODES_TIMEOUT, node.cluster()).await;
-    answer.ok().and_then(Result::ok).map(|cluster| cluster.nodes).unwrap_or_default()
+async fn cluster_status(client: &Client, status: &Status) -> Option<ClusterStatus> {
+    let node = client.nodes().iter().find(|node| node.id() == status.node).or(client.nodes().first())?;
+    tokio::time::timeout(NODES_TIMEOUT, node.cluster()).await.ok()?.ok()
 }
 
 async fn follow(session: &Session, mut study: Option<Name>, output: Output) -> Result<()> {

@@ -2,6 +2,7 @@ use std::fs;
 
 use wardround_client::{Error, Node};
 use wardround_net::PROTOCOL_HEADER;
+use wardround_protocol::release::formats;
 use wardround_protocol::route;
 
 use super::{goes_on, lost_no_round, nodes, running_study};
@@ -27,15 +28,22 @@ async fn another_releases_wire_and_disk_formats_are_turned_away_by_name() {
     let mut cluster = Cluster::start("1h").await;
     let kit = cluster.office.kit("reader");
     let node = &Node::all(&kit)[0];
-    let request = wardround_net::client(&kit, None).get(format!("{}{}", node.url(), route::STATUS));
-    let answer = node.start(request.header(PROTOCOL_HEADER, "999")).await.map(drop);
-    assert!(
-        matches!(&answer, Err(Error::Unavailable(why)) if why.contains("upgrade the older")),
-        "{answer:?}"
-    );
+    let ask = async |protocols| {
+        let request = wardround_net::client(&kit, None).get(format!("{}{}", node.url(), route::STATUS));
+        node.start(request.header(PROTOCOL_HEADER, protocols)).await.map(drop)
+    };
+    for protocols in ["999", "1-2", "soon"] {
+        let answer = ask(protocols).await;
+        assert!(
+            matches!(&answer, Err(Error::Unavailable(why)) if why.contains("upgrade the older")),
+            "{answer:?}"
+        );
+    }
+    ask("1-999").await.unwrap();
 
     cluster.stop(1).await;
-    fs::rename(cluster.office.path("data-1/format-5"), cluster.office.path("data-1/format-999")).unwrap();
+    let mark = cluster.office.path(&format!("data-1/format-{}", formats().newest));
+    fs::rename(mark, cluster.office.path("data-1/format-999")).unwrap();
     cluster.office.fails("node --kit node-1 --data data-1", "is in format 999").await;
 }
 

@@ -1,0 +1,32 @@
+//! Keeps a node away from data that its release cannot read, and the node's folder marked with the cluster's format.
+
+use std::io;
+
+use wardround_disk::Disk;
+use wardround_identity::codec;
+use wardround_ledger::Ledger;
+use wardround_protocol::release::formats;
+
+/// Refuses a folder in a format that this release does not read. A new folder gets the oldest that it does, so that an
+/// older release can take the folder over for as long as the cluster's format allows that.
+pub fn check_folder(disk: &Disk) -> io::Result<()> {
+    check(disk.path().display(), disk.format(formats().oldest)?)
+}
+
+/// Marks the folder with the format that the log has just named. Fails if this node cannot work in that format.
+pub fn follow(disk: &Disk, format: u32) -> io::Result<()> {
+    check("the cluster", format)?;
+    disk.raise_format(format)
+}
+
+/// Reads a snapshot. In every format it begins with that format's number.
+pub fn read_snapshot(snapshot: &[u8]) -> io::Result<Ledger> {
+    if let Some(format) = codec::decode_start(snapshot).map_err(io::Error::other)? {
+        check("the cluster", format)?;
+    }
+    codec::decode(snapshot).map_err(|error| io::Error::other(format!("a snapshot is unreadable: {error}")))
+}
+
+pub fn check(what: impl std::fmt::Display, format: u32) -> io::Result<()> {
+    formats().check(format).map_err(|unknown| io::Error::other(format!("{what} {unknown}")))
+}

@@ -1,0 +1,107 @@
+//! What this release can speak and read. `docs/compatibility.md` says when and how each number is raised.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use wardround_planted::pretends_to_be_the_next_release;
+
+/// The name of this release, for people. No decision depends on it.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// The versions of all that goes over the network.
+const PROTOCOLS: Supported = Supported { oldest: 5, newest: 5 };
+
+/// The versions of the log's entries, of what applying them does, and of all that a node stores or backs up.
+const FORMATS: Supported = Supported { oldest: 5, newest: 5 };
+
+/// The versions of a site's state folder.
+pub const STATE_FORMATS: Supported = Supported { oldest: 1, newest: 1 };
+
+/// The versions of a protocol or a format that a release can work with. It is written as `6`, or as `6-8`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supported {
+    pub oldest: u32,
+    pub newest: u32,
+}
+
+/// Data that this release must leave alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnknownFormat {
+    #[error(
+        "is in format {found}, and release {RELEASE} reads only {supported}; install a newer release, as \
+         docs/upgrading.md describes"
+    )]
+    TooNew { found: u32, supported: Supported },
+    #[error(
+        "is in format {found}, and release {RELEASE} reads only {supported}; upgrade through the releases in between, \
+         as docs/upgrading.md describes"
+    )]
+    TooOld { found: u32, supported: Supported },
+}
+
+/// The versions of the network protocol that this release speaks.
+pub fn protocols() -> Supported {
+    PROTOCOLS.in_this_process()
+}
+
+/// The formats in which this release can run a cluster. A cluster uses one at a time, which its ledger names.
+pub fn formats() -> Supported {
+    FORMATS.in_this_process()
+}
+
+impl Supported {
+    pub fn contains(self, version: u32) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+
+    /// Succeeds if data in the format `found` can be read. The error's text goes on from the data's name.
+    pub fn check(self, found: u32) -> Result<(), UnknownFormat> {
+        if found > self.newest {
+            Err(UnknownFormat::TooNew { found, supported: self })
+        } else if found < self.oldest {
+            Err(UnknownFormat::TooOld { found, supported: self })
+        } else {
+            Ok(())
+        }
+    }
+
+    fn in_this_process(self) -> Self {
+        Self { newest: self.newest + u32::from(pretends_to_be_the_next_release()), ..self }
+    }
+}
+
+impl fmt::Display for Supported {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { oldest, newest } = self;
+        if oldest == newest { write!(f, "{oldest}") } else { write!(f, "{oldest}-{newest}") }
+    }
+}
+
+impl FromStr for Supported {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (oldest, newest) = text.split_once('-').unwrap_or((text, text));
+        Ok(Self { oldest: oldest.parse()?, newest: newest.parse()? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_releases_can_talk_if_they_have_a_version_in_common() {
+        let overlap = |ours: &str, theirs: &str| {
+            let [ours, theirs] = [ours, theirs].map(|text| text.parse::<Supported>().unwrap());
+            ours.overlaps(theirs)
+        };
+        assert!(overlap("6", "6") && overlap("6", "6-7") && overlap("6-7", "7-9") && overlap("5-9", "7"));
+        assert!(!overlap("6", "7-8") && !overlap("7-8", "6") && !overlap("6", "7-5"));
+    }
+}
