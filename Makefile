@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz
+.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz upgrade-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -86,6 +86,22 @@ pytest/%: built tools
 # Zig links it against glibc 2.28, which RHEL 8 has, whatever this machine has. maturin checks the result.
 wheel: .venv-wheel/ready
 	PATH="$(CURDIR)/.venv-wheel/bin:$$PATH" maturin build --release --locked --zig --compatibility manylinux_2_28 --out dist
+
+# A rolling upgrade and a roll back between two real builds, while a study runs. `FROM=v0.2.0` builds that git revision as
+# the old program, and `OLD=PATH` takes one that is built. The new program is this checkout's, or `NEW=PATH`.
+UPGRADE = $(CARGO_TARGET_DIR)/upgrade
+upgrade-test: .venv/ready
+	$(if $(FROM)$(OLD),,$(error name the old release, with FROM=REVISION or OLD=PROGRAM))
+ifndef OLD
+	git rev-parse --verify "$(FROM)^{commit}"
+	rm -rf $(UPGRADE)/source && mkdir -p $(UPGRADE)/source
+	git archive $(FROM) | tar --extract --touch --directory $(UPGRADE)/source
+	cd $(UPGRADE)/source && cargo build --release --locked -p wardround --target-dir $(UPGRADE)
+endif
+	$(if $(NEW),,cargo build --release --locked -p wardround)
+	WARDROUND_OLD=$(abspath $(or $(OLD),$(UPGRADE)/release/wardround)) \
+	WARDROUND_NEW=$(abspath $(or $(NEW),$(CARGO_TARGET_DIR)/release/wardround)) \
+	.venv/bin/pytest -s python/tests/test_upgrade.py
 
 # First by deterministic simulation and model checking, as `test` does too, and then with real processes, which takes some minutes.
 planted-bugs:
