@@ -459,10 +459,17 @@ so that it saw no round end. It now looks for such files whenever any study move
 Seeds 3050000 to 3055000 at `24eace8` did not finish on one machine, and the sweep printed nothing until its end. We ran them again at that commit on two 8-core VMs, in six minutes, and no seed hung. So that machine was slow.
 A seed that spun was already ended by a limit on its CPU time, but one that waited for ever was not. A sweep now ends any seed after ten minutes and names it, and it prints each failure at once.
 
-## Open: two seeds of the last sweep
+## A wiped replica made a saved model look lost
+
+- **Found by** seed 4000668 at `0821c1c`. A replica was revoked and voted out, which left two, and one of those lacked version 0.
+- **Our first guess was wrong.** We thought that a revocation did not wait for the models to be copied. It does wait, but it passes over a file that is lost already, so that rot cannot keep a cluster from changing.
+- **Cause.** A file counted as lost if a majority of the replicas answered and none had it. Here that majority was the leader, which had not fetched the file yet, and the revoked replica, whose disk had just been wiped.
+  The call to the one replica that had the file failed. A plain removal had the same fault, and a thief could have brought it about by lying.
+- **Fix.** A replica's list of files now says whether it has copied its peers' files since it started, and only such lists can show that a file is lost. A revoked replica is not asked at all.
+  So it can neither hide a file nor hold up its own removal with a slow answer. The others still stop hearing it after ten seconds, whether or not the copying is done.
+- **Test.** The script `revoked-without-its-model` failed in 6 of 16 seeds before the fix.
+
+## The last sweeps
 
 We ran 60,000 seeds at `bd2f33c`, 35,000 at `24eace8` and 15,400 at `0821c1c`. A further 5,000 at `24eace8` did not finish on the slowest machine. The failures of the first two sweeps are above.
-The last sweep had no leftover shares, and these two failures, which are not mended. Replay them at that commit.
-
-- **Seed 4000668: a saved model was on only one of the replicas' disks.** A replica was revoked and voted out, which left two, and one of those lacked version 0. It seems that a revocation does not wait for the models to be copied, as a replacement does.
-  Nothing was lost, but a lost disk at that moment would have left only the revoked node's copy.
+The last sweep had no leftover shares, and two failures, seeds 4000668 and 4070432, which are mended above too.

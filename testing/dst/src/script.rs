@@ -31,12 +31,17 @@ pub enum Script {
     LateVerdict,
     /// A site is cut off while every node is replaced, and then the removed nodes restart.
     MissedReplacements,
+    /// Of the two replicas that have a model, one is wiped and revoked, while the other is slow to answer its peers.
+    RevokedWithoutItsModel,
 }
 
 /// Long enough for the operator's abort to be logged before the holders' last shares.
 const HOLDERS_CUT_OFF: Ms = 3_000;
 /// Long enough for a site to hear that its upload was voided, and to offer it again.
 const VERDICT_DELAY: Ms = 3_000;
+
+/// Long enough for a wiped replica to start again and be revoked.
+const TRANSFERS_CUT_OFF: Ms = 15_000;
 
 impl Script {
     /// The seed's plan with four sites, and with this script in place of its storm.
@@ -65,6 +70,7 @@ impl Script {
             // Only after the storm must a site send a voided upload again in time.
             Self::LateVerdict => Plan { quorum: 4, storm: Storm { longest: 1_000, ..plan.storm }, ..plan },
             Self::MissedReplacements => Plan { nodes: 3, quorum: 4, ..plan },
+            Self::RevokedWithoutItsModel => Plan { nodes: 3, ..plan },
             Self::LostSealedBatch
             | Self::LostShares
             | Self::RevokedAfterOpening
@@ -84,6 +90,7 @@ impl Env {
             Some(Script::LostUpload) => self.lose_an_upload(aftermath),
             Some(Script::LateVerdict) => self.delay_a_verdict(aftermath),
             Some(Script::MissedReplacements) => self.replace_every_node(aftermath),
+            Some(Script::RevokedWithoutItsModel) => self.revoke_a_wiped_replica(aftermath),
             None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
@@ -176,6 +183,18 @@ impl Env {
         self.strike(Fault::OperatorAborts, aftermath);
         aftermath.operations.push(Operation::Revoke(counted));
         Some(())
+    }
+
+    /// The leader has each model that it saves, so its disk is the one that is wiped. Whenever the replica without the model
+    /// wins the next election, it finds the model on no disk that it can ask.
+    fn revoke_a_wiped_replica(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        let model = self.log.study().filter(|_| self.is_stormy())?.newest().hash;
+        let holders = self.nodes.iter().filter(|(_, node)| node.disk.durable_model(&model).is_some());
+        let [first, second] = Vec::from_iter(holders.map(|(&id, _)| id))[..] else { return None };
+        let (wiped, silent) = if self.leader()? == second { (second, first) } else { (first, second) };
+        self.ailments_mut(Party::Node(silent)).cut_off_from_transfers = self.now + TRANSFERS_CUT_OFF;
+        self.lose_disk(wiped, Fault::DiskWiped, aftermath);
+        self.revoke_node(wiped, aftermath).then(|| self.coverage.reach("nodes: revoked without its model"))
     }
 
     fn crash_in_a_replacement(&mut self, aftermath: &mut Aftermath) -> Option<()> {

@@ -114,7 +114,7 @@ impl CatchUp {
             };
             if let (peer, Ok(list)) = answer {
                 heard.insert(peer);
-                files.extend(list);
+                files.extend(list.files);
             }
         }
         self.lifecycle.set_unheard_replicas(Vec::new());

@@ -327,7 +327,7 @@ impl Env {
         true
     }
 
-    fn lose_disk(&mut self, id: NodeId, how: Fault, aftermath: &mut Aftermath) -> bool {
+    pub(crate) fn lose_disk(&mut self, id: NodeId, how: Fault, aftermath: &mut Aftermath) -> bool {
         if !self.can_spare(id) {
             return false;
         }

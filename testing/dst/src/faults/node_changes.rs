@@ -49,6 +49,11 @@ impl Env {
         self.order_change(Replace, id, aftermath);
     }
 
+    /// Revokes this replica and adds another. Says whether that was possible.
+    pub(crate) fn revoke_node(&mut self, id: NodeId, aftermath: &mut Aftermath) -> bool {
+        self.order_change(RevokeAndAdd, id, aftermath)
+    }
+
     fn order_change(&mut self, kind: Kind, id: NodeId, aftermath: &mut Aftermath) -> bool {
         let (replicas, new) = (self.replicas().clone(), self.nodes.len() as NodeId + 1);
         let joining = (kind != Remove).then_some(new);

@@ -49,6 +49,12 @@ fn a_site_that_missed_the_replacement_of_every_node_finds_the_cluster_through_a_
     assert_finishes_by(Script::MissedReplacements, "nodes: all replaced while a site was away");
 }
 
+/// The danger arises only if the replica that lacks the model is elected, which happens in less than half of the seeds.
+#[test]
+fn a_revoked_replica_is_voted_out_only_once_a_majority_of_the_others_have_every_model() {
+    assert_all_finish_by(3 * SEEDS, Script::RevokedWithoutItsModel, "nodes: revoked without its model");
+}
+
 /// The retry counts the same sites but the revoked one, so in some seeds the two sums differ by just that site.
 #[test]
 fn a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site() {
@@ -58,10 +64,15 @@ fn a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site() {
     assert!(summary.to_string().contains(&format!("{} exposed a site", summary.exposures.len())));
 }
 
-/// Every seed must keep every promise, which includes finishing the study, and must take this path.
 #[track_caller]
 fn assert_finishes_by(script: Script, path: &str) {
-    let summary = Runner { script: Some(script), ..runner(None) }.sweep(0..SEEDS, threads());
+    assert_all_finish_by(SEEDS, script, path);
+}
+
+/// Every seed must keep every promise, which includes finishing the study, and must take this path.
+#[track_caller]
+fn assert_all_finish_by(seeds: u64, script: Script, path: &str) {
+    let summary = Runner { script: Some(script), ..runner(None) }.sweep(0..seeds, threads());
     assert!(summary.failures.is_empty(), "{summary}");
-    assert_eq!(summary.coverage.seeds_reaching(path), SEEDS, "{path}:\n{summary}");
+    assert_eq!(summary.coverage.seeds_reaching(path), seeds, "{path}:\n{summary}");
 }

@@ -65,7 +65,7 @@ pub async fn rotation(call: Call) -> Reply<Vec<u8>> {
 
 pub async fn files(State(files): State<Files>, call: Call) -> Reply<Vec<u8>> {
     call.peer().await?;
-    Ok(codec::encode(&Vec::from_iter(files.on_disk())))
+    Ok(codec::encode(&files.list(call.log.replica.status().borrow().may_vote)))
 }
 
 pub async fn file(State(downloads): State<Arc<Downloads>>, call: Call) -> Reply<Response> {

@@ -26,7 +26,7 @@ use wardround_protocol::RoundId;
 
 use self::cache::Cache;
 use crate::budget::Budget;
-use crate::peers::{FileLabel, Peers};
+use crate::peers::{FileLabel, FileList, Peers};
 
 const PIECE_BYTES: u64 = 256 << 10;
 /// How many files are fetched from peers at once. Each fetch holds a whole file in memory, and a connection.
@@ -77,6 +77,11 @@ impl Files {
 
     pub fn on_disk(&self) -> BTreeSet<Digest> {
         self.0.index.lock().on_disk.clone()
+    }
+
+    /// What this node tells a peer that asks for its files. `may_vote` is read first, since the files come before the vote.
+    pub fn list(&self, may_vote: bool) -> FileList {
+        FileList { is_complete: may_vote, files: self.on_disk() }
     }
 
     pub fn cache(&self) -> &Cache {

@@ -40,6 +40,15 @@ pub struct Wanted {
     pub id: Digest,
 }
 
+/// The model files that one node has on its disk.
+#[derive(Serialize, Deserialize)]
+pub struct FileList {
+    /// Whether the node has copied its peers' files since it started, as it must before it votes. Until then its disk
+    /// may be old or empty, so the list may lack files that the node once promised to keep.
+    pub is_complete: bool,
+    pub files: BTreeSet<Digest>,
+}
+
 /// Names a range of a batch.
 #[derive(Serialize, Deserialize)]
 pub struct WantedWords {

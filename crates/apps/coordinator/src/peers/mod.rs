@@ -27,7 +27,8 @@ use wardround_protocol::{ClusterConfig, Timing};
 
 use self::first::first_to_answer;
 pub use self::messages::{
-    BatchLabel, ECHO_BYTES, FileLabel, Part, Relay, Report, StandbyLabel, Wanted, WantedWords, route,
+    BatchLabel, ECHO_BYTES, FileLabel, FileList, Part, Relay, Report, StandbyLabel, Wanted, WantedWords,
+    route,
 };
 use self::transfer::{Answer, decode, read_all, read_words, send, time_to_push};
 use self::vitals::Condition;
@@ -246,8 +247,7 @@ impl Peer {
         decode(self.fetch(route::ROTATION, &()).await?).await
     }
 
-    /// The hashes of all the files on its disk.
-    pub async fn files(&self) -> io::Result<Vec<Digest>> {
+    pub async fn files(&self) -> io::Result<FileList> {
         decode(self.fetch(route::FILES, &()).await?).await
     }
 

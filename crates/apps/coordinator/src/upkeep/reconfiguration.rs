@@ -19,6 +19,7 @@ use super::{leave, moves};
 use crate::files::Files;
 use crate::intake::replication::BatchReplication;
 use crate::log::Log;
+use crate::peers::FileList;
 use crate::peers::gossip::Gossip;
 
 /// Carries out changes of nodes while this node leads.
@@ -82,19 +83,19 @@ impl Reconfiguration {
     }
 
     /// Waits until a majority of the next replicas has each file that was saved before the commitment.
+    ///
+    /// A file that is lost already must not hold up the change for ever. But a file counts as lost only if a majority
+    /// lacks it although their lists are complete. A replica whose disk was just wiped lacks every file.
     async fn until_stocked(&self, cluster_config: &ClusterConfig) {
         let (next, earlier) = (cluster_config.next_replicas(), self.saved_files());
         loop {
-            let shelves = self.shelves(&(&cluster_config.replicas | &next)).await;
-            let heard_a_majority =
-                cluster_config.replicas.iter().filter(|id| shelves.contains_key(id)).count()
-                    > cluster_config.replicas.len() / 2;
+            let lists = self.file_lists(cluster_config).await;
+            let heard_enough =
+                cluster_config.has_majority_of(|id| lists.get(&id).is_some_and(|list| list.is_complete));
             let is_safe = |file: &Digest| {
                 let holders: BTreeSet<_> =
-                    shelves.iter().filter(|(_, files)| files.contains(file)).map(|(&id, _)| id).collect();
-                // One that is lost already must not keep a dead node from being replaced.
-                holders.intersection(&next).count() > next.len() / 2
-                    || (holders.is_empty() && heard_a_majority)
+                    lists.iter().filter(|(_, list)| list.files.contains(file)).map(|(&id, _)| id).collect();
+                holders.intersection(&next).count() > next.len() / 2 || (holders.is_empty() && heard_enough)
             };
             if earlier.intersection(&self.saved_files()).all(is_safe) {
                 return;
@@ -107,13 +108,13 @@ impl Reconfiguration {
         self.log.ledger().studies().files().collect()
     }
 
-    /// The files of this node, and of those among `nodes` that answer.
-    async fn shelves(&self, nodes: &BTreeSet<NodeId>) -> BTreeMap<NodeId, BTreeSet<Digest>> {
-        let peers = self.gossip.live_peers().filter(|peer| nodes.contains(&peer.id));
-        let lists = join_all(
-            peers.map(|peer| async { Some((peer.id, peer.files().await.ok()?.into_iter().collect())) }),
-        )
-        .await;
-        lists.into_iter().flatten().chain([(self.log.boot_id.node, self.files.on_disk())]).collect()
+    /// The files of this node, and of the present and next replicas that answer. A revoked replica is not asked, because
+    /// whoever stole it could lie, or answer slowly to put off the vote.
+    async fn file_lists(&self, cluster_config: &ClusterConfig) -> BTreeMap<NodeId, FileList> {
+        let is_asked = |id| cluster_config.may_vote(id) && !cluster_config.is_unwanted(id);
+        let peers = self.gossip.live_peers().filter(|peer| is_asked(peer.id));
+        let lists = join_all(peers.map(|peer| async { Some((peer.id, peer.files().await.ok()?)) })).await;
+        let own = self.files.list(self.log.replica.status().borrow().may_vote);
+        lists.into_iter().flatten().chain([(self.log.boot_id.node, own)]).collect()
     }
 }

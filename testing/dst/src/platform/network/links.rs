@@ -33,6 +33,9 @@ impl Env {
             match (route.traffic, end) {
                 (Traffic::Clients | Traffic::Intruder, Party::Node(_)) => false,
                 (Traffic::Raft, _) => self.now < ailments.cut_off.max(ailments.cut_off_from_raft),
+                (Traffic::OtherPeerCalls, _) => {
+                    self.now < ailments.cut_off.max(ailments.cut_off_from_transfers)
+                }
                 _ => self.now < ailments.cut_off,
             }
         };
