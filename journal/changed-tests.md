@@ -530,3 +530,13 @@ This change has not had an independent check.
 | Change | Reason |
 |---|---|
 | Nine waits in the ledger's tests (`waits.rs`, `giving_up.rs`, `retries.rs`) are expected to end exactly at their deadline, and not one look of 100 ms later | The leader now sleeps until the deadline itself. The tests are as exact as before. Their rig also fails if any decision comes before the time that the scheduler gave for its next look. |
+
+## Bounds that stay fixed
+
+These go with [the clip mark](clip-mark.md).
+
+| Test | Change | Why |
+|---|---|---|
+| Two tests in `secagg/tests/encoding/colluders.rs` that began with `a_known_limit` | They carry out the same attacks, and now require that the victim is clipped alike in both sums. | The attacks no longer work. |
+| `fixed_bounds_give_way_when_most_sites_exceed_them` | It is replaced by `fixed_bounds_last_for_one_version_even_if_all_sites_exceed_them`, with the same updates. It requires the accuracy one version later, and that the outlier is clipped alike. | The rule that it tested was the hole, and is gone. The promise of accuracy is weaker in this one case, and docs/encoding.md says so. |
+| The helper that forges reports in those tests | It finds the fullest class by the low 16 bits of each word. | The high bits can now hold a clip mark. It moves the same reports as before. |

@@ -17,7 +17,7 @@ use super::classes::{Class, Classes, TOP_CLASS};
 pub struct Calibration {
     /// A site whose whole update is in a higher class is an outlier, and is clipped.
     pub(super) bound: Class,
-    /// A sum in which an outlier was clipped has been opened on this model. Two sums that differ only in how one site
+    /// A sum in which a bound clipped some site has been opened on this model. Two sums that differ only in how one site
     /// was clipped would reveal its update, so `bound` and the tensors' bounds stay until the next version.
     pub(super) is_fixed: bool,
     pub(super) median: Option<Median>,
@@ -50,7 +50,7 @@ pub enum RepeatCause {
 pub struct Clipping {
     bound: Class,
     median: Option<Median>,
-    /// The tensors' bounds, if an outlier was clipped. Otherwise they cut nobody, and so do not matter.
+    /// The tensors' bounds, if any site was clipped. Otherwise they cut nobody, and so do not matter.
     fixed: Option<Vec<Class>>,
     /// Without this, the first size histograms after a restore would be taken on trust.
     trust: Option<Trust>,
@@ -136,10 +136,10 @@ impl Calibration {
         Packing { bound: packing.bound.clamp(1, TOP_CLASS), ..packing }
     }
 
-    /// This calibration with no bounds on the tensors, and so with nothing left to hold fixed.
+    /// This calibration with no bounds on the tensors.
     pub(super) fn released(mut self) -> Self {
         self.packings.iter_mut().for_each(|packing| packing.bound = TOP_CLASS);
-        Self { is_fixed: false, ..self }
+        self
     }
 }
 
@@ -169,7 +169,7 @@ impl Clipping {
         calibration.median = self.median;
         let Some(fixed) = &self.fixed else {
             // That sum clipped nobody, so this one must not either.
-            return Calibration { bound: calibration.bound.max(self.bound), ..calibration };
+            return Calibration { bound: calibration.bound.max(self.bound), ..calibration.released() };
         };
         let held = |(index, &bound)| Packing { bound, ..calibration.packing(index) };
         let packings = fixed.iter().enumerate().map(held).collect();

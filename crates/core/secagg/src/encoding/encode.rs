@@ -9,9 +9,10 @@ use zeroize::Zeroizing;
 use super::Encoding;
 use super::classes::Class;
 use super::grid::Grid;
-use super::histograms::append_report;
+use super::histograms::{append_report, mark_as_clipped};
 use super::noise::{self, BaseModel, Noise, centred, greater};
 use super::terms::LIMIT_TOLERANCE;
+use crate::histogram_rows::ROW_WORDS;
 use crate::masks::{Mask, Masks};
 
 /// An update as words, ready to be masked.
@@ -43,7 +44,7 @@ pub struct Rounding {
     /// same mean.
     pub seed: u32,
     /// Secret, and new in each round. It decides how a value is split into a high word and a low limb, which has no
-    /// effect on the mean.
+    /// effect on the mean. It also gives the bits of the clip mark.
     pub split_key: Zeroizing<[u8; 32]>,
 }
 
@@ -93,6 +94,11 @@ impl Encoding {
         self.write_check_words(&mut words);
         words.extend(extra);
         reports.into_iter().for_each(|class| append_report(class, &mut words));
+        if clipped.is_outlier || !clipped.tensors.is_empty() {
+            let mut secret = [0; ROW_WORDS];
+            inputs.split.apply(self.histogram_words().start, &mut secret);
+            mark_as_clipped(&mut words[self.histogram_words()], &secret);
+        }
         Ok(Encoded { words, clipped })
     }
 

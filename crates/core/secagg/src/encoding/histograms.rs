@@ -5,6 +5,10 @@
 //!
 //! Two neighbouring classes make a *cell*. An inquest can prove only the low 16 bits of each cell's total, so nothing
 //! else is trusted here: higher bits are ignored, and a lie within a cell moves a report by at most one class.
+//!
+//! One site can cancel another's report with a negative one, and so hide that a sum clipped somebody. A site that a learned
+//! bound has clipped therefore also sends a *clip mark*: secret random bits in the high halves of the first row's words.
+//! Nobody can cancel bits that they do not know. Anyone can send a false mark, but that only holds the bounds still.
 
 use super::classes::{Class, TOP_CLASS};
 use crate::histogram_rows::{CELLS, ROW_WORDS, cells};
@@ -20,6 +24,16 @@ pub(super) struct Histogram([u16; TOP_CLASS as usize + 1]);
 /// Appends a site's row with a report of `class`.
 pub(super) fn append_report(class: Class, words: &mut Vec<u32>) {
     words.extend((1..=ROW_WORDS).map(|word| u32::from(word == usize::from(class))));
+}
+
+/// Puts the clip mark in a site's rows.
+pub(super) fn mark_as_clipped(rows: &mut [u32], secret: &[u32; ROW_WORDS]) {
+    rows.iter_mut().zip(secret).for_each(|(word, secret)| *word |= secret << 16);
+}
+
+/// Whether the sum of some sites' rows holds a clip mark.
+pub(super) fn has_clip_mark(rows: &[u32]) -> bool {
+    rows[..ROW_WORDS].iter().any(|word| word >> 16 != 0)
 }
 
 /// Reads the sum of `counted` sites' rows. The error has cells that their honest reports cannot add up to.

@@ -29,6 +29,8 @@ pub(super) struct Count<'a> {
     /// For the tensors that can be packed.
     pub tensors: Vec<TensorReports<'a>>,
     pub counted: Weights,
+    /// Some site says that a learned bound clipped it. Unlike the reports, this cannot be hidden by another site.
+    pub has_clip_mark: bool,
     /// How many sites may be outliers, or may lie about their size, without moving the bound.
     pub tolerated: u32,
 }
@@ -58,7 +60,8 @@ impl<'a> Count<'a> {
             Some(TensorReports { row, grid, packing: grid.packing?, sizes: histograms[row], counted, cohort })
         });
         let tolerated = encoding.clip_norm.outliers(colluders);
-        Ok(Self { encoding, whole: histograms[WHOLE_ROW], tensors: tensors.collect(), counted, tolerated })
+        let (whole, has_clip_mark) = (histograms[WHOLE_ROW], histograms::has_clip_mark(words));
+        Ok(Self { encoding, whole, tensors: tensors.collect(), counted, has_clip_mark, tolerated })
     }
 
     /// How many sites were above the bound on the whole update.

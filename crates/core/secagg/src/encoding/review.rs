@@ -3,6 +3,9 @@
 //! A round is repeated for one of two reasons. If the bound on the whole update is too tight, it is widened, and it never
 //! narrows within a version. If packing fails, all tensors get two words, and then it cannot fail again. So the repeats
 //! come to an end. Each opens an inquest on the reports that caused it, which shuts out a site that forged them.
+//!
+//! Once a sum in which a bound clipped anybody has been opened, no report widens a bound until the next version. The inquest
+//! would come too late for that, since the next sum would already show what had been clipped off.
 
 use super::calibration::{Calibration, RepeatCause};
 use super::classes::Class;
@@ -50,12 +53,12 @@ impl Count<'_> {
     /// The calibration for any attempt that follows the opening of this round's sum. It clips as this one did.
     pub fn after_opening(&self) -> Calibration {
         let mut calibration = self.unchanged();
-        calibration.is_fixed |= self.outliers() > 0;
+        calibration.is_fixed |= self.has_clip_mark;
         calibration
     }
 
     /// Repeats the round with two words, because the tensor in this row was packed too coarsely. Bounds that are fixed
-    /// stay, so that an outlier is cut alike in both sums.
+    /// stay, so that each site is cut alike in both sums.
     pub fn repeat_finer(&self, row: usize, calibration: Calibration) -> Repeat {
         let calibration = if calibration.is_fixed { calibration } else { calibration.released() };
         self.repeat_unpacked(RepeatCause::TooCoarse, row, calibration)
@@ -67,13 +70,13 @@ impl Count<'_> {
             let next = Calibration { median: Some(self.median()), trust: Some(self.reported()), ..old };
             return Some(self.repeat_with(RepeatCause::NoMedian, None, next));
         }
-        if self.is_too_tight() {
+        if !old.is_fixed && self.is_too_tight() {
             let (bound, trust) = (self.next_bound(), Some(self.reported()));
             let unpacked_versions = old.unpacked_versions.max(1);
             let next = Calibration { bound, trust, unpacked_versions, ..old.released() };
             return Some(self.repeat_with(RepeatCause::UpdatesGrew, None, next));
         }
-        if let Some(tensor) = self.tensors.iter().find(|tensor| self.may_widen_for(tensor.overflowed())) {
+        if let Some(tensor) = self.tensors.iter().find(|tensor| !old.is_fixed && tensor.overflowed() > 0) {
             return Some(self.repeat_unpacked(RepeatCause::TensorOverflow, tensor.row, old.released()));
         }
         let is_too_coarse = |tensor: &&TensorReports| tensor.is_too_coarse(tensor.greatest_mean_norm());
@@ -87,16 +90,7 @@ impl Count<'_> {
     fn is_too_tight(&self) -> bool {
         let others: Class = self.whole.largest_without(2 * self.tolerated);
         let is_unfair = self.outliers() > self.tolerated || others + OUTLIER_GAP > self.encoding.bound;
-        is_unfair && self.may_widen_for(self.outliers())
-    }
-
-    /// Whether a bound may give way to this many sites that exceed it.
-    ///
-    /// A fixed bound gives way only to most sites, which shows that they no longer send the updates that were opened. In
-    /// a very small study the outliers and the colluders together are most sites, so it takes more than those, or all.
-    fn may_widen_for(&self, sites: u32) -> bool {
-        let most = self.counted.sites.div_ceil(2).max(2 * self.tolerated + 1).min(self.counted.sites);
-        sites >= if self.encoding.calibration.is_fixed { most } else { 1 }
+        is_unfair && self.outliers() > 0
     }
 
     fn repeat_unpacked(&self, cause: RepeatCause, row: usize, calibration: Calibration) -> Repeat {

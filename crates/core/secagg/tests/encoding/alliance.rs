@@ -238,7 +238,7 @@ impl Attempt {
     /// makes of it. Row 0 is the whole update's.
     pub fn forge(&mut self, row: usize, reports: u32, to: impl Fn(usize) -> usize) {
         let (first, sum) = (self.encoding.histogram_words().start + 96 * row, self.sum());
-        let from = (0..95).max_by_key(|class| sum[first + class]).unwrap();
+        let from = (0..95).max_by_key(|class| sum[first + class] as u16).unwrap();
         let own = &mut self.uploads[0].1.words[first..][..95];
         own[from] = own[from].wrapping_sub(reports);
         own[to(from).min(94)] = own[to(from).min(94)].wrapping_add(reports);

@@ -1,14 +1,23 @@
 //! What one colluding site can do to retries and restores, with a coordinator that follows the protocol.
 //!
-//! Sums on one model are clipped alike only as long as the size histograms are true. The tests whose names begin with
+//! Two sums that differ only in how one site was clipped would reveal its update. The tests whose names begin with
 //! `a_known_limit` carry out attacks that work, and that the threat model describes.
 
-use wardround_secagg::encoding::{ClipNorm, RepeatCause, Review, Verdict};
+use wardround_secagg::encoding::{Calibration, ClipNorm, Review, Verdict};
 
-use crate::alliance::{Attempt, LENGTHS, Task};
-use crate::repeats::{OUTLIER, calibrated, honest, with_outlier};
+use crate::alliance::{Alliance, Attempt, LENGTHS, Task, Trainers};
+use crate::repeats::{OUTLIER, assert_sent_alike, calibrated, honest, with_outlier};
 use crate::world::Size::{Large, Small};
 use crate::world::norm;
+
+/// The calibration for the next attempt, if this one saves no version.
+fn after_review(attempt: &Attempt) -> Calibration {
+    match attempt.review() {
+        Review::Open(held) => held,
+        Review::Repeat(repeat) => repeat.next,
+        Review::Malformed(_) => panic!("the forgery is obvious"),
+    }
+}
 
 /// The first tensor of the sum of the weighted updates, as the node that unmasks has it.
 fn opened(attempt: &Attempt) -> Vec<f64> {
@@ -42,44 +51,82 @@ fn forged_histograms_open_an_inquest_in_the_first_round_after_a_restore() {
     }
 }
 
-/// The inquest on the repeat convicts the forger, but the bound has given way by then.
+/// An inquest would convict this forger, but only after the second sum had been opened.
 #[test]
-fn a_known_limit_is_that_a_forger_can_release_the_bound_that_clipped_an_outlier() {
+fn a_forger_cannot_release_the_bound_that_clipped_an_outlier() {
     let (mut alliance, trainers) = (calibrated(40, Small, ClipNorm::Outliers), with_outlier(|_, _| 1.0));
     let first = alliance.open_and_lose(trainers);
     let mut forged = alliance.attempt(trainers);
     forged.forge(0, 20, |_| 94);
-    let Review::Repeat(repeat) = forged.review() else { panic!() };
-    alliance.calibration = repeat.next;
-    assert!(cosines(OUTLIER, &first, &alliance.attempt(trainers)).1 > 0.9999);
+    alliance.calibration = after_review(&forged);
+    assert_sent_alike(OUTLIER, &first, &alliance.attempt(trainers));
 }
 
-/// The victim is no outlier, only twice as large as the others. The node has told the forger the last round's histogram.
+/// In the first sum the histograms show no outlier. In the retry the forger is a true outlier too, which makes one more
+/// than the study tolerates.
 #[test]
-fn a_known_limit_is_that_a_forger_can_have_the_largest_site_cut_in_one_sum_and_not_in_the_next() {
-    const VICTIM: usize = 7;
-    let trainers = honest(|site, _| if site == VICTIM { 2.0 } else { 1.0 });
-    let mut alliance = calibrated(40, Large, ClipNorm::Outliers);
-    let (last, _) = alliance.save(trainers, |_| ());
-    let row = last.encoding.histogram_words().start + 96;
-    let known = last.sum()[row..][..95].to_vec();
-    let shift_down = |attempt: &mut Attempt| {
-        let own = &mut attempt.uploads[0].1.words[row..][..95];
+fn a_forger_cannot_hide_that_a_sum_clipped_an_outlier() {
+    let (mut alliance, trainers) = (calibrated(40, Small, ClipNorm::Outliers), with_outlier(|_, _| 1.0));
+    let mut first = alliance.attempt(trainers);
+    let reports = &first.sum()[first.encoding.histogram_words()];
+    let outliers_word = reports.iter().rposition(|&word| word as u16 > 0).unwrap();
+    let word = &mut first.uploads[0].1.words[first.encoding.histogram_words().start + outliers_word];
+    *word = word.wrapping_sub(1);
+    alliance.calibration = after_review(&first);
+    let (second, _) = alliance.save(with_outlier(|site, _| if site == 0 { 1e3 } else { 1.0 }), |_| ());
+    assert_sent_alike(OUTLIER, &first, &second);
+}
+
+/// It is no outlier, only twice as large as the others.
+const VICTIM: usize = 7;
+
+fn with_victim() -> impl Trainers + Copy {
+    honest(|site, _| if site == VICTIM { 2.0 } else { 1.0 })
+}
+
+/// Returns a forgery that moves all reports on the first packed tensor down by nine classes. The node has told the forger
+/// the last round's histogram. After one such round, the tensor's bound lies between the victim and the others.
+fn shifting_down(alliance: &mut Alliance) -> impl Fn(&mut Attempt) + use<> {
+    let (last, _) = alliance.save(with_victim(), |_| ());
+    let known = last.sum()[last.encoding.histogram_words()][96..][..95].to_vec();
+    move |attempt: &mut Attempt| {
+        let own = &mut attempt.uploads[0].1.words[attempt.encoding.histogram_words()][96..][..95];
         for (class, &sites) in known.iter().enumerate().skip(9) {
             own[class] = own[class].wrapping_sub(sites);
             own[class - 9] = own[class - 9].wrapping_add(sites);
         }
-    };
-    let (_, tightened) = alliance.save(trainers, shift_down);
+    }
+}
+
+#[test]
+fn a_forger_cannot_have_the_largest_site_cut_in_one_sum_and_not_in_the_next() {
+    let mut alliance = calibrated(40, Large, ClipNorm::Outliers);
+    let shift_down = shifting_down(&mut alliance);
+    let (_, tightened) = alliance.save(with_victim(), &shift_down);
     assert!(!tightened.has_large_change && alliance.repeats.is_empty());
 
-    // This sum is opened and lost. The forger is honest from then on, so it passes the inquest on the repeat.
-    let mut first = alliance.attempt(trainers);
+    // This sum is opened and lost. The forger is honest from then on, so it would pass an inquest on a repeat.
+    let mut first = alliance.attempt(with_victim());
     shift_down(&mut first);
-    let (second, _) = alliance.save(trainers, |_| ());
-    assert_eq!(alliance.repeats, [(9, RepeatCause::TensorOverflow)]);
-    let (one_sum, two_sums) = cosines(VICTIM, &first, &second);
-    assert!(one_sum < 0.7 && two_sums > 0.999);
+    assert!(matches!(first.review(), Review::Open(_)) && first.clipping_of(VICTIM).tensors == [0]);
+    let held = after_review(&first);
+    for calibration in [held.clipping().calibration(), held] {
+        alliance.calibration = calibration;
+        let (second, mean) = alliance.save(with_victim(), |_| ());
+        assert_sent_alike(VICTIM, &first, &second);
+        assert_eq!(mean.clipped_sites, 1);
+    }
+}
+
+#[test]
+fn a_forger_cannot_have_a_site_cut_in_a_version_that_is_made_again_after_a_restore() {
+    let mut alliance = calibrated(40, Large, ClipNorm::Outliers);
+    let shift_down = shifting_down(&mut alliance);
+    let [restored, first] = [(); 2].map(|()| alliance.save(with_victim(), |_| ()).0);
+    alliance.calibration = after_review(&restored).clipping().calibration();
+    let (_, tightened) = alliance.save(with_victim(), &shift_down);
+    alliance.calibration = tightened.next.retracing(&after_review(&first).clipping());
+    assert_sent_alike(VICTIM, &first, &alliance.save(with_victim(), &shift_down).0);
 }
 
 /// Among four sites of which one is an outlier, the second largest is the median. It only overstates its own size.

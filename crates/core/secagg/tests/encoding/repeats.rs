@@ -30,7 +30,7 @@ pub fn calibrated(sites: usize, size: Size, clip_norm: ClipNorm) -> Alliance {
 }
 
 #[track_caller]
-fn assert_sent_alike(site: usize, first: &Attempt, second: &Attempt) {
+pub fn assert_sent_alike(site: usize, first: &Attempt, second: &Attempt) {
     let (first, second) = (first.sent_by(site, 100), second.sent_by(site, 100));
     let difference = norm(first.iter().zip(second).map(|(first, second)| first - second));
     assert!(difference < 1e-3 * norm(first.into_iter()), "site {site} was clipped differently");
@@ -114,16 +114,31 @@ fn an_outlier_is_clipped_alike_in_every_opened_sum() {
     }
 }
 
+/// No number of reports can be trusted to release fixed bounds, since one site can forge any number.
 #[test]
-fn fixed_bounds_give_way_when_most_sites_exceed_them() {
-    for (changing, cause) in
-        [(&[0, 1, 2, 3, 4][..], RepeatCause::UpdatesGrew), (&[1], RepeatCause::TensorOverflow)]
-    {
+fn fixed_bounds_last_for_one_version_even_if_all_sites_exceed_them() {
+    for changing in [&[0, 1, 2, 3, 4][..], &[1]] {
         let mut alliance = calibrated(8, Large, ClipNorm::Outliers);
-        alliance.open_and_lose(with_outlier(|_, _| 1.0));
-        alliance.run(1, with_outlier(|_, tensor| if changing.contains(&tensor) { 100.0 } else { 1.0 }));
-        assert!(alliance.repeats == [(7, cause)] && alliance.error < 1e-3, "{:?}", alliance.repeats);
+        let first = alliance.open_and_lose(with_outlier(|_, _| 1.0));
+        let trainers = with_outlier(|_, tensor| if changing.contains(&tensor) { 100.0 } else { 1.0 });
+        let (again, mean) = alliance.save(trainers, |_| ());
+        assert_sent_alike(OUTLIER, &first, &again);
+        assert_eq!(mean.clipped_sites, 8);
+
+        alliance.error = 0.0;
+        let (_, next) = alliance.save(trainers, |_| ());
+        assert!(next.clipped_sites <= 1 && alliance.repeats.len() <= 1 && alliance.error < 1e-3);
     }
+}
+
+/// Bounds are fixed only by a sum that clipped somebody, so an ordinary lost sum costs no accuracy.
+#[test]
+fn after_a_lost_sum_that_clipped_nobody_the_bounds_still_give_way() {
+    let mut alliance = calibrated(8, Large, ClipNorm::Outliers);
+    alliance.open_and_lose(honest(|_, _| 1.0));
+    alliance
+        .run(1, honest(|site, tensor| if (site, tensor) == (0, 1) { 100.0 } else { 1.0 }))
+        .assert_clean(1);
 }
 
 /// Together with the outlier, one hostile trainer is half of this study.
