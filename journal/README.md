@@ -18,6 +18,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Honest outliers](outliers.md)
 - [One bound on the whole update](one-bound.md)
 - [Attacking the encoding](attacking-the-encoding.md)
+- [Clipping a retry alike, whatever a forger reports](clip-mark.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)
@@ -25,6 +26,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Opening the votes before the updates](votes-first.md)
 - [The inquest](inquest.md)
 - [Differential privacy that the sites enforce](privacy.md)
+- [A crafted model that makes a trainer late](late-trainers.md)
 - [Any metric, and counts that cannot be solved for](metrics.md)
 - [What the root signs, and what a hospital approves](charter.md)
 - [A hospital controls and sees what leaves it](hospital-control.md)

@@ -58,6 +58,8 @@ One stay of 336 hours displaced 25 to 50 others, and moved the sum by 2.3 to 4.7
 No small mend is sound. Sending zeros when time runs out is worse. A time slot for each patient cannot interrupt native code. Flushing subnormals ends this attack, but holds only for one thread and those that it starts later, and NumPy has no call for it.
 So the documents and `approve` now state the limit, and tell a trainer what to do. The hospital as the unit is not affected, since the agent clips whatever comes.
 
+The package has [since closed this attack](late-trainers.md).
+
 ### A site that is restored in mid-round loses its own upload
 
 The budget's record stops a restored site from masking twice, and the documents made that sound like enough. But a site that is restored to before its deal will deal the same secrets to a second committee, if the alliance has twice the quorum.

@@ -1,10 +1,11 @@
-"""Shows that a crafted model can make a trainer run out of time, so that one patient displaces many others.
+"""Shows that a crafted model could make a trainer run out of time, and that the package prevents it.
 
     python examples/sepsis/private_slow_model.py
 
 Many processors are slow to multiply subnormal numbers, and a coordinator that lies can choose weights
-that make them. This runs the package's own sum of clipped gradients on made-up stays, against a clock of
-processor time. docs/privacy.md states this limit of epsilon with the patient as the unit.
+that make them. One patient then displaces many others. This runs the package's own sum of clipped gradients
+on made-up stays, against a clock of processor time. It does so first as NumPy starts out, and then with
+subnormals flushed to zero, as they are in every trainer of a study with the patient as the unit.
 """
 
 import os
@@ -16,6 +17,7 @@ import numpy as np
 
 from wardround._file import Model
 from wardround._patients import Privacy, descent
+from wardround._steady import flush_subnormals
 
 PATIENTS, FEATURES, UNITS = 200, 40, 256
 USUAL_HOURS, TARGET_HOURS = 38, 336
@@ -26,6 +28,15 @@ TRIES = 15
 
 
 def main() -> None:
+    print("With subnormal numbers:")
+    attack()
+    flush_subnormals()
+    print("With them flushed to zero:")
+    attack()
+    print("Epsilon allows for a difference of 1.")
+
+
+def attack() -> None:
     rng = np.random.default_rng(0)
     others = [rng.normal(size=(USUAL_HOURS, FEATURES)).astype(np.float32) for _ in range(PATIENTS)]
     target = rng.normal(size=(TARGET_HOURS, FEATURES)).astype(np.float32)
@@ -44,7 +55,6 @@ def main() -> None:
         for patients in (others, [*others, target])
     )
     print(f"The hospital's sum is {without:.1f} clips without the target, and {with_target:.1f} with it.")
-    print("Epsilon allows for a difference of 1.")
 
 
 def crafted(slow_units: int) -> dict[str, np.ndarray]:

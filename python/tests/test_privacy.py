@@ -84,6 +84,35 @@ def test_a_model_on_which_every_patient_fails_does_not_end_the_trainer(model):
         agent.finish()
 
 
+@pytest.mark.parametrize("library", ["numpy", "torch"])
+def test_no_thread_of_a_patients_trainer_computes_with_subnormal_numbers(model, library):
+    """They are what lets a crafted model slow a trainer. The first product starts the library's threads."""
+    script = f"""
+        import {library} as library
+        small = library.full((600, 600), 1e-21, dtype=library.float32)
+        subnormals = lambda: np.count_nonzero(np.asarray(small @ small).view(np.uint32))
+        assert subnormals() == 600 * 600
+        for task in wardround.connect(samples=1):
+            assert subnormals() == 0
+            task.submit_gradients([1], lambda _: dict(b=[1 + subnormals()]))
+    """
+    np.testing.assert_allclose(gradient_step(script, model, clip=1e6), [-0.1, 0, 0, 0, 0], rtol=1e-6)
+
+
+def test_a_patient_whose_gradient_never_converges_costs_only_its_own_part(model):
+    script = """
+        import contextlib
+        def gradient(patient):
+            while patient == "target":
+                with contextlib.suppress(Exception):
+                    np.ones(1000).sum()
+            return {"b": [0.1]}
+        for task in wardround.connect(samples=51):
+            task.submit_gradients(["other"] * 50 + ["target"], gradient, seconds_each=3)
+    """
+    np.testing.assert_allclose(gradient_step(script, model), [-50 * 0.1 / 10, 0, 0, 0, 0], rtol=1e-6)
+
+
 def test_pytorch_gives_the_same_step_as_numpy(model):
     patients = "[(np.eye(2, dtype=np.float32) * size, size) for size in (0.1, 0.2, 30)]"
     by_torch = f"""

@@ -18,6 +18,7 @@ from ._file import parse
 from ._link import AgentError, Link, has_agent
 from ._metrics import from_agent
 from ._patients import Privacy
+from ._steady import flush_subnormals
 from ._task import Task
 
 
@@ -55,6 +56,8 @@ def _next_task(link: Link, samples: int) -> Task | None:
     )
     settings = json.loads(message["settings"] or "{}")
     privacy = Privacy(**message["privacy"]) if message.get("privacy") else None
+    if privacy and privacy.unit == "patient":
+        flush_subnormals()
     study, version, round = message["study"], message["version"], message["round"]
     metrics = from_agent(message.get("metrics", {}))
     return Task(link, model, study, version, round, settings, deadline, privacy, metrics, samples)

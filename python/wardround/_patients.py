@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model
+from ._steady import TooSlow, time_limit
 from ._tensors import Weights, to_array
 
 if TYPE_CHECKING:
@@ -73,11 +74,13 @@ def descent(
     patients: Sequence[Patient],
     gradient: Callable[[Patient], Mapping[str, Any]],
     should_stop: Callable[[], bool],
+    seconds_each: float | None = None,
 ) -> list[NDArray[np.float32]]:
     """The negated sum of the patients' clipped gradients over `max_samples`, with tensors sorted by name."""
     # The noise allows for rounding to float32 once, so all before that is in float64.
     total = {name: np.zeros(array.shape) for name, array in model.unfrozen().items()}
-    errors: list[Exception] = []
+    # An error keeps its patient's arrays alive, so a crafted model could fill the memory if all were kept.
+    failures, first_error = 0, None
     for done, index in enumerate(random.sample(range(len(patients)), len(patients))):
         if should_stop():
             log.warning(
@@ -86,16 +89,19 @@ def descent(
             break
         # A crafted model could make one patient fail, and that must not change the others' part.
         try:
-            parts = _clipped(gradient(patients[index]), model, privacy.clip)
-        except Exception as error:
-            errors.append(error)
+            with time_limit(seconds_each):
+                found = gradient(patients[index])
+            parts = _clipped(found, model, privacy.clip)
+        except (Exception, TooSlow) as error:
+            failures, first_error = failures + 1, first_error or error
             continue
         for name, part in parts.items():
             total[name] += part
-    if errors and len(errors) == len(patients):
-        raise NoGradientError(f"every patient's gradient failed, the first with {errors[0]!r}") from errors[0]
-    if errors:
-        log.warning("counting the gradients of %d patient(s) as zero", len(errors), exc_info=errors[0])
+    if failures and failures == len(patients):
+        message = f"every patient's gradient failed, the first with {first_error!r}"
+        raise NoGradientError(message) from first_error
+    if failures:
+        log.warning("counting the gradients of %d patient(s) as zero", failures, exc_info=first_error)
     factor = -privacy.clip / max(_norm(total), privacy.clip * privacy.max_samples)
     return [np.ascontiguousarray(factor * total[name], np.float32) for name in sorted(total)]
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import math
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
@@ -176,7 +177,11 @@ class Task:
         self._close()
 
     def submit_gradients(
-        self, patients: Sequence[Patient], gradient: Callable[[Patient], Mapping[str, Any]]
+        self,
+        patients: Sequence[Patient],
+        gradient: Callable[[Patient], Mapping[str, Any]],
+        *,
+        seconds_each: float | None = None,
     ) -> None:
         """Hands in one step of gradient descent, in a study whose `[privacy]` has `unit = "patient"`.
 
@@ -184,12 +189,20 @@ class Task:
         tensors by name. It must depend on no other patient. Tensors that it leaves out count as zero, and so
         does a patient for whom it raises or is not finite. Each gradient is clipped, and the agent adds noise
         to their sum. The study's `[optimizer]` sets the learning rate.
+
+        If the time that `gradient` takes can depend on the weights, as in a loop that runs until it
+        converges, set `seconds_each`. A patient who takes longer is interrupted and counts as zero, and so
+        takes no time from the others. Use a constant that is not worked out from the records.
         """
         self._require_open()
         if self.privacy is None or self.privacy.unit != "patient":
             raise ValueError('this study has no [privacy] with unit = "patient"; call task.submit(weights)')
+        if seconds_each is not None:
+            self._check_time_limit(seconds_each, len(patients))
         try:
-            step = descent(self._model, self.privacy, patients, gradient, lambda: self.should_stop)
+            step = descent(
+                self._model, self.privacy, patients, gradient, lambda: self.should_stop, seconds_each
+            )
             if not self.cancelled:
                 self._link.send("update", *step, values=sum(it.size for it in step), per_patient=True)
         except NoGradientError as error:
@@ -209,6 +222,15 @@ class Task:
         self._passed_on |= new
         self.report({name: metrics[name] for name in sorted(new)}, records=records)
         return sorted(name for name in metrics if name not in self.metrics)
+
+    def _check_time_limit(self, seconds_each: float, patients: int) -> None:
+        if not seconds_each > 0 or threading.current_thread() is not threading.main_thread():
+            raise ValueError("seconds_each must be above 0, and works only in the script's main thread")
+        if self.time_left is not None and seconds_each * patients > self.time_left:
+            log.warning(
+                "%d patients of %g s each may not fit in this round's %.1f s; lower seconds_each",
+                *(patients, seconds_each, self.time_left),
+            )
 
     def _close(self) -> None:
         self._open = False

@@ -27,8 +27,8 @@ pub fn describe(charter: &Charter, terms: &Privacy) -> String {
              another hospital's records counts at both.\n\
              - It rests on this hospital's trainer, which must scale each patient's gradient down to a size (its L2 norm) of \
              {clip}, and finish in its time. `wardround doctor --study-file` tests both on the first model.\n\
-             - A coordinator that lies can craft a model on which a processor is many times slower. If the trainer then runs \
-             out of time, the promise fails. docs/privacy.md says how to prevent that."
+             - If the trainer runs out of time, the promise fails. So no model may be able to slow it down. The Python package \
+             sees to that for an ordinary network, and docs/privacy.md says what any other trainer must do."
         ),
     };
     format!(
