@@ -107,6 +107,7 @@ impl Cast {
             model_bytes: first_model.bytes().len() as u64,
             tensors: Default::default(),
             layout: wardround_protocol::layout_digest(first_model.layout()),
+            fixed_part: None,
             least_quorum: plan.quorum,
             colluders: plan.colluders,
             max_weight: MAX_WEIGHT,

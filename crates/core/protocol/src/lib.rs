@@ -48,7 +48,7 @@ pub use receipt::{BadReceipt, Receipt};
 pub use refusal::{AbortReason, Problem, Refusal};
 pub use retry::{RetryWait, RetryWaiver};
 pub use round::*;
-pub use series::{MAX_RUNS, Series};
+pub use series::{FirstModel, MAX_RUNS, Series};
 pub use shares::{Complaint, DealtShare, Exhibit, Grievance, WrongSecret, WrongShare};
 pub use sickness::{Sickness, SicknessCause};
 pub use site_events::{Cursor, Holding, KeepUp, Poll, SiteEvent, SiteEvents, Stage, Work};
@@ -59,7 +59,7 @@ pub use status::{
 };
 pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
-    layout_digest, runs_of, usual_colluders,
+    fixed_part_digest, layout_digest, runs_of, usual_colluders,
 };
 pub use study_file::{
     BadLimits, DEFAULT_INCLUSION, Definition, StudyFile, StudyFileError, TargetTable, read_clip_norm,

@@ -16,10 +16,17 @@ pub struct Series {
     pub name: Name,
     /// Which run this charter is for, from 1.
     pub run: u32,
-    /// The hash of each run's first model. There are as many runs as hashes.
-    pub first_models: Vec<Digest>,
+    /// One for each run.
+    pub first_models: Vec<FirstModel>,
     /// The time box of every run, unless the charter gives a range for it.
     pub expected_training_ms: u64,
+}
+
+/// The terms of a charter that depend on the values in its first model, and so may differ from run to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstModel {
+    pub hash: Digest,
+    pub fixed_part: Option<Digest>,
 }
 
 impl Series {

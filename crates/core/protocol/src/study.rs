@@ -5,7 +5,7 @@ use wardround_identity::{Digest, Name, Signed, Statement, Time};
 use wardround_model::{BadMetric, Layout, MetricTerms, Optimizer, TensorTerms, UpdateLimits};
 use wardround_privacy::{BadPrivacy, Privacy};
 
-use crate::{ForbiddenChange, Hyperparameters, Members, Series};
+use crate::{FirstModel, ForbiddenChange, Hyperparameters, Members, Series};
 
 /// The most sites that one round may invite. It bounds every message.
 pub const MAX_INVITED: u32 = 10_000;
@@ -32,6 +32,9 @@ pub struct Charter {
     /// The [`layout_digest`] of the first model, and so of every version. Without it a coordinator could hand out the
     /// model in a coarser number format, or rename a tensor so that another limit applies to it.
     pub layout: Digest,
+    /// The [`fixed_part_digest`] of the first model, and so of every version. Without it a coordinator could craft the
+    /// frozen tensors.
+    pub fixed_part: Option<Digest>,
     /// The least quorum. No sum of fewer sites is ever unmasked.
     pub least_quorum: u32,
     /// How many sites may side with a lying coordinator before privacy is lost.
@@ -178,13 +181,21 @@ pub fn layout_digest(layout: &Layout) -> Digest {
     Digest::of_value("wardround layout v1", layout)
 }
 
+/// The hash of the [fixed start](TensorTerms::fixed_bytes) of a model's `file`, or `None` if all tensors are averaged.
+pub fn fixed_part_digest(tensors: &TensorTerms, file: &[u8]) -> Option<Digest> {
+    let len = tensors.fixed_bytes.min(file.len() as u64) as usize;
+    (tensors.fixed_bytes > 0).then(|| Digest::of(&file[..len]))
+}
+
 impl Charter {
     /// The charter of another run of the same series, if the series has that run.
     pub fn of_run(&self, run: u32) -> Option<Self> {
         let series = self.series.as_ref()?;
-        let first_model = *series.first_models.get(usize::try_from(run.checked_sub(1)?).ok()?)?;
+        let FirstModel { hash: first_model, fixed_part } =
+            *series.first_models.get(usize::try_from(run.checked_sub(1)?).ok()?)?;
         let name = Series::name_of_run(&series.name, run)?;
-        Some(Self { name, first_model, series: Some(Series { run, ..series.clone() }), ..self.clone() })
+        let series = Some(Series { run, ..series.clone() });
+        Some(Self { name, first_model, fixed_part, series, ..self.clone() })
     }
 
     /// The charter of run 1, if this is a true run of a series. That is the one which the root signs.

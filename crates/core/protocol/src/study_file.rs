@@ -16,8 +16,8 @@ use wardround_privacy::{Privacy, Request, StudySize};
 pub use self::limits::{BadLimits, read_clip_norm};
 use self::tensors::BadTensors;
 use crate::{
-    Charter, Graph, Hyperparameters, InvalidStudy, MAX_NAMED_MEMBERS, MAX_RUNS, Members, Range, Series,
-    Settings, Target, layout_digest, usual_colluders,
+    Charter, FirstModel, Graph, Hyperparameters, InvalidStudy, MAX_NAMED_MEMBERS, MAX_RUNS, Members, Range,
+    Series, Settings, Target, fixed_part_digest, layout_digest, usual_colluders,
 };
 
 /// An even trade of time for records, which counts the most records in an hour.
@@ -214,14 +214,15 @@ impl StudyFile {
 
     fn define_series(&self, runs: u32, now: Time) -> Result<Definition, StudyFileError> {
         let mut first = self.of_run(1)?.define_study(now)?;
-        let mut first_models = vec![first.charter.first_model];
+        let (hash, fixed_part) = (first.charter.first_model, first.charter.fixed_part);
+        let mut first_models = vec![FirstModel { hash, fixed_part }];
         for run in 2..=runs {
-            let Charter { first_model, layout, model_bytes, .. } =
+            let Charter { first_model, layout, fixed_part, model_bytes, .. } =
                 self.of_run(run)?.define_study(now)?.charter;
             if (layout, model_bytes) != (first.charter.layout, first.charter.model_bytes) {
                 return Err(StudyFileError::UnlikeRun(run));
             }
-            first_models.push(first_model);
+            first_models.push(FirstModel { hash: first_model, fixed_part });
         }
         let expected_training_ms = first.settings.expected_training_ms;
         first.charter.series =
@@ -244,8 +245,9 @@ impl StudyFile {
             signed_at: now,
             first_model: Digest::of(first_model.bytes()),
             model_bytes: first_model.bytes().len() as u64,
-            tensors,
             layout: layout_digest(first_model.layout()),
+            fixed_part: fixed_part_digest(&tensors, first_model.bytes()),
+            tensors,
             least_quorum: self.quorum,
             colluders: self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum)),
             max_weight: self.max_samples.ok_or(StudyFileError::NoMaxSamples)?,

@@ -44,6 +44,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         model_bytes: 5,
         tensors: Default::default(),
         layout,
+        fixed_part: None,
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,

@@ -34,6 +34,8 @@ pub enum Misbehaviour {
     WrongModelSize { bytes: u64, signed: u64 },
     #[error("it sent a model whose tensor names, shapes or number formats are not the charter's")]
     WrongLayout,
+    #[error("it sent a model whose frozen or local tensors are not those that the charter signs")]
+    WrongFixedPart,
     #[error("it named version {} as the newest, after version {}", told.number, seen.number)]
     VersionWentBack { seen: Version, told: Version },
     #[error("version {} had the hash {}, and now has {}", seen.number, seen.hash, told.hash)]

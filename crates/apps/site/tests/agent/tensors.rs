@@ -2,7 +2,7 @@
 
 use wardround_identity::Digest;
 use wardround_model::{DType, Model, Optimizer, Tensor, TensorTerms};
-use wardround_protocol::{Version, WithdrawalCause, layout_digest};
+use wardround_protocol::{Version, WithdrawalCause, fixed_part_digest, layout_digest};
 
 use crate::play::Play;
 use crate::rig::*;
@@ -20,7 +20,9 @@ fn rig() -> Rig {
     play.model = tensors.arrange(model.unwrap());
     let (bytes, layout) = (play.model.bytes().len() as u64, layout_digest(play.model.layout()));
     play.invitation.base = Version { number: 3, hash: Digest::of(play.model.bytes()), bytes };
+    let fixed_part = fixed_part_digest(&tensors, play.model.bytes());
     play.sign_charter(|charter| {
+        charter.fixed_part = fixed_part;
         (charter.model_bytes, charter.layout, charter.tensors) = (bytes, layout, tensors)
     });
     let mut rig = Rig::of(play);
@@ -118,18 +120,21 @@ async fn training_that_goes_beyond_the_limits_leaves_the_local_tensors_alone() {
     assert_eq!(stored(&rig, 4), None);
 }
 
-/// A known limit, which the threat model lists under crafted models. The charter has no digest of the frozen tensors.
 #[tokio::test(start_paused = true)]
-async fn a_coordinator_that_lies_can_change_a_frozen_tensor() {
+async fn a_site_neither_trains_on_a_version_whose_frozen_tensors_changed_nor_keeps_them() {
     let mut rig = rig();
-    rig.upload().await;
-    let mut crafted = rig.play.model.bytes().to_vec();
+    let honest = rig.play.model.clone();
+    let mut crafted = honest.bytes().to_vec();
     crafted[BASE] ^= 1;
     rig.play.model = Model::parse(crafted).unwrap();
     save(&mut rig, 1);
+    rig.invite().await;
+    rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;
+    assert_eq!(rig.script.borrow().model, Digest::default());
+    assert!(!rig.path("frozen-tensors").exists());
+
+    rig.play.model = honest;
+    save(&mut rig, 1);
     rig.upload().await;
-    let own = Model::parse(std::fs::read(rig.path("local-4.safetensors")).unwrap()).unwrap();
-    let given = rig.play.model.clone().with_tensors_of(&own).unwrap();
-    assert!(given.tensor("base").unwrap().1.contains(&1));
-    assert_eq!(rig.script.borrow().model, Digest::of(given.bytes()));
+    assert!(rig.play.model.bytes().starts_with(&std::fs::read(rig.path("frozen-tensors")).unwrap()));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use wardround_identity::{Approvals, Kit, Name, Role, Signed};
+use wardround_identity::{Approvals, Digest, Kit, Name, Role, Signed};
 use wardround_model::{MetricTerms, TensorTerms, UpdateLimits};
 use wardround_program::files;
 use wardround_program::output::Output;
@@ -102,6 +102,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
         model_bytes,
         tensors,
         layout,
+        fixed_part,
         least_quorum,
         colluders,
         max_weight,
@@ -202,7 +203,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
          How far one hospital may move the model\n\
          {movement}",
         digest = charter.digest(),
-        tensors = describe_tensors(tensors),
+        tensors = describe_tensors(tensors, *fixed_part),
     )
 }
 
@@ -225,7 +226,10 @@ fn describe_metrics(MetricTerms { named, exact }: &MetricTerms) -> String {
 }
 
 /// Whole lines, or nothing if every tensor is averaged.
-fn describe_tensors(TensorTerms { trainable, frozen, local, fixed_bytes }: &TensorTerms) -> String {
+fn describe_tensors(
+    TensorTerms { trainable, frozen, local, fixed_bytes }: &TensorTerms,
+    fixed_part: Option<Digest>,
+) -> String {
     let line = |patterns: &[String], before: &str, after: &str| {
         let names =
             Vec::from_iter(patterns.iter().map(|pattern| pattern.escape_debug().to_string())).join(", ");
@@ -246,9 +250,10 @@ fn describe_tensors(TensorTerms { trainable, frozen, local, fixed_bytes }: &Tens
         ),
     ]
     .concat();
-    if *fixed_bytes > 0 {
+    if let Some(hash) = fixed_part {
         lines += &format!(
-            "- The agent downloads {fixed_bytes} of the model's bytes only once, and keeps them on disk.\n"
+            "- The agent downloads {fixed_bytes} of the model's bytes only once, and keeps them on disk. \
+             It trains on no version in which they differ from the first model's, whose hash is {hash}.\n"
         );
     }
     lines
@@ -272,7 +277,7 @@ fn describe_members(Members { sites, readers }: &Members) -> String {
 fn describe_series(series: &Series) -> String {
     let Series { name, run: _, first_models, expected_training_ms } = series;
     let (runs, time_box) = (first_models.len(), Duration::from_millis(*expected_training_ms));
-    let models = Vec::from_iter(first_models.iter().map(|hash| hash.to_string())).join(", ");
+    let models = Vec::from_iter(first_models.iter().map(|model| model.hash.to_string())).join(", ");
     let risk = if series.repeats_a_model() {
         "Some runs start from the same model. Anyone who reads both can subtract their first steps, and get the update \
          of a hospital that took part in only one of them."

@@ -3,8 +3,8 @@
 use wardround_identity::{Digest, Name, Signed, codec};
 use wardround_ledger::{Backup, Batch, Command, Decision, Outcome, Rejection, Study, Verdict};
 use wardround_protocol::{
-    Charter, Cursor, Event, Members, Operation, Poll, Refusal, Series, Settings, SiteMessage, Stage,
-    Steering, runs_of,
+    Charter, Cursor, Event, FirstModel, Members, Operation, Poll, Refusal, Series, Settings, SiteMessage,
+    Stage, Steering, runs_of,
 };
 
 use crate::rig::*;
@@ -81,7 +81,7 @@ fn a_leader_cannot_invite_a_site_that_the_charter_does_not_name() {
 #[test]
 fn one_signature_starts_each_run_of_a_series_once_and_nothing_beyond_them() {
     let mut rig = Rig::new();
-    let first_models = [b"1", b"2", b"3"].map(|model| Digest::of(model)).into();
+    let first_models = [b"1", b"2", b"3"].map(|model| first_model(model)).into();
     let series = Series { name: called("sweep"), run: 1, first_models, expected_training_ms: 1_000 };
     let terms = Charter { series: Some(series), ..study(&rig, "sepsis").charter.body.clone() };
     let runs = runs_of(&root().sign(terms.of_run(1).unwrap()));
@@ -90,11 +90,12 @@ fn one_signature_starts_each_run_of_a_series_once_and_nothing_beyond_them() {
         ["sweep-1", "sweep-2", "sweep-3"]
     );
 
-    let forgeries: [fn(&mut Charter); 7] = [
+    let forgeries: [fn(&mut Charter); 8] = [
         |run| run.name = called("sweep-4"),
         |run| (run.name, run.series.as_mut().unwrap().run) = (called("sweep-4"), 4),
         |run| (run.name, run.series.as_mut().unwrap().run) = (called("sweep-0"), 0),
-        |run| run.series.as_mut().unwrap().first_models.push(Digest::of(b"4")),
+        |run| run.series.as_mut().unwrap().first_models.push(first_model(b"4")),
+        |run| run.fixed_part = Some(Digest::of(b"crafted")),
         |run| run.first_model = Digest::of(b"1"),
         |run| run.max_rounds += 1,
         |run| run.series = None,
@@ -262,4 +263,8 @@ fn study<'a>(rig: &'a Rig, name: &str) -> &'a Study {
 
 fn called(name: &str) -> Name {
     name.parse().unwrap()
+}
+
+fn first_model(file: &[u8]) -> FirstModel {
+    FirstModel { hash: Digest::of(file), fixed_part: None }
 }

@@ -75,6 +75,7 @@ impl Play {
             model_bytes: base.bytes,
             tensors: Default::default(),
             layout: layout_digest(model.layout()),
+            fixed_part: None,
             least_quorum: QUORUM,
             colluders: COLLUDERS,
             max_weight: 100,

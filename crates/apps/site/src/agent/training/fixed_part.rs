@@ -4,24 +4,27 @@
 //! file needs no checksum: it is only ever used as the start of a download, which must match its version's hash. The
 //! site can do without it, so a failure to write it is only a warning.
 
-use std::io;
+use std::{io, mem};
 
 use bytes::Bytes;
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_net::blocking;
+use wardround_protocol::{Charter, fixed_part_digest};
+
+use crate::machine::Misbehaviour;
 
 pub struct FixedPart {
     disk: Disk,
-    /// Whether this run of the agent has compared the file with a whole version.
-    is_checked: bool,
+    /// Whether this run of the agent has tried to bring the file up to date.
+    was_kept: bool,
 }
 
 const FILE: &str = "frozen-tensors";
 
 impl FixedPart {
     pub fn new(disk: Disk) -> Self {
-        Self { disk, is_checked: false }
+        Self { disk, was_kept: false }
     }
 
     /// As much as the site has of the first `len` bytes. `old` is a whole or partial download of any version.
@@ -34,13 +37,23 @@ impl FixedPart {
         blocking(move || disk.read(FILE)).await.ok().filter(|kept| kept.len() == len).unwrap_or(old)
     }
 
-    /// Makes sure that the disk has the first `len` bytes of `version`, which matches its hash.
-    pub async fn keep(&mut self, version: &Bytes, len: usize) {
-        if len == 0 || self.is_checked {
-            return;
+    /// Checks that the file of a `version` starts as the charter says, and makes sure that the disk has that start.
+    pub async fn check_and_keep(&mut self, version: &Bytes, charter: &Charter) -> Result<(), Misbehaviour> {
+        if charter.fixed_part.is_none() {
+            return Ok(());
         }
-        self.is_checked = true;
-        let (disk, part) = (self.disk.clone(), version.slice(..len.min(version.len())));
+        let (tensors, file) = (charter.tensors.clone(), version.clone());
+        if blocking(move || fixed_part_digest(&tensors, &file)).await != charter.fixed_part {
+            return Err(Misbehaviour::WrongFixedPart);
+        }
+        if !mem::replace(&mut self.was_kept, true) {
+            self.keep(version.slice(..version.len().min(charter.tensors.fixed_bytes as usize))).await;
+        }
+        Ok(())
+    }
+
+    async fn keep(&self, part: Bytes) {
+        let disk = self.disk.clone();
         if let Err(error) = blocking(move || write_if_changed(&disk, &part)).await {
             warn!(
                 "the frozen tensors cannot be kept on disk, so a reboot would download them again: {error}"

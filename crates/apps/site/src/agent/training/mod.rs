@@ -36,7 +36,7 @@ use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
 use crate::agent::spending::Spending;
 use crate::agent::stopped::Stopped;
-use crate::machine::{Input, TrainJob};
+use crate::machine::{Input, Misbehaviour, TrainJob};
 
 /// The trainer, and the model that it was last given.
 pub struct Bench<T> {
@@ -107,7 +107,9 @@ impl<T: Trainer> Bench<T> {
             let why = format!("a model of {} bytes does not fit in this machine's memory", base.bytes);
             return Ok(withdraw(round, WithdrawalCause::TrainerFailed, why));
         };
-        self.fixed_part.keep(&bytes, charter.tensors.fixed_bytes as usize).await;
+        if let Err(lie) = self.fixed_part.check_and_keep(&bytes, &charter).await {
+            return Ok(withdraw_over(round, &lie));
+        }
         let whole = match Model::parse(bytes) {
             Ok(model) => model,
             Err(why) => return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why)),
@@ -119,10 +121,7 @@ impl<T: Trainer> Bench<T> {
         let time_left = TimeBox { length, age: began.elapsed(), download, upload }.time_left(rand::random());
         let task = match job.into_task(whole.clone(), time_left) {
             Ok(task) => task,
-            Err(lie) => {
-                let why = format!("the coordinator broke the protocol: {lie}. Tell the alliance");
-                return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why));
-            }
+            Err(lie) => return Ok(withdraw_over(round, &lie)),
         };
         let train = |task| local::train(&mut self.trainer, task, whole, &charter, &self.disk);
         if let Some(terms) = task.privacy {
@@ -208,6 +207,11 @@ fn withdraw(round: u64, cause: WithdrawalCause, why: impl Display) -> Input {
     // `wardround dev` recognizes a failure by the field `cause`.
     warn!(round, ?cause, "withdrawing from the round: {why}");
     Input::Failed { round, cause }
+}
+
+fn withdraw_over(round: u64, lie: &Misbehaviour) -> Input {
+    let why = format!("the coordinator broke the protocol: {lie}. Tell the alliance");
+    withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why)
 }
 
 fn cause_of(failure: &Failure) -> WithdrawalCause {
