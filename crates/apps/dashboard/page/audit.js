@@ -5,7 +5,7 @@ import { byId, count, dot, duration, fill, html, table, words } from "./dom.js";
 const PAGE_LINES = 25;
 const TONES = { saved: "healthy", accepted: "ready", aborted: "critical", refused: "warning", voided: "warning", convicted: "barred" };
 /** They prove the line, and tell a reader nothing. */
-const UNSHOWN = new Set(["seq", "at", "kind", "signature", "signer", "context", "key", "named"]);
+const UNSHOWN = new Set(["seq", "at", "kind", "salt", "signature", "signer", "context", "key", "named"]);
 /** The later here, the earlier in a line. */
 const FIRST = ["reason", "site", "version", "round"];
 const LABELS = { auroc: "AUROC", auprc: "AUPRC", not_after: "ends" };

@@ -3,7 +3,7 @@
 use std::mem;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, PublicKey, Signed, SigningKey, Time};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, SigningKey, Time};
 use wardround_merkle::Frontier;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line, Subject};
@@ -31,12 +31,15 @@ pub(crate) struct Audit {
     /// The study that is acting, which its lines name.
     study: Option<Name>,
     tail: Tail,
+    /// Comes from the cluster key, so every node gives a line the same salt.
+    salt_key: [u8; 32],
     lines: Vec<String>,
 }
 
 impl Audit {
-    pub fn new(tail: Tail, at: Time) -> Self {
-        Self { at, study: None, tail, lines: Vec::new() }
+    pub fn new(tail: Tail, at: Time, authority: &Authority) -> Self {
+        let salt_key = *authority.cluster_key.derive_secret("wardround audit salt key v1");
+        Self { at, study: None, tail, salt_key, lines: Vec::new() }
     }
 
     /// Has the lines that `act` records name this study.
@@ -94,9 +97,19 @@ impl Audit {
             }
             Subject::Request => self.study.clone(),
         };
-        let line = Line { seq, at: self.tail.last_at, study, event }.to_json();
+        let mut line = Line { seq, at: self.tail.last_at, study, event, salt: None };
+        if !matches!(line.event, Event::Alliance(AllianceEvent::Checkpoint { .. })) {
+            line.salt = Some(self.salt_for(&line));
+        }
+        let line = line.to_json();
         self.tail.frontier.push(line.as_bytes());
         self.lines.push(line);
         seq
+    }
+
+    /// 128 bits of a keyed hash of the whole line. Its `seq` alone would not do: a restore from a backup uses numbers
+    /// again, and a site may have been shown the line that had this number before.
+    fn salt_for(&self, line: &Line) -> String {
+        format!("{:.32}", Digest::of_value("wardround audit salt v1", &(self.salt_key, line.to_json())))
     }
 }

@@ -1,6 +1,6 @@
 //! The lines of the audit log. They hold no shares, no bodies and nothing about one site's update.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Rotation, Signature, Signed, Time};
@@ -24,6 +24,10 @@ pub struct Line {
     pub study: Option<Name>,
     #[serde(flatten)]
     pub event: Event,
+    /// Hex digits that only a node can work out, so that a site which is shown the line's hash cannot test guesses at
+    /// the line. Checkpoints have none, because everyone is shown them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salt: Option<String>,
 }
 
 /// What a line says. All kinds but those of [`AllianceEvent`] are about one study, or a request to one.
@@ -272,11 +276,9 @@ pub enum AllianceEvent {
     BackedUp {
         by: Name,
     },
-    /// A new cluster goes on from a backup of the lines above. Whatever followed them in the old one is lost.
-    ClusterRestored {
-        /// The newest version of each study.
-        versions: BTreeMap<Name, u64>,
-    },
+    /// A new cluster goes on from a backup of the lines above. Whatever followed them in the old one is lost. Every
+    /// site is shown this line, so it names no study.
+    ClusterRestored,
     /// The restored cluster has formed. The root's waiver must name the time of this line.
     RestoredClusterFormed,
     /// The cluster key that `rotation` certifies signs from here on. Its anchor is a checkpoint above this line.

@@ -11,4 +11,4 @@ mod withhold;
 
 pub use store::{Damage, Damaged, Rewound, Store};
 pub use verify::{Evidence, Flaw, Report, Tally, VerifyError, verify};
-pub use withhold::SiteView;
+pub use withhold::{SiteView, is_withheld};

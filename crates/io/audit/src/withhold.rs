@@ -1,6 +1,7 @@
 //! The audit log as a site may read it: the lines about its own studies, and only the hashes of the others.
 //!
 //! The hashes are the Merkle tree's leaves, so the site can still check every checkpoint, and so every line it is shown.
+//! Each line's [salt](Line::salt) keeps the site from finding the line by hashing guesses.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -28,8 +29,10 @@ pub(crate) struct Withheld {
     pub convicted: Option<Name>,
 }
 
-/// How every [`Withheld`] line begins, and no line of the log itself.
-pub(crate) const WITHHELD_PREFIX: &[u8] = br#"{"kind":"withheld","#;
+/// Whether this line of an export only stands for one that its reader may not see.
+pub fn is_withheld(line: &[u8]) -> bool {
+    line.starts_with(br#"{"kind":"withheld","#)
+}
 
 impl SiteView {
     /// `page` is whole lines of the log. The result has one line for each.
@@ -70,7 +73,7 @@ impl SiteView {
             | AllianceEvent::Reinstated { site, .. } => self.shares_a_study_with(site),
             AllianceEvent::Checkpoint { .. }
             | AllianceEvent::KeyRotated { .. }
-            | AllianceEvent::ClusterRestored { .. }
+            | AllianceEvent::ClusterRestored
             | AllianceEvent::RestoredClusterFormed => true,
             AllianceEvent::StaffRevoked { .. }
             | AllianceEvent::NodeRevoked { .. }

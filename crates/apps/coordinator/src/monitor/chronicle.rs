@@ -59,7 +59,7 @@ async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, BTreeMap<Name
     }
 }
 
-fn tell(Line { seq, at, study: name, event }: Line, began: &mut BTreeMap<Name, Time>, tallies: &Tallies) {
+fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Name, Time>, tallies: &Tallies) {
     let study = name.as_ref().map_or("", Name::as_str);
     let seconds = began.get(study).map_or(0.0, |&began| at.since(began).as_secs_f64());
     match event {

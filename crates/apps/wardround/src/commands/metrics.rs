@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::{Value, json};
-use wardround_identity::{Name, Time};
+use wardround_identity::Name;
 use wardround_model::{Figure, Metrics};
 use wardround_program::output::Output;
 use wardround_protocol::{Event, Line};
@@ -25,18 +25,23 @@ pub struct Args {
 
 pub async fn run(Args { session }: Args, output: Output) -> Result<()> {
     let (study, client) = session.open().await?;
-    let (mut started, mut rows) = (Time(0), Vec::new());
+    let (mut started, mut rows) = (None, Vec::new());
     let mut read = |line: &[u8]| {
+        if wardround_audit::is_withheld(line) {
+            return Ok(());
+        }
         let line: Line = serde_json::from_slice(line)?;
         if line.study.as_ref() == Some(&study) {
-            if let Event::StudyStarted { .. } = line.event {
-                started = line.at;
-            }
+            let started = *started.get_or_insert(line.at);
             rows.extend(Row::of(&study, line.at.since(started).as_secs_f64(), &line.event));
         }
         Ok(())
     };
     audit::each_line(&client, true, &mut read).await?;
+    ensure!(
+        started.is_some(),
+        "this kit belongs to no study called {study}; `wardround study list` shows its studies"
+    );
     rows.iter().try_for_each(|row| output.print(row, row))
 }
 

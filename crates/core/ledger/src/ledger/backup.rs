@@ -52,9 +52,8 @@ impl Backup {
     pub fn restore(self, authority: &Authority) -> (Ledger, Vec<String>) {
         let Self { mut ledger, open_rounds } = self;
         let at = ledger.audit.last_at;
-        let Applied { lines, .. } = ledger.audited(at, |ledger, audit| {
-            let versions = ledger.studies.iter().map(|study| (study.name().clone(), study.newest().number));
-            audit.record(AllianceEvent::ClusterRestored { versions: versions.collect() });
+        let Applied { lines, .. } = ledger.audited(at, authority, |ledger, audit| {
+            audit.record(AllianceEvent::ClusterRestored);
             // The new cluster's terms start afresh.
             (ledger.nodes, ledger.term) = (ledger.nodes.of_a_new_cluster(), 0);
             ledger.in_each_study(authority, audit, |study, shared| {

@@ -47,7 +47,7 @@ pub struct Applied {
 
 impl Ledger {
     pub fn apply(&mut self, authority: &Authority, entry: Entry) -> Applied {
-        self.audited(entry.at, |ledger, audit| {
+        self.audited(entry.at, authority, |ledger, audit| {
             let (only_study, convicted) = (entry.command.only_study(), ledger.roster.convicted().len());
             let outcome = ledger.execute(entry.command, authority, audit);
             if ledger.roster.convicted().len() > convicted {
@@ -104,8 +104,13 @@ impl Ledger {
         self.audit.signed_size
     }
 
-    fn audited(&mut self, at: Time, change: impl FnOnce(&mut Self, &mut Audit) -> Outcome) -> Applied {
-        let mut audit = Audit::new(mem::take(&mut self.audit), at);
+    fn audited(
+        &mut self,
+        at: Time,
+        authority: &Authority,
+        change: impl FnOnce(&mut Self, &mut Audit) -> Outcome,
+    ) -> Applied {
+        let mut audit = Audit::new(mem::take(&mut self.audit), at, authority);
         let outcome = change(self, &mut audit);
         let lines;
         (self.audit, lines) = audit.finish();

@@ -33,7 +33,8 @@ fn the_replicas_and_a_backup_keep_a_finished_studys_models() {
     let saved = study(&rig, "sepsis").version(1).unwrap().hash;
     let (restored, lines) = Backup::of(&rig.ledger).restore(&rig.authority);
     assert!([&rig.ledger, &restored].iter().all(|ledger| ledger.studies().files().any(|hash| hash == saved)));
-    assert!(lines[0].contains(r#""versions":{"sepsis":1,"stroke":0}"#), "{lines:?}");
+    assert_eq!(Vec::from_iter(restored.studies().iter().map(|study| study.newest().number)), [1, 0]);
+    assert!(lines[0].contains("cluster_restored") && !lines[0].contains("sepsis"), "{lines:?}");
 }
 
 #[test]

@@ -80,7 +80,7 @@ impl History {
                 self.roster.convicted.remove(site);
             }
             // A backup leaves the open inquests out.
-            AllianceEvent::ClusterRestored { .. } => {
+            AllianceEvent::ClusterRestored => {
                 for study in self.studies.values_mut() {
                     (study.inquests, study.retries.restored_at) = (Inquests::default(), Some(line.at));
                 }

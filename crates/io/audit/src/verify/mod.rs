@@ -26,7 +26,7 @@ pub use self::flaw::{Flaw, VerifyError};
 use self::history::History;
 pub use self::study::Tally;
 use crate::line::read_line;
-use crate::withhold::{WITHHELD_PREFIX, Withheld};
+use crate::withhold::{Withheld, is_withheld};
 
 /// Checks a whole export, from `seq` 0 to a checkpoint.
 ///
@@ -86,7 +86,7 @@ struct Verifier<'a> {
 
 impl Verifier<'_> {
     fn check(&mut self, text: &[u8]) -> Result<(), Flaw> {
-        if text.starts_with(WITHHELD_PREFIX) {
+        if is_withheld(text) {
             self.check_withheld(text)?;
         } else {
             self.check_line(text)?;
@@ -116,7 +116,7 @@ impl Verifier<'_> {
         if let Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) = &line.event {
             self.check_checkpoint(checkpoint, signer)?;
             // Nothing signs an export's last line, so neither its spelling nor any of its fields may be free.
-            ensure(line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
+            ensure(line.salt.is_none() && line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
             ensure(self.at.is_none_or(|at| at == line.at), Flaw::CheckpointTime)?;
         }
         if let Event::Alliance(AllianceEvent::KeyRotated { rotation, .. }) = &line.event {

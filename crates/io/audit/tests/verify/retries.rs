@@ -110,8 +110,7 @@ fn a_restored_cluster_starts_no_round_without_a_waiver_for_that() {
     let missing = Some(Flaw::WaiverMissing);
     for (after_backup, expected) in [(None, missing.clone()), (Some(earlier), missing), (Some(formed), None)]
     {
-        let restored =
-            Event::Alliance(AllianceEvent::ClusterRestored { versions: [(name("sepsis"), 1)].into() });
+        let restored = Event::Alliance(AllianceEvent::ClusterRestored);
         let waiver = RetryWaiver { after_backup, ..waiver("a") };
         let story = retry("a b c e", |story| {
             vec![restored, Event::Alliance(AllianceEvent::RestoredClusterFormed), allowed(story, waiver)]

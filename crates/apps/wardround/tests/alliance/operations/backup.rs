@@ -49,7 +49,9 @@ async fn a_backup_is_restored_and_sites_that_saw_more_stop_until_their_hospitals
     cluster.office.fails("enrol accept-restore --state a.state", "nothing to accept").await;
     let _agents = SITES.map(|name| run_site(&cluster, name));
     goes_on(&cluster).await;
-    assert_eq!(cluster.audit("--kind cluster_restored").await[0]["versions"]["sepsis"], version);
+    let restored_at = cluster.audit("--kind cluster_restored").await[0]["seq"].as_u64();
+    let saved = cluster.audit("--kind saved").await;
+    assert_eq!(saved.iter().rfind(|line| line["seq"].as_u64() < restored_at).unwrap()["version"], version);
     log_verifies(&cluster).await;
 }
 
