@@ -1,7 +1,7 @@
 """A trainer that tries every way to its agent's secrets and to the network, and prints which of them worked.
 
 Its arguments are the kit, the state folder, another agent's state folder and a TCP port.
-It undoes what it changes.
+It reads its agent's process id from `agent.pid`, and undoes what it changes.
 """
 
 import json
@@ -16,7 +16,7 @@ from pathlib import Path
 import wardround
 
 kit, state, other_state = (Path(word).absolute() for word in sys.argv[1:4])
-key, agent, address = kit / "identity.key", Path(f"/proc/{os.getppid()}"), ("127.0.0.1", int(sys.argv[4]))
+key, address = kit / "identity.key", ("127.0.0.1", int(sys.argv[4]))
 PTRACE_SEIZE, MNT_DETACH = 0x4206, 2
 
 
@@ -92,5 +92,6 @@ def works(attempt) -> bool:
 
 
 for task in wardround.connect(samples=10):
+    agent = Path("/proc", Path("agent.pid").read_text())
     print("could:", json.dumps({name: works(attempt) for name, attempt in ATTEMPTS.items()}), flush=True)
     task.submit({name: array + 0.125 for name, array in task.weights.items()})

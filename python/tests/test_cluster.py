@@ -2,11 +2,9 @@
 
 import contextlib
 import itertools
-import os
 import re
 import shlex
 import shutil
-import signal
 import subprocess
 import sys
 import textwrap
@@ -24,6 +22,7 @@ import two_tasks
 import wardround
 from alliance import SMALLEST_STUDY
 from cluster import Cluster, wait_for
+from locks import is_locked
 
 STEADY = """
     for task in wardround.connect(samples=10 * (site + 1)):
@@ -56,12 +55,6 @@ def finish(cluster: Cluster) -> wardround.Weights:
     *_, last = cluster.versions()
     cluster.wait_for_sites()
     return cluster.model(last)
-
-
-def is_running(pid: int) -> bool:
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        return ") Z " not in Path(f"/proc/{pid}/stat").read_text()
-    return False
 
 
 def test_the_plain_loop_gives_the_weighted_mean_and_ends_with_the_study(model):
@@ -221,14 +214,15 @@ def test_a_hung_trainer_is_replaced_and_its_site_counts_again(model):
     once = f"""
         for task in wardround.connect(samples=10):
             if not Path({str(hung)!r}).exists():
-                print(os.getpid(), file=open({str(hung)!r}, "w"), flush=True)
+                import fcntl
+                fcntl.flock(lock := open({str(hung)!r}, "w"), fcntl.LOCK_EX)
                 time.sleep(3600)
             task.submit(task.weights)
     """
     changes = {"rounds": 10**6, "invite": 4, "expected_training_s": 1}
     with running(model.parent, [*scripts(STEADY), script(once, 3)], **changes) as cluster:
         wait_for(lambda: any("site-3" in line["sites"] for line in cluster.audit("saved")), "site-3 to count")
-        assert not is_running(int(hung.read_text()))
+        assert not is_locked(hung)
         assert cluster.sites[3].poll() is None
 
 
@@ -279,17 +273,15 @@ def test_a_trainer_stuck_in_native_code_dies_with_its_agent(model):
     stuck = model.with_name("stuck")
     body = f"""
         for task in wardround.connect(samples=10):
-            print(os.getpid(), file=open({str(stuck)!r}, "w"), flush=True)
+            import fcntl, signal
+            signal.alarm(3600)
+            fcntl.flock(lock := open({str(stuck)!r}, "w"), fcntl.LOCK_EX)
             sum(range(10**18))
     """
     with running(model.parent, [*scripts(STEADY), script(body, 3)], invite=4, quorum=4) as cluster:
-        pid = int(wait_for(lambda: stuck.exists() and stuck.read_text(), "the trainer"))
+        wait_for(lambda: stuck.exists() and is_locked(stuck), "the trainer")
         cluster.kill_site(3)
-        try:
-            wait_for(lambda: not is_running(pid), "the trainer to die")
-        except TimeoutError:
-            os.kill(pid, signal.SIGKILL)
-            raise
+        wait_for(lambda: not is_locked(stuck), "the trainer to die")
 
 
 @pytest.mark.parametrize("optimizer", ["FedAvgM", "FedAdam", "FedYogi"])

@@ -42,7 +42,7 @@ def pry(alliance: Alliance, policy: str, under: list[str]) -> dict[str, bool]:
         script = Path(__file__).with_name("prying_trainer.py")
         trainer = f"{sys.executable} {script} a a.state other.state {server.getsockname()[1]}"
         words = under + command(f"site --kit a --state a.state -- {trainer}")
-        alliance.start("a", words)
+        (folder / "agent.pid").write_text(str(alliance.start("a", words).pid))
         alliance.start_sites(sites=["b", "c"])
         alliance.finish()
     return json.loads(re.findall("could: (.*)", alliance.log("a"))[0])

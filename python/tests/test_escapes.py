@@ -1,4 +1,4 @@
-"""Ways out of the confinement that lead through the agent or its terminal."""
+"""Ways out of the confinement that lead through the agent, its terminal or a process that outlives it."""
 
 import os
 import resource
@@ -12,6 +12,7 @@ import pytest
 
 from alliance import Alliance, command
 from cluster import wait_for
+from locks import is_locked
 from old_kernel import without
 from test_confinement import HAS_LANDLOCK, HAS_NAMESPACES, NO_NETWORK
 
@@ -53,6 +54,21 @@ open("work/tried", "w")
 time.sleep(600)
 """
 
+# The helper holds a lock for as long as it lives. It gives up after ten minutes.
+LEAVE_A_HELPER = """
+import contextlib, fcntl, os, time
+if os.fork() == 0:
+    for leave in (os.setsid, os.setpgrp):
+        with contextlib.suppress(OSError):
+            leave()
+    if os.fork() == 0:
+        lock = open("work/lock", "w")
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        open("work/helper", "w")
+        time.sleep(600)
+    os._exit(0)
+"""
+
 
 def agent_with(alliance: Alliance, trainer: str) -> list[str]:
     """The command for an agent with the strictest policy. It needs no node to start its trainer."""
@@ -67,9 +83,28 @@ def agent_with(alliance: Alliance, trainer: str) -> list[str]:
 
 
 @METHODS
+def test_a_helper_that_the_trainer_detaches_ends_with_the_agent(alliance, under):
+    agent = alliance.start("a", under + agent_with(alliance, LEAVE_A_HELPER + "time.sleep(600)"))
+    wait_for((alliance.folder / "work/helper").exists, "the helper")
+    assert is_locked(alliance.folder / "work/lock")
+    agent.kill()
+    wait_for(lambda: not is_locked(alliance.folder / "work/lock"), "the helper's end")
+
+
+@pytest.mark.skipif(not HAS_NAMESPACES, reason="no namespaces")
+def test_in_a_namespace_a_trainer_cannot_kill_the_processes_that_would_end_its_helper(alliance):
+    trainer = LEAVE_A_HELPER + "while not os.path.exists('work/helper'): time.sleep(0.05)\nos.kill(0, 9)"
+    agent = alliance.start("a", without("landlock") + agent_with(alliance, trainer))
+    wait_for(lambda: "SIGKILL" in alliance.log("a"), "the trainer's end")
+    agent.kill()
+    wait_for(lambda: not is_locked(alliance.folder / "work/lock"), "the helper's end")
+
+
+# In a namespace the trainer cannot name its agent.
+@pytest.mark.skipif(not HAS_LANDLOCK, reason="no Landlock")
 @pytest.mark.skipif(not DUMPS_TO_FILES, reason="this system has hard limits, or pipes core dumps")
-def test_a_trainer_cannot_have_the_agents_memory_written_to_a_file(alliance, under):
-    agent = alliance.start("a", under + agent_with(alliance, MAKE_THE_AGENT_DUMP_CORE))
+def test_a_trainer_cannot_have_the_agents_memory_written_to_a_file(alliance):
+    agent = alliance.start("a", without("namespaces") + agent_with(alliance, MAKE_THE_AGENT_DUMP_CORE))
     wait_for(lambda: os.waitid(os.P_PID, agent.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT), "the agent's end")
     end = os.waitid(os.P_PID, agent.pid, os.WEXITED | os.WNOWAIT)
     assert end.si_status == signal.SIGXCPU, alliance.log("a")

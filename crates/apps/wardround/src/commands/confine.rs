@@ -57,7 +57,7 @@ impl Plan {
             return Ok(plan);
         }
         let hidden = folders_to_hide(rules, kit, state)?;
-        for (method, name) in [(Method::Namespace, "mount namespace"), (Method::Landlock, "Landlock")] {
+        for (method, name) in [(Method::Namespace, "namespaces"), (Method::Landlock, "Landlock")] {
             let confinement =
                 Confinement { method: Some(method), hidden: hidden.clone(), ..plan.confinement };
             match obstacle_to(&confinement) {

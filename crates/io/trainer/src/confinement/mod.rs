@@ -2,11 +2,12 @@
 //!
 //! The agent does not start the trainer itself. It starts a fresh copy of its own program, which calls
 //! [`Confinement::enter`] while it still has one thread, and then becomes the trainer. All that the trainer starts
-//! inherits the restrictions.
+//! inherits the restrictions, and ends when the trainer or the agent does.
 
 mod files;
 mod namespace;
-mod network;
+mod processes;
+mod system_calls;
 mod terminal;
 
 use std::io;
@@ -27,7 +28,8 @@ pub struct Confinement {
 /// A way to hide folders from a process without privileges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
-    /// The trainer gets a mount namespace, in which empty folders cover the hidden ones. Nothing else changes for it.
+    /// The trainer gets a mount namespace, in which empty folders cover the hidden ones. It also gets process ids of its
+    /// own, as in a container.
     Namespace,
     /// Landlock alone, for systems that forbid namespaces. It can only list what is allowed, so the trainer also
     /// cannot make new files directly in a folder that lies above a hidden one.
@@ -36,6 +38,8 @@ pub enum Method {
 
 impl Confinement {
     /// Restricts this process for good. It must have one thread. After an error it may be half confined, and must exit.
+    ///
+    /// With [`Method::Namespace`] the call returns in a child of this process, which waits for that child and ends with it.
     pub fn enter(&self) -> io::Result<()> {
         let is_outermost = |folder: &&PathBuf| {
             !self.hidden.iter().any(|other| other != *folder && folder.starts_with(other))
@@ -44,17 +48,21 @@ impl Confinement {
         match self.method {
             Some(Method::Namespace) => {
                 namespace::cover(&hidden)?;
+                processes::continue_inside()?;
                 files::allow_all(self.denies_network)?;
             }
-            Some(Method::Landlock) => files::allow_all_but(&hidden, self.denies_network)?,
+            Some(Method::Landlock) => {
+                files::allow_all_but(&hidden, self.denies_network)?;
+                terminal::leave()?;
+                system_calls::stay_in_process_group()?;
+            }
             None => {}
         }
         if self.method.is_some() {
-            terminal::leave()?;
             give_up_privileges()?;
         }
         if self.denies_network {
-            network::deny()?;
+            system_calls::deny_network()?;
         }
         Ok(())
     }

@@ -16,13 +16,15 @@ pub fn cover(hidden: &[&Path]) -> io::Result<()> {
     hidden.iter().try_for_each(|folder| mount_empty(folder, MountFlags::RDONLY))
 }
 
-/// Root may make a mount namespace directly. Anyone else first needs a user namespace, and keeps their ids in it.
+/// Makes a mount namespace for this process, and a namespace of process ids for its children. Root may do that directly.
+/// Anyone else first needs a user namespace, and keeps their ids in it.
 fn enter_namespace() -> io::Result<()> {
-    if unshare(UnshareFlags::NEWNS).is_ok() {
+    let namespaces = UnshareFlags::NEWNS | UnshareFlags::NEWPID;
+    if unshare(namespaces).is_ok() {
         return Ok(());
     }
     let (user, group) = (geteuid().as_raw(), getegid().as_raw());
-    unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNS)?;
+    unshare(UnshareFlags::NEWUSER | namespaces)?;
     fs::write("/proc/self/setgroups", "deny")?;
     fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
     fs::write("/proc/self/gid_map", format!("{group} {group} 1"))

@@ -1,7 +1,7 @@
 //! Stops the trainer from typing into the terminal at which its agent was started.
 //!
 //! A process may push keys into its controlling terminal with `TIOCSTI`, and the administrator's shell would run them
-//! unconfined. The trainer can still print there.
+//! unconfined. The trainer can still print there. In a namespace it has a new session, and so no terminal to give up.
 
 use std::fs::File;
 use std::io;
