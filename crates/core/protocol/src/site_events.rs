@@ -94,8 +94,8 @@ pub struct SiteEvents {
     pub cluster_config_revision: u64,
     /// The time since the invitation to `cursor.round`, if that round is under way. Its time box counts from then.
     pub round_age_ms: Option<u64>,
-    /// Empty unless the poll names a study that has not been started. Then these are the studies that have been, each
-    /// with the digest of its charter.
+    /// Empty unless the poll names a study that has not been started. Then these are the started studies that
+    /// admit the site, each with the digest of its charter.
     pub other_studies: Vec<(Name, Digest)>,
 }
 

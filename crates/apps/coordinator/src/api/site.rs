@@ -137,8 +137,8 @@ async fn next_site_events(
 fn latest(log: &Log, site: &Name, poll: Poll) -> SiteEvents {
     let ledger = log.ledger();
     let Some(study) = ledger.studies().get(poll.study) else {
-        let other_studies =
-            ledger.studies().iter().map(|study| (study.name().clone(), study.digest)).collect();
+        let own = ledger.studies().iter().filter(|study| study.charter.body.members.has_site(site));
+        let other_studies = own.map(|study| (study.name().clone(), study.digest)).collect();
         return SiteEvents { other_studies, ..SiteEvents::nothing(poll.after) };
     };
     let nothing = || SiteEvents::nothing(poll.after.max(study.cursor()));

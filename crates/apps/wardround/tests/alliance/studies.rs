@@ -124,6 +124,10 @@ async fn a_poll_that_is_held_while_a_study_starts_without_its_site_is_refused() 
         }
     };
     tokio::join!(timeout(GIVE_UP, polling), start(&cluster, "closed")).0.unwrap();
+
+    let unknown = Poll { study: Default::default(), hold_ms: 0, ..poll };
+    let heard = eventually("a node answers", async || outsider.nodes()[0].poll(&unknown).await.ok()).await;
+    assert_eq!(Vec::from_iter(heard.other_studies.iter().map(|(name, _)| name.as_str())), ["open"]);
 }
 
 /// The age is not in the log, and a new leader's closing rule rests on it.
