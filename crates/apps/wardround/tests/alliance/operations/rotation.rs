@@ -93,13 +93,18 @@ async fn one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_stud
     cluster.run("cluster wait --kit operator").await;
     victim.abort();
     _ = victim.await;
+    // The site has seen no version that no node has. It would stop at once if the thief showed it an older one.
+    let mut newest = 0;
+    for id in cluster.running() {
+        newest = newest.max(cluster.status(&format!("--replica {id}")).await.version);
+    }
     // The thief takes a true invitation, and gives it a round number that the cluster will never reach.
     let node = &Node::all(&cluster.office.kit("a"))[0];
     let mut invitation = eventually("the site is invited", async || {
         let study = node.status().await.ok()?.charter?;
         let events = node.poll(&Poll { study, hold_ms: 1_000, ..Poll::default() }).await.ok()?.events;
         events.into_iter().find_map(|event| match event {
-            SiteEvent::Invited(invitation) => Some(invitation),
+            SiteEvent::Invited(invitation) if invitation.base.number >= newest => Some(invitation),
             _ => None,
         })
     })
@@ -118,8 +123,11 @@ async fn one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_stud
         .route(route::MESSAGE, post(async move || on_keys.notify_one()));
     let thief = serve_as(&stolen, router);
     let only_the_thief = |node: Node| node.beside(address_of(&stolen).clone());
-    let misled = tokio::spawn(agent(&cluster, "a").map_links(only_the_thief).run());
-    timeout(GIVE_UP, joined.notified()).await.unwrap();
+    let mut misled = tokio::spawn(agent(&cluster, "a").map_links(only_the_thief).run());
+    tokio::select! {
+        joined = timeout(GIVE_UP, joined.notified()) => joined.expect("the site joins the thief's round"),
+        stopped = &mut misled => panic!("the site stopped before it joined: {stopped:?}"),
+    }
     misled.abort();
     _ = misled.await;
     thief.abort();
