@@ -540,3 +540,16 @@ These go with [the clip mark](clip-mark.md).
 | Two tests in `secagg/tests/encoding/colluders.rs` that began with `a_known_limit` | They carry out the same attacks, and now require that the victim is clipped alike in both sums. | The attacks no longer work. |
 | `fixed_bounds_give_way_when_most_sites_exceed_them` | It is replaced by `fixed_bounds_last_for_one_version_even_if_all_sites_exceed_them`, with the same updates. It requires the accuracy one version later, and that the outlier is clipped alike. | The rule that it tested was the hole, and is gone. The promise of accuracy is weaker in this one case, and docs/encoding.md says so. |
 | The helper that forges reports in those tests | It finds the fullest class by the low 16 bits of each word. | The high bits can now hold a clip mark. It moves the same reports as before. |
+
+## Mending the hospital's three leaks
+
+These changes have not had an independent check.
+
+| Test | Change, and why |
+|---|---|
+| `one_invitation_from_a_stolen_node_…` | The thief now takes an invitation to a version that is at least as new as any node's. It took whichever node 1 had. If that node lagged, the site rightly stopped over a version that went back, before it joined the false round, and the test waited three minutes for that. All assertions stay, and a site that stops early now fails the test at once. |
+| The tests of a hung and of a stuck trainer in `test_cluster.py` | They see that the trainer has ended by a lock that it held. Its process id is now that of its own namespace. |
+| The prying trainer | It is told its agent's process id, since in a namespace it has no parent to ask about. |
+| The test of core dumps | It runs only under Landlock. In a namespace the trainer cannot name its agent, so the agent does not end. |
+| The tests of a backup | They read the restored versions from the ledger and the `saved` lines, since `cluster_restored` no longer lists them. |
+| The three attacks that were kept as known leaks | Each now expects to fail. The search through guessed lines became one perfect guess, which is stronger. |
