@@ -15,10 +15,12 @@ use wardround_identity::Digest;
 use wardround_ledger::{Command, Cursors, Ledger};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::release::formats;
+use wardround_replica::Replica;
 
 use crate::files::{Files, PARALLEL_RESTORES};
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
+use crate::machine::Machine;
 use crate::peers::Peers;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,6 +29,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The task that lets this node vote and serve once it has the files, and then keeps them complete.
 pub struct CatchUp {
     pub log: Arc<Log>,
+    pub machine: Arc<Machine>,
+    pub replica: Replica<Machine>,
     pub lifecycle: Arc<Lifecycle>,
     pub peers: Peers,
     pub files: Files,
@@ -52,7 +56,7 @@ impl CatchUp {
             () = self.copy_peers_files() => {}
         }
         self.lifecycle.set_unheard_replicas(Vec::new());
-        self.log.replica.allow_voting();
+        self.replica.allow_voting();
     }
 
     async fn serve(&self) {
@@ -74,8 +78,7 @@ impl CatchUp {
         }
         _ = self
             .log
-            .replica
-            .status()
+            .raft_status()
             .wait_for(|status| status.members.voters().contains(&self.log.boot_id.node))
             .await;
         let mut complaint_due = Instant::now() + 10 * CHECK_INTERVAL;
@@ -98,7 +101,7 @@ impl CatchUp {
 
     /// Lists the files of enough replicas to overlap every majority that this node may have been in.
     async fn peers_files(&self) -> Option<BTreeSet<Digest>> {
-        let (me, members) = (self.log.boot_id.node, self.log.replica.status().borrow().members.clone());
+        let (me, members) = (self.log.boot_id.node, self.log.raft_status().borrow().members.clone());
         let is_enough = |heard: &_| {
             members.meet_every_majority(me, heard) || (self.trust_disk && members.make_a_majority(me, heard))
         };
@@ -124,8 +127,7 @@ impl CatchUp {
 
     /// Tells the ledger of a new cluster who formed it. Raft's members change only at the ledger's word, so not before.
     async fn found(&self) {
-        let (mut status, mut cluster_configs) =
-            (self.log.replica.status(), self.log.machine.cluster_configs());
+        let (mut status, mut cluster_configs) = (self.log.raft_status(), self.log.cluster_configs());
         while cluster_configs.borrow_and_update().replicas.is_empty() {
             let members = status.borrow_and_update().members.clone();
             let found = Command::Found {
@@ -172,7 +174,7 @@ impl CatchUp {
                 self.files.is_sound(hash).await;
                 sleep(began.elapsed()).await;
             }
-            if let Err(error) = self.log.machine.repair_audit().await {
+            if let Err(error) = self.machine.repair_audit().await {
                 warn!("cannot mend the audit log yet: {error}");
             }
             sleep(SCRUB_INTERVAL).await;

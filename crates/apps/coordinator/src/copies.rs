@@ -4,7 +4,7 @@ use std::io;
 
 use wardround_ledger::BootId;
 
-use crate::log::Log;
+use crate::log::LogView;
 use crate::peers::Peer;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
@@ -13,7 +13,11 @@ use crate::peers::spread::spread;
 ///
 /// The copies go to the next nodes by id, so that each node carries about as many as it makes. It never gives up, so
 /// drop it when the copies are no longer wanted.
-pub async fn copy_to_peers<'a, F>(log: &Log, gossip: &'a Gossip, keep: impl Fn(&'a Peer) -> F) -> Vec<BootId>
+pub async fn copy_to_peers<'a, F>(
+    log: &LogView,
+    gossip: &'a Gossip,
+    keep: impl Fn(&'a Peer) -> F,
+) -> Vec<BootId>
 where
     F: Future<Output = io::Result<BootId>>,
 {

@@ -14,7 +14,7 @@
 //! | `signals` | Wakes each study's tasks and polls when the ledger changes for that study |
 //! | `format` | Refuses a folder, a snapshot or a cluster whose format this release cannot read |
 //! | `machine` | Applies the log's entries to the ledger and the audit log |
-//! | `log` | Proposes commands, and rides out elections |
+//! | `log` | Gives a read-only view of the ledger; proposes commands, and rides out elections |
 //! | `lifecycle`, `copies`, `files`, `refusals` | Know whether the node serves; copy to peers; store models; record refusals |
 //! | `intake`, `shares`, `catch_up` | Take uploads and keep batches; keep encrypted shares; fetch missing models |
 //! | `unmask_range`, `upkeep`, `monitor` | Unmask a range of the sum; change nodes, keys and archives; report health |

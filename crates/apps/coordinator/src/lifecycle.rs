@@ -5,7 +5,7 @@ use tokio::time::{Instant, sleep_until};
 use wardround_ledger::NodeId;
 use wardround_protocol::{Sickness, Timing};
 
-use crate::log::Log;
+use crate::log::LogView;
 
 #[derive(Default)]
 pub struct Lifecycle {
@@ -57,7 +57,7 @@ impl Lifecycle {
     }
 
     /// Whether this node does its full share, so that the cluster can spare another node.
-    pub fn is_ready(&self, log: &Log) -> bool {
+    pub fn is_ready(&self, log: &LogView) -> bool {
         let is_settled = *self.settled.borrow();
         is_settled && log.in_touch() && !self.is_leaving() && self.sickness().is_none()
     }

@@ -16,7 +16,7 @@ use wardround_ledger::{Applied, Authority, Command, Cursors, Entry, Ledger, Outc
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{ClusterConfig, RoundId, Stage};
+use wardround_protocol::ClusterConfig;
 
 use crate::format;
 use crate::peers::Peers;
@@ -107,16 +107,6 @@ impl Machine {
 
     pub fn cursors(&self) -> watch::Receiver<Cursors> {
         self.cursors.subscribe()
-    }
-
-    /// Resolves once the ledger has left this stage of this round behind.
-    pub async fn past(&self, round: RoundId, stage: Stage) {
-        _ = self.cursors().wait_for(|cursors| cursors.is_past(round, stage)).await;
-    }
-
-    /// Resolves once the ledger's cluster configuration has a later revision.
-    pub async fn past_revision(&self, revision: u64) {
-        _ = self.cluster_configs().wait_for(|cluster_config| cluster_config.revision > revision).await;
     }
 
     /// Reads from the audit log, first mending it from peers if the read meets damage.

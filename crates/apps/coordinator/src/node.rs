@@ -25,7 +25,7 @@ use crate::lead::finish::Finisher;
 use crate::lead::unmask::Unmasker;
 use crate::lead::validate::Validator;
 use crate::lifecycle::Lifecycle;
-use crate::log::{self, Log};
+use crate::log::{self, Log, LogView};
 use crate::machine::{Machine, Observer};
 use crate::monitor::{self, Monitor};
 use crate::peers::gossip::Gossip;
@@ -46,6 +46,9 @@ use crate::upkeep::{leave, readiness, rotation, tidy};
 pub struct Node {
     config: Config,
     log: Arc<Log>,
+    view: Arc<LogView>,
+    machine: Arc<Machine>,
+    replica: Replica<Machine>,
     gossip: Arc<Gossip>,
     lifecycle: Arc<Lifecycle>,
     files: Files,
@@ -75,12 +78,15 @@ impl Node {
         let shapes = Shapes::new(machine.clone(), files.clone());
         let intake = Intake::open(disk, budget, throttle.clone(), shapes, timing)?;
         let replica = Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork(peers.clone()));
-        let log = Arc::new(Log { boot_id, clock: kit.clock.clone(), machine, replica, timing });
+        let view = Arc::new(LogView::new(kit, boot_id, machine.clone(), replica.clone()));
         let gossip = Arc::new(Gossip::new(peers));
         Ok(Self {
-            shares: Arc::new(Shares::open(disk.sub("shares")?, log.clone(), gossip.clone())?),
-            space: Arc::new(Gauge::new(disk.clone(), log.clone(), config.upkeep.warn_below_versions)),
-            log,
+            shares: Arc::new(Shares::open(disk.sub("shares")?, view.clone(), gossip.clone())?),
+            space: Arc::new(Gauge::new(disk.clone(), view.clone(), config.upkeep.warn_below_versions)),
+            log: Arc::new(Log::new(view.clone())),
+            view,
+            machine,
+            replica,
             gossip,
             lifecycle: Arc::default(),
             files,
@@ -103,7 +109,7 @@ impl Node {
             refusals: Arc::new(Refusals::new(self.log.clone())),
         };
         let downloads = Downloads {
-            log: self.log.clone(),
+            log: self.view.clone(),
             files: self.files.clone(),
             throttle: self.throttle.clone(),
             archive: self.archive.clone(),
@@ -118,6 +124,8 @@ impl Node {
             gossip: self.gossip.clone(),
             intake: self.intake.clone(),
             log: self.log.clone(),
+            machine: self.machine.clone(),
+            replica: self.replica.clone(),
             monitor: Arc::new(self.monitor()),
             presence: self.presence.clone(),
             shares: self.shares.clone(),
@@ -140,14 +148,14 @@ impl Node {
         serving.spawn(self.throttle.clone().run());
 
         let (mut tasks, replication) = (self.spawn_tasks(), self.replication());
-        let Self { log, gossip, lifecycle, files, intake, .. } = &self;
+        let Self { log, replica, gossip, lifecycle, files, intake, .. } = &self;
         let mut stop = std::pin::pin!(stop);
         let error = tokio::select! {
             () = &mut stop => {
-                leave::gracefully(log, gossip, &replication, lifecycle).await;
+                leave::gracefully(log, replica, gossip, &replication, lifecycle).await;
                 return Ok(());
             }
-            error = log.replica.failed() => error.into(),
+            error = replica.failed() => error.into(),
             error = files.failed() => anyhow!(error),
             error = self.shares.store.failed() => anyhow!(error),
             error = store::run(log, &intake.store, &intake.batches) => error.into(),
@@ -155,7 +163,7 @@ impl Node {
             Some(ended) = tasks.join_next() => anyhow!("a part of the node stopped, which is a bug: {ended:?}"),
             () = addresses::until_removed(&gossip.peers, log.boot_id.node) => {
                 tasks.shutdown().await;
-                leave::retire(log, lifecycle).await;
+                leave::retire(log, replica, lifecycle).await;
                 stop.await;
                 return Ok(());
             }
@@ -168,13 +176,15 @@ impl Node {
         let Self { config, log, gossip, lifecycle, files, intake, .. } = self;
         let addresses = Addresses {
             kit: config.kit.clone(),
-            log: log.clone(),
+            log: self.view.clone(),
             lifecycle: lifecycle.clone(),
             peers: gossip.peers.clone(),
             gossip: gossip.clone(),
         };
         let catch_up = CatchUp {
             log: log.clone(),
+            machine: self.machine.clone(),
+            replica: self.replica.clone(),
             lifecycle: lifecycle.clone(),
             peers: gossip.peers.clone(),
             files: files.clone(),
@@ -182,7 +192,8 @@ impl Node {
         };
         let watchdog = Watchdog {
             disk: config.disk.clone(),
-            log: log.clone(),
+            log: self.view.clone(),
+            replica: self.replica.clone(),
             gossip: gossip.clone(),
             lifecycle: lifecycle.clone(),
             validator: self.validator.clone(),
@@ -191,7 +202,7 @@ impl Node {
         tasks.spawn(watchdog.run());
         tasks.spawn(addresses.run());
         tasks.spawn(readiness::settle(
-            log.clone(),
+            self.view.clone(),
             gossip.clone(),
             self.replication(),
             self.shares.clone(),
@@ -200,17 +211,19 @@ impl Node {
         tasks.spawn(rotation::run(config.kit.clone(), gossip.clone()));
         tasks.spawn(self.space.clone().watch());
         tasks.spawn(gossip.clone().listen(self.throttle.clone(), self.presence.clone()));
-        tasks.spawn(self.presence.rounds.clone().follow(log.machine.cursors()));
+        tasks.spawn(self.presence.rounds.clone().follow(log.cursors()));
         tasks.spawn(catch_up.run());
         let presence = self.presence.clone();
         tasks.spawn(
             Batcher { log: log.clone(), gossip: gossip.clone(), intake: intake.clone(), presence }.run(),
         );
-        tasks.spawn(StandbyCopier { log: log.clone(), gossip: gossip.clone(), intake: intake.clone() }.run());
+        tasks.spawn(
+            StandbyCopier { log: self.view.clone(), gossip: gossip.clone(), intake: intake.clone() }.run(),
+        );
         tasks.spawn(self.replication().run());
         tasks.spawn(self.shares.clone().run());
         tasks.spawn(Arc::new(self.leader()).run());
-        tasks.spawn(tidy::run(log.clone(), intake.clone(), files.clone()));
+        tasks.spawn(tidy::run(self.view.clone(), self.replica.clone(), intake.clone(), files.clone()));
         tasks
     }
 
@@ -231,6 +244,7 @@ impl Node {
         let reconfiguration = Reconfiguration {
             kit: config.kit.clone(),
             log: log.clone(),
+            replica: self.replica.clone(),
             gossip: gossip.clone(),
             files: files.clone(),
             replication: self.replication(),
@@ -252,7 +266,7 @@ impl Node {
 
     fn replication(&self) -> BatchReplication {
         BatchReplication {
-            log: self.log.clone(),
+            log: self.view.clone(),
             gossip: self.gossip.clone(),
             lifecycle: self.lifecycle.clone(),
             intake: self.intake.clone(),
@@ -266,7 +280,7 @@ impl Node {
     fn reporter(&self) -> Reporter {
         Reporter {
             kit: self.config.kit.clone(),
-            log: self.log.clone(),
+            log: self.view.clone(),
             gossip: self.gossip.clone(),
             lifecycle: self.lifecycle.clone(),
             presence: self.presence.clone(),
@@ -279,7 +293,8 @@ impl Node {
         Monitor {
             kit: self.config.kit.clone(),
             space: self.space.clone(),
-            log: self.log.clone(),
+            log: self.view.clone(),
+            machine: self.machine.clone(),
             gossip: self.gossip.clone(),
             lifecycle: self.lifecycle.clone(),
             presence: self.presence.clone(),

@@ -71,6 +71,6 @@ impl Inspector {
     }
 
     pub fn raft_status(&self) -> RaftStatus {
-        self.0.log.replica.status().borrow().clone()
+        self.0.log.raft_status().borrow().clone()
     }
 }

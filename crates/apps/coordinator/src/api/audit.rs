@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::{TryStreamExt, stream};
@@ -18,30 +19,31 @@ use wardround_protocol::{AllianceEvent, AuditQuery, ConsistencyQuery, Event, Lin
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use crate::log::Log;
+use crate::machine::Machine;
 
 pub const PAGE_BYTES: usize = 1 << 20;
 
-pub async fn export(call: Call) -> Reply<impl IntoResponse> {
+pub async fn export(State(machine): State<Arc<Machine>>, call: Call) -> Reply<impl IntoResponse> {
     let member = call.member(|role| matches!(role, Role::Site | Role::Operator | Role::Auditor)).await?;
     let AuditQuery { from, unsigned } = call.query().await?;
     let log = call.log;
     let until = if unsigned { size(&log) } else { signed_size(&log).await };
     let view = (member.role == Role::Site).then(|| Arc::new(view_of(&log, &member)));
-    let pages = stream::try_unfold((log, from), move |(log, from)| async move {
+    let pages = stream::try_unfold((machine, from), move |(machine, from)| async move {
         if from >= until {
             return io::Result::Ok(None);
         }
-        let page = log.machine.read_audit(move |store| store.lines(from, until, PAGE_BYTES)).await?;
+        let page = machine.read_audit(move |store| store.lines(from, until, PAGE_BYTES)).await?;
         match page.iter().filter(|&&byte| byte == b'\n').count() as u64 {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            lines => Ok(Some((page, (log, from + lines)))),
+            lines => Ok(Some((page, (machine, from + lines)))),
         }
     });
     let pages = pages.and_then(move |page| as_seen_in(view.clone(), page));
     Ok(([(CONTENT_TYPE, "application/jsonl")], Body::from_stream(pages)))
 }
 
-pub async fn consistency(call: Call) -> Reply<Json<Vec<Hash>>> {
+pub async fn consistency(State(machine): State<Arc<Machine>>, call: Call) -> Reply<Json<Vec<Hash>>> {
     call.member(|role| matches!(role, Role::Site | Role::Operator | Role::Auditor)).await?;
     let ConsistencyQuery { old_size, new_size } = call.query().await?;
     if size(&call.log) < new_size {
@@ -53,18 +55,23 @@ pub async fn consistency(call: Call) -> Reply<Json<Vec<Hash>>> {
             "no proof leads from {old_size} lines to {new_size} of {size}"
         )));
     }
-    Ok(Json(call.log.machine.read_audit(move |store| store.prove_consistency(old_size, new_size)).await?))
+    Ok(Json(machine.read_audit(move |store| store.prove_consistency(old_size, new_size)).await?))
 }
 
 /// Refuses a rotation unless the log holds its anchor as a `checkpoint` line, which is what `audit verify` will ask.
 /// The log only grows, so this still holds when the rotation is applied.
-pub async fn check_anchor(log: &Log, root: &PublicKey, rotation: &Signed<Rotation>) -> Reply<()> {
+pub async fn check_anchor(
+    log: &Log,
+    machine: &Machine,
+    root: &PublicKey,
+    rotation: &Signed<Rotation>,
+) -> Reply<()> {
     let rejected = |rejection: Rejection| Failure::Rejected(rejection.to_string());
     let rotation = rotation.verify(root).map_err(|_| rejected(Rejection::ForeignRotation))?;
     log.barrier().await?;
     if let Some(anchor) = rotation.anchor.filter(|anchor| anchor.size < size(log)) {
         let read = move |store: &Store| store.lines(anchor.size, anchor.size + 1, PAGE_BYTES);
-        let line = serde_json::from_slice(&log.machine.read_audit(read).await?);
+        let line = serde_json::from_slice(&machine.read_audit(read).await?);
         if let Ok(Line { event: Event::Alliance(AllianceEvent::Checkpoint { checkpoint, .. }), .. }) = line
             && anchor == checkpoint.body.into()
         {

@@ -38,7 +38,7 @@ pub async fn cluster_config(call: Call) -> Reply<Json<ClusterConfig>> {
 /// Answered by a node that is starting too, since only such a node has anything to tell.
 pub async fn recovery(call: Call) -> Reply<Json<Recovery>> {
     call.member_at_any_time().await?;
-    let mut waiting_for = call.log.replica.status().borrow().waiting_for.clone();
+    let mut waiting_for = call.log.raft_status().borrow().waiting_for.clone();
     if waiting_for.is_empty() {
         waiting_for = call.access.lifecycle.unheard_replicas();
     }
@@ -48,8 +48,8 @@ pub async fn recovery(call: Call) -> Reply<Json<Recovery>> {
 pub async fn status(State(reporter): State<Arc<Reporter>>, call: Call) -> Reply<Json<ClusterStatus>> {
     call.member(|_| true).await?;
     // An operator expects to see what it has just done. With no majority, a stale view is better than none.
-    _ = call.log.replica.barrier().await;
-    let (nodes, replica) = (reporter.statuses().await, call.log.replica.status().borrow().clone());
+    _ = call.log.try_barrier().await;
+    let (nodes, replica) = (reporter.statuses().await, call.log.raft_status().borrow().clone());
     let ledger = call.log.ledger();
     Ok(Json(ClusterStatus {
         format: ledger.format(),

@@ -19,14 +19,14 @@ use wardround_protocol::Version;
 use super::cluster::unreadable;
 use super::failure::{Failure, Reply};
 use crate::files::Files;
-use crate::log::Log;
+use crate::log::LogView;
 use crate::study_queues::StudyQueues;
 use crate::throttle::Throttle;
 use crate::upkeep::archive::OptionalArchive;
 
 /// Sends models from memory, from disk or from the archive.
 pub struct Downloads {
-    pub log: Arc<Log>,
+    pub log: Arc<LogView>,
     pub files: Files,
     pub throttle: Arc<Throttle>,
     pub archive: Arc<OptionalArchive>,

@@ -25,6 +25,7 @@ use axum::routing::{get, post, put};
 use tokio::runtime::Handle;
 use wardround_identity::{Caller, Role};
 use wardround_protocol::route;
+use wardround_replica::Replica;
 
 pub use self::call::Access;
 pub use self::download::Downloads;
@@ -34,6 +35,7 @@ use crate::files::Files;
 use crate::intake::Intake;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
+use crate::machine::Machine;
 use crate::monitor::Monitor;
 use crate::peers;
 use crate::peers::gossip::Gossip;
@@ -68,8 +70,10 @@ services! {
     gossip: Arc<Gossip>,
     intake: Arc<Intake>,
     log: Arc<Log>,
+    machine: Arc<Machine>,
     monitor: Arc<Monitor>,
     presence: Arc<Presence>,
+    replica: Replica<Machine>,
     reporter: Arc<Reporter>,
     range_unmasker: Arc<RangeUnmasker>,
     shares: Arc<Shares>,

@@ -17,6 +17,7 @@ use super::failure::{Failure, Reply};
 use super::{audit, cluster};
 use crate::files::majority::keep_on_majority;
 use crate::files::{self, Files};
+use crate::machine::Machine;
 use crate::peers::FileLabel;
 use crate::peers::gossip::Gossip;
 use crate::upkeep::archive::OptionalArchive;
@@ -29,6 +30,7 @@ pub async fn operate(
     State(files): State<Files>,
     State(archive): State<Arc<OptionalArchive>>,
     State(reporter): State<Arc<Reporter>>,
+    State(machine): State<Arc<Machine>>,
     call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
@@ -41,7 +43,7 @@ pub async fn operate(
         Operation::RevokeNode(id) => cluster::check_that_it_can_be_spared(&call, &reporter, *id).await?,
         Operation::RaiseFormat(format) => cluster::check_that_all_can_use(&call, &reporter, *format).await?,
         Operation::RotateKey(rotation) => {
-            audit::check_anchor(&call.log, &call.access.kit.root, rotation).await?
+            audit::check_anchor(&call.log, &machine, &call.access.kit.root, rotation).await?
         }
         _ => {}
     }

@@ -11,6 +11,7 @@ use wardround_identity::codec;
 use wardround_net::{Pace, PacedBody, blocking};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{AuditQuery, MAX_MODEL_BYTES, Stage};
+use wardround_replica::Replica;
 
 use super::audit::PAGE_BYTES;
 use super::call::Call;
@@ -19,6 +20,7 @@ use super::failure::{Failure, Reply};
 use crate::files::{self, Files, relay};
 use crate::intake::Intake;
 use crate::intake::words::as_bytes;
+use crate::machine::Machine;
 use crate::peers::{BatchLabel, ECHO_BYTES, FileLabel, Part, StandbyLabel, Wanted, WantedWords};
 use crate::shares::Shares;
 use crate::unmask_range::RangeUnmasker;
@@ -35,9 +37,9 @@ const MAX_PART_BYTES: usize = 256 << 20;
 /// A file of encrypted shares could hold all the deals of the largest round.
 const MAX_SHARE_FILE_BYTES: usize = 512 << 20;
 
-pub async fn raft(call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn raft(State(replica): State<Replica<Machine>>, call: Call, body: Body) -> Reply<Vec<u8>> {
     call.peer().await?;
-    Ok(call.log.replica.handle(&read(body, MAX_RAFT_BYTES).await?).await?)
+    Ok(replica.handle(&read(body, MAX_RAFT_BYTES).await?).await?)
 }
 
 pub async fn report(State(reporter): State<Arc<Reporter>>, call: Call, body: Body) -> Reply<Vec<u8>> {
@@ -54,7 +56,7 @@ pub async fn echo(call: Call, body: Body) -> Reply<Bytes> {
 
 pub async fn barrier(call: Call) -> Reply<()> {
     call.peer().await?;
-    Ok(call.log.replica.barrier().await?)
+    Ok(call.log.try_barrier().await?)
 }
 
 /// A rotation holds no secret, since each node's copy of the key is encrypted for that node.
@@ -65,7 +67,7 @@ pub async fn rotation(call: Call) -> Reply<Vec<u8>> {
 
 pub async fn files(State(files): State<Files>, call: Call) -> Reply<Vec<u8>> {
     call.peer().await?;
-    Ok(codec::encode(&files.list(call.log.replica.status().borrow().may_vote)))
+    Ok(codec::encode(&files.list(call.log.raft_status().borrow().may_vote)))
 }
 
 pub async fn file(State(downloads): State<Arc<Downloads>>, call: Call) -> Reply<Response> {
@@ -117,7 +119,7 @@ pub async fn unmask_range(
     let round = part.round;
     tokio::select! {
         stripped = range_unmasker.unmask_range(part) => Ok(as_bytes(stripped)),
-        () = call.log.machine.past(round, Stage::Unmask) => Err(Failure::unavailable("that round is over")),
+        () = call.log.past(round, Stage::Unmask) => Err(Failure::unavailable("that round is over")),
     }
 }
 
@@ -175,10 +177,10 @@ pub async fn archived(State(archive): State<Arc<OptionalArchive>>, call: Call) -
     Ok(codec::encode::<Result<(), String>>(&found.await))
 }
 
-pub async fn audit(call: Call) -> Reply<Vec<u8>> {
+pub async fn audit(State(machine): State<Arc<Machine>>, call: Call) -> Reply<Vec<u8>> {
     call.peer().await?;
     let AuditQuery { from, .. } = call.query().await?;
-    let store = call.log.machine.audit.clone();
+    let store = machine.audit.clone();
     Ok(blocking(move || store.lines(from, u64::MAX, 4 * PAGE_BYTES)).await?)
 }
 

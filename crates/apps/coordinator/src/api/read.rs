@@ -55,7 +55,7 @@ pub async fn round(call: Call) -> Reply<Json<Option<Progress>>> {
 pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<Json<Vec<SiteStatus>>> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
     // An operator expects to see what it has just done. With no majority, a stale list is better than none.
-    _ = call.log.replica.barrier().await;
+    _ = call.log.try_barrier().await;
     let study = call.study().await?;
     let (ledger, now) = (call.log.ledger(), call.log.now());
     let study = study.and_then(|digest| ledger.studies().get(digest));

@@ -125,7 +125,7 @@ async fn next_site_events(
     mut at_each_milestone: impl FnMut(),
 ) -> SiteEvents {
     loop {
-        let next_milestone = log.machine.signals.next_change(poll.study, StudySignals::milestones);
+        let next_milestone = log.signals().next_change(poll.study, StudySignals::milestones);
         if let Some(site_events) = log.ledger().site_events(site, poll) {
             return site_events;
         }
@@ -168,7 +168,7 @@ async fn isolated(log: &Log, gossip: &Gossip) {
         let heard = replicas.iter().filter(|&&id| id == log.boot_id.node || gossip.is_alive(id));
         heard.count() > replicas.len() / 2
     };
-    let mut status = log.replica.status();
+    let mut status = log.raft_status();
     // The wait gives the reports time to come back, in case it was this node that stood still.
     while status.wait_for(|status| !status.in_touch).await.is_ok()
         && (log.is_in_touch_within(log.timing.report_interval()).await || hears_a_majority())

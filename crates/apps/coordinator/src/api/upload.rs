@@ -16,6 +16,7 @@ use crate::intake::Intake;
 use crate::intake::slot::{Interrupted, Slot};
 use crate::intake::staging::Staging;
 use crate::log::Log;
+use crate::machine::Machine;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
 use crate::signals::StudySignals;
@@ -23,6 +24,7 @@ use crate::signals::StudySignals;
 const MAX_OFFER_BYTES: usize = 512;
 
 pub async fn offer(
+    State(machine): State<Arc<Machine>>,
     State(intake): State<Arc<Intake>>,
     State(gossip): State<Arc<Gossip>>,
     State(presence): State<Arc<Presence>>,
@@ -36,12 +38,12 @@ pub async fn offer(
         presence.rounds.note_work(upload.body.round_id(), number, Work::Uploading);
     }
     let offer = match admit(&call, &upload).await? {
-        Admission::Accepted { seq } => Offer::Accepted(receipt(&call.log, seq).await?.into()),
+        Admission::Accepted { seq } => Offer::Accepted(receipt(&machine, seq).await?.into()),
         Admission::Welcome if is_planted(Bug::EarlyReceipt) => {
             let last_line = call.log.ledger().audit_frontier().size() - 1;
-            Offer::Accepted(receipt(&call.log, last_line).await?.into())
+            Offer::Accepted(receipt(&machine, last_line).await?.into())
         }
-        Admission::Welcome => make_room(&call, &intake, &gossip, &upload).await?,
+        Admission::Welcome => make_room(&call, &machine, &intake, &gossip, &upload).await?,
     };
     if matches!(offer, Offer::Wait) {
         // The round may have closed while the offer was held, and the site is then owed a refusal.
@@ -50,7 +52,12 @@ pub async fn offer(
     Ok(codec::encode(&offer))
 }
 
-pub async fn receive(State(intake): State<Arc<Intake>>, mut call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn receive(
+    State(machine): State<Arc<Machine>>,
+    State(intake): State<Arc<Intake>>,
+    mut call: Call,
+    body: Body,
+) -> Reply<Vec<u8>> {
     let (site, query) = call.site_asking(UploadQuery::round_id).await?;
     let (round, offset) = (query.round_id(), query.offset);
     let Some(slot) = intake.staging.slot(&site, round) else {
@@ -72,7 +79,7 @@ pub async fn receive(State(intake): State<Arc<Intake>>, mut call: Call, body: Bo
         Verdict::Again => admit(&call, &slot.upload).await?,
     };
     match admission {
-        Admission::Accepted { seq } => Ok(codec::encode(&receipt(&call.log, seq).await?)),
+        Admission::Accepted { seq } => Ok(codec::encode(&receipt(&machine, seq).await?)),
         Admission::Welcome => Err(offer_again()),
     }
 }
@@ -89,7 +96,13 @@ async fn admit(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
     }
 }
 
-async fn make_room(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Offer> {
+async fn make_room(
+    call: &Call,
+    machine: &Machine,
+    intake: &Intake,
+    gossip: &Gossip,
+    upload: &Signed<Upload>,
+) -> Reply<Offer> {
     let staging = &intake.staging;
     let is_new_here = staging.slot(&upload.body.site, upload.body.round_id()).is_none();
     let elsewhere = gossip.longest_standby_copy(&upload.body.hash);
@@ -109,7 +122,7 @@ async fn make_room(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Signe
         Admission::Welcome => Ok(Offer::SendFrom(slot.resume().1 as u64)),
         Admission::Accepted { seq } => {
             staging.close(&slot, Verdict::Again);
-            Ok(Offer::Accepted(receipt(&call.log, seq).await?.into()))
+            Ok(Offer::Accepted(receipt(machine, seq).await?.into()))
         }
     }
 }
@@ -124,7 +137,7 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
     loop {
         let was_elsewhere = is_elsewhere();
         call.log.barrier().await?;
-        let next_batch = call.log.machine.signals.next_change(upload.body.study, StudySignals::keeping);
+        let next_batch = call.log.signals().next_change(upload.body.study, StudySignals::keeping);
         let admission = call.judge(|ledger| ledger.admit(upload, call.log.now())).await?;
         let deadline = *deadline.get_or_insert(Instant::now() + call.log.timing.round_trips(20));
         if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || Instant::now() >= deadline
@@ -175,14 +188,14 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
 }
 
 /// Proves the line against the tree as it was just after it, so that every node gives the same receipt at any time.
-async fn receipt(log: &Log, seq: u64) -> Reply<Receipt> {
+async fn receipt(machine: &Machine, seq: u64) -> Reply<Receipt> {
     let size = seq + 1;
-    let (line, proof, root) = (log.machine)
+    let (line, proof, root) = machine
         .read_audit(move |store| {
             Ok((store.line(seq)?, store.prove_inclusion(seq, size)?, store.root_at(size)?))
         })
         .await?;
-    let authority = log.machine.authority();
+    let authority = machine.authority();
     let checkpoint = authority.cluster_key.sign(Checkpoint { size, root });
     Ok(Receipt { line, proof, checkpoint, signer: authority.cluster_membership.clone() })
 }

@@ -9,14 +9,14 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::ClusterConfig;
 
 use super::Files;
-use crate::log::Log;
+use crate::log::LogView;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
 use crate::peers::{FileLabel, Peer};
 
 /// Returns the boots in which a majority of the replicas have all of `files` on disk.
 pub async fn keep_on_majority(
-    log: &Log,
+    log: &LogView,
     gossip: &Gossip,
     store: &Files,
     files: &[(FileLabel, Bytes)],
@@ -32,7 +32,7 @@ pub async fn keep_on_majority(
             let cluster_config = log.ledger().cluster_config().clone();
             tokio::select! {
                 storing_nodes = keep_elsewhere(log, gossip, &cluster_config, files) => return Ok(storing_nodes),
-                () = log.machine.past_revision(cluster_config.revision) => {}
+                () = log.past_revision(cluster_config.revision) => {}
             }
         }
     };
@@ -42,7 +42,7 @@ pub async fn keep_on_majority(
 }
 
 async fn keep_elsewhere(
-    log: &Log,
+    log: &LogView,
     gossip: &Gossip,
     cluster_config: &ClusterConfig,
     files: &[(FileLabel, Bytes)],

@@ -57,7 +57,7 @@ struct Rest {
 
 impl Batcher {
     pub async fn run(self) {
-        self.log.machine.signals.for_each_study(|signals| self.clone().make_batches(signals)).await;
+        self.log.signals().for_each_study(|signals| self.clone().make_batches(signals)).await;
     }
 
     async fn make_batches(self, signals: Arc<StudySignals>) {

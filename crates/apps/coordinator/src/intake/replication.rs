@@ -15,14 +15,14 @@ use wardround_protocol::{RoundId, Stage};
 use super::batches::Batches;
 use super::{Intake, store};
 use crate::lifecycle::Lifecycle;
-use crate::log::Log;
+use crate::log::LogView;
 use crate::peers::gossip::Gossip;
 use crate::signals::StudySignals;
 
 /// Sees to this node's share of the copies, with a task for each study.
 #[derive(Clone)]
 pub struct BatchReplication {
-    pub log: Arc<Log>,
+    pub log: Arc<LogView>,
     pub gossip: Arc<Gossip>,
     pub lifecycle: Arc<Lifecycle>,
     pub intake: Arc<Intake>,
@@ -45,7 +45,7 @@ struct Storing {
 
 impl BatchReplication {
     pub async fn run(self) {
-        self.log.machine.signals.for_each_study(|signals| self.clone().replicate(signals)).await;
+        self.log.signals().for_each_study(|signals| self.clone().replicate(signals)).await;
     }
 
     async fn replicate(self, signals: Arc<StudySignals>) {
@@ -97,9 +97,9 @@ impl BatchReplication {
     /// Resolves once [`Self::batches_are_safe`] and `also` are both true. It looks again whenever the ledger, the
     /// batches, the peers' reports or the replica's status change.
     pub async fn until_safe_and(&self, also: impl Fn() -> bool) {
-        let mut entries = self.log.machine.changes();
+        let mut entries = self.log.changes();
         let (mut held, mut reports) = (self.intake.batches.changes(), self.gossip.changes());
-        let mut status = self.log.replica.status();
+        let mut status = self.log.raft_status();
         while !(also() && self.batches_are_safe()) {
             tokio::select! {
                 _ = entries.changed() => {}
@@ -177,7 +177,7 @@ impl Storing {
     /// peers and yet be cut off from the log, or have a disk that hangs.
     ///
     /// There is no such time while this node is still writing, since other disks are probably as slow as its own.
-    fn deadline(&mut self, log: &Log, study: Digest, batches: &Batches) -> Option<Instant> {
+    fn deadline(&mut self, log: &LogView, study: Digest, batches: &Batches) -> Option<Instant> {
         let is_writing = !store::unstored(log, study, batches).is_empty();
         let ledger = log.ledger();
         let waiting = ledger.round_of(study).filter(|round| round.awaits_seal() && !is_writing);

@@ -19,13 +19,13 @@ use wardround_protocol::Upload;
 
 use super::Intake;
 use super::slot::Slot;
-use crate::log::Log;
+use crate::log::LogView;
 use crate::peers::StandbyLabel;
 use crate::peers::gossip::Gossip;
 
 /// The task that sends copies of this node's slow uploads, and drops the copies that it keeps once they are useless.
 pub struct StandbyCopier {
-    pub log: Arc<Log>,
+    pub log: Arc<LogView>,
     pub gossip: Arc<Gossip>,
     pub intake: Arc<Intake>,
 }

@@ -22,7 +22,7 @@ use wardround_protocol::RoundId;
 use super::batches::Batches;
 use super::words::{Pool, Words};
 use crate::files;
-use crate::log::Log;
+use crate::log::{Log, LogView};
 use crate::signals::StudySignals;
 
 pub struct Store {
@@ -44,7 +44,7 @@ pub async fn run(log: &Arc<Log>, store: &Arc<Store>, batches: &Batches) -> io::E
         let (log, store, batches) = (log.clone(), store.clone(), batches.clone());
         async move { store_for_study(&signals, &log, &store, &batches).await }
     };
-    log.machine.signals.for_each_study(store_batches).await
+    log.signals().for_each_study(store_batches).await
 }
 
 async fn store_for_study(
@@ -74,7 +74,7 @@ async fn store_for_study(
     }
 }
 
-pub fn unstored(log: &Log, study: Digest, batches: &Batches) -> Vec<Unstored> {
+pub fn unstored(log: &LogView, study: Digest, batches: &Batches) -> Vec<Unstored> {
     let ledger = log.ledger();
     let Some(round) = ledger.round_of(study).filter(|round| round.is_closed()) else { return Vec::new() };
     let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.boot_id));

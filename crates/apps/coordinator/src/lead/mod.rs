@@ -47,7 +47,7 @@ enum Next {
 impl Leader {
     pub async fn run(self: Arc<Self>) {
         self.lifecycle.until_caught_up().await;
-        let (mut status, signals) = (self.log.replica.status(), &self.log.machine.signals);
+        let (mut status, signals) = (self.log.raft_status(), self.log.signals());
         while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
             info!("node {} leads in term {term}", self.log.boot_id.node);
             tokio::select! {
@@ -72,7 +72,7 @@ impl Leader {
         let (mut entries, mut sites) = (signals.changes(), self.presence.changes(signals.study));
         loop {
             signals.until(|milestone| !milestone.finished).await;
-            _ = self.log.replica.status().wait_for(|status| status.in_touch).await;
+            _ = self.log.raft_status().wait_for(|status| status.in_touch).await;
             entries.mark_unchanged();
             sites.mark_unchanged();
             let (looked, have_reconnected) = (Instant::now(), self.sites_have_reconnected());

@@ -131,7 +131,7 @@ impl Unmasker {
 
     /// Waits until `look` finds something in the study while this round is under way.
     async fn until<T>(&self, round: RoundId, look: impl Fn(&Study) -> Option<T>) -> T {
-        let mut changes = self.log.machine.signals.of(round.study).await.changes();
+        let mut changes = self.log.signals().of(round.study).await.changes();
         loop {
             let found = {
                 let ledger = self.log.ledger();

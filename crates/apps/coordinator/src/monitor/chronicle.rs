@@ -13,17 +13,18 @@ use wardround_protocol::{Event, Line};
 
 use super::metrics::{Tallies, name_of};
 use crate::lifecycle::Lifecycle;
-use crate::log::Log;
+use crate::log::LogView;
+use crate::machine::Machine;
 
 /// Lines are taken in bulk, so that a round's thousands of entries do not each cost a read.
 const INTERVAL: Duration = Duration::from_millis(200);
 const PAGE_BYTES: usize = 256 << 10;
 
-pub async fn follow(log: &Log, lifecycle: &Lifecycle, tallies: &Tallies) {
+pub async fn follow(log: &LogView, machine: &Machine, lifecycle: &Lifecycle, tallies: &Tallies) {
     let (mut next, mut began) = starting_point(log, lifecycle).await;
     loop {
         let until = log.ledger().audit_frontier().size();
-        let page = log.machine.read_audit(move |store| store.lines(next, until, PAGE_BYTES));
+        let page = machine.read_audit(move |store| store.lines(next, until, PAGE_BYTES));
         let page = if next < until { page.await.unwrap_or_default() } else { Vec::new() };
         for line in page.split_inclusive(|&byte| byte == b'\n') {
             next += 1;
@@ -38,8 +39,8 @@ pub async fn follow(log: &Log, lifecycle: &Lifecycle, tallies: &Tallies) {
 }
 
 /// The first line to tell of, and when each study's round under way began.
-async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, BTreeMap<Name, Time>) {
-    let mut changes = log.machine.changes();
+async fn starting_point(log: &LogView, lifecycle: &Lifecycle) -> (u64, BTreeMap<Name, Time>) {
+    let mut changes = log.changes();
     loop {
         let point = {
             let ledger = log.ledger();

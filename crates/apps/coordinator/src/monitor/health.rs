@@ -9,7 +9,8 @@ use wardround_protocol::release::RELEASE;
 use wardround_protocol::{Health, PeerHealth, Status};
 
 use crate::lifecycle::Lifecycle;
-use crate::log::Log;
+use crate::log::LogView;
+use crate::machine::Machine;
 use crate::peers::Peer;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
@@ -20,7 +21,8 @@ use crate::upkeep::space::Gauge;
 pub struct Monitor {
     pub kit: Kit,
     pub space: Arc<Gauge>,
-    pub log: Arc<Log>,
+    pub log: Arc<LogView>,
+    pub machine: Arc<Machine>,
     pub gossip: Arc<Gossip>,
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
@@ -42,7 +44,7 @@ impl Monitor {
 
     /// `study` is the digest of the study to tell of. The lists of all studies are left empty.
     pub fn status(&self, study: Option<Digest>) -> Status {
-        let (replica, online) = (self.log.replica.status().borrow().clone(), self.presence.online(study));
+        let (replica, online) = (self.log.raft_status().borrow().clone(), self.presence.online(study));
         let ledger = self.log.ledger();
         let study = study.and_then(|digest| ledger.studies().get(digest));
         let (round, cursor) = (study.and_then(Study::round), study.map(Study::cursor).unwrap_or_default());
@@ -97,7 +99,7 @@ impl Monitor {
     }
 
     pub fn health(&self) -> Health {
-        let (kit, replica) = (&self.kit, self.log.replica.status().borrow().clone());
+        let (kit, replica) = (&self.kit, self.log.raft_status().borrow().clone());
         let replicas = self.log.ledger().cluster_config().replicas.clone();
         let peer = |peer: &Peer| PeerHealth {
             node: peer.id,
@@ -122,7 +124,7 @@ impl Monitor {
             bytes_to_come: self.bytes_to_come(),
             certificate_not_after: kit.certificate().not_after(),
             membership_not_after: kit.membership().body.not_after,
-            cluster_key_not_after: self.log.machine.authority().cluster_membership.body.not_after,
+            cluster_key_not_after: self.machine.authority().cluster_membership.body.not_after,
             peers: self.gossip.peers.all().map(peer).collect(),
         }
     }

@@ -32,7 +32,7 @@ pub async fn run(monitor: Arc<Monitor>, listener: Option<TcpListener>) {
             wardround_net::serve_plain(listener, router).await;
         }
     };
-    tokio::join!(chronicle::follow(&monitor.log, &monitor.lifecycle, &tallies), serving);
+    tokio::join!(chronicle::follow(&monitor.log, &monitor.machine, &monitor.lifecycle, &tallies), serving);
 }
 
 type Watched = State<(Arc<Monitor>, Arc<Tallies>)>;

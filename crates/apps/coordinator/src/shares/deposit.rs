@@ -51,7 +51,7 @@ impl Shares {
             let (tables, dealers): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
             let stored = tokio::select! {
                 biased;
-                () = self.log.machine.past(round, Stage::Deal) => {
+                () = self.log.past(round, Stage::Deal) => {
                     // These deals are too late, which the log will find too.
                     dealers.into_iter().for_each(|dealer| _ = dealer.send(ShareCheck::Unchecked));
                     continue;

@@ -25,7 +25,7 @@ use wardround_protocol::{AbortReason, RoundId, SiteEvents, SiteMessage};
 
 use self::deposit::Deposits;
 pub use self::store::Store;
-use crate::log::Log;
+use crate::log::LogView;
 use crate::peers::FileLabel;
 use crate::peers::gossip::Gossip;
 use crate::signals::StudySignals;
@@ -34,20 +34,20 @@ use crate::signals::StudySignals;
 const PARALLEL_FETCHES: usize = 8;
 
 pub struct Shares {
-    log: Arc<Log>,
+    log: Arc<LogView>,
     gossip: Arc<Gossip>,
     pub store: Store,
     deposits: Deposits,
 }
 
 impl Shares {
-    pub fn open(disk: Disk, log: Arc<Log>, gossip: Arc<Gossip>) -> io::Result<Self> {
+    pub fn open(disk: Disk, log: Arc<LogView>, gossip: Arc<Gossip>) -> io::Result<Self> {
         Ok(Self { log, gossip, store: Store::open(disk)?, deposits: Deposits::default() })
     }
 
     /// Keeps this node's files in step with the ledger, with a task for each study.
     pub async fn run(self: Arc<Self>) {
-        let following = self.log.machine.signals.for_each_study(|signals| self.clone().follow(signals));
+        let following = self.log.signals().for_each_study(|signals| self.clone().follow(signals));
         tokio::join!(following, self.remove_latecomers());
     }
 
@@ -126,7 +126,7 @@ impl Shares {
     /// A file can arrive after its round has ended. If that round was its study's last, nothing else would remove it.
     /// Nor would anything remove the file of a round that this node's ledger skips, as it does by a snapshot.
     async fn remove_latecomers(&self) {
-        let (mut additions, mut progress) = (self.store.additions(), self.log.machine.cursors());
+        let (mut additions, mut progress) = (self.store.additions(), self.log.cursors());
         loop {
             tokio::select! {
                 _ = additions.changed() => {}

@@ -8,9 +8,11 @@ use tokio::time::Instant;
 use wardround_disk::Disk;
 use wardround_ledger::NodeId;
 use wardround_protocol::{SicknessCause, Timing};
+use wardround_replica::Replica;
 
 use super::rule::MARGIN;
-use crate::log::Log;
+use crate::log::LogView;
+use crate::machine::Machine;
 use crate::peers::gossip::Gossip;
 use crate::peers::vitals::{Condition, Lag};
 
@@ -41,8 +43,8 @@ impl Symptom {
 
 /// A node needs calls to work both ways with enough replicas to make a majority, and with the leader. One bad link to the
 /// leader is held against this node only if the leader gets on well with the others.
-pub fn of_links(log: &Log, gossip: &Gossip, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Symptom {
-    let (me, leader) = (log.boot_id.node, log.replica.status().borrow().leader);
+pub fn of_links(log: &LogView, gossip: &Gossip, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Symptom {
+    let (me, leader) = (log.boot_id.node, log.raft_status().borrow().leader);
     let link = |id: NodeId| {
         let theirs = peers.iter().find(|peer| peer.node == id).and_then(|peer| peer.calls.get(&me));
         let (outgoing, incoming) = (gossip.vitals.calls_to(id), theirs.copied().unwrap_or_default());
@@ -78,10 +80,10 @@ pub fn of_disk(disk: &Disk, timing: Timing) -> Symptom {
 
 impl Backlog {
     /// An entry is due once a peer has applied it. For the leader, the next entry of its own log is due as well.
-    pub fn lag(&mut self, log: &Log, peers: &[Condition]) -> Symptom {
-        let applied = log.replica.applied_entries();
-        let leads = log.replica.status().borrow().leader == Some(log.boot_id.node);
-        let own_next = leads.then(|| log.replica.logged_entries().min(applied + 1));
+    pub fn lag(&mut self, log: &LogView, replica: &Replica<Machine>, peers: &[Condition]) -> Symptom {
+        let applied = replica.applied_entries();
+        let leads = log.raft_status().borrow().leader == Some(log.boot_id.node);
+        let own_next = leads.then(|| replica.logged_entries().min(applied + 1));
         let wanted = peers.iter().map(|peer| peer.applied_entries).chain(own_next).max().unwrap_or(0);
         self.due = self.due.filter(|&(entries, _)| applied < entries).or(Some((wanted, Instant::now())));
         self.due.take_if(|_| applied >= wanted);

@@ -18,13 +18,15 @@ use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 use wardround_disk::Disk;
 use wardround_protocol::{Sickness, SicknessCause};
+use wardround_replica::Replica;
 
 use self::lags::{Backlog, Symptom};
 use self::rule::{Comparison, Judge};
 use self::threads::ThreadProbe;
 use crate::lead::validate::Validator;
 use crate::lifecycle::Lifecycle;
-use crate::log::Log;
+use crate::log::LogView;
+use crate::machine::Machine;
 use crate::peers::gossip::Gossip;
 use crate::peers::vitals::Condition;
 use crate::upkeep::leave;
@@ -32,7 +34,8 @@ use crate::upkeep::leave;
 /// The task that examines this node several times a second.
 pub struct Watchdog {
     pub disk: Disk,
-    pub log: Arc<Log>,
+    pub log: Arc<LogView>,
+    pub replica: Replica<Machine>,
     pub gossip: Arc<Gossip>,
     pub lifecycle: Arc<Lifecycle>,
     pub validator: Arc<Validator>,
@@ -53,7 +56,7 @@ impl Watchdog {
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
             let others = [
                 lags::of_disk(&self.disk, timing),
-                backlog.lag(&self.log, &peers),
+                backlog.lag(&self.log, &self.replica, &peers),
                 threads.lag(timing),
                 Symptom::new(
                     self.validator.lag(),
@@ -89,7 +92,7 @@ impl Watchdog {
                     .all()
                     .map(|peer| (peer.id, self.gossip.vitals.calls_to(peer.id)))
                     .collect(),
-                applied_entries: self.log.replica.applied_entries(),
+                applied_entries: self.replica.applied_entries(),
             };
             own.majority_lag = rule::majority_lag(&replicas, peers.iter().chain([&own]));
             self.gossip.vitals.set_own(own);
@@ -104,12 +107,12 @@ impl Watchdog {
         match (before, &now) {
             (None, Some(sickness)) => {
                 warn!("{sickness}; see NodeSick in docs/runbook.md");
-                leave::hand_over(&self.log, &self.gossip).await;
+                leave::hand_over(&self.log, &self.replica, &self.gossip).await;
             }
             (Some(sickness), None) => info!("node {} is back at work", sickness.node),
             _ => {}
         }
-        self.log.replica.allow_leading_for(if now.is_some() {
+        self.replica.allow_leading_for(if now.is_some() {
             Duration::ZERO
         } else {
             self.log.timing.silence()

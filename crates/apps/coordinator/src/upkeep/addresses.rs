@@ -14,14 +14,14 @@ use wardround_net::blocking;
 use wardround_protocol::ClusterConfig;
 
 use crate::lifecycle::Lifecycle;
-use crate::log::Log;
+use crate::log::LogView;
 use crate::peers::Peers;
 use crate::peers::gossip::Gossip;
 
 /// The task that follows the cluster configuration.
 pub struct Addresses {
     pub kit: Kit,
-    pub log: Arc<Log>,
+    pub log: Arc<LogView>,
     pub lifecycle: Arc<Lifecycle>,
     pub peers: Peers,
     pub gossip: Arc<Gossip>,
@@ -39,7 +39,7 @@ impl Addresses {
     }
 
     async fn ask_peers(&self) {
-        let mut status = self.log.replica.status();
+        let mut status = self.log.raft_status();
         while status.wait_for(|status| !status.in_touch).await.is_ok() {
             let mut asking: FuturesUnordered<_> =
                 self.peers.all().map(|peer| peer.cluster_config()).collect();

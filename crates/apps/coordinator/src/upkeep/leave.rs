@@ -4,21 +4,29 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
+use wardround_replica::Replica;
 
 use crate::intake::replication::BatchReplication;
 use crate::lifecycle::Lifecycle;
-use crate::log::Log;
+use crate::log::LogView;
+use crate::machine::Machine;
 use crate::peers::gossip::Gossip;
 
 /// Below the 30 s that container platforms allow before they kill.
 const TIMEOUT: Duration = Duration::from_secs(25);
 
 /// Sends clients elsewhere, and returns once the others lead and have copied this node's batches.
-pub async fn gracefully(log: &Log, gossip: &Gossip, replication: &BatchReplication, lifecycle: &Lifecycle) {
+pub async fn gracefully(
+    log: &LogView,
+    replica: &Replica<Machine>,
+    gossip: &Gossip,
+    replication: &BatchReplication,
+    lifecycle: &Lifecycle,
+) {
     info!("node {} is stopping", log.boot_id.node);
     lifecycle.set_leaving();
     let unburden = async {
-        while log.in_touch() && (hand_over(log, gossip).await || !replication.batches_are_safe()) {
+        while log.in_touch() && (hand_over(log, replica, gossip).await || !replication.batches_are_safe()) {
             sleep(log.timing.retry_pause()).await;
         }
     };
@@ -28,9 +36,9 @@ pub async fn gracefully(log: &Log, gossip: &Gossip, replication: &BatchReplicati
 }
 
 /// Ends the service of a node that was removed. It still tells callers where the others are.
-pub async fn retire(log: &Log, lifecycle: &Lifecycle) {
+pub async fn retire(log: &LogView, replica: &Replica<Machine>, lifecycle: &Lifecycle) {
     lifecycle.set_leaving();
-    log.replica.shutdown().await;
+    replica.shutdown().await;
     warn!(
         "node {} was removed from the cluster, and only gives out the others' addresses; stop it once every site \
          has been online since, destroy its kit and its data, and rotate the cluster key",
@@ -39,13 +47,13 @@ pub async fn retire(log: &Log, lifecycle: &Lifecycle) {
 }
 
 /// If this node leads, has a ready replica take over. Returns whether it tried.
-pub async fn hand_over(log: &Log, gossip: &Gossip) -> bool {
-    let mut status = log.replica.status();
+pub async fn hand_over(log: &LogView, replica: &Replica<Machine>, gossip: &Gossip) -> bool {
+    let mut status = log.raft_status();
     if status.borrow().leader != Some(log.boot_id.node) {
         return false;
     }
     let heirs = gossip.statuses().iter().filter(|peer| peer.ready).map(|peer| peer.id).collect();
-    if let Err(trouble) = log.replica.hand_over(&heirs).await {
+    if let Err(trouble) = replica.hand_over(&heirs).await {
         debug!("cannot hand over: {trouble}");
         return false;
     }

@@ -13,7 +13,7 @@ use wardround_protocol::{ClusterConfig, Timing, route};
 use crate::log::Log;
 
 pub async fn run(log: &Log, kit: &Kit) {
-    let mut cluster_configs = log.machine.cluster_configs();
+    let mut cluster_configs = log.cluster_configs();
     while let Ok(cluster_config) =
         cluster_configs.wait_for(|cluster_config| !cluster_config.moves.is_empty()).await.map(|it| it.clone())
     {

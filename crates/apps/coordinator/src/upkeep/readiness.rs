@@ -6,12 +6,12 @@ use tracing::info;
 
 use crate::intake::replication::BatchReplication;
 use crate::lifecycle::Lifecycle;
-use crate::log::Log;
+use crate::log::LogView;
 use crate::peers::gossip::Gossip;
 use crate::shares::Shares;
 
 pub async fn settle(
-    log: Arc<Log>,
+    log: Arc<LogView>,
     gossip: Arc<Gossip>,
     replication: BatchReplication,
     shares: Arc<Shares>,
@@ -25,13 +25,13 @@ pub async fn settle(
     std::future::pending().await
 }
 
-fn votes_if_it_should(log: &Log) -> bool {
-    !log.keeps_versions() || log.replica.status().borrow().may_vote
+fn votes_if_it_should(log: &LogView) -> bool {
+    !log.keeps_versions() || log.raft_status().borrow().may_vote
 }
 
 /// Whether this node hears enough replicas for a majority. Before the first reports come in, this node would think that
 /// it is the only one to hold batches.
-fn hears_a_majority(log: &Log, gossip: &Gossip) -> bool {
+fn hears_a_majority(log: &LogView, gossip: &Gossip) -> bool {
     let heard = gossip.statuses().iter().map(|peer| peer.id).collect();
-    log.replica.status().borrow().members.make_a_majority(log.boot_id.node, &heard)
+    log.raft_status().borrow().members.make_a_majority(log.boot_id.node, &heard)
 }

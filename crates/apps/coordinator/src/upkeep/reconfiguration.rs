@@ -12,6 +12,7 @@ use tracing::info;
 use wardround_identity::{Digest, Kit};
 use wardround_ledger::{Command, NodeId};
 use wardround_protocol::ClusterConfig;
+use wardround_replica::Replica;
 use wardround_replica::Unavailable;
 
 use super::report::Reporter;
@@ -19,6 +20,7 @@ use super::{leave, moves};
 use crate::files::Files;
 use crate::intake::replication::BatchReplication;
 use crate::log::Log;
+use crate::machine::Machine;
 use crate::peers::FileList;
 use crate::peers::gossip::Gossip;
 
@@ -26,6 +28,7 @@ use crate::peers::gossip::Gossip;
 pub struct Reconfiguration {
     pub kit: Kit,
     pub log: Arc<Log>,
+    pub replica: Replica<Machine>,
     pub gossip: Arc<Gossip>,
     pub files: Files,
     pub replication: BatchReplication,
@@ -44,16 +47,16 @@ impl Reconfiguration {
                 stepped = self.step(term, &cluster_config) => if let Err(trouble) = stepped {
                     info!("the change of nodes is held up: {trouble}");
                 },
-                () = self.log.machine.past_revision(cluster_config.revision) => continue,
+                () = self.log.past_revision(cluster_config.revision) => continue,
             }
             sleep(self.log.timing.report_interval()).await;
         }
     }
 
     async fn step(&self, term: u64, cluster_config: &ClusterConfig) -> Result<(), Unavailable> {
-        self.log.replica.set_nodes(term, cluster_config.nodes()).await?;
+        self.replica.set_nodes(term, cluster_config.nodes()).await?;
         if cluster_config.change.is_none() && cluster_config.revoking.is_empty() {
-            self.log.machine.past_revision(cluster_config.revision).await;
+            self.log.past_revision(cluster_config.revision).await;
             return Ok(());
         }
         if !cluster_config.is_changing_over() {
@@ -61,12 +64,12 @@ impl Reconfiguration {
                 sleep(self.log.timing.report_interval()).await;
             }
         } else if cluster_config.leaver() == Some(self.log.boot_id.node) {
-            leave::hand_over(&self.log, &self.gossip).await;
+            leave::hand_over(&self.log, &self.replica, &self.gossip).await;
             return Ok(());
         } else {
             if cluster_config.next_replicas() != cluster_config.replicas {
                 self.until_stocked(cluster_config).await;
-                self.log.replica.set_voters(term, cluster_config.next_replicas()).await?;
+                self.replica.set_voters(term, cluster_config.next_replicas()).await?;
             }
             self.replication.until_safe_and(|| true).await;
         }
@@ -114,7 +117,7 @@ impl Reconfiguration {
         let is_asked = |id| cluster_config.may_vote(id) && !cluster_config.is_unwanted(id);
         let peers = self.gossip.live_peers().filter(|peer| is_asked(peer.id));
         let lists = join_all(peers.map(|peer| async { Some((peer.id, peer.files().await.ok()?)) })).await;
-        let own = self.files.list(self.log.replica.status().borrow().may_vote);
+        let own = self.files.list(self.log.raft_status().borrow().may_vote);
         lists.into_iter().flatten().chain([(self.log.boot_id.node, own)]).collect()
     }
 }

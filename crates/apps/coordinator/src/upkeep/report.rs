@@ -11,7 +11,7 @@ use wardround_protocol::release::{RELEASE, formats};
 use super::space::Gauge;
 use crate::intake::Intake;
 use crate::lifecycle::Lifecycle;
-use crate::log::Log;
+use crate::log::LogView;
 use crate::peers::Report;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
@@ -19,7 +19,7 @@ use crate::presence::Presence;
 /// Gathers the figures from the parts that know them.
 pub struct Reporter {
     pub kit: Kit,
-    pub log: Arc<Log>,
+    pub log: Arc<LogView>,
     pub gossip: Arc<Gossip>,
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
@@ -39,7 +39,7 @@ impl Reporter {
             uploads: self.intake.staging.whole_hashes(),
             standby_copies: self.intake.staging.copies.lengths(),
             status: self.status(),
-            may_vote: self.log.replica.status().borrow().may_vote,
+            may_vote: self.log.raft_status().borrow().may_vote,
             condition: self.gossip.vitals.own(),
             round_trip: self.kit.round_trip,
             #[expect(

@@ -9,7 +9,7 @@ use tracing::warn;
 use wardround_disk::Disk;
 use wardround_net::blocking;
 
-use crate::log::Log;
+use crate::log::LogView;
 
 /// The least free space that a node wants for its logs, which grow whatever the model's size.
 const LEAST_FREE_BYTES: u64 = 1 << 30;
@@ -19,7 +19,7 @@ const REMINDER: Duration = Duration::from_secs(3600);
 /// Measures the room that is left on this node's disk.
 pub struct Gauge {
     disk: Disk,
-    log: Arc<Log>,
+    log: Arc<LogView>,
     warn_below_versions: u64,
     /// The free space as of the last check. Asking each time would let a network volume that hangs stop every report
     /// and health check.
@@ -34,7 +34,7 @@ pub struct Space {
 }
 
 impl Gauge {
-    pub fn new(disk: Disk, log: Arc<Log>, warn_below_versions: u64) -> Self {
+    pub fn new(disk: Disk, log: Arc<LogView>, warn_below_versions: u64) -> Self {
         Self { free_bytes: Mutex::new(disk.free_bytes().ok()), disk, log, warn_below_versions }
     }
 

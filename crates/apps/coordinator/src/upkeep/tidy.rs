@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use wardround_ledger::{Cursors, Ledger};
 use wardround_protocol::Stage;
+use wardround_replica::Replica;
 
 use crate::files::Files;
 use crate::intake::Intake;
-use crate::log::Log;
+use crate::log::LogView;
+use crate::machine::Machine;
 
 /// Erases a round's uploads when they can no longer count, and its shares when it ends.
-pub async fn run(log: Arc<Log>, intake: Arc<Intake>, files: Files) {
-    let mut cursors = log.machine.cursors();
+pub async fn run(log: Arc<LogView>, replica: Replica<Machine>, intake: Arc<Intake>, files: Files) {
+    let mut cursors = log.cursors();
     let mut before = Cursors::default();
     while cursors.changed().await.is_ok() {
         let now = cursors.borrow_and_update().clone();
@@ -24,7 +26,7 @@ pub async fn run(log: Arc<Log>, intake: Arc<Intake>, files: Files) {
         // A whole round may have passed between two looks, so any other round or an end calls for compaction.
         let rounds = |cursors: &Cursors| Vec::from_iter(cursors.open_rounds().map(|(round, _)| round));
         if now.open_rounds().next().is_none() || rounds(&now) != rounds(&before) {
-            log.replica.compact();
+            replica.compact();
         }
         before = now;
     }

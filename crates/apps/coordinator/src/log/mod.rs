@@ -1,63 +1,37 @@
-//! The replicated log, as the parts of a node use it: to read the ledger, and to propose commands to it.
+//! The replicated log, as the parts of a node use it.
+//!
+//! A part holds the least that it needs. A [`LogView`] reads the ledger, and a [`Log`] can also propose commands. Neither
+//! gives access to Raft or to the audit log, so the few parts that steer Raft hold the `Replica` too, and those that read
+//! or sign audit lines hold the `Machine`.
 
+mod view;
+
+use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, bail};
-use parking_lot::RwLockReadGuard;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use wardround_identity::{Clock, Kit, Role, Time};
-use wardround_ledger::{BootId, Command, Entry, Ledger, Outcome};
+use tokio::time::{Instant, sleep, timeout_at};
+use wardround_identity::{Kit, Role};
+use wardround_ledger::{Command, Entry, Outcome};
 use wardround_protocol::Timing;
-use wardround_replica::{Replica, Timers, Unavailable};
+use wardround_replica::{Timers, Unavailable};
 
-use crate::machine::Machine;
+pub use self::view::LogView;
 
-pub struct Log {
-    /// This node's id, and the random number that tells this start of it from all others.
-    pub boot_id: BootId,
-    pub clock: Clock,
-    pub machine: Arc<Machine>,
-    pub replica: Replica<Machine>,
-    pub timing: Timing,
+/// A [`LogView`] whose holder may also propose commands, and ask the leader whether the view is current.
+pub struct Log(Arc<LogView>);
+
+impl Deref for Log {
+    type Target = LogView;
+
+    fn deref(&self) -> &LogView {
+        &self.0
+    }
 }
 
 impl Log {
-    /// This node's copy of the ledger, which may lag. Never hold it across an `await`.
-    pub fn ledger(&self) -> RwLockReadGuard<'_, Ledger> {
-        self.machine.ledger()
-    }
-
-    /// The cluster's agreed time. A node never judges or dates anything by its own clock, which may be wrong.
-    pub fn now(&self) -> Time {
-        self.clock.now()
-    }
-
-    /// Whether this node keeps every version, as a replica does, or only the newest.
-    pub fn keeps_versions(&self) -> bool {
-        self.ledger().cluster_config().keeps_versions(self.boot_id.node)
-    }
-
-    /// Whether the log counts this boot's promises to keep bytes.
-    pub fn has_joined(&self) -> bool {
-        self.ledger().boot_id_of(self.boot_id.node) == Some(self.boot_id)
-    }
-
-    pub fn in_touch(&self) -> bool {
-        self.replica.status().borrow().in_touch
-    }
-
-    /// Resolves once this node has been out of touch for longer than an election takes.
-    pub async fn cut_off(&self) {
-        let mut status = self.replica.status();
-        while status.wait_for(|status| !status.in_touch).await.is_ok()
-            && self.is_in_touch_within(self.timing.election()).await
-        {}
-    }
-
-    pub async fn is_in_touch_within(&self, limit: Duration) -> bool {
-        let mut status = self.replica.status();
-        timeout(limit, status.wait_for(|status| status.in_touch)).await.is_ok_and(|status| status.is_ok())
+    pub fn new(view: Arc<LogView>) -> Self {
+        Self(view)
     }
 
     /// Rides out an election. An error is no verdict: the command may yet take effect.
@@ -80,6 +54,11 @@ impl Log {
     /// Returns once this node's ledger has all that was committed before the call.
     pub async fn barrier(&self) -> Result<(), Unavailable> {
         self.through_election(|| self.replica.barrier()).await
+    }
+
+    /// Like [`Self::barrier`], but fails at once during an election.
+    pub async fn try_barrier(&self) -> Result<(), Unavailable> {
+        self.replica.barrier().await
     }
 
     /// Repeats `attempt` for as long as an election takes, counted from its first failure.
