@@ -6,7 +6,10 @@
 extern crate anstream;
 
 mod commands;
+mod confinement;
+mod plain_words;
 mod session;
+mod state_folders;
 
 use std::process::ExitCode;
 

@@ -37,7 +37,7 @@ fn the_help_and_the_guide_say_of_each_setting_whether_it_may_be_amended() {
                 expected_training_s = 60\nmax_abs_update = 1.0";
     let settings = toml::from_str::<StudyFile>(file).unwrap().operator_settings().unwrap();
     let settings = serde_json::to_value(settings).unwrap();
-    const COMMAND: &str = "crates/apps/wardround/src/commands/study.rs";
+    const COMMAND: &str = "crates/apps/wardround/src/commands/study/mod.rs";
     const GUIDE: &str = "docs/guides/data-scientist.md";
     let (command, guide) = (read(COMMAND), read(GUIDE));
     let help = between(&command, "/// Change the settings of later rounds", "Amend {");

@@ -1,18 +1,12 @@
-//! Starts a trainer under confinement, by way of the hidden command `wardround confine`.
+//! `wardround confine`, which only an agent runs: it confines itself, and becomes the trainer.
 
-use std::collections::BTreeSet;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::process::{self, Command, Stdio};
-use std::{env, fmt};
+use std::path::PathBuf;
+use std::process::Command;
 
-use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{Access, access};
-use wardround_site::policy::{Demand, Policy, TrainerRules};
+use anyhow::{Context, Result};
 use wardround_trainer::{Confinement, Method};
-
-use super::state_folders;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,13 +23,6 @@ pub struct Args {
     command: Vec<OsString>,
 }
 
-/// The confinement that a hospital's policy and this system allow.
-pub struct Plan {
-    pub confinement: Confinement,
-    /// Why the better methods cannot be used.
-    obstacles: Vec<String>,
-}
-
 /// Call it before any thread starts.
 pub fn run(Args { namespace, landlock, hide, no_network, command }: Args) -> Result<()> {
     let method = namespace.then_some(Method::Namespace).or(landlock.then_some(Method::Landlock));
@@ -43,130 +30,4 @@ pub fn run(Args { namespace, landlock, hide, no_network, command }: Args) -> Res
     let Some((program, args)) = command.split_first() else { return Ok(()) };
     Err(Command::new(program).args(args).exec())
         .with_context(|| format!("cannot run `{}`", program.display()))
-}
-
-impl Plan {
-    /// Hides the kit, this state folder, those of the kit's other agents, and whatever else the policy names.
-    pub fn new(rules: &TrainerRules, kit: &Path, state: Option<&Path>) -> Result<Self> {
-        let confinement = Confinement { denies_network: !rules.network, ..Confinement::default() };
-        if let Some(obstacle) = confinement.denies_network.then(|| obstacle_to(&confinement)).flatten() {
-            bail!("the hospital's policy denies the trainer the network, and this system cannot: {obstacle}");
-        }
-        let mut plan = Self { confinement, obstacles: Vec::new() };
-        if rules.confinement == Demand::Off {
-            return Ok(plan);
-        }
-        let hidden = folders_to_hide(rules, kit, state)?;
-        for (method, name) in [(Method::Namespace, "namespaces"), (Method::Landlock, "Landlock")] {
-            let confinement =
-                Confinement { method: Some(method), hidden: hidden.clone(), ..plan.confinement };
-            match obstacle_to(&confinement) {
-                None => return Ok(Self { confinement, ..plan }),
-                Some(obstacle) => plan.obstacles.push(format!("{name}: {obstacle}")),
-            }
-        }
-        ensure!(
-            rules.confinement != Demand::Required,
-            "the hospital's policy requires confinement, but {plan}"
-        );
-        Ok(plan)
-    }
-
-    /// The command that runs `trainer` under this confinement.
-    pub fn command(&self, trainer: &[OsString]) -> Result<Vec<OsString>> {
-        // A later failure would look like a crash of the trainer, which is tried again for ever.
-        if let Some(program) = trainer.first().filter(|program| !can_run(program)) {
-            bail!(
-                "cannot run `{}`: there is no such program; check the command after `--`",
-                program.display()
-            );
-        }
-        Ok([words_for(&self.confinement), trainer.to_vec()].concat())
-    }
-}
-
-impl fmt::Display for Plan {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let obstacles = self.obstacles.join("; ");
-        match self.confinement.method {
-            Some(Method::Namespace) => write!(f, "the trainer cannot see the kit or the state folder"),
-            Some(Method::Landlock) => write!(
-                f,
-                "Landlock keeps the trainer out of the kit and the state folder. It also cannot make files directly in \
-                 a folder above them, since this system allows nothing better ({obstacles})"
-            ),
-            None if obstacles.is_empty() => {
-                write!(
-                    f,
-                    "the trainer CAN READ the agent's keys, since {} turns confinement off",
-                    Policy::FILE
-                )
-            }
-            None => write!(
-                f,
-                "the trainer CAN READ the agent's keys, since this kernel cannot confine it ({obstacles})"
-            ),
-        }?;
-        f.write_str(if self.confinement.denies_network {
-            ". It has no network"
-        } else {
-            ". It may use the network"
-        })
-    }
-}
-
-fn folders_to_hide(rules: &TrainerRules, kit: &Path, state: Option<&Path>) -> Result<Vec<PathBuf>> {
-    let others = state_folders::in_kit(kit)?.into_iter().map(|known| known.folder);
-    let states = others.filter(|folder| wardround_site::is_state_folder(folder));
-    let states = states.chain(state.filter(|state| state.exists()).map(PathBuf::from));
-    let named = rules.hide.iter().map(|folder| kit.join(folder));
-    let (mut hidden, here) = (BTreeSet::new(), env::current_dir()?);
-    for folder in states.chain(named).chain([kit.into()]) {
-        let real = folder.canonicalize().ok().filter(|real| real.is_dir());
-        let real = real
-            .with_context(|| format!("cannot hide {} from the trainer: it is no folder", folder.display()))?;
-        ensure!(
-            !here.starts_with(&real),
-            "the trainer would run in {}, which is hidden from it; start in another folder",
-            real.display()
-        );
-        hidden.insert(real);
-    }
-    Ok(hidden.into_iter().collect())
-}
-
-/// Tries the confinement in a process of its own, since a system may allow the first steps and refuse a later one.
-fn obstacle_to(confinement: &Confinement) -> Option<String> {
-    let words = words_for(confinement);
-    let mut trial = Command::new(&words[0]);
-    match trial.args(&words[1..]).env_remove("WARDROUND_LOG_FORMAT").stdin(Stdio::null()).output() {
-        Ok(output) if output.status.success() => None,
-        Ok(output) if output.stderr.is_empty() => Some(output.status.to_string()),
-        Ok(output) => {
-            Some(String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: ").into())
-        }
-        Err(error) => Some(error.to_string()),
-    }
-}
-
-fn words_for(Confinement { method, hidden, denies_network }: &Confinement) -> Vec<OsString> {
-    // This names the running program even if its file has been replaced, by an upgrade or by the trainer.
-    let mut words = vec![format!("/proc/{}/exe", process::id()).into(), "confine".into()];
-    words.extend(method.map(|method| match method {
-        Method::Namespace => "--namespace".into(),
-        Method::Landlock => "--landlock".into(),
-    }));
-    words.extend(hidden.iter().flat_map(|folder| ["--hide".into(), folder.into()]));
-    words.extend(denies_network.then(|| "--no-network".into()));
-    words.push("--".into());
-    words
-}
-
-fn can_run(program: &OsStr) -> bool {
-    let is_program = |path: PathBuf| path.is_file() && access(&path, Access::EXEC_OK).is_ok();
-    if program.as_encoded_bytes().contains(&b'/') {
-        return is_program(program.into());
-    }
-    env::var_os("PATH")
-        .is_none_or(|path| env::split_paths(&path).any(|folder| is_program(folder.join(program))))
 }

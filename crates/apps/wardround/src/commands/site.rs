@@ -13,8 +13,8 @@ use wardround_site::policy::Policy;
 use wardround_site::{Agent, Stopped};
 use wardround_trainer::{ChildTrainer, Timeouts};
 
-use super::confine::Plan;
-use super::state_folders::{self, StateFolder};
+use crate::confinement::Plan;
+use crate::state_folders::{self, StateFolder};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -20,7 +20,7 @@ use wardround_protocol::Charter;
 use wardround_site::policy::{Policy, TrainerRules};
 use wardround_trainer::Method;
 
-use crate::commands::confine::Plan;
+use crate::confinement::Plan;
 
 /// One agent for each of a study's sites. Dropping this kills them and their trainers.
 pub struct Sites {

@@ -6,7 +6,7 @@ use wardround_site::policy::Policy;
 use wardround_trainer::Method;
 
 use super::Finding;
-use crate::commands::confine::Plan;
+use crate::confinement::Plan;
 
 /// Also returns how the agent would confine its trainer, unless it would not start.
 pub fn check(kit: &Path, state: Option<&Path>) -> (Vec<Finding>, Option<Plan>) {

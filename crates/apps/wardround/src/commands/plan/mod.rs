@@ -14,7 +14,7 @@ use wardround_protocol::{DEFAULT_INCLUSION, MAX_COLLUDERS, MAX_INVITED, usual_co
 
 use self::forecast::Forecast;
 use self::noise::{NoiseArgs, NoisePlan};
-use crate::commands::weight_cap::{HeaviestSite, TypicalSite};
+use crate::plain_words::weight_cap::{HeaviestSite, TypicalSite};
 
 #[derive(Clone, clap::Args)]
 pub struct Args {

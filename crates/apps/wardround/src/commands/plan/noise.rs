@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use wardround_protocol::privacy::{BadPrivacy, Privacy, Request, Rho, StudySize, Unit};
 
-use crate::commands::privacy_words::LEAST_SITES_FOR_HOSPITAL_UNIT;
+use crate::plain_words::privacy::LEAST_SITES_FOR_HOSPITAL_UNIT;
 
 #[derive(Clone, clap::Args)]
 pub struct NoiseArgs {

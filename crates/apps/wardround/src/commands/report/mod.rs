@@ -18,8 +18,9 @@ use wardround_site::policy::Policy;
 
 use self::account::Study;
 use self::audit_log::AuditCheck;
-use super::{budget, state_folders};
+use super::budget;
 use crate::session::Session;
+use crate::state_folders;
 
 #[derive(clap::Args)]
 #[command(after_help = "It exits 1 if a receipt or the audit log does not verify.")]

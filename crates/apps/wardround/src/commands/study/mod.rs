@@ -1,19 +1,20 @@
 //! `wardround study`: signs, starts, lists and steers studies.
 
+mod series;
+mod sign;
+
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use serde_json::json;
-use wardround_identity::{Name, Root, Signed, Time};
+use wardround_identity::{Name, Signed};
 use wardround_program::files;
 use wardround_program::output::{self, Output};
-use wardround_protocol::{
-    Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, Series, Status, Steering, StudyFile,
-};
-use wardround_secagg::encoding::ClipNorm;
+use wardround_protocol::{Charter, Definition, NewStudy, Operation, Restoration, Status, Steering};
 
-use crate::commands::weight_cap::TypicalSite;
-use crate::commands::{approve, privacy_words, status};
+use self::series::Run;
+use crate::commands::status;
+use crate::plain_words::weight_cap::TypicalSite;
 use crate::session::{Session, StudySession};
 
 #[derive(clap::Subcommand)]
@@ -76,7 +77,7 @@ pub enum Command {
     /// The study then takes a second step from the same model, and both steps are published. Their difference can be
     /// one hospital's update, if the operator shortens the time box or revokes sites in between. Sign only if you know
     /// why the restore is needed and trust the operator with that. Pause the study first.
-    SignRestore(RestoreArgs),
+    SignRestore(sign::RestoreArgs),
     /// Go on from an earlier version's model, which becomes a new version
     Restore {
         /// Made by `wardround study sign-restore`
@@ -96,7 +97,7 @@ pub enum Command {
     /// online sites avoids that, the study waits, and goes on by itself when the missing sites return. If they will not,
     /// a waiver lets it go on at the cost of those sites' privacy in this one step. `wardround status` says which sites
     /// to name. Ask their hospitals first.
-    SignWaiver(WaiverArgs),
+    SignWaiver(sign::WaiverArgs),
     /// Let a round be retried although that could expose the sites that the root's waiver names
     AllowRetry {
         /// Made by `wardround study sign-waiver`
@@ -108,62 +109,10 @@ pub enum Command {
     SpotCheck(StudySession),
 }
 
-/// Picks one run of a series.
-#[derive(clap::Args, Clone, Copy)]
-pub struct Run {
-    /// Which run, from 1, if the study file has `runs`
-    #[arg(long, value_name = "N")]
-    run: Option<u32>,
-}
-
-#[derive(clap::Args)]
-pub struct RestoreArgs {
-    /// The study's charter, made by `wardround study sign`
-    charter: PathBuf,
-    #[command(flatten)]
-    run: Run,
-    /// The version whose model the study is to go on from
-    #[arg(long, value_name = "N")]
-    from_version: u64,
-    /// The study's newest version. The permission is void once there is a newer one
-    #[arg(long, value_name = "N")]
-    at_version: u64,
-    /// The folder made by `wardround alliance create`
-    #[arg(long, value_name = "DIR")]
-    root: PathBuf,
-    /// The signed permission
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
-}
-
-#[derive(clap::Args)]
-pub struct WaiverArgs {
-    /// The study's charter, made by `wardround study sign`
-    charter: PathBuf,
-    #[command(flatten)]
-    run: Run,
-    /// The study's newest version. If that restored an earlier one, the waiver also covers the steps that are repeated
-    #[arg(long, value_name = "N")]
-    at_version: u64,
-    /// A site whose update may be exposed; repeat it for each
-    #[arg(long = "site", value_name = "NAME", required_unless_present = "after_backup")]
-    sites: Vec<Name>,
-    /// Let a cluster that was restored from a backup go on, although it cannot know which sums were opened since.
-    /// `wardround status` gives the number, which names that one restore
-    #[arg(long, value_name = "NUMBER")]
-    after_backup: Option<u64>,
-    /// The folder made by `wardround alliance create`
-    #[arg(long, value_name = "DIR")]
-    root: PathBuf,
-    /// The signed waiver
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
-}
-
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let (session, act, done) = match command {
         Command::Sign { study, root, out, typical_site } => {
-            return sign(&study, &root, &out, typical_site, output);
+            return sign::charter(&study, &root, &out, typical_site, output);
         }
         Command::List(session) => return list(&session, output).await,
         Command::Start { study, run, charter, session } => {
@@ -175,7 +124,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Resume(session) => (session, Steering::Resume, "The study goes on."),
         Command::Stop(session) => (session, Steering::Stop, "The study has ended."),
         Command::Amend { study, run, session } => return amend(&study, run, &session, output).await,
-        Command::SignRestore(args) => return sign_restore(args, output),
+        Command::SignRestore(args) => return sign::restore(args, output),
         Command::Restore { restoration, session } => return restore(&restoration, &session, output).await,
         Command::AbortRound { round, session } => {
             (session, Steering::AbortRound { round }, "That round is over.")
@@ -183,7 +132,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::SpotCheck(session) => {
             (session, Steering::SpotCheck, "The next saved round will be checked.")
         }
-        Command::SignWaiver(args) => return sign_waiver(args, output),
+        Command::SignWaiver(args) => return sign::waiver(args, output),
         Command::AllowRetry { waiver, session } => {
             let waiver = files::read_json(&waiver, "a waiver from `wardround study sign-waiver`")?;
             (session, Steering::AllowRetry(waiver), "The waiver is in force, and in the audit log.")
@@ -191,34 +140,6 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     };
     session.steer(act).await?;
     output.print(json!({ "done": true }), done)
-}
-
-impl Run {
-    fn charter(self, path: &Path) -> Result<Signed<Charter>> {
-        let Signed::<Charter> { body, signature } =
-            files::read_json(path, "a charter from `wardround study sign`")?;
-        let body = match (&body.series, self.run) {
-            (None, None) => Some(body),
-            (None, Some(_)) => bail!("{} is for one study, and no series; leave out --run", path.display()),
-            (Some(_), run) => run.and_then(|run| body.of_run(run)),
-        };
-        let body = body.with_context(|| {
-            format!("{} is for a series; choose one of its runs with --run N", path.display())
-        })?;
-        Ok(Signed { body, signature })
-    }
-
-    fn file(self, path: &Path) -> Result<StudyFile> {
-        let file = StudyFile::load(path)?;
-        match (file.runs, self.run) {
-            (None, None) => Ok(file),
-            (Some(runs), Some(run)) if (1..=runs).contains(&run) => Ok(file.of_run(run)?),
-            (Some(runs), _) => {
-                bail!("{} is a series; choose a run from 1 to {runs} with --run N", path.display())
-            }
-            (None, Some(_)) => bail!("{} has no `runs`; leave out --run", path.display()),
-        }
-    }
 }
 
 async fn list(session: &Session, output: Output) -> Result<()> {
@@ -238,67 +159,6 @@ async fn list(session: &Session, output: Output) -> Result<()> {
             &format!("\n{:<width$}  {version:<14}  {online:<14}  {}", name(status), status::activity(status));
     }
     output.print(&studies, text)
-}
-
-fn sign(study: &Path, root: &Path, out: &Path, typical_site: TypicalSite, output: Output) -> Result<()> {
-    let charter = Root::load(root)?.sign(StudyFile::load(study)?.define(Time::now())?.charter);
-    files::write_json(out, &charter)?;
-    let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
-    heaviest.warn_if_it_carries_most();
-    if charter.body.series.as_ref().is_some_and(Series::repeats_a_model) {
-        eprintln!(
-            "warning: some runs start from the same model. The difference of their first steps can be the update of a \
-             hospital that was in only one of them. Unless the alliance accepts that, give each run its own random \
-             weights, with `{{run}}` in the model's file name, and sign again."
-        );
-    }
-    if matches!(charter.body.limits.clip_norm, ClipNorm::Median { ceiling: f32::MAX, .. }) {
-        eprintln!(
-            "warning: clip_norm = \"median\" has no ceiling. Sites cannot check the median that they are told, so a \
-             coordinator that lies can have nobody clipped. To prevent that, add clip_norm_range = [0, CEILING], with \
-             about four times the `clip_norm` that the audit log of a trial gives for its first version."
-        );
-    }
-    privacy_words::warn_if_unsuitable(&charter.body);
-    let (terms, share, out) = (approve::in_plain_words(&charter.body), heaviest.describe(), out.display());
-    let text = format!(
-        "{terms}\n- One hospital has {share}.\n\n\
-         Give {out} to the operator for `study start`, and to each hospital for `approve`."
-    );
-    output.print(&charter.body, text)
-}
-
-fn sign_restore(args: RestoreArgs, output: Output) -> Result<()> {
-    let RestoreArgs { charter, run, from_version, at_version, root, out } = args;
-    ensure!(from_version <= at_version, "--from-version must not be later than --at-version");
-    let charter = run.charter(&charter)?;
-    let (study, version) = (charter.body.digest(), at_version.saturating_add(1));
-    let restoration = Root::load(&root)?.sign(Restoration { study, from_version, version });
-    files::write_json(&out, &restoration)?;
-    let (name, out) = (&charter.body.name, out.display());
-    let text = format!(
-        "Signed one restore of {name}: version {version} is to be the model of version {from_version}.\n\n\
-         What you risk: the hospitals will train again on models that they have trained on before, and anyone who can \
-         read versions can subtract the two results. An operator who shortens the time box or revokes sites in between \
-         can make that difference one hospital's update, almost exactly. Afterwards, have the auditor look for \
-         `amended` and `revoked` lines on both sides of the restore.\n\n\
-         If you accept that, give {out} to the operator for `study restore`. If not, delete it."
-    );
-    output.print(&restoration.body, text)
-}
-
-fn sign_waiver(args: WaiverArgs, output: Output) -> Result<()> {
-    let WaiverArgs { charter, run, at_version: version, sites, after_backup, root, out } = args;
-    let charter = run.charter(&charter)?;
-    let after_backup = after_backup.map(Time);
-    let waiver =
-        Root::load(&root)?.sign(RetryWaiver { study: charter.body.digest(), version, sites, after_backup });
-    files::write_json(&out, &waiver)?;
-    let (name, out) = (&charter.body.name, out.display());
-    let text = format!(
-        "Signed a waiver for version {version} of {name}. Give {out} to the operator for `study allow-retry`."
-    );
-    output.print(&waiver.body, text)
 }
 
 async fn start(study: &Path, run: Run, charter_path: &Path, session: &Session, output: Output) -> Result<()> {

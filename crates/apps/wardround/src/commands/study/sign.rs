@@ -1,0 +1,126 @@
+//! What the root signs for a study, on the offline machine: its charter, a restore, or a waiver of the retry rule.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use wardround_identity::{Name, Root, Time};
+use wardround_program::files;
+use wardround_program::output::Output;
+use wardround_protocol::{Restoration, RetryWaiver, Series, StudyFile};
+use wardround_secagg::encoding::ClipNorm;
+
+use super::series::Run;
+use crate::plain_words::weight_cap::TypicalSite;
+use crate::plain_words::{self, privacy};
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The study's charter, made by `wardround study sign`
+    charter: PathBuf,
+    #[command(flatten)]
+    run: Run,
+    /// The version whose model the study is to go on from
+    #[arg(long, value_name = "N")]
+    from_version: u64,
+    /// The study's newest version. The permission is void once there is a newer one
+    #[arg(long, value_name = "N")]
+    at_version: u64,
+    /// The folder made by `wardround alliance create`
+    #[arg(long, value_name = "DIR")]
+    root: PathBuf,
+    /// The signed permission
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct WaiverArgs {
+    /// The study's charter, made by `wardround study sign`
+    charter: PathBuf,
+    #[command(flatten)]
+    run: Run,
+    /// The study's newest version. If that restored an earlier one, the waiver also covers the steps that are repeated
+    #[arg(long, value_name = "N")]
+    at_version: u64,
+    /// A site whose update may be exposed; repeat it for each
+    #[arg(long = "site", value_name = "NAME", required_unless_present = "after_backup")]
+    sites: Vec<Name>,
+    /// Let a cluster that was restored from a backup go on, although it cannot know which sums were opened since.
+    /// `wardround status` gives the number, which names that one restore
+    #[arg(long, value_name = "NUMBER")]
+    after_backup: Option<u64>,
+    /// The folder made by `wardround alliance create`
+    #[arg(long, value_name = "DIR")]
+    root: PathBuf,
+    /// The signed waiver
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+pub fn charter(
+    study: &Path,
+    root: &Path,
+    out: &Path,
+    typical_site: TypicalSite,
+    output: Output,
+) -> Result<()> {
+    let charter = Root::load(root)?.sign(StudyFile::load(study)?.define(Time::now())?.charter);
+    files::write_json(out, &charter)?;
+    let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
+    heaviest.warn_if_it_carries_most();
+    if charter.body.series.as_ref().is_some_and(Series::repeats_a_model) {
+        eprintln!(
+            "warning: some runs start from the same model. The difference of their first steps can be the update of a \
+             hospital that was in only one of them. Unless the alliance accepts that, give each run its own random \
+             weights, with `{{run}}` in the model's file name, and sign again."
+        );
+    }
+    if matches!(charter.body.limits.clip_norm, ClipNorm::Median { ceiling: f32::MAX, .. }) {
+        eprintln!(
+            "warning: clip_norm = \"median\" has no ceiling. Sites cannot check the median that they are told, so a \
+             coordinator that lies can have nobody clipped. To prevent that, add clip_norm_range = [0, CEILING], with \
+             about four times the `clip_norm` that the audit log of a trial gives for its first version."
+        );
+    }
+    privacy::warn_if_unsuitable(&charter.body);
+    let (terms, share, out) =
+        (plain_words::charter::describe(&charter.body), heaviest.describe(), out.display());
+    let text = format!(
+        "{terms}\n- One hospital has {share}.\n\n\
+         Give {out} to the operator for `study start`, and to each hospital for `approve`."
+    );
+    output.print(&charter.body, text)
+}
+
+pub fn restore(args: RestoreArgs, output: Output) -> Result<()> {
+    let RestoreArgs { charter, run, from_version, at_version, root, out } = args;
+    ensure!(from_version <= at_version, "--from-version must not be later than --at-version");
+    let charter = run.charter(&charter)?;
+    let (study, version) = (charter.body.digest(), at_version.saturating_add(1));
+    let restoration = Root::load(&root)?.sign(Restoration { study, from_version, version });
+    files::write_json(&out, &restoration)?;
+    let (name, out) = (&charter.body.name, out.display());
+    let text = format!(
+        "Signed one restore of {name}: version {version} is to be the model of version {from_version}.\n\n\
+         What you risk: the hospitals will train again on models that they have trained on before, and anyone who can \
+         read versions can subtract the two results. An operator who shortens the time box or revokes sites in between \
+         can make that difference one hospital's update, almost exactly. Afterwards, have the auditor look for \
+         `amended` and `revoked` lines on both sides of the restore.\n\n\
+         If you accept that, give {out} to the operator for `study restore`. If not, delete it."
+    );
+    output.print(&restoration.body, text)
+}
+
+pub fn waiver(args: WaiverArgs, output: Output) -> Result<()> {
+    let WaiverArgs { charter, run, at_version: version, sites, after_backup, root, out } = args;
+    let charter = run.charter(&charter)?;
+    let after_backup = after_backup.map(Time);
+    let waiver =
+        Root::load(&root)?.sign(RetryWaiver { study: charter.body.digest(), version, sites, after_backup });
+    files::write_json(&out, &waiver)?;
+    let (name, out) = (&charter.body.name, out.display());
+    let text = format!(
+        "Signed a waiver for version {version} of {name}. Give {out} to the operator for `study allow-retry`."
+    );
+    output.print(&waiver.body, text)
+}

@@ -1,0 +1,245 @@
+//! The text that the alliance reads before signing a charter, and a hospital before approving it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wardround_identity::{Digest, Name};
+use wardround_model::{MetricTerms, TensorTerms, UpdateLimits};
+use wardround_protocol::{Charter, Hyperparameters, Members, Series};
+use wardround_secagg::encoding::ClipNorm;
+
+use super::privacy;
+
+/// Every term of a charter, for a person who must decide whether to agree to it.
+pub fn describe(charter: &Charter) -> String {
+    // Listing every field makes the compiler ask for a sentence about any new one.
+    let Charter {
+        name,
+        signed_at,
+        first_model,
+        model_bytes,
+        tensors,
+        layout,
+        fixed_part,
+        least_quorum,
+        colluders,
+        max_weight,
+        limits: UpdateLimits { max_abs_update, by_name, clip_norm },
+        max_rounds,
+        least_training_ms,
+        hyperparameters: Hyperparameters { optimizer, trainer_settings, amendable },
+        answer_deadline_s,
+        members,
+        series,
+        privacy,
+        metrics,
+    } = charter;
+    let (members, series) =
+        (describe_members(members), series.as_ref().map(describe_series).unwrap_or_default());
+    let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
+    let answer_deadline = humantime::format_duration(Duration::from_secs(*answer_deadline_s));
+    let clipping = describe_clipping(*clip_norm, *colluders);
+    let by_name = by_name.iter().map(|(pattern, limit)| format!("{} by {limit}", pattern.escape_debug()));
+    let exceptions = match Vec::from_iter(by_name).join("; ") {
+        none if none.is_empty() => none,
+        limits => format!(" Tensors with these names, where * is any text, have their own limits: {limits}."),
+    };
+    let hyperparameters = optimizer.settings().into_iter().map(|(key, value)| format!("{key} = {}", value.0));
+    let (optimizer, hyperparameters) = (optimizer.name(), Vec::from_iter(hyperparameters).join(", "));
+    let ranges = amendable.iter().map(|(name, range)| format!("{} {range}", name.escape_debug()));
+    let changes = match Vec::from_iter(ranges).join("; ") {
+        none if none.is_empty() => "The operator may change none of these settings.".into(),
+        ranges => format!("The operator may change only these settings: {ranges}."),
+    };
+    let (protection, movement) = match privacy {
+        Some(terms) => (
+            privacy::describe(charter, terms),
+            format!(
+                "- Every hospital weighs the same. Its update is scaled down as described above, and it never withdraws for its size.\n\
+                 - The average with its noise may move a weight by at most {max_abs_update} in one round.{exceptions}\n\
+                 - The study saves at most {max_rounds} versions of the model."
+            ),
+        ),
+        None => (
+            format!(
+                "- A hospital's update is masked. Within one round, it is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
+                 - Within that round, this holds even if the coordinator lies and {colluders} hospital(s) collude with it. Those know their own part of the sum.\n\
+                 - The sum still shows weights that only one hospital moves. It can also show an update that has only a few distinct values, such as signs. \
+                 The agent warns in its log if it sends one of those.\n\
+                 - The study adds no noise, so this does not hold across rounds. A coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
+                 That can give it the hospital's exact update, and an update can reveal patients' records. \
+                 The agent cannot prevent this. It warns in its log whenever it uploads again for the same model.\n\
+                 - A coordinator that lies can also send out a model that is crafted to reveal records. The agent cannot tell such a model from a true one.\n\
+                 - Even if nobody lies, the sums of many rounds together reveal much about each hospital's updates, and can show whether a given patient was there. No noise is added to limit that.\n\
+                 - The study saves at most {max_rounds} versions of the model. That does not limit how many sums a coordinator that lies can open.\n\
+                 - If a round fails after its sum was opened, it is repeated only with hospitals among which none stands out. \
+                 If that has not succeeded after {answer_deadline}, it is repeated without those that are then offline, revoked, \
+                 still owing a proof, or failing to deliver. The coordinator's nodes could then work out that round's update of \
+                 such a hospital, or of one that takes its place. Only the nodes see the failed sum.\n\
+                 - The root can allow such a repeat at any time, or let the study go back to an earlier version. After that, or if the model moves slowly, \
+                 an operator could work out one hospital's update by comparing versions.\n\
+                 - If another study has trained on this study's first model, such as a pilot, the two first steps can be subtracted. \
+                 That gives anyone who reads both studies the update of a hospital that took part in only one of them. Ask the alliance whether this model is new.\n\
+                 - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average."
+            ),
+            format!(
+                "- It may move a weight by at most {max_abs_update} in one round.{exceptions}\n\
+                 - If its update moves further, it withdraws from that round. The coordinator sees that it withdrew, but not which weight moved. \
+                 A coordinator that lies could craft a model so that this depends on one patient.\n\
+                 - {clipping}"
+            ),
+        ),
+    };
+    let movement = if charter.trains() {
+        movement
+    } else {
+        "- The study trains nothing. A hospital sends only its metrics, and withdraws if its trainer changes a weight.".into()
+    };
+    let metrics =
+        if privacy.is_some() { "- A hospital sends none.".into() } else { describe_metrics(metrics) };
+    format!(
+        "The study {name}, signed by the alliance's root at {signed_at}.\n\
+         Its charter has the digest {digest}.\n\
+         \n\
+         {series}{members}\n\
+         \n\
+         Privacy\n\
+         {protection}\n\
+         \n\
+         Metrics\n\
+         {metrics}\n\
+         \n\
+         Training\n\
+         - It starts from a model of {model_bytes} bytes, with the hash {first_model}.\n\
+         - Every version must have the same tensor names, shapes and number formats, whose digest is {layout}.\n\
+         {tensors}\
+         - Every trainer gets these settings: {trainer_settings}\n\
+         - The average update is applied with {optimizer} ({hyperparameters}).\n\
+         - {changes}\n\
+         - A trainer is given at least {least_training} in each round.\n\
+         \n\
+         How far one hospital may move the model\n\
+         {movement}",
+        digest = charter.digest(),
+        tensors = describe_tensors(tensors, *fixed_part),
+    )
+}
+
+fn describe_metrics(MetricTerms { named, exact }: &MetricTerms) -> String {
+    let named: String =
+        named.iter().map(|(name, kind)| format!("- It sends `{}`: {kind}.\n", name.escape_debug())).collect();
+    let counts = if *exact {
+        "Counts are exact. The sums of two rounds or studies that differ in one hospital give that hospital's own figures, \
+         and many sums can be solved for every hospital's."
+    } else {
+        "The agent moves each count by a secret amount of about its square root, so that many rounds cannot be solved \
+         for the exact count. Its rough size can still be worked out."
+    };
+    format!(
+        "- A hospital sends its loss and histograms of its scores, if its trainer reports them.\n\
+         {named}\
+         - These are masked like the update. Every member of the study can read the pooled figures.\n\
+         - {counts}"
+    )
+}
+
+/// Whole lines, or nothing if every tensor is averaged.
+fn describe_tensors(
+    TensorTerms { trainable, frozen, local, fixed_bytes }: &TensorTerms,
+    fixed_part: Option<Digest>,
+) -> String {
+    let line = |patterns: &[String], before: &str, after: &str| {
+        let names =
+            Vec::from_iter(patterns.iter().map(|pattern| pattern.escape_debug().to_string())).join(", ");
+        if patterns.is_empty() {
+            names
+        } else {
+            format!("- {before}, where * is any text: {names}. {after}\n")
+        }
+    };
+    let mut lines = [
+        line(trainable, "Only tensors with these names are averaged", "No others are uploaded."),
+        line(frozen, "Tensors with these names are frozen", "They are never uploaded."),
+        line(
+            local,
+            "Each hospital trains its own copy of the tensors with these names",
+            "They stay in its state folder, unencrypted, and can reveal its records. A coordinator that lies can spoil \
+             them with a crafted model, and so change this hospital's later updates.",
+        ),
+    ]
+    .concat();
+    if let Some(hash) = fixed_part {
+        lines += &format!(
+            "- The agent downloads {fixed_bytes} of the model's bytes only once, and keeps them on disk. \
+             It trains on no version in which they differ from the first model's, whose hash is {hash}.\n"
+        );
+    }
+    lines
+}
+
+fn describe_members(Members { sites, readers }: &Members) -> String {
+    let list = |names: &Option<BTreeSet<Name>>, all: &str| match names {
+        None => format!("every {all} that the alliance has admitted or will admit"),
+        Some(names) if names.is_empty() => "none".into(),
+        Some(names) => Vec::from_iter(names.iter().map(Name::as_str)).join(", "),
+    };
+    format!(
+        "Who takes part\n\
+         - The hospitals that may train and fetch the models: {}.\n\
+         - The readers that may fetch the models: {}. The operators may too.",
+        list(sites, "hospital"),
+        list(readers, "reader"),
+    )
+}
+
+fn describe_series(series: &Series) -> String {
+    let Series { name, run: _, first_models, expected_training_ms } = series;
+    let (runs, time_box) = (first_models.len(), Duration::from_millis(*expected_training_ms));
+    let models = Vec::from_iter(first_models.iter().map(|model| model.hash.to_string())).join(", ");
+    let risk = if series.repeats_a_model() {
+        "Some runs start from the same model. Anyone who reads both can subtract their first steps, and get the update \
+         of a hospital that took part in only one of them."
+    } else {
+        "Each run starts from a different model."
+    };
+    format!(
+        "A series of {runs} runs\n\
+         - The signature and your approval cover {runs} studies, {name}-1 to {name}-{runs}. The operator starts each, with settings from the ranges below.\n\
+         - Every limit below holds for each run by itself. Together they may save {runs} times as many versions, and reveal that much more.\n\
+         - {risk} The hashes of the first models are {models}.\n\
+         - A round's time box is {}, unless a range for it is given below.\n\n",
+        humantime::format_duration(time_box)
+    )
+}
+
+/// An update's size is its L2 norm.
+fn describe_clipping(clip_norm: ClipNorm, colluders: u32) -> String {
+    match clip_norm {
+        ClipNorm::Outliers => {
+            format!(
+                "Up to {colluders} update(s) that are far larger than the rest are scaled down before averaging."
+            )
+        }
+        ClipNorm::Median { floor, ceiling } => {
+            let floor =
+                if floor > 0.0 { format!(" That size is never below {floor}.") } else { String::new() };
+            let ceiling = if ceiling < f32::MAX {
+                format!(" It is never above {ceiling}.")
+            } else {
+                " The charter sets no ceiling on it (clip_norm_range), so a coordinator that lies about the median \
+                 can let a very large update through."
+                    .into()
+            };
+            format!(
+                "An update that is larger than the median of recent updates is scaled down to that size (its L2 norm) \
+                 before averaging, so about half are.{floor}{ceiling}"
+            )
+        }
+        ClipNorm::Fixed(norm) => {
+            format!(
+                "An update whose size (its L2 norm) is above {norm} is scaled down to that size before averaging."
+            )
+        }
+        ClipNorm::None => "No update is scaled down, however much larger than the rest it is.".into(),
+    }
+}

@@ -1,0 +1,5 @@
+//! A study's terms and their risks in plain words, for the people who sign, approve or plan it.
+
+pub mod charter;
+pub mod privacy;
+pub mod weight_cap;
