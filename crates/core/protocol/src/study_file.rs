@@ -1,10 +1,13 @@
 //! `study.toml`, and the defaults for all that it leaves out.
 
+mod amendable;
 mod limits;
 mod metrics;
+mod series;
+mod settings;
 mod tensors;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -14,21 +17,18 @@ use wardround_model::{DType, Model, ModelError, OptimizerError, OptimizerSetting
 use wardround_privacy::{Privacy, Request, StudySize};
 
 pub use self::limits::{BadLimits, read_clip_norm};
+pub use self::settings::DEFAULT_INCLUSION;
 use self::tensors::BadTensors;
 use crate::{
-    Charter, FirstModel, Graph, Hyperparameters, InvalidStudy, MAX_NAMED_MEMBERS, MAX_RUNS, Members, Range,
-    Series, Settings, Target, fixed_part_digest, layout_digest, usual_colluders,
+    Charter, Graph, InvalidStudy, MAX_NAMED_MEMBERS, MAX_RUNS, Members, Settings, fixed_part_digest,
+    layout_digest, usual_colluders,
 };
 
-/// An even trade of time for records, which counts the most records in an hour.
-pub const DEFAULT_INCLUSION: f64 = 1.0;
 /// The default time for a site to answer, which is long enough for a hospital to mend a link or a server.
 const DEFAULT_ANSWER_DEADLINE_S: u64 = 24 * 3600;
-const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;
 /// The default least training time, as a share of `expected_training_s`. A site on a thin link needs the rest for its
 /// transfers, or it misses the round.
 const DEFAULT_LEAST_TRAINING_SHARE: f64 = 0.25;
-const MAX_TRAINER_SETTINGS_BYTES: usize = 64 << 10;
 /// A hospital must be able to read them all before it approves.
 const MAX_AMENDABLE: usize = 100;
 
@@ -204,32 +204,6 @@ impl StudyFile {
         }
     }
 
-    /// One run of a series, as if it were a study by itself.
-    pub fn of_run(&self, run: u32) -> Result<Self, StudyFileError> {
-        let name = Series::name_of_run(&self.name, run).ok_or(StudyFileError::Runs)?;
-        let of_run = |model: &PathBuf| model.to_string_lossy().replace("{run}", &run.to_string()).into();
-        let model = self.model.as_ref().map(of_run);
-        Ok(Self { name, model, runs: None, ..self.clone() })
-    }
-
-    fn define_series(&self, runs: u32, now: Time) -> Result<Definition, StudyFileError> {
-        let mut first = self.of_run(1)?.define_study(now)?;
-        let (hash, fixed_part) = (first.charter.first_model, first.charter.fixed_part);
-        let mut first_models = vec![FirstModel { hash, fixed_part }];
-        for run in 2..=runs {
-            let Charter { first_model, layout, fixed_part, model_bytes, .. } =
-                self.of_run(run)?.define_study(now)?.charter;
-            if (layout, model_bytes) != (first.charter.layout, first.charter.model_bytes) {
-                return Err(StudyFileError::UnlikeRun(run));
-            }
-            first_models.push(FirstModel { hash: first_model, fixed_part });
-        }
-        let expected_training_ms = first.settings.expected_training_ms;
-        first.charter.series =
-            Some(Series { name: self.name.clone(), run: 1, first_models, expected_training_ms });
-        Ok(first)
-    }
-
     fn define_study(&self, now: Time) -> Result<Definition, StudyFileError> {
         if [&self.sites, &self.readers].into_iter().flatten().any(|names| names.len() > MAX_NAMED_MEMBERS) {
             return Err(StudyFileError::TooManyMembers);
@@ -316,77 +290,6 @@ impl StudyFile {
         }
         Ok((least * 1e3).round() as u64)
     }
-
-    fn hyperparameters(&self, settings: &Settings) -> Result<Hyperparameters, StudyFileError> {
-        let mut hyperparameters = Hyperparameters {
-            optimizer: settings.optimizer,
-            trainer_settings: settings.trainer_settings.clone(),
-            amendable: BTreeMap::new(),
-        };
-        let entries = dotted_entries(&self.amendable);
-        if entries.len() > MAX_AMENDABLE {
-            return Err(StudyFileError::TooManyAmendable);
-        }
-        for (name, ends) in entries {
-            let time_box = || serde_json::Number::from_f64(self.expected_training_s);
-            let signed = if name == crate::hyperparameters::TIME_BOX {
-                time_box()
-            } else {
-                hyperparameters.number(&name)
-            };
-            match range_of(signed, ends) {
-                Ok(range) => hyperparameters.amendable.insert(name, range),
-                Err(problem) => return Err(StudyFileError::Amendable { name, problem }),
-            };
-        }
-        Ok(hyperparameters)
-    }
-
-    /// The settings that this file asks for. [`Settings::check`] says whether a charter allows them.
-    pub fn operator_settings(&self) -> Result<Settings, StudyFileError> {
-        const WEEK_S: f64 = 7.0 * 24.0 * 3600.0;
-        if !(0.0..=WEEK_S).contains(&self.expected_training_s) {
-            return Err(StudyFileError::TrainingTime);
-        }
-        let spot_check_rate = self.spot_check_rate.unwrap_or(DEFAULT_SPOT_CHECK_RATE);
-        if !(0.0..=1.0).contains(&spot_check_rate) {
-            return Err(StudyFileError::SpotCheckRate);
-        }
-        let inclusion = self.inclusion.unwrap_or(DEFAULT_INCLUSION);
-        if !(0.0..=1000.0).contains(&inclusion) {
-            return Err(StudyFileError::Inclusion);
-        }
-        let trainer_settings = serde_json::to_value(&self.settings).ok().map(|json| json.to_string());
-        Ok(Settings {
-            rounds: self.rounds,
-            invite: self.invite,
-            quorum: self.quorum,
-            expected_training_ms: (self.expected_training_s * 1e3).round() as u64,
-            spot_check_millionths: (spot_check_rate * 1e6).round() as u32,
-            inclusion_hundredths: (inclusion * 100.0).round() as u32,
-            compact_steps: self.compact_steps.unwrap_or(true),
-            graph: self.graph,
-            optimizer: self.optimizer.validate()?,
-            target: self.target.validate()?,
-            trainer_settings: trainer_settings
-                .filter(|json| json.len() <= MAX_TRAINER_SETTINGS_BYTES)
-                .ok_or(StudyFileError::SettingsTooLarge)?,
-        })
-    }
-}
-
-impl TargetTable {
-    fn validate(&self) -> Result<Target, StudyFileError> {
-        let millionths = |value: Option<f64>, most: f64| match value {
-            Some(value) if !(0.0..=most).contains(&value) => Err(StudyFileError::Target),
-            _ => Ok(value.map(|value| (value * 1e6).round() as u64)),
-        };
-        Ok(Target {
-            auroc_millionths: millionths(self.auroc, 1.0)?.map(|value| value as u32),
-            auprc_millionths: millionths(self.auprc, 1.0)?.map(|value| value as u32),
-            loss_millionths: millionths(self.loss, f64::MAX)?,
-        })
-    }
 }
 
 /// Stands in for the model of a study that has none, since every round starts from a version.
@@ -406,23 +309,4 @@ fn dotted_entries(table: &toml::Table) -> Vec<(String, &toml::Value)> {
         }
     }
     entries
-}
-
-/// Reads one entry of `[amendable]`, or says what is wrong with it.
-fn range_of(signed: Option<serde_json::Number>, ends: &toml::Value) -> Result<Range, &'static str> {
-    let signed = signed.ok_or(
-        "is no number in [settings] or [optimizer]; name one as in `settings.batch` or `optimizer.momentum`, or name `expected_training_s`",
-    )?;
-    let [min, max] = (ends.clone().try_into::<Vec<f64>>().ok())
-        .and_then(|ends| <[f64; 2]>::try_from(ends).ok())
-        .filter(|ends| ends.iter().all(|end| end.is_finite()))
-        .ok_or("needs its lowest and highest value, as in [0.1, 0.5]")?;
-    let range = Range::new(min, max);
-    if !signed.as_f64().is_some_and(|signed| range.contains(signed)) {
-        return Err("has a range that leaves out its own value; widen the range");
-    }
-    if !signed.is_f64() && (min.fract() != 0.0 || max.fract() != 0.0) {
-        return Err("is a whole number and would have to stay one; give its value a decimal point");
-    }
-    Ok(range)
 }

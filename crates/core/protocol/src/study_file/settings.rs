@@ -1,0 +1,57 @@
+//! The keys of `study.toml` that become the operator's [`Settings`].
+
+use super::{StudyFile, StudyFileError, TargetTable};
+use crate::{Settings, Target};
+
+/// An even trade of time for records, which counts the most records in an hour.
+pub const DEFAULT_INCLUSION: f64 = 1.0;
+const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;
+const MAX_TRAINER_SETTINGS_BYTES: usize = 64 << 10;
+
+impl StudyFile {
+    /// The settings that this file asks for. [`Settings::check`] says whether a charter allows them.
+    pub fn operator_settings(&self) -> Result<Settings, StudyFileError> {
+        const WEEK_S: f64 = 7.0 * 24.0 * 3600.0;
+        if !(0.0..=WEEK_S).contains(&self.expected_training_s) {
+            return Err(StudyFileError::TrainingTime);
+        }
+        let spot_check_rate = self.spot_check_rate.unwrap_or(DEFAULT_SPOT_CHECK_RATE);
+        if !(0.0..=1.0).contains(&spot_check_rate) {
+            return Err(StudyFileError::SpotCheckRate);
+        }
+        let inclusion = self.inclusion.unwrap_or(DEFAULT_INCLUSION);
+        if !(0.0..=1000.0).contains(&inclusion) {
+            return Err(StudyFileError::Inclusion);
+        }
+        let trainer_settings = serde_json::to_value(&self.settings).ok().map(|json| json.to_string());
+        Ok(Settings {
+            rounds: self.rounds,
+            invite: self.invite,
+            quorum: self.quorum,
+            expected_training_ms: (self.expected_training_s * 1e3).round() as u64,
+            spot_check_millionths: (spot_check_rate * 1e6).round() as u32,
+            inclusion_hundredths: (inclusion * 100.0).round() as u32,
+            compact_steps: self.compact_steps.unwrap_or(true),
+            graph: self.graph,
+            optimizer: self.optimizer.validate()?,
+            target: self.target.validate()?,
+            trainer_settings: trainer_settings
+                .filter(|json| json.len() <= MAX_TRAINER_SETTINGS_BYTES)
+                .ok_or(StudyFileError::SettingsTooLarge)?,
+        })
+    }
+}
+
+impl TargetTable {
+    fn validate(&self) -> Result<Target, StudyFileError> {
+        let millionths = |value: Option<f64>, most: f64| match value {
+            Some(value) if !(0.0..=most).contains(&value) => Err(StudyFileError::Target),
+            _ => Ok(value.map(|value| (value * 1e6).round() as u64)),
+        };
+        Ok(Target {
+            auroc_millionths: millionths(self.auroc, 1.0)?.map(|value| value as u32),
+            auprc_millionths: millionths(self.auprc, 1.0)?.map(|value| value as u32),
+            loss_millionths: millionths(self.loss, f64::MAX)?,
+        })
+    }
+}
