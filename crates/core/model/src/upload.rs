@@ -63,6 +63,7 @@ impl Layout {
         Encoding::most_words(&self.terms(&UpdateLimits::uniform(1.0)))
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn terms(&self, limits: &UpdateLimits) -> Terms {
         let extent = |tensor: &Tensor| Extent {
             len: tensor.elements(),
@@ -72,7 +73,15 @@ impl Layout {
                 DType::F16 => Format::Float16,
                 DType::F32 => Format::Float32,
                 DType::F64 => Format::Float64,
-                _ => Format::Integer,
+                DType::I8
+                | DType::I16
+                | DType::I32
+                | DType::I64
+                | DType::U8
+                | DType::U16
+                | DType::U32
+                | DType::U64
+                | DType::Bool => Format::Integer,
             },
         };
         Terms {

@@ -320,12 +320,13 @@ where
 }
 
 /// Succeeds if the command took effect, or came too late to matter.
+#[deny(clippy::wildcard_enum_match_arm)]
 pub fn answer(outcome: Outcome) -> Reply<()> {
     match outcome {
         Outcome::Refused { reason, seq } => Err(Failure::Refused { reason, seq }),
         Outcome::Rejected(rejection) => Err(Failure::Rejected(rejection.to_string())),
         Outcome::NotKept => Err(Failure::unavailable("a replica restarted meanwhile")),
-        _ => Ok(()),
+        Outcome::Done | Outcome::NoOp | Outcome::Judged(_) | Outcome::Recorded { .. } => Ok(()),
     }
 }
 

@@ -292,6 +292,7 @@ impl Study {
         }
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn note_abort(&mut self, ended: &Round, reason: AbortReason, audit: &mut Audit) {
         let round = ended.number();
         audit.record(Event::Aborted { round, reason });
@@ -306,7 +307,16 @@ impl Study {
             | AbortReason::TooFewDeals
             | AbortReason::TooFewUploads
             | AbortReason::RetryRule => ended.defaulters().collect(),
-            _ => Vec::new(),
+            AbortReason::WindowRule
+            | AbortReason::TooFewConfirmations
+            | AbortReason::TooFewShares
+            | AbortReason::BadShares
+            | AbortReason::BatchLost
+            | AbortReason::SharesLost
+            | AbortReason::Recalibrate
+            | AbortReason::Garbage
+            | AbortReason::RejectedByValidation
+            | AbortReason::Operator => Vec::new(),
         };
         culprits.into_iter().for_each(|site| *self.attempts.misses.entry(site.clone()).or_default() += 1);
         if reason == AbortReason::RejectedByValidation

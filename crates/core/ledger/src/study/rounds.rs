@@ -43,6 +43,7 @@ impl Study {
     }
 
     /// Carries out a leader's decision about the round of this number, which is under way or is the next.
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub(crate) fn decide(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
         match &self.round {
             Some(round) if round.number() == number => self.decide_in_round(number, decision, shared),
@@ -50,7 +51,17 @@ impl Study {
                 Decision::Invite(sites) => self.invite(number, sites, shared),
                 Decision::RestartDeadline(start) => self.restart_deadline(start, shared.audit),
                 Decision::Exempt(sites) => self.exempt_after_deadline(sites, shared),
-                _ => Outcome::NoOp,
+                Decision::FormCommittee
+                | Decision::FormCohort
+                | Decision::Void(..)
+                | Decision::LeaveOut(..)
+                | Decision::Close
+                | Decision::Open(..)
+                | Decision::Save(..)
+                | Decision::Recalibrate(..)
+                | Decision::Abort(..)
+                | Decision::BlameDealers(..)
+                | Decision::Investigate(..) => Outcome::NoOp,
             },
             _ => Outcome::NoOp,
         }
@@ -65,7 +76,7 @@ impl Study {
         let rule = self.retry_rule(shared.roster);
         let Some(round) = &mut self.round else { return Outcome::NoOp };
         match decision {
-            Decision::Invite(_) | Decision::Exempt(_) | Decision::RestartDeadline(_) => Outcome::NoOp,
+            Decision::Invite(_) | Decision::Exempt(..) | Decision::RestartDeadline(..) => Outcome::NoOp,
             Decision::FormCommittee => round.form_committee(),
             Decision::FormCohort => self.form_cohort(shared),
             Decision::Void(batch) if round.is_sealed() && round.batches().any(|(id, _)| *id == batch) => {

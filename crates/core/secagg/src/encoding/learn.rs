@@ -121,14 +121,18 @@ impl<'a> Count<'a> {
     }
 
     /// The classes of this round that the study's clipping follows.
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn reported(&self) -> Trust {
         match self.encoding.clip_norm {
             ClipNorm::Median { .. } => Trust { size: self.median().class, median: self.median().class },
-            _ => Trust { size: self.rest(), median: self.whole.median_of_movers() },
+            ClipNorm::Outliers | ClipNorm::Fixed(_) | ClipNorm::None => {
+                Trust { size: self.rest(), median: self.whole.median_of_movers() }
+            }
         }
     }
 
     /// Whether the reports move the clipping so far that the sites must prove them.
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn has_large_change(&self) -> bool {
         let (Some(trusted), reported) = (self.encoding.calibration.trust, self.reported()) else {
             return false;
@@ -136,7 +140,7 @@ impl<'a> Count<'a> {
         let large_fall = match self.encoding.clip_norm {
             ClipNorm::Outliers if reported.size > 0 => ROOM_TO_RISE,
             ClipNorm::Median { .. } => 2 * LARGE_RISE,
-            _ => return false,
+            ClipNorm::Outliers | ClipNorm::Fixed(_) | ClipNorm::None => return false,
         };
         reported.size.saturating_sub(trusted.size) >= LARGE_RISE
             || trusted.median.saturating_sub(reported.median) >= large_fall

@@ -100,6 +100,7 @@ impl Round {
 
     /// Checks the reason for an abort. Some reasons can be known only from what was opened, so the line that records
     /// the opening must be there.
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
         match reason {
             AbortReason::RejectedByValidation => self.require(Phase::Opened),
@@ -107,7 +108,17 @@ impl Round {
             AbortReason::Garbage | AbortReason::Recalibrate => {
                 self.require(Phase::Confirmed).or(self.require(Phase::Opened))
             }
-            _ => Ok(()),
+            AbortReason::TooFewKeys
+            | AbortReason::TooFewDeals
+            | AbortReason::TooFewUploads
+            | AbortReason::WindowRule
+            | AbortReason::RetryRule
+            | AbortReason::TooFewConfirmations
+            | AbortReason::TooFewShares
+            | AbortReason::BadShares
+            | AbortReason::BatchLost
+            | AbortReason::SharesLost
+            | AbortReason::Operator => Ok(()),
         }
     }
 

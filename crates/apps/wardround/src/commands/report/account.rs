@@ -125,11 +125,18 @@ impl Study {
         }
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn note(&mut self, &Entry { at, round, act, bytes }: &Entry) {
         *match act {
             Act::Upload => &mut self.bytes_sent.masked_updates,
             Act::SpeedTest => &mut self.bytes_sent.speed_tests,
-            _ => &mut self.bytes_sent.keys_shares_and_proofs,
+            Act::Invited
+            | Act::Keys
+            | Act::Shares
+            | Act::Proof
+            | Act::Withdrew { .. }
+            | Act::Offer
+            | Act::Refused { .. } => &mut self.bytes_sent.keys_shares_and_proofs,
         } += bytes;
         let Some(round) = round.map(|number| self.round(number, at)) else { return };
         round.bytes_sent += bytes;
