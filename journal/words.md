@@ -50,6 +50,19 @@ sentences such as "strict mode against", and once renamed the uses of a variable
 The review also found that many comments gave a reason without saying what the thing is. We listed the 507 comments on items that began with a word such as *for*, *by* or *so*, read them all, and rewrote 326.
 That search misses a riddle that begins with a noun. A holder index and a ring index now have different names, but both are still a bare `u32`.
 
+## A second pass
+
+Reading the tree again after it had grown by a third, we listed every type name that is defined twice. Most are harmless, such as each command's `Args`. These gave one of our own words a second meaning:
+
+| Before | Now | The word keeps |
+|---|---|---|
+| `Gate`, in the agent | `PolicyFilter` | the recovery gate |
+| `Bench`, in the agent | `Training` | benchmarks, and benched sites |
+| `Turn`, in the agent | `Effort` | a phase's turn in the site's state machine |
+| `Witness`, three times | `ReceiptChecker` in the agent, `Prover` in the site's state machine, `Respondent` in an inquest | a scenario's key, and the term in range proofs |
+| `Silence`, in the site's state machine | `NoProof` | a node that does not answer |
+| `Standing` and `Round`, in the recovery gate | `Progress` and `Probing` | a site's standing, and a round of a study |
+
 ## The counts afterwards
 
 `scripts/count.py 875819e 64d1c12 7a57b40` gives these. The middle commit is just after the renames. The script finds policy fields by today's names, so it undercounts them in earlier commits, and the first column has the figures that it gave at the time.

@@ -40,8 +40,8 @@ pub use memory::Memory;
 pub use misbehaviour::Misbehaviour;
 use misbehaviour::SitOut;
 use peers::Peers;
-pub use proof::{ProofJob, Silence};
-use proof_request::Witness;
+pub use proof::{NoProof, ProofJob};
+use proof_request::Prover;
 use round::{Round, Turn};
 pub use train::TrainJob;
 
@@ -58,7 +58,7 @@ pub struct Site {
     round: Option<Round>,
     /// A withdrawal from before the boot, which may never have left.
     unsent: Option<Withdrawal>,
-    witness: Witness,
+    prover: Prover,
 }
 
 /// Who a site is, and whose word it takes on who else is one.
@@ -84,17 +84,7 @@ impl Site {
     pub fn new(me: Identity, approved: Digest, mut memory: Memory, samples: u64) -> Self {
         memory.forget_secrets_unless_under(me.key.public(), approved);
         let (peers, cursor, unsent) = (Peers::new(me.root), memory.cursor_at_boot(), memory.sat_out());
-        Self {
-            me,
-            approved,
-            peers,
-            memory,
-            samples,
-            cursor,
-            round: None,
-            unsent,
-            witness: Witness::default(),
-        }
+        Self { me, approved, peers, memory, samples, cursor, round: None, unsent, prover: Prover::default() }
     }
 
     /// Gives a site that has just booted the bytes of its last [`Effect::Upload`]. Returns their round, unless they
@@ -104,14 +94,14 @@ impl Site {
     pub fn take_back_upload(&mut self, bytes: Bytes) -> Option<u64> {
         let hash = Digest::of(&bytes);
         let (&round, _) = self.memory.cases.iter().find(|(_, case)| case.upload == hash)?;
-        self.witness.upload = Some((round, bytes));
+        self.prover.upload = Some((round, bytes));
         Some(round)
     }
 
     /// Whether the bytes of the last [`Effect::Upload`] must still be kept for [`Self::take_back_upload`]. They are
     /// needed until their round has ended, and until an inquest's question has been checked against them.
     pub fn needs_upload(&self) -> bool {
-        self.witness.upload.as_ref().is_some_and(|(round, _)| self.memory.cases.contains_key(round))
+        self.prover.upload.as_ref().is_some_and(|(round, _)| self.memory.cases.contains_key(round))
     }
 
     /// The round that the site has joined and not yet left.
@@ -134,14 +124,14 @@ impl Site {
         Poll {
             study: self.approved,
             after: self.cursor,
-            pending_proofs: self.witness.heard,
+            pending_proofs: self.prover.heard,
             ..Poll::default()
         }
     }
 
     /// The digest of the last list of pending proofs heard, for the poll.
     pub fn pending_proofs(&self) -> Digest {
-        self.witness.heard
+        self.prover.heard
     }
 
     /// Carry out the effects in order. `now` serves only to tell whether a peer's membership has ended.
@@ -196,7 +186,7 @@ impl Site {
         if let Some((case, bytes)) = signed {
             // With noise, each sum is paid for from the budget, and two on one model reveal no more than any two.
             let should_warn = !case.is_noised;
-            self.witness.keep(&mut self.memory.cases, number, case, bytes);
+            self.prover.keep(&mut self.memory.cases, number, case, bytes);
             if let (version, uploads @ 2..) = self.memory.count_upload()
                 && should_warn
             {
@@ -217,7 +207,7 @@ impl Site {
             self.leave_round();
         }
         if let Some(pending_proofs) = pending_proofs {
-            effects.extend(self.witness.hear(&self.me, &mut self.memory.cases, cursor, pending_proofs));
+            effects.extend(self.prover.hear(&self.me, &mut self.memory.cases, cursor, pending_proofs));
         }
         let unsent = self.unsent.take().filter(|withdrawal| withdrawal.round == self.cursor.round);
         effects.extend(unsent.map(|withdrawal| Effect::Send(SiteMessage::Withdraw(withdrawal))));
@@ -322,7 +312,7 @@ impl Site {
         };
         let stage = self.cursor.stage;
         let kept_upload =
-            self.witness.upload.clone().filter(|(round, _)| *round == number).map(|(_, bytes)| bytes);
+            self.prover.upload.clone().filter(|(round, _)| *round == number).map(|(_, bytes)| bytes);
         let mut turn =
             Turn { me: &self.me, peers: &mut self.peers, write_ahead, stage, kept_upload, effects };
         if let Err(why) = phase(round, &mut turn) {

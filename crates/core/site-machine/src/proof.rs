@@ -28,7 +28,7 @@ pub(super) enum Task {
 
 /// Why a site says nothing. A proof that fails would convict it, while silence only suspends it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Silence {
+pub enum NoProof {
     #[error("the coordinator broke the protocol: {0}; tell the alliance")]
     Misbehaved(#[from] Misbehaviour),
     #[error(
@@ -42,7 +42,7 @@ impl ProofJob {
         self.question.round
     }
 
-    pub fn run(self, rng: &mut impl CryptoRng) -> Result<InquestProof, Silence> {
+    pub fn run(self, rng: &mut impl CryptoRng) -> Result<InquestProof, NoProof> {
         match &self.task {
             Task::Answer { claim, counted } => self.answer(**claim, counted, rng),
             Task::Open { other, theirs } => Ok(self.open(*other, *theirs)?),
@@ -54,11 +54,11 @@ impl ProofJob {
         claim: Claim,
         counted: &[End],
         rng: &mut impl CryptoRng,
-    ) -> Result<InquestProof, Silence> {
+    ) -> Result<InquestProof, NoProof> {
         let (question, own) = (self.question, self.own);
         let edges: Vec<_> = counted.iter().map(|&other| self.edge(other)).collect::<Result<_, _>>()?;
         let proof = Smallness::prove(question.binding(own).as_bytes(), &claim, &edges, rng)
-            .ok_or(Silence::OutOfBounds)?;
+            .ok_or(NoProof::OutOfBounds)?;
         let attest = |(&other, edge): (&End, &Edge)| {
             let commitments = edge.commitments();
             let signature = self.key.sign(question.edge_claim(own, other, &commitments)).signature;

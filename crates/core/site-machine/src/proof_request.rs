@@ -19,7 +19,7 @@ use super::{Effect, Identity, Misbehaviour};
 
 /// A site's part in inquests since it booted.
 #[derive(Default)]
-pub(super) struct Witness {
+pub(super) struct Prover {
     /// The digest of the last list of pending proofs.
     pub heard: Digest,
     /// The last upload's round and bytes, kept until its residue has been checked against them.
@@ -32,7 +32,7 @@ pub(super) struct Witness {
 /// The most rounds for which a site keeps what an inquest needs. An honest coordinator lists fewer.
 const MOST_CASES: usize = 8;
 
-impl Witness {
+impl Prover {
     pub fn keep(&mut self, cases: &mut Cases, round: u64, case: Case, bytes: Bytes) {
         cases.retain(|_, case| case.question.is_some());
         cases.insert(round, case);

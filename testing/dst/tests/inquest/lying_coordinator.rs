@@ -9,7 +9,7 @@ use wardround_protocol::{
 };
 use wardround_secagg::inquest::Projection;
 use wardround_secagg::{End, RingIndex};
-use wardround_site::machine::{Effect, Input, Misbehaviour, Silence};
+use wardround_site::machine::{Effect, Input, Misbehaviour, NoProof};
 
 use crate::alliance::Alliance;
 use crate::hospital::Hospital;
@@ -17,7 +17,7 @@ use crate::troubles::spot_checked;
 
 const FIRST_ELEMENT_ROW: usize = 16;
 
-type Reaction = Result<Vec<InquestProof>, Silence>;
+type Reaction = Result<Vec<InquestProof>, NoProof>;
 
 /// What the site makes of its proof request, once `tamper` has been at it.
 fn summon(alliance: &mut Alliance, site: usize, tamper: impl FnOnce(&mut ProofRequest)) -> Reaction {
@@ -92,7 +92,7 @@ fn a_rebooted_site_considers_one_residue_and_never_signs_a_proof_that_fails() {
     alliance.hospitals[counted[0]].reboot();
     assert_eq!(
         summon(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 31)),
-        Err(Silence::OutOfBounds)
+        Err(NoProof::OutOfBounds)
     );
     alliance.hospitals[counted[0]].reboot();
     let again = summon(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 30));
@@ -133,7 +133,7 @@ fn there_is_no_inquest_on_a_set_that_the_holders_did_not_confirm() {
     let (mut alliance, counted) = spot_checked();
     for (site, (tamper, is_named)) in counted.into_iter().zip(lies) {
         let reaction = summon(&mut alliance, site, tamper);
-        assert!(matches!(&reaction, Err(Silence::Misbehaved(lie)) if is_named(lie)), "{reaction:?}");
+        assert!(matches!(&reaction, Err(NoProof::Misbehaved(lie)) if is_named(lie)), "{reaction:?}");
     }
 }
 

@@ -23,19 +23,19 @@ use wardround_protocol::{
 use wardround_trainer::Trainer;
 
 use super::evidence::{ACCUSATION, Evidence};
-use super::gate::Gate;
 use super::kept_upload::KeptUpload;
 use super::left_out::LeftOut;
 use super::network::link::Link;
 use super::network::nodes::Nodes;
 use super::network::route::Route;
 use super::network::upkeep;
-use super::receipts::{Receipts, Witness};
+use super::policy_filter::PolicyFilter;
+use super::receipts::{ReceiptChecker, Receipts};
 use super::spending::Spending;
 use super::stopped::Stopped;
 use super::store::Store;
 use super::terms_log::TermsLog;
-use super::training::Bench;
+use super::training::Training;
 use super::training::uplink::Uplink;
 use super::update_log;
 use super::upload::Uploader;
@@ -44,7 +44,7 @@ use crate::machine::{Charge, Effect, Input, MaskJob, Misbehaviour, Outgoing, Pro
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
     approval: Approval,
-    gate: Gate,
+    policy_filter: PolicyFilter,
     terms_log: TermsLog,
     left_out: LeftOut,
     store: Store,
@@ -52,7 +52,7 @@ pub(super) struct Driver<T, L> {
     receipts: Receipts,
     evidence: Evidence,
     spending: Spending,
-    bench: Arc<Mutex<Bench<T>>>,
+    training: Arc<Mutex<Training<T>>>,
     uplink: Uplink,
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
@@ -90,21 +90,27 @@ struct RoundTasks {
 }
 
 impl<T: Trainer, L: Link> Driver<T, L> {
-    pub fn new(nodes: Nodes<L>, approval: Approval, gate: Gate, records: Records, trainer: T) -> Self {
+    pub fn new(
+        nodes: Nodes<L>,
+        approval: Approval,
+        policy_filter: PolicyFilter,
+        records: Records,
+        trainer: T,
+    ) -> Self {
         let Records { store, kept_upload, receipts, evidence, spending, disk } = records;
         let uplink = Uplink::default();
         Self {
             hold: nodes.timers.first_hold(),
             nodes: Arc::new(nodes),
             approval,
-            gate,
+            policy_filter,
             terms_log: TermsLog::default(),
             left_out: LeftOut::default(),
             store,
             kept_upload,
             receipts,
             evidence,
-            bench: Arc::new(Mutex::new(Bench::new(trainer, uplink.clone(), spending.clone(), disk))),
+            training: Arc::new(Mutex::new(Training::new(trainer, uplink.clone(), spending.clone(), disk))),
             spending,
             uplink,
             tasks: JoinSet::new(),
@@ -115,9 +121,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         }
     }
 
-    pub async fn run(mut self, site: Site, witness: Witness) -> Result<(), Stopped> {
+    pub async fn run(mut self, site: Site, receipt_checker: ReceiptChecker) -> Result<(), Stopped> {
         let (nodes, evidence) = (self.nodes.clone(), self.evidence.clone());
-        self.spawn(async move { witness.run(&nodes, &evidence).await.map(|()| None) });
+        self.spawn(async move { receipt_checker.run(&nodes, &evidence).await.map(|()| None) });
         let nodes = self.nodes.clone();
         tokio::select! {
             result = self.take_part(site) => result?,
@@ -136,7 +142,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.round_began = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
-                self.gate.filter(&site, site_events);
+                self.policy_filter.filter(&site, site_events);
             }
             if let Input::Trained { round, base, .. } | Input::Noised { round, base, .. } = &input {
                 self.nodes.note_work(*round, Work::Trained);
@@ -160,7 +166,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.erase_upload();
             }
             if was_site_events {
-                self.gate.check(&site)?;
+                self.policy_filter.check(&site)?;
                 self.poll(&site);
             }
         }
@@ -195,8 +201,11 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     /// A holder checks hundreds of signatures in one step.
     async fn step(&mut self, mut site: Site, input: Input) -> (Site, Vec<Effect>) {
-        let samples =
-            self.bench.try_lock().ok().and_then(|mut bench| bench.trainer.samples().now_or_never()?.ok());
+        let samples = self
+            .training
+            .try_lock()
+            .ok()
+            .and_then(|mut training| training.trainer.samples().now_or_never()?.ok());
         blocking(move || {
             let inputs = samples.map(Input::Samples).into_iter().chain([input]);
             let effects = inputs.flat_map(|input| site.step(input, Time::now(), &mut rand::rng())).collect();
@@ -241,7 +250,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn poll(&mut self, site: &Site) {
-        let poll = Poll { resting: self.gate.is_resting(site), ..site.poll() };
+        let poll = Poll { resting: self.policy_filter.is_resting(site), ..site.poll() };
         let (nodes, hold) = (self.nodes.clone(), self.hold);
         self.spawn(async move { Ok(Some(Input::SiteEvents(nodes.site_events(poll, hold).await?))) });
     }
@@ -275,19 +284,19 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.nodes.note_work(invitation.round, Work::Fetching);
         self.hold = self.nodes.timers.0.hold(Duration::from_millis(invitation.expected_training_ms));
-        let (nodes, bench, began) = (self.nodes.clone(), self.bench.clone(), self.round_began);
+        let (nodes, training, began) = (self.nodes.clone(), self.training.clone(), self.round_began);
         self.spawn_until(self.round.work_stopped.clone(), async move {
-            let mut bench = bench.lock().await;
-            bench.begin_turn(&nodes, job.invitation(), last_accepted);
-            bench.train(&nodes, job, began).await.map(Some)
+            let mut training = training.lock().await;
+            training.begin_round(&nodes, job.invitation(), last_accepted);
+            training.train(&nodes, job, began).await.map(Some)
         });
     }
 
     fn keep_up(&mut self, KeepUp { base, after_ms }: KeepUp) {
-        let (nodes, bench) = (self.nodes.clone(), self.bench.clone());
+        let (nodes, training) = (self.nodes.clone(), self.training.clone());
         self.spawn_until(self.round.over.clone(), async move {
             sleep(Duration::from_millis(after_ms)).await;
-            bench.lock().await.keep_up(&nodes, base).await.map(|()| None)
+            training.lock().await.keep_up(&nodes, base).await.map(|()| None)
         });
     }
 
@@ -361,14 +370,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     async fn wind_up(self) -> Result<(), Stopped> {
         self.study_over.cancel();
-        let Self { nodes, mut tasks, round, bench, receipts, .. } = self;
+        let Self { nodes, mut tasks, round, training, receipts, .. } = self;
         round.cancel();
         drop(receipts);
         let last_checks = timeout(nodes.timers.wind_up(), async {
             while next_input(&mut tasks).await?.is_some() {}
             Ok(())
         });
-        let (checked, ()) = tokio::join!(last_checks, async { bench.lock().await.finish().await });
+        let (checked, ()) = tokio::join!(last_checks, async { training.lock().await.finish().await });
         checked.unwrap_or(Ok(()))
     }
 

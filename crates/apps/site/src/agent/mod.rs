@@ -6,10 +6,10 @@
 
 mod driver;
 mod evidence;
-mod gate;
 mod kept_upload;
 mod left_out;
 mod network;
+mod policy_filter;
 mod receipts;
 mod restore;
 mod spending;
@@ -36,10 +36,10 @@ use wardround_trainer::Trainer;
 use self::driver::{Driver, Records};
 pub use self::evidence::ACCUSATION;
 use self::evidence::Evidence;
-use self::gate::Gate;
 use self::kept_upload::KeptUpload;
 pub use self::network::link::{Link, ModelPieces, UploadPieces};
 use self::network::nodes::Nodes;
+use self::policy_filter::PolicyFilter;
 pub use self::receipts::FILE as RECEIPTS_FILE;
 use self::receipts::Receipts;
 pub use self::restore::accept_restore;
@@ -115,7 +115,7 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         STATE_FORMATS.check(format).map_err(|unknown| Stopped::UnknownFormat(disk.path().into(), unknown))?;
         let evidence = Evidence::open(disk.clone())?;
         let (store, memory) = Store::open(&disk, &me, approval.charter)?;
-        let (receipts, witness) = Receipts::open(disk.clone(), me.root)?;
+        let (receipts, receipt_checker) = Receipts::open(disk.clone(), me.root)?;
 
         // A site that polls counts as online, and would be invited to rounds that it cannot train for.
         let samples = samples(&mut trainer, nodes.backoff()).await;
@@ -126,7 +126,9 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         let kept_upload = KeptUpload::open(&disk, |bytes| site.take_back_upload(bytes))?;
         let spending = Spending::new(&approval, disk.clone());
         let records = Records { store, kept_upload, receipts, evidence, spending, disk };
-        Driver::new(nodes, approval, Gate::new(policy, charter), records, trainer).run(site, witness).await
+        Driver::new(nodes, approval, PolicyFilter::new(policy, charter), records, trainer)
+            .run(site, receipt_checker)
+            .await
     }
 }
 

@@ -31,7 +31,7 @@ pub(super) struct Receipts {
 }
 
 /// Checks each kept receipt against the newest before it, off the round's critical path.
-pub(super) struct Witness {
+pub(super) struct ReceiptChecker {
     unchecked: mpsc::UnboundedReceiver<Receipt>,
 }
 
@@ -47,7 +47,7 @@ struct Book {
     /// The newest receipt's round, and how many that round has had.
     in_round: (u64, usize),
     /// Grows by one receipt a round, and only while proofs are not to be had.
-    to_witness: mpsc::UnboundedSender<Receipt>,
+    to_checker: mpsc::UnboundedSender<Receipt>,
 }
 
 pub const FILE: &str = "receipts.jsonl";
@@ -60,7 +60,7 @@ const MOST_IN_A_ROUND: usize = 16;
 const OVERDUE: Duration = Duration::from_secs(600);
 
 impl Receipts {
-    pub fn open(disk: Disk, root: PublicKey) -> Result<(Self, Witness), Stopped> {
+    pub fn open(disk: Disk, root: PublicKey) -> Result<(Self, ReceiptChecker), Stopped> {
         let file = disk.open_or_create(FILE)?;
         disk.sync_dir()?;
         let text = disk.read(FILE)?;
@@ -73,12 +73,12 @@ impl Receipts {
         let is_genuine =
             |receipt: &Receipt| Checkpoint::verify(&receipt.checkpoint, &receipt.signer, &root).is_ok();
         let newest: Vec<_> = parsed.filter(is_genuine).take(RECHECKED).collect();
-        let (to_witness, unchecked) = mpsc::unbounded_channel();
-        let mut book = Book { file, last: None, in_round: (0, 0), to_witness };
+        let (to_checker, unchecked) = mpsc::unbounded_channel();
+        let mut book = Book { file, last: None, in_round: (0, 0), to_checker };
         newest.into_iter().rev().for_each(|receipt| book.pass_on(receipt));
         Ok((
             Self { root, book: Arc::new(Mutex::new(book)), last_round: Arc::default() },
-            Witness { unchecked },
+            ReceiptChecker { unchecked },
         ))
     }
 
@@ -99,7 +99,7 @@ impl Receipts {
     }
 }
 
-impl Witness {
+impl ReceiptChecker {
     /// Ends when no more receipts can come, or with the evidence of a fork.
     pub async fn run(mut self, nodes: &Nodes<impl Link>, evidence: &Evidence) -> Result<(), Stopped> {
         let Some(mut newest) = self.unchecked.recv().await else { return Ok(()) };
@@ -129,8 +129,8 @@ impl Book {
     }
 
     fn pass_on(&mut self, receipt: Receipt) {
-        // The witness is gone only if the agent is stopping, and the next start checks again.
-        let _ = self.to_witness.send(receipt.clone());
+        // The checker is gone only if the agent is stopping, and the next start checks again.
+        let _ = self.to_checker.send(receipt.clone());
         self.last = Some(receipt);
     }
 }

@@ -35,7 +35,7 @@ impl Record {
         sender: &Name,
         proof: &'a InquestProof,
     ) -> Result<Option<Examination<'a>>, Refusal> {
-        let Some((ring_index, _)) = self.witness(sender) else { return Ok(None) };
+        let Some((ring_index, _)) = self.respondent(sender) else { return Ok(None) };
         let matter = match proof {
             InquestProof::Answer(answer) => self.answer_of(ring_index, answer)?,
             InquestProof::Opening(opening) => self.opening_by(ring_index, opening)?,
@@ -66,13 +66,13 @@ impl Record {
         ring_index: RingIndex,
         answer: &'a Signed<Answer>,
     ) -> Result<Option<Matter<'a>>, Refusal> {
-        let (witness, Answer { question, own, claim, edges, .. }) =
-            (&self.witnesses[&ring_index], &answer.body);
-        if witness.has_answered {
+        let (respondent, Answer { question, own, claim, edges, .. }) =
+            (&self.respondents[&ring_index], &answer.body);
+        if respondent.has_answered {
             return Ok(None);
         }
         let ends = self.counted_neighbours(ring_index).map(|other| self.end(other));
-        let is_asked = (*question, *own, *claim) == (self.question, self.end(ring_index), witness.claim);
+        let is_asked = (*question, *own, *claim) == (self.question, self.end(ring_index), respondent.claim);
         require(is_asked && ends.eq(edges.iter().map(|edge| edge.other)), Refusal::WrongContext)?;
         Ok(Some(Matter::Answer { answer, signer: Box::new(self.member(ring_index).membership.clone()) }))
     }
@@ -85,8 +85,9 @@ impl Record {
         let EdgeOpening { other, disclosure, .. } = *opening;
         if !self.is_disputed(ring_index, other) {
             // A node that has not heard of the dispute yet must not let the site think that it has done its part.
-            let has_answered =
-                |ring_index| self.witnesses.get(&ring_index).is_none_or(|witness| witness.has_answered);
+            let has_answered = |ring_index| {
+                self.respondents.get(&ring_index).is_none_or(|respondent| respondent.has_answered)
+            };
             return require(has_answered(ring_index) && has_answered(other), Refusal::WrongRound)
                 .map(|()| None);
         }

@@ -37,7 +37,7 @@ impl Inquests {
         self.open.values_mut().filter_map(|record| record.excuse(site).then_some(())).count() > 0
     }
 
-    /// Excuses the site from the inquests that honest sites can bring about. It stays a witness in the others, even
+    /// Excuses the site from the inquests that honest sites can bring about. It stays a respondent in the others, even
     /// where it has answered, because its edges may yet convict it or a neighbour.
     pub fn excuse_if_harmless(&mut self, site: &Name) {
         self.open

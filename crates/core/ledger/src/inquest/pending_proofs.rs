@@ -23,7 +23,7 @@ impl Inquests {
     /// `heard` is the digest of the last list of pending proofs that the site got.
     pub fn pending_proofs(&self, site: &Name, heard: Digest) -> PendingProofs {
         let mut duties: Vec<_> = self.open.values().rev().filter_map(|record| record.duty(site)).collect();
-        duties.sort_by_key(|duty| !duty.record.witnesses[&duty.ring_index].owes);
+        duties.sort_by_key(|duty| !duty.record.respondents[&duty.ring_index].owes);
         duties.truncate(MOST_ROUNDS);
         let asked: Vec<_> =
             duties.iter().map(|duty| (duty.round(), duty.wants_answer, &duty.disputes)).collect();
@@ -45,13 +45,19 @@ impl Inquests {
 impl Record {
     /// `None` once nothing can be asked of the site any more.
     fn duty(&self, site: &Name) -> Option<Duty<'_>> {
-        let (ring_index, witness) = self.witness(site)?;
+        let (ring_index, respondent) = self.respondent(site)?;
         let disputes: Vec<_> =
             self.unmatched_with(ring_index).filter(|&other| self.is_disputed(ring_index, other)).collect();
-        let may_dispute = |other| self.witnesses.get(&other).is_some_and(|witness| !witness.has_answered);
+        let may_dispute =
+            |other| self.respondents.get(&other).is_some_and(|respondent| !respondent.has_answered);
         let is_needed =
-            witness.owes || !disputes.is_empty() || self.unmatched_with(ring_index).any(may_dispute);
-        is_needed.then_some(Duty { record: self, ring_index, wants_answer: !witness.has_answered, disputes })
+            respondent.owes || !disputes.is_empty() || self.unmatched_with(ring_index).any(may_dispute);
+        is_needed.then_some(Duty {
+            record: self,
+            ring_index,
+            wants_answer: !respondent.has_answered,
+            disputes,
+        })
     }
 }
 
@@ -69,7 +75,7 @@ impl Duty<'_> {
             endorsement: record.endorsement.clone(),
             challenge: record.question.challenge,
             scope: record.question.scope,
-            residue: record.witnesses[&ring_index].claim.residue,
+            residue: record.respondents[&ring_index].claim.residue,
             wants_answer,
             disputes: disputes.iter().map(|&other| (other, record.unmatched[&(other, ring_index)])).collect(),
         }

@@ -28,7 +28,7 @@ pub(crate) struct Record {
     pub endorsement: Arc<Endorsement>,
     pub cause: InquestCause,
     /// The counted sites, by ring index, but for those that were excused.
-    pub witnesses: BTreeMap<RingIndex, Witness>,
+    pub respondents: BTreeMap<RingIndex, Respondent>,
     /// The signed edges that have found no match yet, by signer and then by the other end. An edge that both ends sign
     /// alike is forgotten.
     pub unmatched: BTreeMap<(RingIndex, RingIndex), Attestation>,
@@ -37,8 +37,9 @@ pub(crate) struct Record {
     pub disputes: BTreeSet<(RingIndex, RingIndex)>,
 }
 
+/// A counted site that the inquest asks for a proof.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Witness {
+pub(crate) struct Respondent {
     pub claim: Claim,
     pub has_answered: bool,
     /// Whether the site has yet to answer, or to open the edges that it must.
@@ -62,8 +63,8 @@ impl Record {
             scope,
         };
         let counted = seal.counted.indices_where(|&counted| counted);
-        let witness = |(ring_index, claim)| {
-            (ring_index, Witness { claim, has_answered: false, owes: true, is_suspended: false })
+        let respondent = |(ring_index, claim)| {
+            (ring_index, Respondent { claim, has_answered: false, owes: true, is_suspended: false })
         };
         counted.eq(claims.keys().copied()).then(|| Self {
             question,
@@ -71,7 +72,7 @@ impl Record {
             seal: Arc::new(seal),
             endorsement,
             cause,
-            witnesses: claims.into_iter().map(witness).collect(),
+            respondents: claims.into_iter().map(respondent).collect(),
             unmatched: BTreeMap::new(),
             disputes: BTreeSet::new(),
         })
@@ -85,13 +86,13 @@ impl Record {
         self.member(ring_index).end(ring_index)
     }
 
-    pub fn witness(&self, site: &Name) -> Option<(RingIndex, &Witness)> {
+    pub fn respondent(&self, site: &Name) -> Option<(RingIndex, &Respondent)> {
         let ring_index = *self.dealt.ring_indices.get(site)?;
-        Some((ring_index, self.witnesses.get(&ring_index)?))
+        Some((ring_index, self.respondents.get(&ring_index)?))
     }
 
     pub fn concerns(&self, site: &Name) -> bool {
-        self.witness(site).is_some()
+        self.respondent(site).is_some()
     }
 
     pub fn counted_neighbours(&self, ring_index: RingIndex) -> impl Iterator<Item = RingIndex> {
@@ -117,16 +118,16 @@ impl Record {
     }
 
     pub fn debtors(&self) -> impl Iterator<Item = &Name> {
-        self.witnesses
+        self.respondents
             .iter()
-            .filter(|(_, witness)| witness.owes)
+            .filter(|(_, respondent)| respondent.owes)
             .map(|(&ring_index, _)| self.member(ring_index).site())
     }
 
     /// The sites whose proofs rest on an edge that nobody else has vouched for.
     pub fn uncleared(&self) -> impl Iterator<Item = &Name> {
         let ring_indices =
-            self.witnesses.keys().filter(|&&ring_index| self.unmatched_with(ring_index).next().is_some());
+            self.respondents.keys().filter(|&&ring_index| self.unmatched_with(ring_index).next().is_some());
         ring_indices.map(|&ring_index| self.member(ring_index).site())
     }
 
@@ -144,7 +145,8 @@ impl Record {
         ring_index: RingIndex,
         edges: Vec<(RingIndex, Attestation)>,
     ) -> Option<usize> {
-        self.witnesses.get_mut(&ring_index).filter(|witness| !witness.has_answered)?.has_answered = true;
+        self.respondents.get_mut(&ring_index).filter(|respondent| !respondent.has_answered)?.has_answered =
+            true;
         let before = self.disputes.len();
         for (other, own) in edges {
             let theirs = self.unmatched.get(&(other, ring_index)).map(|theirs| theirs.commitments);
@@ -153,29 +155,29 @@ impl Record {
                 continue;
             }
             self.unmatched.insert((ring_index, other), own);
-            if theirs.is_some() && self.witnesses.contains_key(&other) {
+            if theirs.is_some() && self.respondents.contains_key(&other) {
                 self.disputes.insert((ring_index, other));
             }
         }
         Some(self.disputes.len() - before)
     }
 
-    /// Ends the site's debts and disputes, and says whether it was a witness. Its edges stay unmatched.
+    /// Ends the site's debts and disputes, and says whether it was a respondent. Its edges stay unmatched.
     pub fn excuse(&mut self, site: &Name) -> bool {
-        let Some((ring_index, _)) = self.witness(site) else { return false };
+        let Some((ring_index, _)) = self.respondent(site) else { return false };
         self.disputes.retain(|&(later, earlier)| later != ring_index && earlier != ring_index);
-        self.witnesses.remove(&ring_index).is_some()
+        self.respondents.remove(&ring_index).is_some()
     }
 
     pub fn settle(&mut self, roster: &Roster, audit: &mut Audit) {
-        let members = self.witnesses.keys().map(|&ring_index| &self.member(ring_index).membership.body);
+        let members = self.respondents.keys().map(|&ring_index| &self.member(ring_index).membership.body);
         let gone: Vec<_> =
             members.filter(|member| !roster.still_has(member)).map(|member| member.name.clone()).collect();
         gone.iter().for_each(|site| _ = self.excuse(site));
-        for (&ring_index, witness) in &mut self.witnesses {
+        for (&ring_index, respondent) in &mut self.respondents {
             let must_open = || self.disputes.range(pairs_from(ring_index)).next().is_some();
-            if witness.owes && witness.has_answered && !must_open() {
-                witness.owes = false;
+            if respondent.owes && respondent.has_answered && !must_open() {
+                respondent.owes = false;
                 let site = self.dealt.cohort.members[ring_index].site().clone();
                 audit.record(Event::Answered { round: self.question.round, site });
             }
@@ -183,10 +185,10 @@ impl Record {
     }
 
     pub fn suspend(&mut self, audit: &mut Audit) {
-        for (&ring_index, witness) in
-            self.witnesses.iter_mut().filter(|(_, witness)| witness.owes && !witness.is_suspended)
+        for (&ring_index, respondent) in
+            self.respondents.iter_mut().filter(|(_, respondent)| respondent.owes && !respondent.is_suspended)
         {
-            witness.is_suspended = true;
+            respondent.is_suspended = true;
             let site = self.dealt.cohort.members[ring_index].site().clone();
             audit.record(Event::Suspended { round: self.question.round, site });
         }

@@ -53,7 +53,7 @@ impl Round {
     }
 
     /// The round's number and counted sites, if its size histograms or its whole sum were opened.
-    pub fn into_witnesses(self) -> Option<(u64, BTreeSet<Name>)> {
+    pub fn into_respondents(self) -> Option<(u64, BTreeSet<Name>)> {
         matches!(self.phase, Phase::Confirmed | Phase::Opened)
             .then(|| (self.number, &self.standing - &self.excused))
     }

@@ -291,7 +291,7 @@ impl Study {
         let Some(round) = self.open.take() else { return 0 };
         let standing = round.standing().len() as u64;
         round.standing().iter().for_each(|site| *self.uploads.entry(site.clone()).or_default() += 1);
-        self.inquests.just_ended = round.into_witnesses();
+        self.inquests.just_ended = round.into_respondents();
         standing
     }
 }

@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use openraft::EntryPayload;
 use wardround_planted::{Bug, is_planted};
 
-use super::standing::{Standing, term_to_enter};
+use super::progress::{Progress, term_to_enter};
 use super::survey::Survey;
 use crate::peers::incarnations::Incarnation;
 use crate::peers::link::Link;
@@ -36,7 +36,7 @@ pub(crate) struct Gate {
 
 #[derive(Default)]
 struct State {
-    standing: Standing,
+    progress: Progress,
     /// The voters that did not answer the latest probes, if too few did.
     silent: Vec<NodeId>,
     /// The members, by the best log that the latest probes found.
@@ -45,7 +45,7 @@ struct State {
 }
 
 /// What came of one round of probes.
-enum Round {
+enum Probing {
     Enough {
         best: Position,
         incarnation: Incarnation,
@@ -73,9 +73,9 @@ impl Gate {
         let mut complained_at = Instant::now();
         let (best, incarnation, members) = loop {
             match self.probe(link, store).await {
-                Round::Enough { best, incarnation, members } => break (best, incarnation, members),
-                Round::Unsettled => {}
-                Round::TooFew { silent } => {
+                Probing::Enough { best, incarnation, members } => break (best, incarnation, members),
+                Probing::Unsettled => {}
+                Probing::TooFew { silent } => {
                     waiting_for(silent.keys().copied().collect());
                     if complained_at.elapsed() > COMPLAINT_INTERVAL {
                         complained_at = Instant::now();
@@ -88,7 +88,7 @@ impl Gate {
         waiting_for(Vec::new());
         self.prepare(store, best).await?;
         let mut state = lock(&self.state);
-        state.standing.note_survey(best);
+        state.progress.note_survey(best);
         state.members = members;
         link.announce(incarnation);
         Ok(())
@@ -105,12 +105,12 @@ impl Gate {
             let round = self.probe(link, store).await;
             let mut state = lock(&self.state);
             match round {
-                Round::Enough { best, members, .. } => {
-                    state.standing.note_survey(best);
+                Probing::Enough { best, members, .. } => {
+                    state.progress.note_survey(best);
                     (state.members, state.silent) = (members, Vec::new());
                 }
-                Round::TooFew { silent } => state.silent = silent.into_keys().collect(),
-                Round::Unsettled => {}
+                Probing::TooFew { silent } => state.silent = silent.into_keys().collect(),
+                Probing::Unsettled => {}
             }
         }
     }
@@ -139,23 +139,23 @@ impl Gate {
     }
 
     pub fn may_stand(&self, store: &Store) -> bool {
-        self.standing(store).may_stand() && lock(&self.state).voting_allowed
+        self.progress(store).may_stand() && lock(&self.state).voting_allowed
     }
 
     pub fn may_vote_for(&self, candidate_last: Option<LogId>) -> bool {
         let state = lock(&self.state);
-        state.voting_allowed && state.standing.may_vote_for(candidate_last)
+        state.voting_allowed && state.progress.may_vote_for(candidate_last)
     }
 
     fn has_caught_up(&self, store: &Store) -> bool {
-        self.standing(store) == Standing::CaughtUp
+        self.progress(store) == Progress::CaughtUp
     }
 
-    fn standing(&self, store: &Store) -> Standing {
+    fn progress(&self, store: &Store) -> Progress {
         let last = store.durable().last;
-        let standing = &mut lock(&self.state).standing;
-        standing.note_log(last);
-        *standing
+        let progress = &mut lock(&self.state).progress;
+        progress.note_log(last);
+        *progress
     }
 
     fn describe(&self, store: &Store, caught_up: bool) -> Answer {
@@ -167,13 +167,13 @@ impl Gate {
         }
     }
 
-    async fn probe(&self, link: &Link, store: &Store) -> Round {
+    async fn probe(&self, link: &Link, store: &Store) -> Probing {
         let (incarnations, me) = (link.incarnations(), self.config.id);
         let timeout = self.config.timers.probe_timeout() + store.slack();
         let ask = |peer| async move { (peer, link.call(peer, &Request::Probe, timeout).await) };
         let mut survey = Survey::new(me, self.describe(store, false));
         if is_planted(Bug::NoGate) && store.durable().last.is_some() {
-            return Round::Enough {
+            return Probing::Enough {
                 best: store.durable(),
                 incarnation: incarnations.greatest(me),
                 members: survey.members().clone(),
@@ -188,7 +188,7 @@ impl Gate {
             let Some((peer, reply)) = calls.next().await else { break };
             let noted = match reply {
                 Ok((theirs, Reply::Probed(answer))) if theirs == incarnations => survey.note(peer, answer),
-                Ok(_) if link.incarnations() != incarnations => return Round::Unsettled,
+                Ok(_) if link.incarnations() != incarnations => return Probing::Unsettled,
                 Ok(_) => Err("its answer makes no sense".to_owned()),
                 Err(error) => Err(error.to_string()),
             };
@@ -197,12 +197,12 @@ impl Gate {
         let members = survey.members().clone();
         let trusted = self.config.trust_disk && !store.was_lost() && survey.has_bare_majority();
         if link.incarnations() != incarnations {
-            Round::Unsettled
+            Probing::Unsettled
         } else if trusted || survey.is_complete() {
-            Round::Enough { best: survey.best(), incarnation: incarnations.greatest(me), members }
+            Probing::Enough { best: survey.best(), incarnation: incarnations.greatest(me), members }
         } else {
             silent.retain(|peer, _| members.voters().contains(peer));
-            Round::TooFew { silent }
+            Probing::TooFew { silent }
         }
     }
 

@@ -3,11 +3,11 @@
 //! - [`gate`] keeps a starting voter silent until its [`survey`] shows the most that it may have promised before;
 //! - [`crate::peers::incarnations`] and [`crate::peers::tally`] keep others from counting on what it said in an earlier incarnation.
 //!
-//! [`standing`] says what a voter may do until it has caught up. The tests in `model` check these rules together, in
+//! [`progress`] says what a voter may do until it has caught up. The tests in `model` check these rules together, in
 //! every order of events on small clusters.
 
 pub(crate) mod gate;
 #[cfg(test)]
 mod model;
-mod standing;
+mod progress;
 mod survey;

@@ -2,11 +2,11 @@
 
 mod compact;
 mod download;
+mod effort;
 mod fixed_part;
 mod local;
 mod private;
 mod time_box;
-mod turn;
 pub mod uplink;
 
 use std::collections::TryReserveError;
@@ -27,10 +27,10 @@ use wardround_trainer::{Failure, Trainer};
 
 use self::compact::Progress;
 use self::download::Download;
+use self::effort::Effort;
 use self::fixed_part::FixedPart;
 use self::private::NoiseSource;
 use self::time_box::TimeBox;
-use self::turn::Turn;
 use self::uplink::Uplink;
 use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
@@ -39,7 +39,7 @@ use crate::agent::stopped::Stopped;
 use crate::machine::{Input, Misbehaviour, TrainJob};
 
 /// The trainer, and the model that it was last given.
-pub struct Bench<T> {
+pub struct Training<T> {
     pub trainer: T,
     download: Option<Download>,
     fixed_part: FixedPart,
@@ -47,7 +47,7 @@ pub struct Bench<T> {
     disk: Disk,
     uplink: Uplink,
     has_warned_of_few_values: bool,
-    last_turn: Option<Turn>,
+    last_effort: Option<Effort>,
     spending: Spending,
     noise: NoiseSource,
 }
@@ -58,7 +58,7 @@ const LATEST_TEST: f64 = 0.7;
 /// Training waits for the speed test for at most this share of the time box, unless that is too short for any test.
 const LONGEST_WAIT_FOR_TEST: f64 = 0.05;
 
-impl<T: Trainer> Bench<T> {
+impl<T: Trainer> Training<T> {
     pub(super) fn new(trainer: T, uplink: Uplink, spending: Spending, disk: Disk) -> Self {
         Self {
             trainer,
@@ -67,7 +67,7 @@ impl<T: Trainer> Bench<T> {
             disk,
             uplink,
             has_warned_of_few_values: false,
-            last_turn: None,
+            last_effort: None,
             spending,
             noise: NoiseSource::default(),
         }
@@ -82,12 +82,12 @@ impl<T: Trainer> Bench<T> {
 
     /// Has the polls report on the site's last round, once the next has invited it. `last_accepted` is the round of its
     /// newest receipt. With differential privacy they report nothing, since the training time depends on the records.
-    pub fn begin_turn(&mut self, nodes: &Nodes<impl Link>, invitation: &Invitation, last_accepted: u64) {
+    pub fn begin_round(&mut self, nodes: &Nodes<impl Link>, invitation: &Invitation, last_accepted: u64) {
         if invitation.charter.body.privacy.is_some() {
             return;
         }
         let version = invitation.base.number;
-        if let Some(last) = self.last_turn.replace(Turn::begin(invitation.round, version)) {
+        if let Some(last) = self.last_effort.replace(Effort::begin(invitation.round, version)) {
             nodes.note_training(last.outcome(version, last_accepted));
         }
     }
@@ -135,8 +135,8 @@ impl<T: Trainer> Bench<T> {
             Ok(trained) => trained,
             Err(failure) => return Ok(withdraw(round, cause_of(&failure), failure)),
         };
-        if let (Some(turn), Some(allowed)) = (&mut self.last_turn, allowed) {
-            turn.note_trained(called.elapsed(), allowed, length);
+        if let (Some(effort), Some(allowed)) = (&mut self.last_effort, allowed) {
+            effort.note_trained(called.elapsed(), allowed, length);
         }
         if !self.has_warned_of_few_values
             && let Some(few) = model.few_values(limits, &trained.update)

@@ -16,7 +16,7 @@ use crate::peers::incarnations::{Incarnations, Starts};
 use crate::peers::link::Known;
 use crate::peers::tally::Tally;
 use crate::peers::wire::{Answer, Reply, Request};
-use crate::recovery::standing::{Standing, term_to_enter};
+use crate::recovery::progress::{Progress, term_to_enter};
 use crate::recovery::survey::Survey;
 use crate::store::Position;
 use crate::types::{LogId, Vote};
@@ -32,30 +32,30 @@ impl Recovery {
     }
 
     pub fn after_survey(self, best: Disk, history: &History) -> Self {
-        let mut standing = self.real();
-        standing.note_survey(best.position());
-        Self::of(standing, history)
+        let mut progress = self.real();
+        progress.note_survey(best.position());
+        Self::of(progress, history)
     }
 
     pub fn with_log(self, log: Log, history: &History) -> Self {
-        let mut standing = self.real();
-        standing.note_log(log.last_id());
-        Self::of(standing, history)
+        let mut progress = self.real();
+        progress.note_log(log.last_id());
+        Self::of(progress, history)
     }
 
-    fn real(self) -> Standing {
+    fn real(self) -> Progress {
         match self {
-            Self::Probing => Standing::Probing,
-            Self::Behind(floor) => Standing::Behind { floor: floor.last_id() },
-            Self::CaughtUp => Standing::CaughtUp,
+            Self::Probing => Progress::Probing,
+            Self::Behind(floor) => Progress::Behind { floor: floor.last_id() },
+            Self::CaughtUp => Progress::CaughtUp,
         }
     }
 
-    fn of(standing: Standing, history: &History) -> Self {
-        match standing {
-            Standing::Probing => Self::Probing,
-            Standing::Behind { floor } => Self::Behind(Log::ending_at(floor, history)),
-            Standing::CaughtUp => Self::CaughtUp,
+    fn of(progress: Progress, history: &History) -> Self {
+        match progress {
+            Progress::Probing => Self::Probing,
+            Progress::Behind { floor } => Self::Behind(Log::ending_at(floor, history)),
+            Progress::CaughtUp => Self::CaughtUp,
         }
     }
 }

@@ -93,7 +93,7 @@ pub enum Role {
     CommittedLeader,
 }
 
-/// The gate's `Standing`, with a [`Log`] as the floor.
+/// The gate's `Progress`, with a [`Log`] as the floor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub enum Recovery {
     #[default]

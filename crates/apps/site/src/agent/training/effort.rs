@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use wardround_protocol::TrainingKept;
 
-/// The site's part in one round.
-pub struct Turn {
+/// The training that the site did in one round.
+pub struct Effort {
     round: u64,
     base_version: u64,
-    /// What the turn comes to if its update is counted.
+    /// The report to give if the site's update is counted.
     if_counted: TrainingKept,
 }
 
-impl Turn {
-    /// Begins a site's turn in a round. Until the trainer returns, it is taken to need the whole time box.
+impl Effort {
+    /// Begins to count a round's training. Until the trainer returns, it is taken to need the whole time box.
     pub fn begin(round: u64, base_version: u64) -> Self {
         Self { round, base_version, if_counted: TrainingKept { kept_percent: 0, possible_percent: 100 } }
     }
@@ -38,11 +38,11 @@ mod tests {
 
     /// Of round 7 on version 3, with a time box of 200 s of which the trainer is allowed 120.
     fn outcome(took_s: Option<u64>, next_base_version: u64, last_accepted: u64) -> (u8, u8) {
-        let (mut turn, seconds) = (Turn::begin(7, 3), Duration::from_secs);
+        let (mut effort, seconds) = (Effort::begin(7, 3), Duration::from_secs);
         if let Some(took_s) = took_s {
-            turn.note_trained(seconds(took_s), seconds(120), seconds(200));
+            effort.note_trained(seconds(took_s), seconds(120), seconds(200));
         }
-        let outcome = turn.outcome(next_base_version, last_accepted);
+        let outcome = effort.outcome(next_base_version, last_accepted);
         (outcome.kept_percent, outcome.possible_percent)
     }
 

@@ -8,7 +8,7 @@ use crate::store::Position;
 use crate::types::LogId;
 
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum Standing {
+pub(super) enum Progress {
     /// The voter has not yet heard enough peers, and Raft does not run.
     #[default]
     Probing,
@@ -19,7 +19,7 @@ pub(super) enum Standing {
     CaughtUp,
 }
 
-impl Standing {
+impl Progress {
     /// Takes in the result of a complete round of probes. Every round gives a safe floor, so the lowest is kept.
     pub fn note_survey(&mut self, best: Position) {
         match self {

@@ -13,14 +13,14 @@ use super::stopped::Stopped;
 use crate::machine::Site;
 use crate::policy::{AgainstPolicy, Policy};
 
-pub(super) struct Gate {
+pub(super) struct PolicyFilter {
     policy: Policy,
     approved: Digest,
     refusal: Option<AgainstPolicy>,
     was_resting: bool,
 }
 
-impl Gate {
+impl PolicyFilter {
     pub fn new(policy: Policy, approved: Digest) -> Self {
         Self { policy, approved, refusal: None, was_resting: false }
     }
