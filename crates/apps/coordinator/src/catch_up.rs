@@ -23,7 +23,6 @@ use crate::log::Log;
 use crate::machine::Machine;
 use crate::peers::Peers;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 /// The task that lets this node vote and serve once it has the files, and then keeps them complete.
@@ -47,8 +46,11 @@ impl CatchUp {
     async fn earn_a_vote(&self) {
         let by_the_log = async {
             self.lifecycle.until_caught_up().await;
-            while !(self.log.keeps_versions() && self.fetch_missing().await) {
-                sleep(CHECK_INTERVAL).await;
+            let (me, mut cluster_configs) = (self.log.boot_id.node, self.log.cluster_configs());
+            while cluster_configs.wait_for(|config| config.keeps_versions(me)).await.is_ok()
+                && !self.fetch_missing().await
+            {
+                sleep(self.log.timing.suspicion()).await;
             }
         };
         tokio::select! {
@@ -81,7 +83,7 @@ impl CatchUp {
             .raft_status()
             .wait_for(|status| status.members.voters().contains(&self.log.boot_id.node))
             .await;
-        let mut complaint_due = Instant::now() + 10 * CHECK_INTERVAL;
+        let mut complaint_due = Instant::now() + self.log.timing.outage();
         loop {
             if let Some(theirs) = self.peers_files().await
                 && self.fetch(theirs.difference(&self.files.on_disk()).copied().collect()).await
@@ -93,7 +95,7 @@ impl CatchUp {
                     "waiting for other replicas, since this disk may be old; if one is gone for good and this disk \
                  is intact, start once with --trust-disk"
                 );
-                complaint_due += 60 * CHECK_INTERVAL;
+                complaint_due += self.log.timing.give_up();
             }
             sleep(self.log.timing.retry_pause()).await;
         }
@@ -157,7 +159,7 @@ impl CatchUp {
 
     async fn keep_up(&self) {
         loop {
-            sleep(CHECK_INTERVAL).await;
+            sleep(self.log.timing.suspicion()).await;
             self.fetch_missing().await;
             let (wanted, cursors) = self.wanted_files();
             if !wanted.is_empty() {

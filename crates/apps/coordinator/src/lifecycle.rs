@@ -33,13 +33,13 @@ impl Lifecycle {
 
     /// Whether this node has served for long enough that the sites which want it have found it again.
     pub fn has_its_sites(&self, timing: Timing) -> bool {
-        self.caught_up.borrow().is_some_and(|since| since.elapsed() >= timing.reconnection())
+        self.caught_up.borrow().is_some_and(|since| since.elapsed() >= timing.delayed_answer())
     }
 
     pub async fn until_it_has_its_sites(&self, timing: Timing) {
         self.until_caught_up().await;
         let since = self.caught_up.borrow().expect("this step is final");
-        sleep_until(since + timing.reconnection()).await;
+        sleep_until(since + timing.delayed_answer()).await;
     }
 
     /// The silent replicas whose lists of models this node needs before it may vote.

@@ -109,13 +109,18 @@ impl Machine {
         self.cursors.subscribe()
     }
 
+    /// Resolves once the audit log's store has this many of the ledger's lines.
+    pub async fn until_audit_has(&self, lines: u64) {
+        _ = self.lines_stored.subscribe().wait_for(|&stored| stored >= lines).await;
+    }
+
     /// Reads from the audit log, first mending it from peers if the read meets damage.
     pub async fn read_audit<T: Send + 'static>(
         &self,
         read: impl Fn(&Store) -> io::Result<T> + Clone + Send + 'static,
     ) -> io::Result<T> {
         let lines = self.ledger().audit_frontier().size();
-        _ = self.lines_stored.subscribe().wait_for(|&stored| stored >= lines).await;
+        self.until_audit_has(lines).await;
         match self.on_store(read.clone()).await {
             Err(error) if Damaged::caused(&error) => {
                 self.repair_audit().await?;

@@ -144,7 +144,7 @@ impl Throttle {
 impl Rate {
     fn new(bytes_per_s: f64, timing: Timing) -> Self {
         Self {
-            late: timing.congestion_delay(),
+            late: timing.report_interval(),
             bytes_per_s,
             full_at: f64::INFINITY,
             is_falling: false,

@@ -18,30 +18,25 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 use wardround_client::{Client, Error};
 use wardround_identity::{Kit, Membership, Name};
-use wardround_protocol::AuditQuery;
+use wardround_protocol::{AuditQuery, Timing};
 
 use crate::history::Histories;
 use crate::look::Look;
 use crate::sign_in::SignIn;
-
-const INTERVAL: Duration = Duration::from_millis(500);
-/// How long the dashboard waits for a node. That is short, since a page that says "no answer" is better than one that
-/// seems to be current.
-const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves until the cluster refuses the kit, and returns that refusal.
 ///
 /// `announce` is given a sign-in token at the start, and a fresh one whenever the last has been used.
 pub async fn run(kit: &Kit, listener: TcpListener, announce: impl Fn(&str) + Send + Sync + 'static) -> Error {
     let dashboard = Arc::new(Dashboard {
-        client: Client::new(kit).with_timeout(TIMEOUT),
+        // The wait is short, since a page that says "no answer" is better than one that seems to be current.
+        client: Client::new(kit).with_timeout(Timing::of(kit).delayed_answer()),
         member: kit.membership().body,
         sign_in: SignIn::new(Box::new(announce)),
         latest: Mutex::default(),
@@ -84,7 +79,7 @@ impl Dashboard {
                 Err(refusal @ Error::Refused { .. }) => return Err(refusal),
                 Err(trouble) => self.latest.lock().trouble = Some(trouble.to_string()),
             }
-            sleep(INTERVAL).await;
+            sleep(self.client.timing().prompt_answer()).await;
         }
     }
 
@@ -111,7 +106,7 @@ impl Dashboard {
             if let Err(refusal @ Error::Refused { .. }) = self.client.each_audit_line(query, visit).await {
                 return Err(refusal);
             }
-            sleep(INTERVAL).await;
+            sleep(self.client.timing().prompt_answer()).await;
         }
     }
 }

@@ -7,14 +7,11 @@ use serde::Serialize;
 use tokio::time::timeout;
 use wardround_client::{Client, Error, Node};
 use wardround_identity::{Name, Time};
-use wardround_protocol::{Health, Progress, SiteStatus, Status};
-
-/// How long a node may take to report its health. Every look waits this long for a frozen node.
-const HEALTH_WAIT: Duration = Duration::from_millis(1500);
-const DETAIL_WAIT: Duration = Duration::from_secs(5);
+use wardround_protocol::{Health, Progress, SiteStatus, Status, Timing};
 
 pub struct Look {
     pub taken: Instant,
+    pub timing: Timing,
     /// The time of this look by the cluster's clock, to which all its other times refer.
     pub clock: Time,
     /// Every study. The three fields that follow are about one of them.
@@ -41,20 +38,22 @@ pub struct NodeView {
 
 impl Look {
     pub async fn take(client: &Client, before: Option<&Self>) -> Result<Self, Error> {
-        let status = client.status().await?;
+        let (status, timing) = (client.status().await?, client.timing());
         // A node that is cut off still answers, so the audit log too must be read from the one that knows best.
         let node = client.prefer(status.node).expect("some node has just answered");
         let asking = async { tokio::try_join!(node.health(), node.studies(), details(node, &status)) };
-        let health_of = async |node: &Node| timeout(HEALTH_WAIT, node.health()).await.ok()?.ok();
+        // Every look waits this long for a frozen node.
+        let health_of = async |node: &Node| timeout(timing.election(), node.health()).await.ok()?.ok();
         let (details, healths) =
-            tokio::join!(timeout(DETAIL_WAIT, asking), join_all(client.nodes().iter().map(health_of)));
+            tokio::join!(timeout(timing.silence(), asking), join_all(client.nodes().iter().map(health_of)));
         // Even a refusal is only trouble here. If it stands, the next request for the status will meet it.
         let Ok(Ok((health, studies, (progress, sites)))) = details else {
             return Err(Error::Unavailable(format!("node {} stopped answering", status.node)));
         };
         let (clock, nodes) = (health.clock, nodes(health, healths.into_iter().flatten().collect()));
         let (taken, out_of_touch_for) = (Instant::now(), Duration::ZERO);
-        let mut look = Self { taken, clock, studies, status, progress, sites, nodes, out_of_touch_for };
+        let mut look =
+            Self { taken, timing, clock, studies, status, progress, sites, nodes, out_of_touch_for };
         if let Some(before) = before {
             look.follow(before);
         }

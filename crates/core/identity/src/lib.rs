@@ -32,7 +32,7 @@ pub use enrolment::{Admission, EnrolmentRequest};
 pub use files::KitError;
 pub use fixed_bytes::BadHex;
 pub use kit::Kit;
-pub use membership::{FIRST_EPOCH, Membership, Role};
+pub use membership::{FIRST_EPOCH, Membership, RENEWAL_NOTICE, Role};
 pub use name::{BadName, Name};
 pub use root::{Root, Terms};
 pub use rotation::{Anchor, EncryptedKeys, Keyring, Rotation};

@@ -1,4 +1,5 @@
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -6,6 +7,10 @@ use crate::{Name, PublicKey, Statement, Time};
 
 /// The key epoch of the cluster key with which an alliance is created.
 pub const FIRST_EPOCH: u32 = 1;
+
+/// How long before a membership ends people are told to renew it. The root is offline, and a hospital's change process
+/// is slow, so a new membership may take weeks.
+pub const RENEWAL_NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// The offline root's word that a key belongs to a party. Only the root can make one, so a coordinator can invent no site.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,8 @@
 //!
 //! `POST` bodies and their replies are in the canonical binary encoding. `GET` replies are JSON, or raw bytes.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
 
@@ -63,12 +65,12 @@ pub enum Offer {
     Accepted(Box<Receipt>),
     /// Send the bytes from this offset on, to this node. It may be their length.
     SendFrom(u64),
-    /// The node has no room yet, and has held the request for up to [`OFFER_HOLD_MS`]. Or it knows that a
+    /// The node has no room yet, and has held the request for up to [`OFFER_HOLD`]. Or it knows that a
     /// peer has a part of these bytes. Offer again at once, at the next node.
     Wait,
 }
 
-pub const OFFER_HOLD_MS: u64 = 2_000;
+pub const OFFER_HOLD: Duration = Duration::from_secs(2);
 
 /// How fast a body reached a node: so many bytes followed its first piece, in so many microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -38,13 +38,13 @@ impl Client {
             kit: kit.clone(),
             picker: Picker::new((0..nodes.len()).collect()).map(Mutex::new),
             nodes,
-            timeout: Timing::of(kit).round_trips(300),
+            timeout: Timing::of(kit).give_up(),
             seen: Mutex::default(),
             has_asked_for_addresses: false.into(),
         }
     }
 
-    /// How long to go on trying while no node answers. The default is 300 round trips, which is usually 30 s.
+    /// How long to go on trying while no node answers. The default is [`Timing::give_up`], which is usually 30 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -242,7 +242,7 @@ impl Client {
             return;
         }
         let asking = select_ok(self.nodes.iter().map(|node| Box::pin(node.cluster_config())));
-        if let Ok(Ok((cluster_config, _))) = timeout(self.timing().answer_allowance(), asking).await {
+        if let Ok(Ok((cluster_config, _))) = timeout(self.timing().suspicion(), asking).await {
             self.kit.store_addresses(|known| cluster_config.update(known));
         }
     }
@@ -277,7 +277,7 @@ impl Client {
                 (Ok(status), _) => {
                     // A cut-off node's view is held back for longer, in the hope of a current one.
                     let timing = self.timing();
-                    wait = if status.in_touch { timing.round_trip() } else { timing.answer_allowance() };
+                    wait = if status.in_touch { timing.round_trip() } else { timing.suspicion() };
                     best = Ok(status);
                 }
                 (Err(_), Ok(_)) => {}

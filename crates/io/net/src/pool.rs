@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, timeout_at};
 
 /// `K` says whose a connection is: an address or a member's name.
 pub struct Pool<K>(Arc<Mutex<Occupants<K>>>);
@@ -22,7 +22,8 @@ pub struct Slot<K: Hash + Eq> {
 
 impl<K: Hash + Eq + Clone> Pool<K> {
     pub fn new(capacity: usize) -> Self {
-        Self(Arc::new(Mutex::new(Occupants { capacity, count: 0, next_id: 0, by_owner: HashMap::new() })))
+        let (by_owner, changes) = Default::default();
+        Self(Arc::new(Mutex::new(Occupants { capacity, count: 0, next_id: 0, by_owner, changes })))
     }
 
     /// Evicts the owner's oldest connection if it has its `share`, or else the greediest owner's if the pool is full.
@@ -43,8 +44,11 @@ impl<K: Hash + Eq + Clone> Pool<K> {
 
     /// Waits until entering would evict no connection younger than `grace`.
     pub async fn room(&self, grace: Duration) {
-        while self.0.lock().victim().is_some_and(|(.., since)| since.elapsed() < grace) {
-            tokio::time::sleep(Duration::from_millis(2)).await;
+        let mut changes = self.0.lock().changes.subscribe();
+        loop {
+            let victim = self.0.lock().victim();
+            let Some((.., since)) = victim.filter(|(.., since)| since.elapsed() < grace) else { return };
+            _ = timeout_at(since + grace, changes.changed()).await;
         }
     }
 }
@@ -70,6 +74,8 @@ struct Occupants<K> {
     count: usize,
     next_id: u64,
     by_owner: HashMap<K, BTreeMap<u64, Occupant>>,
+    /// Changes when a connection leaves.
+    changes: watch::Sender<()>,
 }
 
 struct Occupant {
@@ -97,6 +103,7 @@ impl<K: Hash + Eq> Occupants<K> {
         if held.is_empty() {
             self.by_owner.remove(owner);
         }
+        self.changes.send_replace(());
     }
 }
 

@@ -27,8 +27,8 @@ pub(crate) async fn run(
         let snapshot_bytes = store.snapshot().map_or(0, |snapshot| snapshot.snapshot.len());
         if asked || store.log_bytes() > MAX_LOG_BYTES.max(snapshot_bytes) {
             raft.trigger().snapshot().await?;
-            // This also limits how often snapshots are taken.
-            tokio::time::sleep(timers.purge_delay()).await;
+            // Followers that are in touch can meanwhile finish from the log. It also limits how often snapshots are taken.
+            tokio::time::sleep(timers.contact()).await;
         }
         if let Some(covered) = store.snapshot().and_then(|snapshot| snapshot.meta.last_log_id)
             && store.purged() < Some(covered)

@@ -20,7 +20,8 @@ impl Timers {
         self.round_trip * 9..self.round_trip * 12
     }
 
-    /// How long a node counts as in touch after the leader last heard both it and a majority.
+    /// How long a node counts as in touch after the leader last heard both it and a majority. A later answer to a
+    /// heartbeat is of no use.
     pub fn contact(self) -> Duration {
         self.round_trip * 10
     }
@@ -54,10 +55,6 @@ impl Timers {
         self.round_trip * 15
     }
 
-    pub(crate) fn heartbeat_timeout(self) -> Duration {
-        self.round_trip * 10
-    }
-
     pub(crate) fn probe_timeout(self) -> Duration {
         self.round_trip * 20
     }
@@ -80,12 +77,6 @@ impl Timers {
     /// The timeout of a proposal that hangs although the leader is in touch. A lost leader is noticed much sooner.
     pub(crate) fn forward_timeout(self) -> Duration {
         self.round_trip * 100
-    }
-
-    /// The time from a snapshot until its entries are dropped, in which followers that are a moment behind can still
-    /// finish from the log.
-    pub(crate) fn purge_delay(self) -> Duration {
-        self.round_trip * 10
     }
 }
 

@@ -106,7 +106,7 @@ async fn make_room(
     let staging = &intake.staging;
     let is_new_here = staging.slot(&upload.body.site, upload.body.round_id()).is_none();
     let elsewhere = gossip.longest_standby_copy(&upload.body.hash);
-    if is_new_here && staging.copies.refers(upload, elsewhere, call.log.timing.slow_upload()) {
+    if is_new_here && staging.copies.refers(upload, elsewhere, call.log.timing.outage()) {
         return Ok(Offer::Wait);
     }
     let words = intake.shapes.of_round(upload.body.round_id()).await?.words();
@@ -139,7 +139,7 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
         call.log.barrier().await?;
         let next_batch = call.log.signals().next_change(upload.body.study, StudySignals::keeping);
         let admission = call.judge(|ledger| ledger.admit(upload, call.log.now())).await?;
-        let deadline = *deadline.get_or_insert(Instant::now() + call.log.timing.round_trips(20));
+        let deadline = *deadline.get_or_insert(Instant::now() + call.log.timing.delayed_answer());
         if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || Instant::now() >= deadline
         {
             return Ok(admission);

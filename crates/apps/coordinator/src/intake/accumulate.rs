@@ -17,7 +17,7 @@ use wardround_identity::Digest;
 use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Round, Verdict};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{RoundId, Stage, Work};
+use wardround_protocol::{OFFER_HOLD, RoundId, Stage, Work};
 use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
 
 use super::Intake;
@@ -32,7 +32,6 @@ use crate::signals::StudySignals;
 
 /// How many words of a sum are worked on at a time. They stay in a core's cache while every upload is added.
 const PIECE_WORDS: usize = 1 << 15;
-const LONGEST_REST: Duration = Duration::from_secs(2);
 /// While sites are still training, a rest is this many times as long as a batch takes.
 const REST_PER_BATCH_WHILE_TRAINING: u32 = 30;
 /// Such a rest is at most this part of the time box, because the node's death would make its waiting uploads start over.
@@ -210,9 +209,10 @@ impl Batcher {
 }
 
 impl Rest {
-    /// One slow batch was held up by a failure and not by its bytes, and resting would pay for that twice.
+    /// One slow batch was held up by a failure and not by its bytes, and resting would pay for that twice. No rest
+    /// is longer than an offer is held, since that offer may be waiting for the room that the next batch frees.
     fn after(&mut self, batch: Duration) -> Duration {
-        batch.min(std::mem::replace(&mut self.last_batch, batch)).min(LONGEST_REST)
+        batch.min(std::mem::replace(&mut self.last_batch, batch)).min(OFFER_HOLD)
     }
 }
 

@@ -183,7 +183,7 @@ impl Storing {
         let waiting = ledger.round_of(study).filter(|round| round.awaits_seal() && !is_writing);
         let copies = waiting.map(|round| round.batches().map(|(_, kept)| kept.stored_by.len()).sum());
         if copies != self.copies {
-            *self = Self { copies, deadline: copies.map(|_| Instant::now() + log.timing.round_trips(20)) };
+            *self = Self { copies, deadline: copies.map(|_| Instant::now() + log.timing.delayed_answer()) };
         }
         self.deadline
     }

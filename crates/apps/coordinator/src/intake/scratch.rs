@@ -4,11 +4,11 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use wardround_disk::Disk;
-use wardround_protocol::OFFER_HOLD_MS;
+use wardround_protocol::OFFER_HOLD;
 
 /// Left for the log, beside room for [`SPARE_MODELS`].
 const SPARE_BYTES: u64 = 1 << 30;
@@ -16,7 +16,6 @@ const SPARE_BYTES: u64 = 1 << 30;
 const SPARE_MODELS: u64 = 6;
 /// How many files one look at the links' speed can give out at first.
 const FIRST_WAVE: usize = 8;
-const WAVE: Duration = Duration::from_millis(OFFER_HOLD_MS);
 
 pub struct Scratch {
     disk: Disk,
@@ -49,7 +48,7 @@ impl Scratch {
     /// whole crowd of fast uploads would then go to the disk.
     pub fn file_in_turn(&self, len: u64) -> io::Result<Option<Arc<ScratchFile>>> {
         self.give(len, |given| {
-            let earlier = given.iter().filter(|given| given.at.elapsed() >= WAVE).count();
+            let earlier = given.iter().filter(|given| given.at.elapsed() >= OFFER_HOLD).count();
             given.len() - earlier < FIRST_WAVE + 2 * earlier
         })
     }
@@ -118,6 +117,6 @@ mod tests {
         };
         let first: Vec<_> = (0..100).map_while(|_| wave(Instant::now)).collect();
         assert_eq!(first.len(), FIRST_WAVE);
-        assert!(wave(|| Instant::now() - WAVE).is_some());
+        assert!(wave(|| Instant::now() - OFFER_HOLD).is_some());
     }
 }

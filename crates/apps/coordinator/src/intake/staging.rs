@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::Verdict;
 use wardround_net::blocking;
-use wardround_protocol::{Cursor, OFFER_HOLD_MS, RoundId, Stage, Timing, Upload};
+use wardround_protocol::{Cursor, OFFER_HOLD, RoundId, Stage, Timing, Upload};
 
 use super::scratch::Scratch;
 use super::slot::{Room, Slot};
@@ -77,7 +77,7 @@ impl Staging {
             pool,
             scratch,
             throttle,
-            stalled: timing.round_trips(10),
+            stalled: timing.suspicion(),
         }
     }
 
@@ -204,20 +204,19 @@ impl Staging {
 
     async fn find_room(&self, study: Digest, words: usize) -> io::Result<Option<Room>> {
         const LOOKS: u32 = 4;
-        let hold = Duration::from_millis(OFFER_HOLD_MS);
         let mut waiting = pin!(self.room_in_memory(study, words));
         let received = || (self.bytes_to_memory.load(Relaxed), self.bytes_to_scratch.load(Relaxed));
         let (memory_before, scratch_before) = received();
         for _ in 0..LOOKS {
-            if let Ok(room) = timeout(hold / LOOKS, &mut waiting).await {
+            if let Ok(room) = timeout(OFFER_HOLD / LOOKS, &mut waiting).await {
                 return room.map(Some);
             }
             self.evict_stalled().await?;
         }
         let (memory, scratch) = received();
-        let links_are_slow = memory - memory_before < BUSY_BYTES_PER_S * hold.as_secs()
+        let links_are_slow = memory - memory_before < BUSY_BYTES_PER_S * OFFER_HOLD.as_secs()
             && are_mostly_filling(&self.of_study(study));
-        let disk_keeps_up = scratch - scratch_before < SCRATCH_BYTES_PER_S * hold.as_secs();
+        let disk_keeps_up = scratch - scratch_before < SCRATCH_BYTES_PER_S * OFFER_HOLD.as_secs();
         // If peers answer late too, it is this node's own link that is slow, and more uploads would only crowd it.
         if !(links_are_slow && disk_keeps_up) || self.throttle.is_crowded() {
             return Ok(None);

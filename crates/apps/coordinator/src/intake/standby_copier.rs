@@ -36,7 +36,7 @@ type Copied = BTreeMap<Digest, (NodeId, usize)>;
 const MOST_PIECE_BYTES: usize = 4 << 20;
 /// The fewest bytes that are worth copying. Fewer can be sent again in a moment, even on a thin link.
 const LEAST_PIECE_BYTES: usize = 128 << 10;
-/// An upload is slow if it takes more than this part of the time box, and more than `Timing::slow_upload`.
+/// An upload is slow if it takes more than this part of the time box, and more than `Timing::outage`.
 const BOX_PER_SLOW_UPLOAD: u32 = 20;
 
 impl StandbyCopier {
@@ -45,7 +45,7 @@ impl StandbyCopier {
         let (staging, mut copied) = (&self.intake.staging, Copied::new());
         loop {
             staging.until_in_use().await;
-            sleep(self.log.timing.round_trips(10)).await;
+            sleep(self.log.timing.suspicion()).await;
             staging.copies.retain(|upload| self.is_welcome(upload));
             let slots = staging.all();
             copied.retain(|hash, _| slots.iter().any(|slot| slot.upload.body.hash == *hash));
@@ -65,7 +65,7 @@ impl StandbyCopier {
         let ledger = self.log.ledger();
         let Some(study) = ledger.studies().get(slot.upload.body.study) else { return false };
         let time_box = Duration::from_millis(study.settings.expected_training_ms);
-        slot.will_take_longer_than(self.log.timing.slow_upload().max(time_box / BOX_PER_SLOW_UPLOAD))
+        slot.will_take_longer_than(self.log.timing.outage().max(time_box / BOX_PER_SLOW_UPLOAD))
     }
 
     /// Copies go to the next live node by id, as batches do, and stay with one node for as long as it lives.

@@ -40,7 +40,7 @@ impl Finisher {
                 () = signals.past(round.number, Stage::Unmask) => {}
                 finished = self.finish(term, round) => if let Err(error) = finished {
                     warn!("cannot finish round {} yet: {error}", round.number);
-                    sleep(10 * self.log.timing.retry_pause()).await;
+                    sleep(self.log.timing.suspicion()).await;
                 },
             }
         }

@@ -101,6 +101,8 @@ pub fn founding(kit: &Kit, trust_disk: bool) -> Result<wardround_replica::Config
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use wardround_identity::RoundTrip;
 
     use super::*;
@@ -109,7 +111,14 @@ mod tests {
     fn the_logs_own_timers_agree_with_those_of_nodes_and_sites() {
         for timing in [RoundTrip::SHORTEST, RoundTrip::LONGEST].map(Timing::new) {
             let timers = Timers::for_round_trip(timing.round_trip());
-            assert_eq!(timers.election_timeout().end, timing.election_timeout());
+            let election_timeout = timers.election_timeout().end;
+            // A node rides out the timeout, a pre-vote, a vote and the new leader's first entry.
+            assert!(timing.election() >= election_timeout + 3 * timing.round_trip());
+            // Downloads are slowed long before they could cause an election.
+            assert!(4 * timing.report_interval() < election_timeout);
+            // A site leaves a frozen leader about when the next is elected.
+            let leaves_after = timing.hold(Duration::ZERO) + timing.suspicion();
+            assert!((election_timeout..=timing.election()).contains(&leaves_after));
             // A node that notices the leader's death must keep its polls until the next leader serves.
             assert!(timers.contact() + timing.hold_during_election() >= timing.election());
         }

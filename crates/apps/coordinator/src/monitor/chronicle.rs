@@ -4,7 +4,6 @@
 //! not read. It starts once the node has caught up, so a restart does not repeat history.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -16,8 +15,6 @@ use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
 use crate::machine::Machine;
 
-/// Lines are taken in bulk, so that a round's thousands of entries do not each cost a read.
-const INTERVAL: Duration = Duration::from_millis(200);
 const PAGE_BYTES: usize = 256 << 10;
 
 pub async fn follow(log: &LogView, machine: &Machine, lifecycle: &Lifecycle, tallies: &Tallies) {
@@ -33,7 +30,9 @@ pub async fn follow(log: &LogView, machine: &Machine, lifecycle: &Lifecycle, tal
             }
         }
         if page.is_empty() || next >= until {
-            sleep(INTERVAL).await;
+            machine.until_audit_has(next + 1).await;
+            // Lines are taken in bulk, so that a round's thousands of entries do not each cost a read.
+            sleep(log.timing.report_interval()).await;
         }
     }
 }

@@ -42,6 +42,12 @@ impl Gossip {
         self.reports.borrow().contains_key(&peer)
     }
 
+    /// Whether the peer answers, and this node calls it at this address.
+    pub fn is_alive_at(&self, peer: NodeId, url: &str) -> bool {
+        let is_there = |peer: &Peer| *peer.url.read() == url.trim_end_matches('/');
+        self.is_alive(peer) && self.peers.get(peer).is_some_and(is_there)
+    }
+
     /// The peers that answer and have not stepped aside, by id. Only these are worth waiting for.
     pub fn working_peers(&self) -> impl Iterator<Item = &Peer> {
         self.peers.all().filter(|peer| self.is_working(peer.id))

@@ -200,7 +200,7 @@ impl Peers {
         let mut peers: Vec<_> = self.all().collect();
         peers.sort_by_key(|peer| peer.id != helpful);
         let ask = |peer: &'a Peer| call(peer).map_ok(|answer| (peer.id, answer));
-        let (id, answer) = first_to_answer(peers, self.timing().round_trips(2), ask).await?;
+        let (id, answer) = first_to_answer(peers, self.timing().report_interval(), ask).await?;
         self.0.helpful.store(id, Ordering::Relaxed);
         Ok(answer)
     }

@@ -126,6 +126,6 @@ impl Vitals {
             let so_far = calls.unanswered_since.map(|since| since.elapsed()).unwrap_or_default();
             Lag::new(so_far.max(calls.last_success_took), allowance)
         };
-        lag(Probe::Report, self.timing.congestion_delay()).max(lag(Probe::Echo, self.timing.suspicion()))
+        lag(Probe::Report, self.timing.report_interval()).max(lag(Probe::Echo, self.timing.suspicion()))
     }
 }

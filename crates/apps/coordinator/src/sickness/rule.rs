@@ -11,13 +11,10 @@ use crate::peers::vitals::Condition;
 /// How many times the majority's lag a node's own must be to count as late. A node that is three times slower, with the
 /// usual spread between two samples, stays well below that.
 pub const MARGIN: f32 = 10.0;
-/// For how long a node must have been late before it steps aside (3 s by default). An election is over sooner.
-const PATIENCE_ROUND_TRIPS: u32 = 30;
 /// Lateness is forgiven this many times more slowly than it is earned, so being late over a third of the time adds up.
 const FORGIVENESS: u32 = 2;
-/// A node that is sick only under load seems well once its sites have gone. So a node that falls sick again this soon
-/// after coming back (30 s by default) stays away twice as long, up to 48 s.
-const RELAPSE_ROUND_TRIPS: u32 = 300;
+/// A node that is sick only under load seems well once its sites have gone. So a node that falls sick again soon after
+/// coming back (within 30 s by default) stays away twice as long, up to 48 s.
 const MOST_DOUBLINGS: u32 = 3;
 
 /// How a node compares with the others at one moment.
@@ -76,7 +73,8 @@ impl Judge {
     pub fn is_sick_after(&mut self, elapsed: Duration, comparison: Comparison) -> bool {
         // One look after a long pause of the process must not decide alone.
         let elapsed = elapsed.min(self.timing.suspicion());
-        let patience = self.timing.round_trips(PATIENCE_ROUND_TRIPS);
+        // A node must be late for longer than another node's failure could explain.
+        let patience = self.timing.failover();
         self.well_for = self.well_for.map(|well_for| well_for + elapsed);
         self.lateness = match comparison {
             Comparison::Late => (self.lateness + elapsed).min(patience * (1 << self.doublings)),
@@ -85,8 +83,7 @@ impl Judge {
             Comparison::Alone => self.lateness,
         };
         if !self.is_sick && self.lateness >= patience {
-            let is_relapse =
-                self.well_for.is_some_and(|well| well < self.timing.round_trips(RELAPSE_ROUND_TRIPS));
+            let is_relapse = self.well_for.is_some_and(|well| well < self.timing.give_up());
             self.doublings = if is_relapse { MOST_DOUBLINGS.min(self.doublings + 1) } else { 0 };
             (self.is_sick, self.lateness) = (true, patience * (1 << self.doublings));
         } else if self.is_sick && self.lateness.is_zero() {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 use wardround_identity::{Kit, NodeAddress};
 use wardround_ledger::NodeId;
 use wardround_net::blocking;
@@ -33,7 +34,7 @@ impl Addresses {
         let expel = async {
             self.lifecycle.until_caught_up().await;
             let may_vote = |id| id == self.log.boot_id.node || self.gossip.may_vote(id);
-            shut_out_lingering_replicas(&self.peers, may_vote).await;
+            shut_out_lingering_replicas(&self.peers, self.gossip.changes(), may_vote).await;
         };
         tokio::join!(self.ask_peers(), self.follow(), expel);
     }
@@ -46,7 +47,7 @@ impl Addresses {
             while let Some(answer) = asking.next().await {
                 answer.iter().for_each(|cluster_config| self.peers.hear(cluster_config));
             }
-            sleep(self.log.timing.round_trips(5)).await;
+            sleep(self.log.timing.prompt_answer()).await;
         }
     }
 
@@ -102,17 +103,25 @@ pub async fn until_removed(peers: &Peers, this_node: NodeId) {
 /// A revoked replica is heard until it is voted out, and one in a thief's hands could use that to prevent the vote.
 /// So it is given only so long. The time counts only while the others could vote without it, because one of them that
 /// has restarted may need its log.
-async fn shut_out_lingering_replicas(peers: &Peers, may_vote: impl Fn(NodeId) -> bool) {
+///
+/// `reports` changes whenever the answers of `may_vote` may have changed.
+async fn shut_out_lingering_replicas<T>(
+    peers: &Peers,
+    mut reports: watch::Receiver<T>,
+    may_vote: impl Fn(NodeId) -> bool,
+) {
     let mut cluster_configs = peers.known_cluster_config();
     loop {
         let revoking = cluster_configs.borrow_and_update().revoking.clone();
         if !revoking.is_empty() {
-            let mut able_since = Instant::now();
-            while able_since.elapsed() < peers.timing().expulsion() {
-                sleep(peers.timing().report_interval()).await;
-                if !cluster_configs.borrow().has_majority_of(&may_vote) {
-                    able_since = Instant::now();
+            let mut until_able_is = async |wanted| {
+                while cluster_configs.borrow().has_majority_of(&may_vote) != wanted {
+                    _ = reports.changed().await;
                 }
+            };
+            until_able_is(true).await;
+            while timeout(peers.timing().outage(), until_able_is(false)).await.is_ok() {
+                until_able_is(true).await;
             }
             peers.shut_out(&revoking.iter().map(|revocation| revocation.node).collect());
         }
@@ -122,8 +131,6 @@ async fn shut_out_lingering_replicas(peers: &Peers, may_vote: impl Fn(NodeId) ->
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use wardround_identity::{NodeAddress, Root, Terms};
     use wardround_protocol::{ClusterConfig, NodeRevocation};
 
@@ -136,7 +143,7 @@ mod tests {
         let kit = Root::generate((1..=3).map(address).collect()).node_kit(1, &Terms::default());
         let peers = Peers::new(&kit, 1);
         let is_heard = |id| !peers.is_shut_out(id) && peers.get(id).is_some();
-        let second_may_vote = Cell::new(false);
+        let second_may_vote = watch::Sender::new(false);
         let test = async {
             let revoking = vec![NodeRevocation { node: 3, by: "olga".parse().unwrap() }];
             peers.hear(&ClusterConfig {
@@ -145,15 +152,15 @@ mod tests {
                 revoking,
                 ..ClusterConfig::default()
             });
-            sleep(peers.timing().expulsion() * 3).await;
-            second_may_vote.set(true);
-            sleep(peers.timing().expulsion() * 9 / 10).await;
+            sleep(peers.timing().outage() * 3).await;
+            second_may_vote.send_replace(true);
+            sleep(peers.timing().outage() * 9 / 10).await;
             assert_eq!([2, 3].map(is_heard), [true, true]);
-            sleep(peers.timing().expulsion() / 5).await;
+            sleep(peers.timing().outage() / 5).await;
             assert_eq!([2, 3].map(is_heard), [true, false]);
         };
         tokio::select! {
-            () = shut_out_lingering_replicas(&peers, |id| id != 2 || second_may_vote.get()) => unreachable!(),
+            () = shut_out_lingering_replicas(&peers, second_may_vote.subscribe(), |id| id != 2 || *second_may_vote.borrow()) => unreachable!(),
             () = test => {}
         }
     }

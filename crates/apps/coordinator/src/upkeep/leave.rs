@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tracing::{debug, info, warn};
 use wardround_replica::Replica;
 
@@ -26,8 +26,15 @@ pub async fn gracefully(
     info!("node {} is stopping", log.boot_id.node);
     lifecycle.set_leaving();
     let unburden = async {
-        while log.in_touch() && (hand_over(log, replica, gossip).await || !replication.batches_are_safe()) {
-            sleep(log.timing.retry_pause()).await;
+        // A change of status may mean that this node is cut off, or leads again.
+        let mut status = log.raft_status();
+        while status.borrow_and_update().in_touch {
+            if !hand_over(log, replica, gossip).await {
+                tokio::select! {
+                    () = replication.until_safe_and(|| true) => return,
+                    _ = status.changed() => {}
+                }
+            }
         }
     };
     if timeout(TIMEOUT, unburden).await.is_err() {
@@ -59,7 +66,7 @@ pub async fn hand_over(log: &LogView, replica: &Replica<Machine>, gossip: &Gossi
     }
     // The heir may need this node's vote, and then its acknowledgement.
     _ = timeout(
-        log.timing.handover(),
+        log.timing.delayed_answer(),
         status.wait_for(|status| status.in_touch && status.leader != Some(log.boot_id.node)),
     )
     .await;
@@ -73,6 +80,6 @@ mod tests {
 
     #[test]
     fn a_node_that_is_stopping_has_time_for_a_handover_on_the_slowest_network() {
-        assert!(Timing::new(RoundTrip::LONGEST).handover() < super::TIMEOUT);
+        assert!(Timing::new(RoundTrip::LONGEST).delayed_answer() < super::TIMEOUT);
     }
 }

@@ -11,33 +11,45 @@ use wardround_ledger::{Command, NodeId};
 use wardround_protocol::{ClusterConfig, Timing, route};
 
 use crate::log::Log;
+use crate::peers::gossip::Gossip;
 
-pub async fn run(log: &Log, kit: &Kit) {
+pub async fn run(log: &Log, gossip: &Gossip, kit: &Kit) {
     let mut cluster_configs = log.cluster_configs();
-    while let Ok(cluster_config) =
-        cluster_configs.wait_for(|cluster_config| !cluster_config.moves.is_empty()).await.map(|it| it.clone())
-    {
-        join_all(
-            cluster_config.moves.iter().map(|(&id, url)| finish_if_moved(log, kit, &cluster_config, id, url)),
-        )
-        .await;
-        sleep(log.timing.round_trips(5)).await;
+    loop {
+        let cluster_config = cluster_configs.borrow_and_update().clone();
+        let moves = cluster_config.moves.iter();
+        let moving = join_all(moves.map(|(&id, url)| follow(log, gossip, kit, &cluster_config, id, url)));
+        tokio::select! {
+            _ = moving, if !cluster_config.moves.is_empty() => {}
+            _ = cluster_configs.changed() => {}
+        }
     }
 }
 
-async fn finish_if_moved(log: &Log, kit: &Kit, cluster_config: &ClusterConfig, id: NodeId, url: &str) {
+/// Follows one move until it is dropped. A move may be ordered days ahead, so nothing is tried while the node still
+/// reports from its old address.
+async fn follow(
+    log: &Log,
+    gossip: &Gossip,
+    kit: &Kit,
+    cluster_config: &ClusterConfig,
+    id: NodeId,
+    url: &str,
+) {
     let known = cluster_config.update(&kit.nodes).into_iter().chain(cluster_config.newcomer().cloned());
     let old = known.filter(|known| known.id == id).map(|known| known.url).find(|old| old != url);
-    // The new address is tried first. A node that is merely restarting then cannot seem to have moved.
-    if !answers(kit, id, url).await {
-        return;
+    let answers_at_old = async || match &old {
+        Some(old) => answers(kit, id, old).await,
+        None => false,
+    };
+    loop {
+        gossip.until(|| !old.as_ref().is_some_and(|old| gossip.is_alive_at(id, old))).await;
+        // The new address is tried first. A node that is merely restarting then cannot seem to have moved.
+        if answers(kit, id, url).await && !answers_at_old().await {
+            _ = log.propose(Command::FinishMove { node: id, url: url.into() }).await;
+        }
+        sleep(log.timing.prompt_answer()).await;
     }
-    if let Some(old) = old
-        && answers(kit, id, &old).await
-    {
-        return;
-    }
-    _ = log.propose(Command::FinishMove { node: id, url: url.into() }).await;
 }
 
 /// The handshake proves that it is that node which answers. The wait is long, so that a busy node is not taken to

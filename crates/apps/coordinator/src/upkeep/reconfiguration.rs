@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use tracing::info;
 use wardround_identity::{Digest, Kit};
 use wardround_ledger::{Command, NodeId};
-use wardround_protocol::ClusterConfig;
+use wardround_protocol::{ClusterConfig, NodeStatus};
 use wardround_replica::Replica;
 use wardround_replica::Unavailable;
 
@@ -37,17 +37,24 @@ pub struct Reconfiguration {
 
 impl Reconfiguration {
     pub async fn run(&self, term: u64) {
-        tokio::join!(self.change_nodes(term), moves::run(&self.log, &self.kit));
+        tokio::join!(self.change_nodes(term), moves::run(&self.log, &self.gossip, &self.kit));
     }
 
     async fn change_nodes(&self, term: u64) {
         loop {
             let cluster_config = self.log.ledger().cluster_config().clone();
             tokio::select! {
-                stepped = self.step(term, &cluster_config) => if let Err(trouble) = stepped {
-                    info!("the change of nodes is held up: {trouble}");
-                },
-                () = self.log.past_revision(cluster_config.revision) => continue,
+                () = self.keep_trying(term, &cluster_config) => {}
+                () = self.log.past_revision(cluster_config.revision) => {}
+            }
+        }
+    }
+
+    /// A step that succeeds changes the cluster configuration, and this future is then dropped.
+    async fn keep_trying(&self, term: u64, cluster_config: &ClusterConfig) {
+        loop {
+            if let Err(trouble) = self.step(term, cluster_config).await {
+                info!("the change of nodes is held up: {trouble}");
             }
             sleep(self.log.timing.report_interval()).await;
         }
@@ -56,13 +63,10 @@ impl Reconfiguration {
     async fn step(&self, term: u64, cluster_config: &ClusterConfig) -> Result<(), Unavailable> {
         self.replica.set_nodes(term, cluster_config.nodes()).await?;
         if cluster_config.change.is_none() && cluster_config.revoking.is_empty() {
-            self.log.past_revision(cluster_config.revision).await;
-            return Ok(());
+            return std::future::pending().await;
         }
         if !cluster_config.is_changing_over() {
-            while !self.may_commit(cluster_config).await {
-                sleep(self.log.timing.report_interval()).await;
-            }
+            self.until_ready_to_commit(cluster_config).await;
         } else if cluster_config.leaver() == Some(self.log.boot_id.node) {
             leave::hand_over(&self.log, &self.replica, &self.gossip).await;
             return Ok(());
@@ -76,16 +80,22 @@ impl Reconfiguration {
         self.log.propose(Command::AdvanceChange { revision: cluster_config.revision }).await.map(drop)
     }
 
-    /// A newcomer is ready only once it has every model. A change that too few could carry out stays open to cancelling.
-    async fn may_commit(&self, cluster_config: &ClusterConfig) -> bool {
-        let ready: BTreeSet<_> =
-            self.reporter.statuses().await.iter().filter(|node| node.ready).map(|node| node.id).collect();
-        let replicas = cluster_config.next_replicas();
-        cluster_config.newcomer().is_none_or(|new| ready.contains(&new.id))
-            && replicas.intersection(&ready).count() > replicas.len() / 2
+    /// Waits until the peers' reports say that the change may be committed, and the peers confirm that when asked.
+    async fn until_ready_to_commit(&self, cluster_config: &ClusterConfig) {
+        let mut reports = self.gossip.changes();
+        loop {
+            let reported = [self.gossip.statuses(), vec![self.reporter.status()]].concat();
+            if may_commit(cluster_config, &reported)
+                && may_commit(cluster_config, &self.reporter.statuses().await)
+            {
+                return;
+            }
+            _ = reports.changed().await;
+        }
     }
 
-    /// Waits until a majority of the next replicas has each file that was saved before the commitment.
+    /// Waits until a majority of the next replicas has each file that was saved before the commitment. The first
+    /// look usually finds that. Reports do not list files, so otherwise it must ask again.
     ///
     /// A file that is lost already must not hold up the change for ever. But a file counts as lost only if a majority
     /// lacks it although their lists are complete. A replica whose disk was just wiped lacks every file.
@@ -120,4 +130,12 @@ impl Reconfiguration {
         let own = self.files.list(self.log.raft_status().borrow().may_vote);
         lists.into_iter().flatten().chain([(self.log.boot_id.node, own)]).collect()
     }
+}
+
+/// A newcomer is ready only once it has every model. A change that too few could carry out stays open to cancelling.
+fn may_commit(cluster_config: &ClusterConfig, nodes: &[NodeStatus]) -> bool {
+    let ready: BTreeSet<_> = nodes.iter().filter(|node| node.ready).map(|node| node.id).collect();
+    let replicas = cluster_config.next_replicas();
+    cluster_config.newcomer().is_none_or(|new| ready.contains(&new.id))
+        && replicas.intersection(&ready).count() > replicas.len() / 2
 }

@@ -50,7 +50,7 @@ impl Reporter {
         }
     }
 
-    fn status(&self) -> NodeStatus {
+    pub fn status(&self) -> NodeStatus {
         let space = self.space.measure();
         NodeStatus {
             id: self.log.boot_id.node,

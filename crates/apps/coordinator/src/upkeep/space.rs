@@ -13,7 +13,6 @@ use crate::log::LogView;
 
 /// The least free space that a node wants for its logs, which grow whatever the model's size.
 const LEAST_FREE_BYTES: u64 = 1 << 30;
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REMINDER: Duration = Duration::from_secs(3600);
 
 /// Measures the room that is left on this node's disk.
@@ -51,7 +50,7 @@ impl Gauge {
     pub async fn watch(self: Arc<Self>) {
         let mut next_warning = Instant::now();
         loop {
-            sleep(CHECK_INTERVAL).await;
+            sleep(self.log.timing.suspicion()).await;
             let disk = self.disk.clone();
             let free_bytes = blocking(move || disk.free_bytes().ok()).await;
             *self.free_bytes.lock() = free_bytes;

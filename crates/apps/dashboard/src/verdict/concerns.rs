@@ -2,17 +2,13 @@
 
 use std::time::Duration;
 
-use wardround_identity::Time;
+use wardround_identity::{RENEWAL_NOTICE, Time};
 use wardround_protocol::{InquestCause, RECENT_VERSIONS, Standing};
 
 use super::Level::{Critical, Warning};
-use super::{BLINK, Concern, Level, Scene, names, some};
+use super::{Concern, Level, Scene, names, some};
 use crate::sites::State;
 
-/// Time for sites to find another node, and for a round of no training to run.
-const GRACE: Duration = Duration::from_secs(10);
-/// The root is offline, and a hospital's change process is slow.
-const RENEWAL_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 const DISK_RESERVE_BYTES: u64 = 2 << 30;
 pub(super) const MANY_ABORTS: u32 = 3;
 const MANY_CLIPPED_VERSIONS: u32 = 3;
@@ -36,7 +32,7 @@ impl Scene<'_> {
 
     fn no_majority(&self) -> Option<Concern> {
         let text = "No majority of the replicas is in touch, so nothing can be accepted or saved.";
-        let level = if self.look.out_of_touch_for > BLINK { Critical } else { Warning };
+        let level = if self.look.out_of_touch_for > self.look.timing.outage() { Critical } else { Warning };
         concern(!self.look.status.in_touch, level, "NoLeader", text.into())
     }
 
@@ -62,14 +58,15 @@ impl Scene<'_> {
             "The round needs {} answers, and only {within_reach} are within reach.{gone}",
             round.needed
         );
-        let stuck = within_reach < round.needed as usize && self.look.clock.since(round.began) > GRACE;
+        let stuck = within_reach < round.needed as usize
+            && self.look.clock.since(round.began) > self.look.timing.outage();
         concern(stuck, Critical, "TooFewSites", text)
     }
 
     fn overdue(&self) -> Option<Concern> {
         let round = self.look.progress.as_ref()?;
-        let overdue =
-            self.look.clock.since(round.began) > 3 * Duration::from_millis(round.time_box_ms) + GRACE;
+        let overdue = self.look.clock.since(round.began)
+            > 3 * Duration::from_millis(round.time_box_ms) + self.look.timing.outage();
         let text = format!("Round {} has run for more than three times its time box.", round.round);
         concern(overdue, Warning, "StudyStalled", text)
     }
@@ -101,7 +98,7 @@ impl Scene<'_> {
     }
 
     fn nodes_down(&self) -> Option<Concern> {
-        let down = self.look.nodes.iter().filter(|node| node.away_for > BLINK);
+        let down = self.look.nodes.iter().filter(|node| node.away_for > self.look.timing.outage());
         let down = listed(down.map(|node| node.id))?;
         concern(true, Warning, "NodeDown", format!("Down or cut off: {down}."))
     }

@@ -5,8 +5,6 @@ mod summary;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
 use serde::Serialize;
 use wardround_identity::Membership;
 use wardround_protocol::{Progress, Stage};
@@ -16,9 +14,6 @@ use crate::history::History;
 use crate::look::Look;
 use crate::sites::{Site, State};
 
-/// How long trouble must last to be shown. That is longer than an election or a busy node's silence, so that neither is
-/// an alarm.
-const BLINK: Duration = Duration::from_secs(8);
 const MOST_NAMED: usize = 4;
 
 #[derive(Debug, Serialize)]
@@ -67,7 +62,7 @@ impl Verdict {
 impl Scene<'_> {
     pub fn verdict(&self, trouble: Option<String>) -> Verdict {
         let (age, status) = (self.look.taken.elapsed(), &self.look.status);
-        if age > BLINK {
+        if age > self.look.timing.outage() {
             let why = trouble.unwrap_or_else(|| "no node answers".into());
             return Verdict::unknown(Some(format!("{why}. What follows is {} s old", age.as_secs())));
         }

@@ -1,3 +1,4 @@
+use std::time::Duration;
 use std::time::Instant;
 
 use serde_json::{from_value, json};
@@ -34,6 +35,7 @@ fn healthy() -> Look {
     };
     Look {
         taken: Instant::now(),
+        timing: Default::default(),
         clock: Time(0) + 5 * MINUTE,
         studies: Vec::new(),
         status: from_value(status).unwrap(),
@@ -141,5 +143,5 @@ fn a_paused_study_is_not_stalled_for_want_of_sites() {
 
 #[test]
 fn an_old_look_is_never_called_healthy() {
-    assert_eq!(judge(|look| look.taken -= 2 * BLINK).title, "No answer");
+    assert_eq!(judge(|look| look.taken -= 2 * look.timing.outage()).title, "No answer");
 }

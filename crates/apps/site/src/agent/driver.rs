@@ -100,7 +100,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let Records { store, kept_upload, receipts, evidence, spending, disk } = records;
         let uplink = Uplink::default();
         Self {
-            hold: nodes.timers.first_hold(),
+            hold: nodes.timing.delayed_answer(),
             nodes: Arc::new(nodes),
             approval,
             policy_filter,
@@ -283,7 +283,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         self.left_out.note_invitation(invitation, self.nodes.work(), last_accepted);
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.nodes.note_work(invitation.round, Work::Fetching);
-        self.hold = self.nodes.timers.0.hold(Duration::from_millis(invitation.expected_training_ms));
+        self.hold = self.nodes.timing.hold(Duration::from_millis(invitation.expected_training_ms));
         let (nodes, training, began) = (self.nodes.clone(), self.training.clone(), self.round_began);
         self.spawn_until(self.round.work_stopped.clone(), async move {
             let mut training = training.lock().await;
@@ -373,7 +373,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let Self { nodes, mut tasks, round, training, receipts, .. } = self;
         round.cancel();
         drop(receipts);
-        let last_checks = timeout(nodes.timers.wind_up(), async {
+        // The wait is short, because the coordinator may be shutting down too.
+        let last_checks = timeout(nodes.timing.delayed_answer(), async {
             while next_input(&mut tasks).await?.is_some() {}
             Ok(())
         });

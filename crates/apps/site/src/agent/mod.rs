@@ -16,7 +16,6 @@ mod spending;
 mod stopped;
 mod store;
 mod terms_log;
-mod timers;
 mod training;
 mod update_log;
 mod upload;

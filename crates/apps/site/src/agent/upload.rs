@@ -3,14 +3,13 @@
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
-use wardround_protocol::{OFFER_HOLD_MS, Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
+use wardround_protocol::{OFFER_HOLD, Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
 
 use super::network::link::{Link, UploadPieces};
 use super::network::nodes::Nodes;
@@ -54,7 +53,7 @@ impl<L: Link> Uploader<L> {
         match closed.run_until_cancelled(&mut delivery).await {
             Some(result) => result,
             None if self.all_sent.load(Relaxed) => {
-                timeout(self.nodes.timers.late_receipt(), delivery).await.unwrap_or(Ok(None))
+                timeout(self.nodes.timing.outage(), delivery).await.unwrap_or(Ok(None))
             }
             None => Ok(None),
         }
@@ -106,7 +105,7 @@ impl<L: Link> Uploader<L> {
         closed: &CancellationToken,
     ) -> Result<Option<Ending>, Stopped> {
         let Outgoing { upload, .. } = &self.outgoing;
-        let next_offer = Instant::now() + Duration::from_millis(OFFER_HOLD_MS / 10);
+        let next_offer = Instant::now() + OFFER_HOLD / 10;
         let offset = match route.attempt(|link, _| link.offer(upload)).await? {
             Outcome::Answered(Offer::Accepted(receipt)) => return Ok(Some(Ending::Accepted(receipt))),
             Outcome::Answered(Offer::SendFrom(0)) if route.turn_back() => return Ok(None),

@@ -71,7 +71,7 @@ impl ClosingRule {
 
     /// Time for an upload whose last byte came as the time box ended to be copied to other nodes and accepted.
     pub fn grace(&self) -> Duration {
-        (self.time_box * GRACE_PERCENT / 100).max(self.timing.round_trips(3))
+        (self.time_box * GRACE_PERCENT / 100).max(self.timing.new_connection())
     }
 }
 

@@ -80,17 +80,17 @@ impl Waits {
         let seconds = Duration::from_secs;
         let training = Duration::from_millis(study.settings.expected_training_ms);
         // Half of the training time, from 15 s to 5 min.
-        let abort_timeout = (training / 2).min(seconds(300)).max(5 * timing.site_failover());
+        let abort_timeout = (training / 2).min(seconds(300)).max(5 * timing.failover());
         let open_cohort = training / 2;
-        let time_to_answer = timing.round_trips(5);
+        let time_to_answer = timing.prompt_answer();
         Self {
-            gathering: timing.reconnection(),
+            gathering: timing.delayed_answer(),
             backoff: backoff(study.attempts.aborts).min(seconds(30)),
             proofs: Wait::after_silence(timing.silence()),
             keys: (training / 10).max(time_to_answer),
             after_the_quorum: timing.suspicion(),
             spread_of_holders: training / 100,
-            site_failover: timing.site_failover(),
+            site_failover: timing.failover(),
             open_cohort,
             unheard_deals: (training / 4).max(time_to_answer),
             deals: Wait { floor: open_cohort, ..Wait::after_silence(timing.silence()) },
@@ -100,8 +100,8 @@ impl Waits {
             opened_sum: 3 * abort_timeout,
             // The least is time for a router or a server to restart.
             outage: training.saturating_mul(6).max(seconds(90)),
-            lost_batch: timing.lost_batch(),
-            unlisted_batch: 10 * timing.lost_batch(),
+            lost_batch: timing.failover(),
+            unlisted_batch: 10 * timing.failover(),
         }
     }
 }

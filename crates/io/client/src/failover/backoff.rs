@@ -12,18 +12,13 @@ pub struct Backoff {
     refusal: ExponentialBackoff,
 }
 
-/// The longest pause, before jitter.
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-/// The first pause after a refusal.
-const AFTER_FIRST_REFUSAL: Duration = Duration::from_secs(1);
-
 impl Backoff {
     pub fn new(timing: Timing) -> Self {
         let pauses = |first, factor| {
             let growing = ExponentialBuilder::new().with_min_delay(first).with_factor(factor);
-            growing.with_max_delay(LONGEST_PAUSE).without_max_times().build()
+            growing.with_max_delay(timing.outage()).without_max_times().build()
         };
-        Self { trouble: pauses(timing.round_trip() / 5, 1.03), refusal: pauses(AFTER_FIRST_REFUSAL, 1.25) }
+        Self { trouble: pauses(timing.round_trip() / 5, 1.03), refusal: pauses(timing.suspicion(), 1.25) }
     }
 
     /// The pause after a try that got no verdict.
@@ -31,12 +26,12 @@ impl Backoff {
     /// It grows by only 3% a try, so a caller is late by about 3% of an outage's length. With the usual doubling it
     /// could be late by the whole length, and a site would miss the next round too.
     pub fn after_trouble(&mut self) -> Duration {
-        jittered(self.trouble.next().unwrap_or(LONGEST_PAUSE))
+        jittered(self.trouble.next().expect("the pauses have no end"))
     }
 
     /// The pause after a refusal. It is longer, because each refusal costs the cluster a line in its audit log.
     pub fn after_refusal(&mut self) -> Duration {
-        jittered(self.refusal.next().unwrap_or(LONGEST_PAUSE))
+        jittered(self.refusal.next().expect("the pauses have no end"))
     }
 }
 
@@ -55,7 +50,10 @@ mod tests {
         let mut tries = 0;
         while outage < Duration::from_secs(3600) {
             let pause = backoff.after_trouble();
-            assert!(pause <= (Timing::default().round_trip() + outage / 10).min(LONGEST_PAUSE * 3 / 2));
+            assert!(
+                pause
+                    <= (Timing::default().round_trip() + outage / 10).min(Timing::default().outage() * 3 / 2)
+            );
             outage += pause;
             tries += 1;
         }

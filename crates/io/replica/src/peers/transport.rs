@@ -55,7 +55,7 @@ impl RaftNetworkV2<Types> for Peer {
             return Ok(Err(AppendError::HigherVote(Vote::new(term_of(&append.vote) + 1, NOBODY))));
         };
         let timeout = if append.entries.is_empty() {
-            self.transport.timers.heartbeat_timeout()
+            self.transport.timers.contact()
         } else {
             self.transport.timers.write_timeout()
         };

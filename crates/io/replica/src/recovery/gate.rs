@@ -26,7 +26,6 @@ use crate::store::{Position, Store};
 use crate::types::{Entry, LogId, NOBODY, Vote, first_log_id, lock, term_of};
 use crate::{Config, Members, NodeId};
 
-const PROBE_PAUSE: Duration = Duration::from_millis(50);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct Gate {
@@ -81,7 +80,7 @@ impl Gate {
                         complained_at = Instant::now();
                         complain(&silent);
                     }
-                    tokio::time::sleep(PROBE_PAUSE).await;
+                    tokio::time::sleep(self.config.timers.heartbeat_interval() / 2).await;
                 }
             }
         };
@@ -98,7 +97,7 @@ impl Gate {
     /// lost it. Every round gives a safe floor, so the lowest will do.
     pub async fn keep_watch(&self, link: &Link, store: &Store) -> ! {
         loop {
-            tokio::time::sleep(2 * PROBE_PAUSE).await;
+            tokio::time::sleep(self.config.timers.heartbeat_interval()).await;
             if self.has_caught_up(store) {
                 continue;
             }

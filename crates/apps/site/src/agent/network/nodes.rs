@@ -18,11 +18,10 @@ use super::link::Link;
 use super::renewal::Renewal;
 use super::silence::Silence;
 use crate::agent::stopped::Stopped;
-use crate::agent::timers::Timers;
 
 /// The cluster as one site sees it. All of the agent's tasks share this value.
 pub struct Nodes<L> {
-    pub timers: Timers,
+    pub timing: Timing,
     pub(super) addresses: Addresses<L>,
     pub(super) renewal: Renewal,
     pub(super) longest_hold: Duration,
@@ -66,7 +65,7 @@ impl<L: Link> Nodes<L> {
         links.iter().for_each(|link| link.limit_idleness(longest_hold));
         let timing = Timing::of(&kit);
         Ok(Self {
-            timers: Timers(timing),
+            timing,
             addresses: Addresses::new(kit.clone(), links),
             renewal: Renewal::new(kit),
             longest_hold,
@@ -75,8 +74,8 @@ impl<L: Link> Nodes<L> {
             stepped_aside: watch::Sender::default(),
             work: watch::Sender::default(),
             learned: Mutex::new(Learned {
-                silence: Silence::new(longest_hold),
-                allowance: Allowance::new(timing.answer_allowance()),
+                silence: Silence::new(timing, longest_hold),
+                allowance: Allowance::new(timing.suspicion()),
                 last_poll: Poll::default(),
                 training: None,
                 failed_back: false,
@@ -87,7 +86,7 @@ impl<L: Link> Nodes<L> {
     /// Polls until some node answers.
     pub async fn site_events(&self, poll: Poll, hold: Duration) -> Result<SiteEvents, Stopped> {
         self.learned().last_poll = poll;
-        let (mut backoff, mut outage) = (self.backoff(), Outage::new(self.timers.outage_warning()));
+        let (mut backoff, mut outage) = (self.backoff(), Outage::new(self.timing.outage()));
         loop {
             let (node, hold, began) = (self.polled(), self.learned().silence.hold(hold), Instant::now());
             let answer = tokio::select! {
@@ -128,7 +127,7 @@ impl<L: Link> Nodes<L> {
         let (mut work, trained) = (self.work.subscribe(), (poll.after.round, Work::Trained));
         if poll.after.stage < Stage::Upload && *work.borrow() != trained {
             _ = work.wait_for(|work| *work == trained).await;
-            sleep(self.timers.0.report_interval()).await;
+            sleep(self.timing.report_interval()).await;
             // The open poll goes on, since it is also what notices a frozen node.
             _ = self.ask(node, &Poll { hold_ms: 0, work: Work::Trained, ..poll }, || {}).await;
         }
@@ -146,7 +145,7 @@ impl<L: Link> Nodes<L> {
 
     /// The pauses for a new request.
     pub fn backoff(&self) -> Backoff {
-        Backoff::new(self.timers.0)
+        Backoff::new(self.timing)
     }
 
     /// Sorts a failed request's error, and deals with refusals of the site itself, which any request may meet.

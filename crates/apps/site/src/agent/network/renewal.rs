@@ -8,6 +8,7 @@ use tracing::info;
 use wardround_client::Error;
 use wardround_identity::{Kit, Time};
 use wardround_net::blocking;
+use wardround_protocol::Timing;
 
 use super::link::Link;
 
@@ -19,8 +20,6 @@ pub struct Renewal {
 
 /// The longest sleep before the wall clock is read again, since it may jump while a timer runs.
 const LOOK_AGAIN: Duration = Duration::from_secs(60);
-/// The least time between two renewals, even if the site's clock is so far ahead that every certificate seems due.
-const LEAST_GAP: Duration = Duration::from_millis(250);
 
 impl Renewal {
     pub fn new(kit: Kit) -> Self {
@@ -41,14 +40,19 @@ impl Renewal {
         while !self.is_due() {
             let certificate = self.kit.certificate();
             let half_life = certificate.issued_at() + certificate.lifetime() / 2;
-            sleep(half_life.since(Time::now()).clamp(LEAST_GAP, LOOK_AGAIN)).await;
+            sleep(half_life.since(Time::now()).clamp(self.least_gap(), LOOK_AGAIN)).await;
         }
+    }
+
+    /// The least time between two renewals, even if the site's clock is so far ahead that every certificate seems due.
+    fn least_gap(&self) -> Duration {
+        Timing::of(&self.kit).new_connection()
     }
 
     /// Makes one try at one node, for at most `limit`.
     pub async fn renew(&self, link: &impl Link, limit: Duration) -> Result<(), Error> {
         let mut last = self.last.lock().await;
-        if last.is_some_and(|last| last.elapsed() < LEAST_GAP) {
+        if last.is_some_and(|last| last.elapsed() < self.least_gap()) {
             return Ok(());
         }
         let answer = timeout(limit, link.renew()).await;

@@ -14,12 +14,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
 use wardround_client::Error;
 use wardround_client::failover::Backoff;
-use wardround_protocol::Refusal;
+use wardround_protocol::{Refusal, Timing};
 
 use super::link::Link;
 use super::nodes::{Nodes, Setback};
 use crate::agent::stopped::Stopped;
-use crate::agent::timers::Timers;
 
 /// The state of one request between its tries.
 pub struct Route<'a, L> {
@@ -104,7 +103,7 @@ impl<'a, L: Link> Route<'a, L> {
                 activity.distrust();
                 Err(Error::Unavailable("the node stepped aside".into()))
             }
-            () = activity.quiet_for(self.nodes.timers.dead_connection() + self.nodes.allowance(), self.nodes.timers) => {
+            () = activity.quiet_for(self.nodes.timing.give_up() + self.nodes.allowance(), self.nodes.timing) => {
                 Err(Error::Unavailable("the connection stalled".into()))
             }
         };
@@ -174,14 +173,14 @@ impl<'a, L: Link> Route<'a, L> {
     /// Returns once the request's node should be taken for dead. That is never so while it answers the long poll, or
     /// while bytes move. Otherwise the node is probed, and probed again for as long as it answers.
     async fn node_is_gone(&self) {
-        let (Visit { node, activity }, timers) = (&self.here, self.nodes.timers);
+        let (Visit { node, activity }, timing) = (&self.here, self.nodes.timing);
         let was_polled = self.nodes.polled() == *node;
         loop {
             self.nodes.until(|picker| picker.current() != *node).await;
-            activity.quiet_for(timers.transfer_gap(), timers).await;
+            activity.quiet_for(timing.prompt_answer(), timing).await;
             // The failed poll was probe enough, if starting over is quicker than another probe.
             let poll_has_just_failed = was_polled && !self.nodes.failed_back();
-            if poll_has_just_failed && activity.at_stake() < timers.0.round_trip() {
+            if poll_has_just_failed && activity.at_stake() < timing.round_trip() {
                 return;
             }
             let last = activity.signs().last;
@@ -229,10 +228,10 @@ impl Activity {
     }
 
     /// Waits until nothing has moved for `least`, and for as long again as is at stake.
-    async fn quiet_for(&self, least: Duration, timers: Timers) {
+    async fn quiet_for(&self, least: Duration, timing: Timing) {
         let deadline = || {
             let signs = self.signs();
-            signs.last + least + signs.at_stake.min(timers.0.slow_upload())
+            signs.last + least + signs.at_stake.min(timing.outage())
         };
         while Instant::now() < deadline() {
             sleep_until(deadline()).await;

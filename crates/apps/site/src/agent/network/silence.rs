@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use tracing::info;
+use wardround_protocol::Timing;
 
 pub struct Silence {
+    timing: Timing,
     longest: Duration,
     limit: Duration,
     changed: Instant,
@@ -17,16 +19,12 @@ pub struct Silence {
     died_before: bool,
 }
 
-/// The shortest limit that is ever learned.
-const LEAST: Duration = Duration::from_secs(1);
-/// How soon an answer must follow a dead poll to count. A later one shows only that an outage has ended.
-const PROMPTLY: Duration = Duration::from_secs(10);
 /// How long a learned limit holds before it is doubled again. It may have been chance, or the firewall may have changed.
 const SECOND_CHANCE: Duration = Duration::from_secs(3600);
 
 impl Silence {
-    pub fn new(longest: Duration) -> Self {
-        Self { longest, limit: longest, changed: Instant::now(), death: None, died_before: false }
+    pub fn new(timing: Timing, longest: Duration) -> Self {
+        Self { timing, longest, limit: longest, changed: Instant::now(), death: None, died_before: false }
     }
 
     pub fn limit(&self) -> Duration {
@@ -38,22 +36,28 @@ impl Silence {
     }
 
     pub fn failed(&mut self, hold: Duration, lasted: Duration) {
-        if hold > LEAST && lasted > LEAST {
+        if hold.min(lasted) > self.least() {
             self.death = Some((hold, Instant::now()));
         }
     }
 
     pub fn answered(&mut self) {
-        let killed = self.death.take().filter(|(_, at)| at.elapsed() < PROMPTLY);
+        // An answer that comes much later than the dead poll shows only that an outage has ended.
+        let killed = self.death.take().filter(|(_, at)| at.elapsed() < self.timing.outage());
         match killed {
             Some((hold, _)) if self.died_before => {
-                self.set((hold / 2).max(LEAST));
+                self.set((hold / 2).max(self.least()));
                 info!("something seems to cut silent connections; polls now last at most {:?}", self.limit);
             }
             None if self.changed.elapsed() > SECOND_CHANCE => self.set(self.longest.min(self.limit * 2)),
             _ => {}
         }
         self.died_before = killed.is_some();
+    }
+
+    /// The shortest limit that is ever learned.
+    fn least(&self) -> Duration {
+        self.timing.suspicion()
     }
 
     fn set(&mut self, limit: Duration) {
@@ -78,7 +82,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn polls_shorten_while_silence_kills_them_and_lengthen_again_later() {
-        let mut silence = Silence::new(HOLD);
+        let mut silence = Silence::new(Timing::default(), HOLD);
         for expected_s in [20, 10, 5] {
             lose_a_poll(&mut silence, Duration::ZERO).await;
             assert_eq!(silence.hold(HOLD).as_secs(), expected_s);
@@ -92,7 +96,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn neither_outages_nor_stray_resets_shorten_polls() {
-        let mut silence = Silence::new(HOLD);
+        let mut silence = Silence::new(Timing::default(), HOLD);
         for outage_s in [60, 60, 0] {
             lose_a_poll(&mut silence, Duration::from_secs(outage_s)).await;
         }

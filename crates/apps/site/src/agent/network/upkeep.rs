@@ -46,7 +46,7 @@ async fn renew_at_half_life(nodes: &Nodes<impl Link>) -> Stopped {
 async fn fail_back(nodes: &Nodes<impl Link>) -> ! {
     loop {
         nodes.until(|picker| picker.current() != picker.first_choice()).await;
-        sleep(jittered(nodes.timers.failback_delay())).await;
+        sleep(jittered(nodes.timing.outage())).await;
         let first_choice = nodes.picker().first_choice();
         if nodes.is_alive(first_choice).await {
             nodes.fail_back_to(first_choice);
@@ -75,7 +75,7 @@ async fn follow_the_cluster_config(nodes: &Nodes<impl Link>) -> ! {
                 break;
             }
         }
-        sleep(nodes.timers.between_cluster_configs()).await;
+        sleep(nodes.timing.new_connection()).await;
     }
 }
 
@@ -85,7 +85,6 @@ async fn greet_other_nodes(nodes: &Nodes<impl Link>) -> ! {
     loop {
         sleep(jittered(nodes.longest_hold * HOLDS_BETWEEN_GREETINGS)).await;
         let others = nodes.addresses.links().enumerate().filter(|(node, _)| *node != nodes.polled());
-        join_all(others.map(|(_, link)| timeout(nodes.timers.dead_connection(), link.cluster_config())))
-            .await;
+        join_all(others.map(|(_, link)| timeout(nodes.timing.give_up(), link.cluster_config()))).await;
     }
 }

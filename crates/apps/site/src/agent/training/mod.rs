@@ -170,7 +170,8 @@ impl<T: Trainer> Training<T> {
         let (began, progress) = (Instant::now(), Progress::default());
         let mut fetching =
             pin!(Download::fetch(base, tensors, &mut self.download, &self.fixed_part, nodes, &progress));
-        if !self.uplink.is_test_due() || time_box < nodes.timers.shortest_planned_box() {
+        // A very short time box is all latency, and the speed of the link does not matter.
+        if !self.uplink.is_test_due() || time_box < nodes.timing.suspicion() {
             return Ok((fetching.await?, began.elapsed()));
         }
         let start_at = rand::random_range(0.0..LATEST_TEST);
@@ -190,7 +191,7 @@ impl<T: Trainer> Training<T> {
         };
         progress.send_replace(1.0);
         if !testing.is_terminated() {
-            let wait = time_box.mul_f64(LONGEST_WAIT_FOR_TEST).max(nodes.timers.speed_test());
+            let wait = time_box.mul_f64(LONGEST_WAIT_FOR_TEST).max(nodes.timing.prompt_answer());
             timeout(wait, testing).await.unwrap_or(Ok(()))?;
         }
         Ok(fetched)

@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -18,9 +17,6 @@ use wardround_protocol::Version;
 
 use crate::commands::audit::each_line;
 use crate::session::Session;
-
-/// The snapshot is at most two models' worth of optimizer state, and a few megabytes more.
-const SNAPSHOT_TIME: Duration = Duration::from_secs(900);
 
 pub async fn make(session: &Session, folder: &Path, output: Output) -> Result<()> {
     let (client, models) = (session.client()?, folder.join(MODELS));
@@ -56,7 +52,7 @@ pub async fn restore(folder: &Path, kit: &Path, data: &Path, output: Output) -> 
 }
 
 async fn fetch_snapshot(client: &Client) -> Result<Vec<u8>> {
-    let fetching = client.retry(SNAPSHOT_TIME, |node| async {
+    let fetching = client.retry(super::LONG_TRANSFER, |node| async {
         let (mut download, mut bytes) = (node.backup().await?, Vec::new());
         while let Some(piece) = download.next().await? {
             bytes.extend_from_slice(&piece);

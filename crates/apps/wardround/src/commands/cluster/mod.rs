@@ -104,10 +104,8 @@ pub enum Command {
     },
 }
 
-const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
-const NODE_TIMEOUT: Duration = Duration::from_secs(5);
-/// For one request, which moves a few hundred megabytes to the archive and back.
-const ARCHIVE_STEP: Duration = Duration::from_secs(900);
+/// The time for one request that moves a few hundred megabytes, such as a backup's snapshot or a step of archiving.
+const LONG_TRANSFER: Duration = Duration::from_secs(900);
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let status = match command {
@@ -215,7 +213,7 @@ async fn rotate_key(session: &Session, path: &Path) -> Result<ClusterStatus> {
     session.operate(Operation::RotateKey(Box::new(rotation))).await?;
     let kit = &session.kit()?;
     let client = Client::new(kit).with_timeout(session.timeout());
-    let shown = client.retry(NODE_TIMEOUT, |node| async move {
+    let shown = client.retry(client.timing().silence(), |node| async move {
         let status = node.cluster().await?;
         if kit.epoch() < epoch {
             let id = node.id();
@@ -238,7 +236,7 @@ async fn wait(
     session: &Session,
     obstacle: impl Fn(&ClusterStatus) -> Option<String>,
 ) -> Result<ClusterStatus> {
-    let mut told = String::new();
+    let (mut told, pause) = (String::new(), session.client()?.timing().report_interval());
     loop {
         let status = look(session).await?;
         let Some(obstacle) = obstacle(&status) else { return Ok(status) };
@@ -246,7 +244,7 @@ async fn wait(
             eprintln!("{obstacle}");
             told = obstacle;
         }
-        sleep(BETWEEN_LOOKS).await;
+        sleep(pause).await;
     }
 }
 
@@ -276,7 +274,7 @@ fn what_is_not_ready(status: &ClusterStatus) -> Option<String> {
 async fn archive(session: &StudySession, before: u64, output: Output) -> Result<()> {
     let (_, client) = session.open().await?;
     loop {
-        let reached = client.retry(ARCHIVE_STEP, |node| node.archive(before)).await?;
+        let reached = client.retry(LONG_TRANSFER, |node| node.archive(before)).await?;
         let text = format!("The versions before {reached} are in the archive.");
         if reached >= before {
             return output.print(json!({ "archived_before": reached }), text);

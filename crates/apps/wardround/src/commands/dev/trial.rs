@@ -14,7 +14,7 @@ use wardround_client::Client;
 use wardround_identity::Name;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{AuditQuery, Event, Line, NewStudy};
+use wardround_protocol::{AuditQuery, Event, Line, NewStudy, Timing};
 
 use super::sites::{Failure, Report, Sites};
 use crate::commands::metrics::Row;
@@ -42,7 +42,6 @@ pub struct Trial {
 /// A real study would go on trying. A trial gives up after this many aborted rounds in a row, if a trainer is failing.
 const MOST_ABORTS: u32 = 4;
 const MOST_FAILURES_SHOWN: usize = 10;
-const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// After this long without anything to print, the trial says what it is waiting for.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// Longer than an agent waits for its trainer to exit.
@@ -105,7 +104,8 @@ impl Trial {
 
     /// Prints each version as the audit log records it, and returns the number of the last.
     async fn follow(&mut self, mut history: File) -> Result<u64> {
-        let (began, mut looks, mut next_line) = (Instant::now(), interval(BETWEEN_LOOKS), 0);
+        let (began, mut looks, mut next_line) =
+            (Instant::now(), interval(Timing::default().retry_pause()), 0);
         let mut last_printed = began;
         loop {
             tokio::select! {

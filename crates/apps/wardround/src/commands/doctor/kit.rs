@@ -5,12 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
-use wardround_identity::{Kit, Membership, Time};
+use wardround_identity::{Kit, Membership, RENEWAL_NOTICE, Time};
 
 use super::Finding;
 
-/// The root is offline, so a new membership may take weeks.
-const NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
 const EXTEND: &str =
     "A site repeats `wardround enrol request` in this folder. Anyone else asks the alliance for a new kit.";
 
@@ -38,7 +36,7 @@ fn membership(Membership { name, role, not_after, .. }: &Membership) -> Finding 
         Duration::ZERO => {
             Finding::problem("kit_ended", format!("{name}'s membership ended at {not_after}"), EXTEND)
         }
-        left if left < NOTICE => {
+        left if left < RENEWAL_NOTICE => {
             Finding::warning("kit_ending", format!("{name}'s membership ends at {not_after}"), EXTEND)
         }
         _ => Finding::ok("kit_ok", format!("{name} ({role}) is a member until {not_after}")),

@@ -43,8 +43,6 @@ struct Look {
 }
 
 const STRICT: &str = "strict, because a round was lost and nobody has been convicted for it";
-const NODES_TIMEOUT: Duration = Duration::from_secs(2);
-const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 
 pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
     let StudySession { session, study } = session;
@@ -95,7 +93,7 @@ impl Look {
 /// From the node that has just answered. The study's status is worth showing without them.
 async fn cluster_status(client: &Client, status: &Status) -> Option<ClusterStatus> {
     let node = client.nodes().iter().find(|node| node.id() == status.node).or(client.nodes().first())?;
-    tokio::time::timeout(NODES_TIMEOUT, node.cluster()).await.ok()?.ok()
+    tokio::time::timeout(client.timing().delayed_answer(), node.cluster()).await.ok()?.ok()
 }
 
 async fn follow(session: &Session, mut study: Option<Name>, output: Output) -> Result<()> {
@@ -123,7 +121,7 @@ async fn follow(session: &Session, mut study: Option<Name>, output: Output) -> R
             Err(Error::Unavailable(trouble)) => screen.show(trouble)?,
             Err(verdict) => return Err(verdict.into()),
         }
-        tokio::time::sleep(BETWEEN_LOOKS).await;
+        tokio::time::sleep(client.timing().prompt_answer()).await;
     }
 }
 

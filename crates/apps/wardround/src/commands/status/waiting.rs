@@ -4,7 +4,6 @@
 //! If those are gone for good, no leader can be elected, even though a majority of the replicas runs.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
@@ -19,12 +18,12 @@ pub struct Waiting {
     pub advice: String,
 }
 
-const TIMEOUT: Duration = Duration::from_secs(2);
-
 impl Waiting {
     /// Asks every node. Call it only when there is no leader, since a node may also wait because it alone is cut off.
     pub async fn find(client: &Client) -> Option<Self> {
-        let ask = async |node: &Node| tokio::time::timeout(TIMEOUT, node.recovery()).await.ok()?.ok();
+        let ask = async |node: &Node| {
+            tokio::time::timeout(client.timing().delayed_answer(), node.recovery()).await.ok()?.ok()
+        };
         let answers = join_all(client.nodes().iter().map(ask)).await;
         let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
         for answer in answers.into_iter().flatten().filter(|answer| !answer.waiting_for.is_empty()) {
