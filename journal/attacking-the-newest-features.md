@@ -29,7 +29,7 @@ Only the attack on the blur is still in `make pytest/known_leaks`.
 | Attack | Result | Why it was not mended then |
 |---|---|---|
 | A site that belongs to no study searches the hashes in its export | From three guessed study names and five hospitals, it got another study's name, a round's time and its counted sites in about a second. After a restore, a line that it is shown names every study and its version. | A salt for each line, and a restore's line for each study, change the log's format. |
-| One known count undoes the blur | A metric's secret draw is the same for every count. A first model that raises an alarm for all 10,000 records gave it away. Of 48 later counts, 44 to 47 then came out exactly, against 0 to 6 as sent, in seven runs. | A draw that depends on the count would let a count that wobbles be averaged, which is what the blur is there to stop. The choice needs measuring. |
+| One known count undoes the blur | A metric's secret draw is the same for every count. A first model that raises an alarm for all 10,000 records gave it away. Of 48 later counts, 44 to 47 then came out exactly, against 0 to 6 as sent, in seven runs. | A draw that depends on the count would let a count that wobbles be averaged, which is what the blur is there to stop. The choice needed measuring, and has [since been made](metrics.md#a-draw-for-each-band-of-counts). |
 | The trainer leaves a process behind | It started a session of its own, outlived the agent, and read the `memory` of the next agent's state folder. | It takes a namespace for process ids, or a control group. The service has the latter. |
 | A coordinator that lies changes a frozen tensor (`crates/apps/site/tests/agent/tensors.rs`) | The agent takes the difference for damage to its own copy, fetches the whole model, trains and uploads. | It takes a digest of the fixed bytes in the charter. That is worth adding: with a frozen base, it would leave a liar only the adapter to craft. |
 

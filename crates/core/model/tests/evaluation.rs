@@ -264,6 +264,33 @@ fn many_rounds_cannot_be_solved_for_a_hospitals_number_of_cases() {
     }
 }
 
+/// The attack: the first model raises an alarm for all records, whose number is public. That shows the secret draw, and
+/// the attacker looks for the count that this draw would move to the later figure.
+#[test]
+fn a_known_count_does_not_undo_the_blur_of_a_much_smaller_one() {
+    let terms = terms(false, [("alarms", MetricKind::Histogram { shape: vec![1] })]);
+    let reach = |count: u64| (count.isqrt() + 2).min(count) as f64;
+    let solves = |site: usize, known: u64, count: u64| {
+        let blurred = |count| {
+            let words =
+                reporter(&terms, 3, site, 0).words(Some(&reporting(&terms, [("alarms", counts(&[count]))])));
+            f64::from(words[Evaluation::WORDS + 2])
+        };
+        let draw = (blurred(known) - known as f64 + reach(known) + 0.5) / (2.0 * reach(known) + 1.0);
+        let moved = |guess: u64| guess as f64 - reach(guess) + (draw * (2.0 * reach(guess) + 1.0)).floor();
+        let sent = blurred(count);
+        (0..200).min_by_key(|&guess| (moved(guess) - sent).abs() as u64) == Some(count)
+    };
+    let solved = |known: fn(u64) -> u64| {
+        let counts = (5..100).cycle().take(1000).enumerate();
+        counts.filter(|&(site, count)| solves(site, known(count), count)).count()
+    };
+    let [far, twice, near] = [solved(|_| 10_000), solved(|it| 2 * it), solved(|it| it * 6 / 5)];
+    println!("of 1,000 counts, 10,000 gave {far}, twice the count {twice}, and a fifth more {near}");
+    assert!(far < 100 && twice < 100);
+    assert!(near > 500, "docs/metrics.md states this limit, so correct it");
+}
+
 /// The parts of the sites that best explain the sums over these sets, by Gauss-Jordan elimination.
 fn least_squares(sets: &[Vec<usize>], sums: &[f64], sites: usize) -> Vec<f64> {
     let mut rows = vec![vec![0.0; sites + 1]; sites];

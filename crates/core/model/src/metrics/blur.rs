@@ -4,6 +4,9 @@
 //! sites. Enough rounds are a system of equations with one solution. Noise that is drawn anew in each round only adds
 //! equations to average over. So each site moves each count by a secret amount that stays the same, and the solution is
 //! the moved count. The amount is about the count's own sampling error. This is not differential privacy.
+//!
+//! Whoever knows one true count learns its secret draw. So a draw serves only one *band* of counts, from some number to
+//! twice that. A count that wobbles stays in one or two bands, and so cannot be averaged.
 
 /// One site's secret shifts.
 #[derive(Clone, Copy)]
@@ -18,9 +21,13 @@ impl Blur<'_> {
     pub fn count(self, cell: usize, count: u64) -> u64 {
         let Some(secret) = self.secret else { return count };
         let reach = (count.isqrt() + 2).min(count);
-        let hash = blake3::keyed_hash(secret, format!("{cell} {}", self.metric).as_bytes());
-        let draw = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        count - reach + ((u128::from(draw) * u128::from(2 * reach + 1)) >> 64) as u64
+        let draw = |purpose: &str| {
+            let hash = blake3::keyed_hash(secret, format!("{purpose} {cell} {}", self.metric).as_bytes());
+            u128::from(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+        };
+        // The edges are secret too. Otherwise a figure that jumps would show that its count is at a known edge.
+        let band = (u128::from(count.max(1)) * ((1 << 64) + draw("edges"))).ilog2();
+        count - reach + ((draw(&band.to_string()) * u128::from(2 * reach + 1)) >> 64) as u64
     }
 
     /// A sum that is a whole number is taken for a count.
