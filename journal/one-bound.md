@@ -66,6 +66,21 @@ it knows only its own norm, and an outlier's is the one that misleads.
 So only a signed ceiling closes this. We did not give it a default, since any number that we could derive from `max_abs_update` would either bind nobody or silently slow an honest study. We did not require it either, since nobody knows the size of the updates before a first trial.
 `study sign` and the consent text warn when there is none.
 
+### Why sites cannot check the median
+
+We came back to this, and found no mend. A site with a large update sees the same messages in two worlds. In one, all sites' updates are as large as its own, the high median is true, and it must not be clipped.
+In the other, it is an outlier and the median is false. Only the other sites' sizes tell the two apart, and those are what the masks hide.
+
+| Option | Why not |
+|---|---|
+| Each site unmasks the last round's histograms for itself | One colluder forges any histogram with negative reports. Only an inquest finds that, so every site would have to verify every other's range proof in every round. |
+| A site refuses a median that has risen fast | A coordinator can lie from the first round on. |
+| Every update is scaled to exactly the median, upwards too | A false median then scales all sites alike, and shows nobody. But that is no longer clipping: a site that has converged would be blown up to full size. |
+| `study sign` requires a ceiling | The bare `"median"` is a documented value, and a first trial needs it. |
+
+Without a ceiling, a false median gives what the default clipping gives anyway. The same coordinator can get any site's exact update from two rounds. So the median is a defence against hostile sites, which need an honest coordinator, and no measure of privacy.
+`study sign`, the consent text and the sepsis example each say how to sign a ceiling, or that there is none.
+
 ## Updates of a few distinct values
 
 No noise within 1e-3 hides signs. The agent and `doctor` take the first 512 values that moved in each tensor, add the noise, and count their magnitudes to three digits. At most 128 draws a warning.
