@@ -553,3 +553,10 @@ These changes have not had an independent check.
 | The test of core dumps | It runs only under Landlock. In a namespace the trainer cannot name its agent, so the agent does not end. |
 | The tests of a backup | They read the restored versions from the ledger and the `saved` lines, since `cluster_restored` no longer lists them. |
 | The three attacks that were kept as known leaks | Each now expects to fail. The search through guessed lines became one perfect guess, which is stronger. |
+
+## A known count and the blur
+
+| Test | Change | Why |
+|---|---|---|
+| `test_one_known_count_undoes_the_blur_of_that_metrics_other_counts` | It moved to `test_metrics.py`, carries out the same attack, and now requires that it fails. | [The attack no longer works](metrics.md#a-draw-for-each-band-of-counts). |
+| `a_trainer_that_trains_in_a_study_without_training_is_not_told_to_widen_the_limit` | Removed. | Such a study has no tensor with a limit any more. A trainer that changes one is told that it is frozen. |

@@ -36,7 +36,29 @@ That is a rule of thumb, and a share in percent escapes it.
 
 Statistics must be accurate, and blur is the opposite. One sum cannot be solved for its parts, so a study of one round is exact.
 
-`cargo test --workspace --test evaluation -- --nocapture` runs the attack on the real words. It solves 100 of 100 counts with `exact_metrics`, and 3 to 11 without.
+`cargo test --workspace --test evaluation -- --nocapture` runs the attack on the real words. It solves 100 of 100 counts with `exact_metrics`, and 4 to 12 without.
+
+## A draw for each band of counts
+
+With one draw for all of a metric's counts, [one known count gave the others](attacking-the-newest-features.md). With a draw for each count, a count that wobbles is averaged. No rule escapes both, since two counts either share a draw or do not.
+So we measured what lies between, in a NumPy model of hospitals with 5 to 99 cases. The first three columns are the share of counts that one known count gives exactly. In the last two, the cases are split into those found and those missed in each of 400 rounds,
+and the figure is the mean error of their averaged total.
+
+| Counts that share a draw | Known: 10,000 | Three times the count | A fifth more | The model finds 70% | It rises from 10% to 90% |
+|---|---|---|---|---|---|
+| All, as before | 97% | 81% | 84% | 4.5 | 4.5 |
+| None | 6% | 6% | 6% | 1.3 | 0.7 |
+| Those with the same whole square root | 5% | 5% | 34% | 3.6 | 2.2 |
+| **Those in a band that spans a factor of two** | 6% | 6% | 63% | 4.3 | 2.8 |
+| A factor of four | 5% | 24% | 73% | 4.4 | 3.4 |
+
+The count that an observer knows is the number of records, and the one to hide is far below it, so a factor of two is enough. It costs little against averaging, which is the attack that needs no luck.
+The bands' edges are secret, or a figure that jumps would show that its count lies at one. On the real words, a known count of 10,000 gave 958 of 1,000 counts before, and gives 62 (`cargo test --workspace --test evaluation known_count -- --nocapture`).
+
+## Scoring a model uploads no zeros
+
+A study with `train = false` used to upload a masked update of zeros, as long as a real one. Nothing needed it. Such a study now freezes every tensor, which takes no new mechanism, and an upload is the metrics, the check words and one histogram row.
+For 500,000 parameters that is about 1,300 words in place of a million. The charter's hash of the frozen tensors then also stops a coordinator from having another model scored.
 
 ## Silent sites cover the words
 
@@ -50,6 +72,5 @@ so a small study loses a metric that any one site leaves out. That is a real cos
 
 - A site that reports no records sends zeros. Otherwise a test that half the hospitals never run could not be pooled at all. The lone hospital that runs some test is therefore protected only by the forgeable count.
 - Studies with differential privacy refuse metrics. They could be noised with the update, but each would need a signed bound and a share of the clip.
-- Scoring a model uploads a masked update of zeros, as long as a real one.
 - The sepsis example's published figures still use its clinical scale. Pooled statistics are an option, and gained nothing: `demo.py --data FOLDER --sites 12` reached 0.836 with and without them, in one run of each.
   They also gave FiO2, a fraction, a variance of 152, so some records must be far out of range. A study of real records should clip its features before it reports them.

@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+from math import isqrt
 from pathlib import Path
 
 import numpy as np
@@ -15,8 +16,8 @@ import physionet
 import study
 import wardround
 from agent import Agent
-from alliance import SMALLEST_STUDY, Alliance
-from cluster import Cluster
+from alliance import SITES, SMALLEST_STUDY, Alliance
+from cluster import TIMEOUT_S, Cluster, wait_for
 from synthetic import Hospital
 
 STATISTICS = {
@@ -136,6 +137,74 @@ for task in wardround.connect(samples=5):
     [row] = result.history
     assert (row["auroc"], row["loss"], row["records"], row["accuracy"]) == (0.666667, 1.0, 6, 0.5)
     np.testing.assert_array_equal(result.model["w"], model["w"])
+
+
+def test_scoring_a_model_uploads_only_the_metrics_and_passes_a_spot_check(alliance):
+    alliance.start_nodes()
+    alliance.enrol()
+    (alliance.folder / "train.py").write_text(
+        "import os, time, wardround\n"
+        "for task in wardround.connect(samples=5):\n"
+        "    while task.version == 1 and not os.path.exists('checked'): time.sleep(0.05)\n"
+        "    task.report(total=task.weights['w'].sum() + 0.5)\n"
+        "    task.submit(task.weights)\n"
+    )
+    first = alliance.folder / "first.safetensors"
+    wardround.save_model({"w": np.ones(500_000, np.float32)}, first)
+    terms = {"model": first.name, "rounds": 3, "spot_check_rate": 1.0, "metrics": {"total": "sum"}}
+    study.write(alliance.folder, STATISTICS | terms | {"exact_metrics": True})
+    alliance.run("study sign study.toml --root root --out charter.json")
+    alliance.operate("study start study.toml --charter charter.json")
+    alliance.start_sites()
+    wait_for(lambda: len(alliance.audit("answered")) == 3, "the spot check")
+    (alliance.folder / "checked").touch()
+    assert [alliance.processes[site].wait(TIMEOUT_S) for site in SITES] == [0, 0, 0]
+
+    rows = alliance.attempt("--json metrics --kit operator").stdout.splitlines()
+    assert [json.loads(row)["total"] for row in rows] == [3 * 500_000.5] * 3
+    assert alliance.operate("status")["encoding"]["upload"]["words"] < 2000
+    assert not alliance.audit("convicted") and not alliance.audit("aborted")
+    alliance.operate("model get --out last.safetensors")
+    assert (alliance.folder / "last.safetensors").read_bytes() == first.read_bytes()
+    alliance.attempt(f"doctor --kit a --study-file study.toml -- {sys.executable} train.py", check=True)
+
+
+# Sites b and c report 0, which stays 0. That stands in for solving many rounds for site a's blurred figure.
+COUNTING_TRAINER = """
+import os, wardround
+for task in wardround.connect(samples=10_000):
+    for name in task.metrics:
+        count = int(name.removeprefix("alarms_")) if task.version else 10_000
+        task.report({name: count if os.environ.get("VICTIM") else 0})
+    task.submit({name: array + 0.125 for name, array in task.weights.items()})
+"""
+
+
+def test_a_known_count_does_not_undo_the_blur_of_that_metrics_smaller_counts(alliance):
+    def reach(count: int) -> int:
+        return min(count, isqrt(count) + 2)
+
+    counts = {f"alarms_{count}": count for count in range(5, 100, 2)}
+    alliance.start_nodes()
+    alliance.enrol()
+    alliance.start_study(metrics=dict.fromkeys(counts, "sum"))
+    (alliance.folder / "train.py").write_text(COUNTING_TRAINER)
+    alliance.start_sites(sites=SITES[:1], VICTIM="1")
+    alliance.start_sites(sites=SITES[1:])
+    alliance.finish()
+    first, second = map(json.loads, alliance.attempt("--json metrics --kit operator").stdout.splitlines())
+
+    def unblur(name: str) -> int:
+        # The first model raises an alarm for every record, and the number of records is public.
+        draw = (first[name] - 10_000 + reach(10_000) + 0.5) / (2 * reach(10_000) + 1)
+        return min(
+            range(200), key=lambda it: abs(it - reach(it) + int(draw * (2 * reach(it) + 1)) - second[name])
+        )
+
+    as_sent = sum(second[name] == count for name, count in counts.items())
+    unblurred = sum(unblur(name) == count for name, count in counts.items())
+    print(f"of {len(counts)} counts, {as_sent} were right as sent, and {unblurred} after the attack")
+    assert max(as_sent, unblurred) < len(counts) / 2
 
 
 def test_real_agents_blur_their_counts_alike_in_every_round_and_cover_what_only_one_reports():

@@ -52,8 +52,8 @@ impl UpdateLimits {
         Self { max_abs_update, by_name: BTreeMap::new(), clip_norm: ClipNorm::default() }
     }
 
-    /// The limits of a study that trains nothing. They are the smallest that can be encoded, so a site whose trainer
-    /// changes a weight withdraws from the round.
+    /// The limits of a study that trains nothing. They are the smallest that can be encoded, and mark the charter as
+    /// such a study's. All its tensors are frozen.
     pub fn no_training() -> Self {
         Self { clip_norm: ClipNorm::None, ..Self::uniform(1e-30) }
     }
@@ -147,9 +147,6 @@ impl UpdateLimits {
 impl BeyondLimits {
     /// What to set in `study.toml`, in full sentences.
     pub fn advice(&self) -> String {
-        if self.wider.max_abs_update == UpdateLimits::no_training().max_abs_update {
-            return "The study has train = false, so call task.submit() without weights.".into();
-        }
         let entry = |(pattern, limit): (&String, &f32)| format!(", {pattern:?} = {limit:?}");
         let entries: String = self.wider.by_name.iter().map(entry).collect();
         format!(

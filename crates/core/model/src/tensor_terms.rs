@@ -88,14 +88,14 @@ impl TensorTerms {
     }
 
     /// Makes a study's first model, whose file has the averaged tensors last, and sets [`Self::fixed_bytes`]. A site
-    /// that has any version then needs only the end of any other. If all are averaged, the file stays as it is.
+    /// that has any version then needs only the end of any other. If all or none are averaged, the file stays as it is.
     pub fn arrange(&mut self, model: Model) -> Model {
         if model.layout().tensors().iter().all(|tensor| self.is_averaged(tensor)) {
             return model;
         }
-        let model = model.with_last(|tensor| self.is_averaged(tensor));
         let changing: usize =
             self.averaged_layout(model.layout()).tensors().iter().map(Tensor::byte_len).sum();
+        let model = if changing > 0 { model.with_last(|tensor| self.is_averaged(tensor)) } else { model };
         self.fixed_bytes = (model.bytes().len() - changing) as u64;
         model
     }

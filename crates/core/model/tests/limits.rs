@@ -106,9 +106,3 @@ fn a_variance_that_decays_evenly_sets_off_no_warning_of_few_values() {
     };
     assert!(warns("bn.weight") && !warns("bn.running_var"));
 }
-
-#[test]
-fn a_trainer_that_trains_in_a_study_without_training_is_not_told_to_widen_the_limit() {
-    let beyond = UpdateLimits::no_training().check(&scalars(&["weight"]), &[1e-9]).unwrap_err();
-    assert!(beyond.advice().contains("train = false"), "{}", beyond.advice());
-}

@@ -37,7 +37,10 @@ impl StudyFile {
         if let Some(pattern) = terms.unused_pattern(model.layout()) {
             return Err(BadTensors::UnusedPattern(pattern.into()));
         }
-        if terms.averaged_layout(model.layout()).parameters() == 0 {
+        if !self.trains() {
+            // An upload then holds only the metrics, and no zeros for the model.
+            terms.frozen = vec!["*".into()];
+        } else if terms.averaged_layout(model.layout()).parameters() == 0 {
             return Err(BadTensors::NothingAveraged);
         }
         if !terms.local.is_empty() && self.privacy.is_some_and(|request| request.unit == Unit::Patient) {
