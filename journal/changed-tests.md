@@ -560,3 +560,10 @@ These changes have not had an independent check.
 |---|---|---|
 | `test_one_known_count_undoes_the_blur_of_that_metrics_other_counts` | It moved to `test_metrics.py`, carries out the same attack, and now requires that it fails. | [The attack no longer works](metrics.md#a-draw-for-each-band-of-counts). |
 | `a_trainer_that_trains_in_a_study_without_training_is_not_told_to_widen_the_limit` | Removed. | Such a study has no tensor with a limit any more. A trainer that changes one is told that it is frozen. |
+
+## Scripts with a long time box
+
+| Test | Change, and why |
+|---|---|
+| The seeds' check that a voided upload is sent again within 15 s | The limit is now a tenth of the time box if that is more. It is unchanged for every seed and script that existed, whose box is 1 s. The two new scripts have a box of 400 s, in which a site rightly waits out a poll of 20 s. |
+| `a_peer_that_returns_from_a_silence_without_a_site_does_not_end_its_time_to_move` | Removed with the rule that it tested. The peer itself now goes on naming such a site, which `a_site_is_online_while_it_may_await_an_answer_…` and the script `lost-reply` test. |

@@ -73,7 +73,7 @@ a missing version, a repeated acceptance, a changed audit line, and a log that d
 ## The second check
 
 The second check was made by someone who had written none of the system, again with a new driver and checker. Every promise about saved models, readers, the audit log and privacy budgets held in every run.
-**One promise was broken: that an online site which delivers within the time box is counted.** Two causes are [mended](#the-broken-promise), but the last pass shows that it [still does not always hold](../docs/promises.md#when-a-punctual-site-is-left-out) when nodes fail.
+**One promise was broken: that an online site which delivers within the time box is counted.** Two causes are [mended](#the-broken-promise), and [two more](#the-third-and-fourth-causes) after the last pass had shown that it still did not always hold when nodes fail.
 
 The check began with a list of what the documents promise. `docs/promises.md` had nothing on closing rounds, sick nodes, standby copies, frozen tensors or differential privacy, and one row on several studies.
 It also still said that a site keeps no model on disk, although frozen and local tensors are now kept there. All of that has been added or corrected.
@@ -153,7 +153,7 @@ This was commit `ea7ea20c`, with both mends, all five studies and new seeds. Eac
 | 1004, hurried | 3 | one | 45 | 83 | 398 | 5,473 | 0 of 4,997 |
 | 1005, hurried | 3 | separate | 34 | 119 | 837 | 10,964 | **13** of 9,477 |
 
-Seven of those 15 were late in a box of 3 or 8 s that an outage had used up. **The other eight were in `long`, whose rounds closed well within their box. That is not mended.**
+Seven of those 15 were late in a box of 3 or 8 s that an outage had used up. **The other eight were in `long`, whose rounds closed well within their box. That was not mended then.**
 
 - Five had been accepted and then voided by a power loss of all nodes, and the round closed before they sent their uploads again.
 - Two are the same site, which missed two rounds that began within 10 s of one node's power loss.
@@ -162,7 +162,25 @@ Seven of those 15 were late in a box of 3 or 8 s that an outage had used up. **T
 We have not confirmed the cause. A power loss closes no connection, so a site with nothing to send waits out its hold of 20 s. A node that has restarted remembers no sites, and takes them to have reconnected after 2 s.
 The next thing to try is to let that time cover a whole hold.
 
-One mend followed, `0821c1c4`. A short run on it, on one machine (seed 1006: 9 faults of nodes, 175 versions), broke no promise.
+[The cause was later confirmed and mended](#the-third-and-fourth-causes). One other mend followed, `0821c1c4`. A short run on it, on one machine (seed 1006: 9 faults of nodes, 175 versions), broke no promise.
+
+### The third and fourth causes
+
+No seed had checked when a round may close, and every seed had a box of 1 s. The seeds now check that a round which is sealed within its box counts every healthy site, and two scripts have a box of 400 s. Each failed in 12 of 12 seeds before its mend.
+
+- `silent-power-loss` confirmed the guess above. A node that had restarted took the sites to be back after 2 s, while one was waiting out its poll of 20 s.
+- `lost-reply` is the likely cause of the case with a leader that took no connections. A node that steps aside answers its polls at once, and counted their sites as online for only 4 s more. A site that never got that answer waited for 20 s.
+
+Both are the same mistake as the first two: the nodes reckoned from what they had done, and not from what the site could know. So we looked for a rule that holds whatever has failed.
+
+| Option | Why, or why not |
+|---|---|
+| Never close within the box while any site of the cohort owes its update | It needs no notion of being online. But one site that drops out would make every such round last its whole box, which is 44 times too long in `long`. |
+| Give every site the extra time after any election or restart of a node | It is simple, but in studies with dropouts each death of a leader would cost 5 s or more, in place of 1.5 s. |
+| Have sites notice sooner, by TCP keepalives or shorter polls | That shrinks the gap and does not close it, and proxies answer keepalives themselves. |
+| **A site is online until its poll's hold is over, even if the poll was answered. A leader whose node was not listening takes nobody for offline until sites have had time to move** | Chosen. A site whose agent dies hangs up, and is offline as soon as before. One whose link goes silent is offline up to one hold later than before. |
+
+The first half made the special case of `c4b2e0c3` needless, since a node that was cut off now goes on naming the sites whose polls it has ended. The second half also covers the set-up, which is where the site that missed two rounds was probably lost.
 
 ### The verdicts
 

@@ -167,7 +167,7 @@ fn settings(plan: &Plan) -> Settings {
         rounds: plan.versions,
         invite: plan.invite,
         quorum: plan.quorum,
-        expected_training_ms: TRAINING_MS,
+        expected_training_ms: plan.time_box,
         inclusion_hundredths: plan.inclusion_hundredths,
         compact_steps: true,
         spot_check_millionths: plan.spot_check_millionths,

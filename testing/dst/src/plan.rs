@@ -12,6 +12,7 @@ use wardround_planted::Bug;
 use wardround_protocol::Stage;
 
 use crate::Script;
+use crate::cast::TRAINING_MS;
 use crate::env::Ms;
 use crate::faults::{Fault, SICKNESS_LASTS, Sickness, Target};
 
@@ -42,6 +43,8 @@ pub struct Plan {
     pub script: Option<Script>,
     /// The share of rounds that get a spot check.
     pub spot_check_millionths: u32,
+    /// Only scripts lengthen it. The trainers take as long as ever.
+    pub time_box: Ms,
     /// How long the closing rule waits beyond the quorum.
     pub inclusion_hundredths: u32,
     pub bug: Option<Bug>,
@@ -112,6 +115,7 @@ impl Plan {
             has_two_studies: seed % 7 == 4,
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
+            time_box: TRAINING_MS,
             script: None,
             spot_check_millionths: 0,
             bug: None,

@@ -33,7 +33,16 @@ pub enum Script {
     MissedReplacements,
     /// Of the two replicas that have a model, one is wiped and revoked, while the other is slow to answer its peers.
     RevokedWithoutItsModel,
+    /// With a long time box, every node loses power just after an upload is accepted. Its site hears nothing of that.
+    SilentPowerLoss,
+    /// With a long time box, a site does not get the reply which says that the cohort is formed.
+    LostReply,
 }
+
+/// Sites then hold each poll for 20 s.
+const LONG_TIME_BOX: Ms = 400_000;
+/// Long enough for a site to get its receipt and to poll again.
+const SETTLING: Ms = 400;
 
 /// Long enough for the operator's abort to be logged before the holders' last shares.
 const HOLDERS_CUT_OFF: Ms = 3_000;
@@ -71,6 +80,9 @@ impl Script {
             Self::LateVerdict => Plan { quorum: 4, storm: Storm { longest: 1_000, ..plan.storm }, ..plan },
             Self::MissedReplacements => Plan { nodes: 3, quorum: 4, ..plan },
             Self::RevokedWithoutItsModel => Plan { nodes: 3, ..plan },
+            Self::SilentPowerLoss | Self::LostReply => {
+                Plan { time_box: LONG_TIME_BOX, inclusion_hundredths: 100, versions: 2, ..plan }
+            }
             Self::LostSealedBatch
             | Self::LostShares
             | Self::RevokedAfterOpening
@@ -91,6 +103,8 @@ impl Env {
             Some(Script::LateVerdict) => self.delay_a_verdict(aftermath),
             Some(Script::MissedReplacements) => self.replace_every_node(aftermath),
             Some(Script::RevokedWithoutItsModel) => self.revoke_a_wiped_replica(aftermath),
+            Some(Script::SilentPowerLoss) => self.lose_power_silently(aftermath),
+            Some(Script::LostReply) => self.lose_a_reply(),
             None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
@@ -168,6 +182,29 @@ impl Env {
         }
         (1..=self.plan.nodes).for_each(|id| self.crash(Party::Node(id), aftermath));
         self.coverage.reach("nodes: all replaced while a site was away");
+        Some(())
+    }
+
+    fn lose_power_silently(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        let round = self.log.round().filter(|round| round.stage() == Stage::Upload)?.number();
+        let site = self.history.lines.iter().find_map(|line| match &line.event {
+            Event::Accepted { round: its, site, .. }
+                if *its == round && line.at.0 + SETTLING <= self.true_time().0 =>
+            {
+                self.cast.number_of(site)
+            }
+            _ => None,
+        })?;
+        self.silence_exchanges_of(Party::Site(site));
+        self.strike(Fault::PowerLoss, aftermath);
+        self.coverage.reach("site: lost its connections in silence");
+        Some(())
+    }
+
+    fn lose_a_reply(&mut self) -> Option<()> {
+        self.log.round().filter(|round| round.stage() == Stage::Upload)?;
+        self.silence_exchanges_of(Party::Site(0));
+        self.coverage.reach("site: lost its connections in silence");
         Some(())
     }
 

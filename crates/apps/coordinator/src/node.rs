@@ -24,6 +24,7 @@ use crate::lead::Leader;
 use crate::lead::finish::Finisher;
 use crate::lead::unmask::Unmasker;
 use crate::lead::validate::Validator;
+use crate::lead::watch::Watch;
 use crate::lifecycle::Lifecycle;
 use crate::log::{self, Log, LogView};
 use crate::machine::{Machine, Observer};
@@ -251,6 +252,7 @@ impl Node {
             reporter: self.reporter(),
         };
         Leader {
+            watch: Watch::new(self.log.timing),
             log: log.clone(),
             gossip: gossip.clone(),
             lifecycle: self.lifecycle.clone(),

@@ -36,15 +36,18 @@ pub struct Polling<'a> {
     presence: &'a Presence,
     pub study: PolledFor,
     site: u32,
+    awaited_until: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Seen {
     open_polls: u32,
+    /// When its last poll here ended. That can lie ahead: see [`Polling::answered`].
     here: Option<Instant>,
+    /// When it last sent a poll here.
+    began_here: Option<Instant>,
     elsewhere: Option<Instant>,
-    /// The peer that named this site last, until its next report does not name it. A report that follows a silence
-    /// does not count.
+    /// The peer that named this site last, until its next report does not name it.
     named_by: Option<BootId>,
 }
 
@@ -57,9 +60,15 @@ impl Presence {
     pub fn polling(&self, study: PolledFor, site: u32) -> Polling<'_> {
         let mut seen = self.seen(study, site);
         self.announce_if_new(study, &seen, Instant::now());
-        seen.open_polls += 1;
+        (seen.open_polls, seen.began_here) = (seen.open_polls + 1, Some(Instant::now()));
         self.polling_here.fetch_add(u32::from(seen.open_polls == 1), Relaxed);
-        Polling { presence: self, study, site }
+        Polling { presence: self, study, site, awaited_until: None }
+    }
+
+    /// Notes a poll from a site that joins no rounds for now. It shows that the site awaits no earlier answer.
+    pub fn resting(&self, study: PolledFor, site: u32) {
+        let mut seen = self.seen(study, site);
+        seen.here = seen.here.min(Some(Instant::now()));
     }
 
     /// Changes when one of the study's sites comes online, or gets further in its round. A site goes offline without any
@@ -88,9 +97,7 @@ impl Presence {
     pub fn seen_elsewhere(&self, peer: BootId, studies: &[(PolledFor, Vec<u32>)]) {
         let (mut all, now) = (self.studies.lock(), Instant::now());
         for seen in all.values_mut().flatten().filter(|seen| seen.named_by == Some(peer)) {
-            // A peer that was cut off has ended its polls meanwhile, but its sites may not have heard that.
-            let was_silent = seen.elsewhere.is_some_and(|at| now - at > self.linger / 2);
-            seen.named_by = was_silent.then_some(peer);
+            seen.named_by = None;
         }
         for (study, sites) in studies {
             let known = all.entry(*study).or_default();
@@ -113,7 +120,7 @@ impl Presence {
     pub fn online_or_moving(&self, study: PolledFor, time_to_move: Duration) -> (Vec<bool>, Duration) {
         let (studies, now, mut soonest) = (self.studies.lock(), Instant::now(), Duration::MAX);
         let mut lately = |seen: &Seen| {
-            let was_left_there = seen.named_by.is_some() && seen.elsewhere > seen.here;
+            let was_left_there = seen.named_by.is_some() && seen.elsewhere > seen.began_here;
             let linger = if was_left_there { time_to_move } else { self.linger };
             seen.time_left(linger, now).inspect(|&left| soonest = soonest.min(left)).is_some()
         };
@@ -138,7 +145,11 @@ impl Presence {
 impl Seen {
     /// How much is left of a time that began when the site was last seen, if anything.
     fn time_left(&self, linger: Duration, now: Instant) -> Option<Duration> {
-        linger.checked_sub(now - self.here.max(self.elsewhere)?).filter(|left| !left.is_zero())
+        let seen = self.here.max(self.elsewhere)?;
+        linger
+            .saturating_add(seen.saturating_duration_since(now))
+            .checked_sub(now - seen)
+            .filter(|left| !left.is_zero())
     }
 }
 
@@ -148,12 +159,21 @@ fn entry_of(sites: &mut Vec<Seen>, site: u32) -> &mut Seen {
     &mut sites[site as usize]
 }
 
+impl Polling<'_> {
+    /// Ends a poll with an answer, as opposed to one on which the site has hung up.
+    ///
+    /// The answer may be lost. The site would then wait until its hold is over, so the poll counts as open until then.
+    pub fn answered(mut self, awaited_until: Instant) {
+        self.awaited_until = Some(awaited_until);
+    }
+}
+
 impl Drop for Polling<'_> {
     fn drop(&mut self) {
         let mut seen = self.presence.seen(self.study, self.site);
         seen.open_polls -= 1;
         self.presence.polling_here.fetch_sub(u32::from(seen.open_polls == 0), Relaxed);
-        seen.here = Some(Instant::now());
+        seen.here = Some(Instant::now()).max(self.awaited_until.and_then(|until| seen.here.max(Some(until))));
     }
 }
 
@@ -180,12 +200,15 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_that_returns_from_a_silence_without_a_site_does_not_end_its_time_to_move() {
+    fn a_site_is_online_while_it_may_await_an_answer_but_not_once_it_has_hung_up_or_rests() {
         let presence = Presence { linger: Duration::from_millis(1), ..Presence::new(Timing::default()) };
-        presence.seen_elsewhere(PEER, &[(None, vec![0])]);
+        let end_of_hold = Instant::now() + Duration::from_secs(3600);
+        (0..3).for_each(|site| presence.polling(None, site).answered(end_of_hold));
+        presence.polling(None, 0).answered(Instant::now());
+        drop(presence.polling(None, 1));
+        presence.resting(None, 2);
         std::thread::sleep(presence.linger);
-        presence.seen_elsewhere(PEER, &[]);
-        presence.seen_elsewhere(PEER, &[]);
-        assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [true]);
+        assert_eq!(presence.online(None), [true, false, false]);
+        assert_eq!(presence.here(), [(None, vec![0])]);
     }
 }

@@ -7,6 +7,7 @@ mod audit;
 mod batches;
 mod boots;
 mod chain;
+mod closing;
 mod counting;
 mod files;
 mod honesty;
@@ -37,6 +38,8 @@ pub enum Promise {
     Mean,
     /// Each accepted upload is counted once or given up in the log, and sites are told only what the log says.
     Counting,
+    /// A round that is sealed within its time box counts every invited site that has had no trouble of its own.
+    Closing,
     /// Each request gets the verdict that it is owed, and the audit log counts each refusal once.
     Verdicts,
     /// Versions advance one at a time, and nobody sees any other.
@@ -81,6 +84,7 @@ pub struct Violation {
 #[derive(Default)]
 pub(crate) struct Watch {
     batches: batches::Watch,
+    closing: closing::Watch,
     leftovers: leftovers::Watch,
     progress: progress::Watch,
     seal: seal::Watch,
@@ -111,6 +115,7 @@ impl Watch {
         violations([
             (Promise::Honesty, if has_suspects { honesty::check(env) } else { Ok(()) }),
             (Promise::BatchesKept, self.batches.look(env)),
+            (Promise::Closing, self.closing.look(env)),
             (Promise::SealKept, self.seal.look(env)),
             (Promise::SharesKept, self.shares.look(env)),
             (Promise::FilesKept, files::look(env)),

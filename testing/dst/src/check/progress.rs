@@ -51,7 +51,9 @@ impl Watch {
         let misjudged = env.history.study.rounds.get(&cursor.round).is_some_and(|round| round.misjudged);
         let limit = LONGEST_STALL + if misjudged { LONGEST_SILENCE } else { 0 };
         ensure!(env.now - self.moved_at <= limit, "nothing has moved for {} s at {cursor:?}", limit / 1_000);
-        if cursor.stage == Stage::Upload && !misjudged && env.now - self.moved_at > LONGEST_RESEND {
+        // With a long time box, the site may first have to wait out a poll on a dead connection.
+        let resend = LONGEST_RESEND.max(env.plan.time_box / 10);
+        if cursor.stage == Stage::Upload && !misjudged && env.now - self.moved_at > resend {
             let silent = yet_to_send_again(env, cursor.round);
             ensure!(silent.is_empty(), "{silent:?} never sent again in round {}", cursor.round);
         }

@@ -31,6 +31,16 @@ fn a_site_whose_upload_is_lost_at_both_ends_withdraws_and_the_study_goes_on() {
     assert_finishes_by(Script::LostUpload, "withdrew: UpdateLost");
 }
 
+#[test]
+fn a_round_stays_open_for_a_site_that_has_not_yet_noticed_the_nodes_power_loss() {
+    assert_finishes_by(Script::SilentPowerLoss, "site: lost its connections in silence");
+}
+
+#[test]
+fn a_round_stays_open_for_a_site_that_still_awaits_a_reply_which_was_lost() {
+    assert_finishes_by(Script::LostReply, "site: lost its connections in silence");
+}
+
 /// The newcomer's address is then in no entry that a node has applied, and none may start before it has heard the newcomer.
 #[test]
 fn a_cluster_that_crashes_in_the_middle_of_a_replacement_starts_again() {

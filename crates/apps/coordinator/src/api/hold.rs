@@ -8,7 +8,7 @@
 //! where each site is worth waiting for. A node with few sites therefore sends no heartbeats.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use futures::future::BoxFuture;
@@ -51,6 +51,11 @@ impl Hold {
     /// Waits until the poll must be answered, news or not.
     pub async fn wait(self, log: &Log) -> Reply<()> {
         pause_in_touch(log, self.interval * (self.heartbeats + 1)).await
+    }
+
+    /// Until when the site would wait, if the answer that is sent now were lost.
+    pub fn awaited_until(self, began: Instant) -> Instant {
+        (began + self.interval * (self.heartbeats + 1)).min(Instant::now() + self.interval)
     }
 
     /// Sends heartbeats until the `answer` is ready, and then the answer.

@@ -1,6 +1,7 @@
 //! A site's long poll, and its messages.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -38,21 +39,27 @@ pub async fn poll(
     call.check_place_in(poll.study).await?;
     let hold = Hold::new(poll, presence.sites_polling_here());
     let answer = async move {
-        tokio::select! {
+        let (began, mut online) = (Instant::now(), None);
+        let answer = tokio::select! {
             biased;
             _ = call.access.lifecycle.until_sick() => {
                 Ok(SiteEvents { stepped_aside: true, ..SiteEvents::nothing(poll.after) })
             }
-            answer = answer_poll(&call, &gossip, &presence, &shares, site, poll, hold) => answer,
+            answer = answer_poll(&call, &gossip, (&presence, &mut online), &shares, site, poll, hold) => answer,
+        };
+        if let Some(online) = online {
+            online.answered(hold.awaited_until(began));
         }
+        answer
     };
     hold.respond(log, answer).await
 }
 
-async fn answer_poll(
+/// `online` is set while the poll counts its site as online.
+async fn answer_poll<'a>(
     call: &Call,
     gossip: &Gossip,
-    presence: &Presence,
+    (presence, online): (&'a Presence, &mut Option<Polling<'a>>),
     shares: &Shares,
     site: Name,
     poll: Poll,
@@ -67,12 +74,15 @@ async fn answer_poll(
             presence.training.note(poll.study, number, report);
         }
     }
-    let mut online = None;
     // The study may start while the poll is held.
     let mut note_presence = || {
         let study = call.log.ledger().studies().get(poll.study).map(|study| study.digest);
-        if online.as_ref().is_none_or(|online: &Polling| online.study != study) {
-            online = number.filter(|_| !poll.resting).map(|number| presence.polling(study, number));
+        match number {
+            Some(number) if poll.resting => presence.resting(study, number),
+            Some(number) if online.as_ref().is_none_or(|online| online.study != study) => {
+                *online = Some(presence.polling(study, number));
+            }
+            _ => {}
         }
     };
     note_presence();

@@ -5,6 +5,7 @@
 pub mod finish;
 pub mod unmask;
 pub mod validate;
+pub mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use wardround_ledger::{Command, Liveness, Outcome, Scheduler};
 use wardround_protocol::{RoundId, Stage};
 
 use self::finish::Finisher;
+use self::watch::Watch;
 use crate::intake::batches::Batches;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
@@ -31,6 +33,7 @@ pub struct Leader {
     pub gossip: Arc<Gossip>,
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
+    pub watch: Watch,
     pub batches: Batches,
     pub shares: Arc<Shares>,
     pub finisher: Arc<Finisher>,
@@ -47,6 +50,10 @@ enum Next {
 impl Leader {
     pub async fn run(self: Arc<Self>) {
         self.lifecycle.until_caught_up().await;
+        tokio::join!(self.watch.keep(&self.log), self.clone().lead_when_elected());
+    }
+
+    async fn lead_when_elected(self: Arc<Self>) {
         let (mut status, signals) = (self.log.raft_status(), self.log.signals());
         while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
             info!("node {} leads in term {term}", self.log.boot_id.node);
@@ -65,7 +72,7 @@ impl Leader {
     async fn schedule(self: Arc<Self>, signals: Arc<StudySignals>, term: u64) {
         // The waits for keys and deals are so short that they could run out before the sites are back.
         if signals.milestones().borrow().cursor.stage < Stage::Upload {
-            self.until_sites_have_reconnected().await;
+            self.until_most_sites_are_back().await;
         }
         let (timing, began) = (self.log.timing, Instant::now());
         let mut scheduler = Scheduler::new(term, rand::random(), timing);
@@ -75,7 +82,7 @@ impl Leader {
             _ = self.log.raft_status().wait_for(|status| status.in_touch).await;
             entries.mark_unchanged();
             sites.mark_unchanged();
-            let (looked, have_reconnected) = (Instant::now(), self.sites_have_reconnected());
+            let looked = Instant::now();
             let inventories = self.gossip.inventories();
             let next_look_in = match self.look(signals.study, &mut scheduler, began.elapsed()) {
                 Next::Propose(command) => {
@@ -94,7 +101,6 @@ impl Leader {
                 _ = entries.changed() => {}
                 _ = sites.changed() => {}
                 () = self.gossip.until(|| self.gossip.inventories() != inventories) => {}
-                () = self.until_sites_have_reconnected(), if !have_reconnected => {}
                 () = sleep_until(looked + next_look_in) => {}
             }
         }
@@ -110,35 +116,31 @@ impl Leader {
         }
     }
 
-    async fn until_sites_have_reconnected(&self) {
+    /// When all nodes have just started, none has heard from the sites yet. If any node kept running, the sites have
+    /// moved there.
+    async fn until_most_sites_are_back(&self) {
         tokio::select! {
             () = self.lifecycle.until_it_has_its_sites(self.log.timing) => {}
             () = self.gossip.until(|| self.gossip.any_peer_has_its_sites()) => {}
         }
     }
 
-    /// Whether this node knows which sites are online. When all nodes have just started, none has heard from the sites
-    /// yet, and a round must not go on without them. If any node kept running, the sites have moved there.
-    fn sites_have_reconnected(&self) -> bool {
-        self.lifecycle.has_its_sites(self.log.timing) || self.gossip.any_peer_has_its_sites()
-    }
-
     fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Next {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
-        let sites_have_reconnected = self.sites_have_reconnected();
         let ledger = self.log.ledger();
         let study = ledger.studies().get(study).expect("no study is ever removed");
         let time_box = Duration::from_millis(study.settings.expected_training_ms);
         let time_to_move = self.log.timing.online_after_its_node(time_box);
         let (online, first_goes_offline_in) =
             self.presence.online_or_moving(Some(study.digest), time_to_move);
+        let blind_for = time_to_move.checked_sub(self.watch.unbroken_for()).filter(|left| !left.is_zero());
         let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();
         let liveness = Liveness {
             now,
             wall_clock: self.log.now(),
             online: &|site| online.get(site as usize) == Some(&true),
-            sites_have_reconnected,
+            sites_have_reconnected: blind_for.is_none(),
             work: &|site| notes.work(site),
             round_age: notes.age,
             alive: &inventories.keys().copied().collect(),
@@ -147,7 +149,7 @@ impl Leader {
         };
         match scheduler.decide(study, ledger.roster(), &liveness) {
             Some(command) => Next::Propose(command.into()),
-            None => Next::LookIn(scheduler.next_look_in().min(first_goes_offline_in)),
+            None => Next::LookIn(scheduler.next_look_in().min(blind_for.unwrap_or(first_goes_offline_in))),
         }
     }
 }

@@ -219,7 +219,7 @@ impl Round {
         self.sealed().is_some()
     }
 
-    pub(crate) fn has_dealt(&self, site: &Name) -> bool {
+    pub fn has_dealt(&self, site: &Name) -> bool {
         match &self.phase {
             Phase::Setup(setup) => setup.has_dealt(site),
             _ => self.intake().is_some_and(|intake| intake.dealt.ring_indices.contains_key(site)),

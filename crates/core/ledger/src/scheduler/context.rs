@@ -19,7 +19,8 @@ pub struct Liveness<'a> {
     pub wall_clock: Time,
     /// Whether the site of this enrolment number has polled any node for this study lately.
     pub online: &'a dyn Fn(u32) -> bool,
-    /// Whether this node has run for long enough to have heard from every site that is online.
+    /// Whether this node has served for long enough to have heard of every site that is online. Until then, a round
+    /// takes no site for offline.
     pub sites_have_reconnected: bool,
     /// How far the site of this enrolment number has got in the round under way.
     pub work: &'a dyn Fn(u32) -> Work,
@@ -47,11 +48,12 @@ pub(super) struct SchedulerContext<'a> {
 }
 
 impl<'a> SchedulerContext<'a> {
-    /// `None` if the site can take no further part, and otherwise whether it is online.
+    /// `None` if the site can take no further part, and otherwise whether it is online or may be.
     pub fn presence(&self, round: &Round, site: &Name) -> Option<bool> {
         let enrolment = self.roster.authorize(site, self.liveness.wall_clock).ok()?;
         let is_left_out = round.intake().is_some_and(|intake| intake.left_out.contains(site));
-        (!round.withdrawn.contains(site) && !is_left_out).then(|| (self.liveness.online)(enrolment.number))
+        let is_online = || !self.liveness.sites_have_reconnected || (self.liveness.online)(enrolment.number);
+        (!round.withdrawn.contains(site) && !is_left_out).then(is_online)
     }
 
     /// How far the site says that it has got in the round under way.

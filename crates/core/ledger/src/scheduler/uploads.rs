@@ -15,7 +15,7 @@ impl SchedulerContext<'_> {
     pub(super) fn gather_uploads(&mut self, round: &Round, intake: &Intake) -> Option<Decision> {
         let owing = intake.dealt.ring_indices.keys().filter(|site| !intake.accepted.contains_key(*site));
         let owing: Vec<_> = owing.filter_map(|site| Some((site, self.presence(round, site)?))).collect();
-        let online = owing.iter().filter(|(_, online)| *online || !self.liveness.sites_have_reconnected);
+        let online = owing.iter().filter(|(_, online)| *online);
         let at_work: Vec<_> = online.map(|(site, _)| self.at_work(intake, site)).collect();
         let Err(shortfall) = round.may_seal(&self.rule) else {
             let waits =

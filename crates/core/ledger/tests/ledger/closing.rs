@@ -48,6 +48,17 @@ fn a_leader_whose_node_has_just_started_does_not_take_the_sites_for_gone() {
 }
 
 #[test]
+fn a_leader_whose_node_has_just_started_awaits_the_keys_of_sites_that_it_has_not_seen() {
+    let (mut rig, mut leader) = (with_a_long_box(), Leader::new(0..QUORUM));
+    rig.play_until(Stage::Keys);
+    rig.send_keys(0..QUORUM);
+    leader.sites_have_reconnected = false;
+    assert_eq!(leader.within(Duration::from_secs(44), &rig), None);
+    leader.sites_have_reconnected = true;
+    assert_eq!(leader.next(&rig), (0, Decision::FormCommittee));
+}
+
+#[test]
 fn a_hung_site_holds_the_round_only_for_its_share_beyond_the_time_box() {
     let share_ms = 600_000 / QUORUM as u128;
     let waited_ms = Leader::new(0..INVITED).next(&with_a_quorum()).0;
@@ -56,11 +67,16 @@ fn a_hung_site_holds_the_round_only_for_its_share_beyond_the_time_box() {
 
 /// A round that has just reached its quorum, in a study with the default `inclusion`.
 fn with_a_quorum() -> Rig {
+    let mut rig = with_a_long_box();
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM);
+    rig
+}
+
+fn with_a_long_box() -> Rig {
     let mut rig = Rig::new();
     let settings = rig.ledger.study().unwrap().settings.clone();
     let settings = Settings { expected_training_ms: 600_000, inclusion_hundredths: 100, ..settings };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
-    rig.play_until(Stage::Upload);
-    rig.accept(0..QUORUM);
     rig
 }

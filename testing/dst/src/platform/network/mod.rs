@@ -39,6 +39,8 @@ struct Exchange {
     route: Route,
     /// By [`Direction`].
     pipes: [Pipe; 2],
+    /// Whether nothing more arrives at either end, not even that the connection is closed.
+    is_silenced: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -74,9 +76,9 @@ impl Env {
     pub fn carry_traffic(&mut self) -> Vec<Incoming> {
         let mut moving = Vec::new();
         let mut exchanges = std::mem::take(&mut self.network.exchanges);
-        exchanges.retain(|&id, Exchange { route, pipes }| {
+        exchanges.retain(|&id, Exchange { route, pipes, is_silenced }| {
             for direction in DIRECTIONS.into_iter().filter(|&it| pipes[it as usize].is_due(self.now)) {
-                if !self.is_cut(*route, direction) {
+                if !*is_silenced && !self.is_cut(*route, direction) {
                     moving.push((id, direction, route.hop(direction)));
                 } else if pipes[direction as usize].is_abandoned_request() {
                     return false;
@@ -96,18 +98,25 @@ impl Env {
 
     /// Holds up the answers to this node's proposals that are on their way to it.
     pub fn delay_raft_replies_to(&mut self, node: NodeId, until: Ms) {
-        for Exchange { route, pipes } in self.network.exchanges.values_mut() {
+        for Exchange { route, pipes, .. } in self.network.exchanges.values_mut() {
             if (route.client, route.traffic) == (Party::Node(node), Traffic::Raft) {
                 pipes[Direction::Reply as usize].delay(until);
             }
         }
     }
 
+    /// Silences the exchanges that this client has open, as a power loss at their other ends does. New ones work.
+    pub fn silence_exchanges_of(&mut self, client: Party) {
+        let open = self.network.exchanges.values_mut();
+        open.filter(|it| it.route.client == client).for_each(|it| it.is_silenced = true);
+    }
+
     /// Returns the server's end of the request's pipe, and the client's end of the reply's.
     fn open_exchange(&mut self, route: Route) -> (ExchangeId, [Inbox; 2]) {
         let [(request, to_server), (reply, to_client)] = [(); 2].map(|()| Pipe::new());
         self.network.opened += 1;
-        self.network.exchanges.insert(self.network.opened, Exchange { route, pipes: [request, reply] });
+        let exchange = Exchange { route, pipes: [request, reply], is_silenced: false };
+        self.network.exchanges.insert(self.network.opened, exchange);
         (self.network.opened, [to_server, to_client])
     }
 

@@ -1,0 +1,66 @@
+//! A round that is sealed within its time box has left out no healthy site, whatever happened to the nodes.
+
+use wardround_identity::Name;
+use wardround_protocol::Event;
+
+use super::{Finding, ensure};
+use crate::cast::TRAINING_MS;
+use crate::env::{Env, Ms, Party};
+use crate::plan::Weather;
+
+#[derive(Default)]
+pub struct Watch {
+    invited: Vec<Name>,
+    invited_at: Ms,
+    /// Whether a sum on the present model may have been opened. The retry rule can then leave sites out.
+    is_a_retry: bool,
+    lines_seen: usize,
+}
+
+/// The most by which the nodes can have seen an invitation before this checker does.
+const LOOK_INTERVAL: Ms = crate::env::TICK;
+
+impl Watch {
+    pub fn look(&mut self, env: &Env) -> Finding {
+        for line in env.history.new_lines(&mut self.lines_seen) {
+            match &line.event {
+                Event::Invited { sites, .. } => (self.invited, self.invited_at) = (sites.clone(), env.now),
+                Event::Opened { .. } => self.is_a_retry = true,
+                Event::Saved { .. } => self.is_a_retry = false,
+                Event::Sealed { round, sites } => self.judge_seal(env, *round, sites)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn judge_seal(&self, env: &Env, round: u64, counted: &[Name]) -> Finding {
+        let age = env.now - self.invited_at + LOOK_INTERVAL;
+        let links_are_sound = env.plan.storm.to_sites == Weather::default();
+        if env.plan.inclusion_hundredths == 0
+            || age >= env.plan.time_box
+            || self.is_a_retry
+            || !links_are_sound
+        {
+            return Ok(());
+        }
+        for site in self.invited.iter().filter(|site| !counted.contains(site)) {
+            ensure!(
+                !is_owed_the_box(env, site, round),
+                "round {round} was sealed after {age} ms without {site}, which has had no trouble"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn is_owed_the_box(env: &Env, site: &Name, round: u64) -> bool {
+    let has_had_trouble = |number| env.ailments_of(Party::Site(number)).any() > 0;
+    // The usual box is shorter than a site's move to another node, so a site may miss the cohort.
+    let has_joined =
+        env.plan.time_box > TRAINING_MS || env.log.round().is_some_and(|round| round.has_dealt(site));
+    has_joined
+        && env.is_in_good_standing(site)
+        && !env.cast.number_of(site).is_some_and(has_had_trouble)
+        && !env.history.has_withdrawn(site, round)
+}
