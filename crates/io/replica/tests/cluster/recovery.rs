@@ -65,16 +65,7 @@ async fn a_voter_that_has_heard_of_a_better_log_elects_no_worse_one() {
 /// B's old log is as good as C's, so C would vote for it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_that_has_heard_of_a_better_log_does_not_stand() {
-    let cluster = Cluster::running(3).await;
-    let [a, b, c] = cluster.roles().await;
-    cluster.network.cut(&[a], &[c]);
-    let backup = cluster.back_up(b);
-    cluster.commit(a, 1).await;
-    cluster.kill(b).await;
-    cluster.roll_back(b, &backup);
-    cluster.kill(a).await;
-    cluster.start_without_voting(cluster.config(a));
-    cluster.start(b);
+    let (cluster, [_, b, c]) = only_a_has_the_entry().await;
     cluster.commits_nothing(&[b, c]).await;
 }
 
@@ -217,6 +208,19 @@ async fn the_operators_word_does_not_cover_a_damaged_disk() {
 /// B cannot tell whether A committed the entry with help that B has forgotten, so this wait is needed.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_whose_floor_only_a_lost_peer_holds_says_whom_it_waits_for() {
+    let (cluster, [a, b, _]) = only_a_has_the_entry().await;
+    cluster.until_status(b, |status| status.term > 0).await;
+    cluster.kill(a).await;
+    cluster.until_status(b, |status| status.waiting_for == [a]).await;
+    cluster.network.heal();
+    cluster.start(a);
+    assert!(cluster.agree().await.contains(&1));
+    assert!(cluster.status(b).waiting_for.is_empty());
+}
+
+/// A and B commit an entry that C does not get, and B's disk is put back to before it. A then answers probes, but does
+/// not vote. Returns A, B and C.
+async fn only_a_has_the_entry() -> (Cluster, [u64; 3]) {
     let cluster = Cluster::running(3).await;
     let [a, b, c] = cluster.roles().await;
     cluster.network.cut(&[a], &[c]);
@@ -227,11 +231,5 @@ async fn a_voter_whose_floor_only_a_lost_peer_holds_says_whom_it_waits_for() {
     cluster.kill(a).await;
     cluster.start_without_voting(cluster.config(a));
     cluster.start(b);
-    cluster.until_status(b, |status| status.term > 0).await;
-    cluster.kill(a).await;
-    cluster.until_status(b, |status| status.waiting_for == [a]).await;
-    cluster.network.heal();
-    cluster.start(a);
-    assert!(cluster.agree().await.contains(&1));
-    assert!(cluster.status(b).waiting_for.is_empty());
+    (cluster, [a, b, c])
 }
