@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
+import command_line
 import network
 import records
 import study
@@ -32,10 +33,7 @@ DROPOUTS = 0.05
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("data", type=Path, help="a folder of .psv files")
-    parser.add_argument("out", type=Path, help="a new folder for logs, models and results.json")
-    parser.add_argument("--sites", type=int, default=100)
+    parser = command_line.experiment(__doc__, "models and results.json")
     parser.add_argument("--rounds", type=int, default=80)
     arguments = parser.parse_args()
     if arguments.out.exists():

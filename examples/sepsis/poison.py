@@ -13,6 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
+import command_line
 import network
 import records
 import study
@@ -29,10 +30,7 @@ MOST_COST = 0.005
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("data", type=Path, help="a folder of .psv files")
-    parser.add_argument("out", type=Path, help="a new folder for logs, models and results.json")
-    parser.add_argument("--sites", type=int, default=100)
+    parser = command_line.experiment(__doc__, "models and results.json")
     parser.add_argument("--rounds", type=int, default=80)
     parser.add_argument("--seed", type=int, default=0, help="chooses the hostile sites")
     parser.add_argument("--runs", nargs="+", choices=RUNS, default=RUNS)

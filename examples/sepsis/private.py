@@ -13,6 +13,7 @@ import sys
 import time
 from pathlib import Path
 
+import command_line
 import network
 import records
 import study
@@ -39,12 +40,9 @@ TIME_TO_SPARE = 3
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("data", type=Path, help="a folder of .psv files")
-    parser.add_argument("out", type=Path, help="a new folder for logs, final.safetensors and result.json")
+    parser = command_line.experiment(__doc__, "final.safetensors and result.json")
     parser.add_argument("--epsilon", type=float, default=3)
     parser.add_argument("--unit", choices=list(TUNED), default="patient")
-    parser.add_argument("--sites", type=int, default=100)
     parser.add_argument("--rounds", type=int, help="default: 50 for patients, and 30 for hospitals")
     parser.add_argument(
         "--noise",

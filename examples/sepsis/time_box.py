@@ -12,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
+import command_line
 import network
 import records
 import study
@@ -27,11 +28,8 @@ a large one is."""
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("data", type=Path, help="a folder of .psv files")
-    parser.add_argument("out", type=Path, help="a new folder for logs, models and results.json")
+    parser = command_line.experiment(__doc__, "models and results.json")
     parser.add_argument("--seed", type=int, default=1, help="for the hospitals' speeds and their batches")
-    parser.add_argument("--sites", type=int, default=100)
     parser.add_argument("--seconds", type=int, default=200, help="how long each study runs")
     parser.add_argument("--box", type=float, default=1, help="as a share of the median training time")
     parser.add_argument("--median-s", type=float, default=3, help="the median training time")
