@@ -113,6 +113,7 @@ planted-bugs:
 SAFEGUARDS = .venv-safeguards/bin/python scripts/safeguards.py
 safeguards: .venv-safeguards/ready
 	$(SAFEGUARDS) crates/core/site-machine --suites machine hostile inquest
+	$(SAFEGUARDS) crates/core/site-machine --suites hostile --attacks-beside do_not_give_noise
 	$(SAFEGUARDS) crates/core/ledger --skip scheduler --suites ledger --skip-tests spoils_every_sum
 
 # `test` tries a few thousand inputs on each decoder. This gives each a minute.

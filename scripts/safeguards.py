@@ -6,11 +6,15 @@ turn something down is wrapped in a switch. One run of the tests shows which tes
 object, and only those are run again with that condition switched off. `make safeguards` runs it.
 
 A condition that is listed is either needless, or is tested only together with another that hides its loss.
+
+With `--attacks-beside` it asks the opposite: which tests pass whichever safeguard is switched off? A test of
+an attack that is listed may be stopped before it reaches the check that it means to test.
 """
 
 import argparse
 import json
 import os
+import re
 import subprocess
 import sys
 from collections import defaultdict
@@ -26,6 +30,7 @@ from tree_sitter import Node
 ROOT = Path(__file__).resolve().parent.parent
 # A test that hangs without its safeguard has noticed the loss.
 TIMEOUT_S = 600
+TEST_NAME = re.compile(r"^(\S+): test$", re.MULTILINE)
 REFUSING = (b"return", b"continue", b"Err(", b"Outcome::NoOp", b"None")
 
 SWITCH = """
@@ -73,6 +78,7 @@ def main() -> None:
     parser.add_argument("--suites", nargs="+", required=True, help="as for `cargo test --test`")
     parser.add_argument("--skip", nargs="*", default=[], help="parts of the names of files to leave alone")
     parser.add_argument("--skip-tests", nargs="*", default=[], help="parts of the names of slow tests")
+    parser.add_argument("--attacks-beside", metavar="TEST", help="part of the names of tests without a lie")
     parser.add_argument("--scratch", type=Path, default=ROOT / "target/safeguards")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     options = parser.parse_args()
@@ -83,6 +89,10 @@ def main() -> None:
     safeguards, programs = build(safeguards, options.crate, options.suites, options.scratch)
     folder = options.scratch / "source"
     tests = tests_that_meet_each(programs, options.skip_tests, folder, options.scratch / "record")
+    if honest := options.attacks_beside:
+        # Switching off a condition that an honest round relies on would break any test.
+        tests = {number: met for number, met in tests.items() if not any(honest in name for _, name in met)}
+        return list_tests_that_need_none(programs, tests, folder, options.jobs)
 
     def is_noticed(number: int) -> bool:
         return any(fails_without(number, program, test, folder) for program, test in tests[number])
@@ -94,6 +104,17 @@ def main() -> None:
                 unnoticed += 1
                 print("hidden:   " if tests[number] else "never met:", safeguards[number], flush=True)
     print(f"No test notices the loss of {unnoticed} of {len(safeguards)} safeguards.")
+
+
+def list_tests_that_need_none(programs: list[str], tests: dict[int, list], folder: Path, jobs: int) -> None:
+    def needs_one(test: tuple[str, str]) -> bool:
+        return any(fails_without(number, *test, folder) for number in tests if test in tests[number])
+
+    listings = {program: subprocess.check_output([program, "--list"], text=True) for program in programs}
+    every = [(program, name) for program in programs for name in TEST_NAME.findall(listings[program])]
+    with ThreadPoolExecutor(jobs) as pool:
+        idle = [name for (_, name), needs in zip(every, pool.map(needs_one, every), strict=True) if not needs]
+    print(*idle, f"{len(idle)} of {len(every)} tests pass whichever safeguard is switched off.", sep="\n")
 
 
 def find(file: Path) -> Iterator[Safeguard]:
