@@ -36,3 +36,10 @@ def test_the_documentations_index_names_every_page():
     index = ROOT / "docs/README.md"
     pages = [page.relative_to(index.parent) for page in index.parent.rglob("*.md") if page != index]
     assert [page for page in pages if f"]({page})" not in index.read_text()] == []
+
+
+def test_the_simulators_page_says_why_each_scenario_is_kept():
+    page = (ROOT / "docs/simulator.md").read_text()
+    table = page.partition("## The scenarios that we keep")[2].partition("\n## ")[0]
+    listed = set(re.findall(r"`(\w+)`(?=,| \|)", table))
+    assert listed == {path.stem for path in (ROOT / "scenarios").glob("*.toml")}
