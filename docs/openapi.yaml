@@ -205,6 +205,11 @@ paths:
       summary: Wait for site events of the round
       tags: [site]
       x-roles: [site]
+      parameters:
+        - name: wardround-padding
+          in: header
+          description: Up to 1,500 bytes that the answer repeats. With them a site notices a path that drops large packets.
+          schema: {type: string}
       requestBody: {description: "A `Poll`.", content: {application/octet-stream: {}}}
       responses:
         "200":

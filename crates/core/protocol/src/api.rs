@@ -72,6 +72,14 @@ pub enum Offer {
 
 pub const OFFER_HOLD: Duration = Duration::from_secs(2);
 
+/// A header that only makes a poll larger than a packet. The node sends it back with its answer.
+///
+/// A path can begin to drop large packets alone, and would then carry polls but no update. A padded poll fails there,
+/// so the site leaves that node. Routers pad their hello packets for the same reason (RFC 3719, section 6).
+pub const PADDING_HEADER: &str = "wardround-padding";
+/// The length of that header's value, which is the largest packet of an ordinary network.
+pub const PADDING_BYTES: usize = 1500;
+
 /// How fast a body reached a node: so many bytes followed its first piece, in so many microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SpeedTest {

@@ -1,12 +1,15 @@
 //! One attempt at one node. Nothing here has a time limit: callers know how long they can wait.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::{fmt, iter};
 
 use bytes::Bytes;
 use futures::stream;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 use wardround_identity::{Certificate, Kit, Name, NodeAddress, Signed, codec};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
@@ -14,8 +17,9 @@ use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
 use crate::Error;
 use wardround_protocol::{
     AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ListedVersion, ModelQuery, NewStudy,
-    Offer, Operation, Poll, Problem, Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus,
-    SpeedTest, Status, StudyQuery, Upload, UploadQuery, Version, VersionQuery, route,
+    Offer, Operation, PADDING_BYTES, PADDING_HEADER, Poll, Problem, Progress, Receipt, Recovery, SiteEvents,
+    SiteMessage, SiteStatus, SpeedTest, Status, StudyQuery, Timing, Upload, UploadQuery, Version,
+    VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
@@ -26,6 +30,9 @@ pub struct Node {
     address: NodeAddress,
     http: wardround_net::Client,
     about: StudyQuery,
+    timing: Timing,
+    /// When a poll was last padded.
+    padded_at: Arc<Mutex<Instant>>,
 }
 
 /// A long reply, read piece by piece.
@@ -38,22 +45,18 @@ impl Node {
     /// One for each address in the kit. Any node of the alliance may answer there, as behind a load balancer.
     pub fn all(kit: &Kit) -> Vec<Self> {
         let http = wardround_net::client(kit, None);
-        kit.nodes
-            .iter()
-            .map(|address| Self {
-                address: address.clone(),
-                http: http.clone(),
-                about: StudyQuery::default(),
-            })
-            .collect()
+        kit.nodes.iter().map(|address| Self::new(kit, address, http.clone())).collect()
     }
 
     /// Like [`Self::all`], but each keeps to one node even if the kit has a single address, which may be a balancer's.
     pub fn distinct(kit: &Kit) -> Vec<Self> {
         let [address] = &kit.nodes[..] else { return Self::all(kit) };
-        wardround_net::lanes(kit)
-            .map(|http| Self { address: address.clone(), http, about: StudyQuery::default() })
-            .into()
+        wardround_net::lanes(kit).map(|http| Self::new(kit, address, http)).into()
+    }
+
+    fn new(kit: &Kit, address: &NodeAddress, http: wardround_net::Client) -> Self {
+        let (timing, padded_at) = (Timing::of(kit), Arc::new(Mutex::new(Instant::now())));
+        Self { address: address.clone(), http, about: StudyQuery::default(), timing, padded_at }
     }
 
     /// Has requests for models, versions, the status, the round, the sites and archiving name this study.
@@ -88,7 +91,11 @@ impl Node {
         poll: &Poll,
         on_heartbeat: impl Fn(),
     ) -> Result<SiteEvents, Error> {
-        let mut reply = self.start(self.http.post(self.at(route::POLL)).body(codec::encode(poll))).await?;
+        let mut request = self.http.post(self.at(route::POLL)).body(codec::encode(poll));
+        if self.takes_turn_to_pad() || poll.hold_ms == 0 {
+            request = request.header(PADDING_HEADER, "-".repeat(PADDING_BYTES));
+        }
+        let mut reply = self.start(request).await?;
         while let Some(piece) = reply.next().await? {
             // A heartbeat is the encoding of `None`, which is a zero. The site events follow as `Some`.
             let Some(start) = piece.iter().position(|&byte| byte != 0) else {
@@ -100,6 +107,16 @@ impl Node {
             return site_events.ok_or_else(|| self.unavailable("the reply has no site events"));
         }
         Err(self.unavailable("it broke the poll off"))
+    }
+
+    /// Padding costs a thin link something, so beside the probes, which ask for no hold, only some polls have it.
+    fn takes_turn_to_pad(&self) -> bool {
+        let mut padded_at = self.padded_at.lock();
+        let is_due = padded_at.elapsed() >= self.timing.delayed_answer();
+        if is_due {
+            *padded_at = Instant::now();
+        }
+        is_due
     }
 
     /// Succeeds once the log has the message, or if it came too late to matter.

@@ -5,9 +5,10 @@ use std::time::Instant;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::{HeaderMap, HeaderName};
 use wardround_identity::{Name, codec};
 use wardround_ledger::{Command, Study};
-use wardround_protocol::{Poll, RoundId, SiteEvents, SiteMessage};
+use wardround_protocol::{PADDING_BYTES, PADDING_HEADER, Poll, RoundId, SiteEvents, SiteMessage};
 
 use super::call::{Call, answer};
 use super::failure::{Failure, Reply};
@@ -27,9 +28,10 @@ pub async fn poll(
     State(gossip): State<Arc<Gossip>>,
     State(presence): State<Arc<Presence>>,
     State(shares): State<Arc<Shares>>,
+    mut headers: HeaderMap,
     mut call: Call,
     body: Body,
-) -> Reply<Body> {
+) -> Reply<(HeaderMap, Body)> {
     let log = call.log.clone();
     let latest_round = |poll: &Poll| {
         let number = log.ledger().studies().get(poll.study).map_or(0, |study| study.cursor().round);
@@ -52,7 +54,9 @@ pub async fn poll(
         }
         answer
     };
-    hold.respond(log, answer).await
+    let padding = headers.remove(PADDING_HEADER).filter(|padding| padding.len() <= PADDING_BYTES);
+    let headers = padding.map(|padding| (HeaderName::from_static(PADDING_HEADER), padding));
+    Ok((headers.into_iter().collect(), hold.respond(log, answer).await?))
 }
 
 /// `online` is set while the poll counts its site as online.
