@@ -16,7 +16,8 @@ Crates = dict[str, dict[str, str]]
 CONSTANT = re.compile(r"\bconst (\w+): ([^=]+) = [^;]*;")
 TIME_NAME = re.compile(r"(?<!_PER)_(US|MS|S)$")
 LITERAL_TIME = re.compile(r"Duration::from_\w+\([\d_. *]+\)")
-MULTIPLE_OF_ROUND_TRIP = re.compile(r"round_trips\(\d+\)")
+MULTIPLE_OF_ROUND_TRIP = re.compile(r"round_trips\([\dA-Z_]+\)|self\.round_trip [*/] \d+.*")
+SLEEP = re.compile(r"\bsleep\(")
 
 # A policy field is state that steers progress: whom to invite, how long to wait, whom to distrust. No pattern
 # can tell that, so they are named here, under every name that they have had. `Type` means all its fields.
@@ -50,6 +51,7 @@ def measure(crates: Crates) -> dict[str, list[str]]:
         ],
         "Other literal durations": matches(LITERAL_TIME, beside_constants),
         "Timers derived from the round trip": matches(MULTIPLE_OF_ROUND_TRIP, code),
+        "Sleeps in the coordinator": [it for it in matches(SLEEP, code) if it.startswith("coordinator/")],
         "Replicated policy fields": list(fields(REPLICATED_POLICY, policy)),
         "Policy fields in the leader's memory": list(fields(LEADER_POLICY, policy)),
     }

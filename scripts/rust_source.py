@@ -15,7 +15,7 @@ ROOT = Path(__file__).resolve().parent.parent
 OLD_RIGS = {"checker", "dst", "fixtures", "fuzz", "sim", "yardstick"}
 
 SOURCE_PATH = re.compile(r"crates/(?:[\w-]+/)?([\w-]+)/src/(.+)\.rs")
-INLINE_TESTS = re.compile(r"^#\[cfg\(test\)\]\n(?:pub\S* )?mod \w+ \{$.*?^\}\n", re.M | re.S)
+INLINE_TESTS = re.compile(r"^#\[cfg\((?:all\()?test\b[^\n]*\n(?:pub\S* )?mod \w+ \{$.*?^\}\n", re.M | re.S)
 TEST_MODULE = re.compile(r"^#\[cfg\(test\)\]\n(?:pub\S* )?mod (\w+);", re.M)
 COMMENT_OR_TEXT = re.compile(r'//[^\n]*|r#".*?"#|\'(?:\\.|[^\\\'])\'|"(?:\\.|[^\\"])*"', re.S)
 
