@@ -157,13 +157,24 @@ impl CatchUp {
         }
     }
 
+    /// Fetches the files that the log names, and removes the others, whenever the two differ.
     async fn keep_up(&self) {
+        let (mut entries, mut written) = (self.log.changes(), self.files.changes());
         loop {
+            // A new version is usually on its way here already. The pause also lets many entries share one look.
             sleep(self.log.timing.suspicion()).await;
+            entries.mark_unchanged();
+            written.mark_unchanged();
             self.fetch_missing().await;
             let (wanted, cursors) = self.wanted_files();
             if !wanted.is_empty() {
                 self.files.sweep(&wanted, &cursors).await;
+            }
+            if self.files.on_disk() == wanted {
+                tokio::select! {
+                    _ = entries.changed() => {}
+                    _ = written.changed() => {}
+                }
             }
         }
     }

@@ -47,6 +47,7 @@ struct Shared {
     /// Old versions are checked one at a time, so that their readers cannot keep the disk and the cores busy.
     checking: Arc<Turn>,
     failure: watch::Sender<Option<String>>,
+    changes: watch::Sender<()>,
 }
 
 /// The right to do one kind of work on one file. It holds the time at which a fetch last failed, for those who waited.
@@ -70,9 +71,9 @@ impl Files {
     pub fn open(disk: Disk, peers: Peers, budget: Budget) -> io::Result<Self> {
         let on_disk = disk.list()?.iter().filter_map(|name| name.parse().ok()).collect();
         let index = Mutex::new(Index { on_disk, ..Index::default() });
-        let (turns, checking, failure) = Default::default();
+        let (turns, checking, failure, changes) = Default::default();
         let (cache, restoring) = (Cache::new(budget), Semaphore::new(PARALLEL_RESTORES));
-        Ok(Self(Arc::new(Shared { disk, peers, index, cache, restoring, turns, checking, failure })))
+        Ok(Self(Arc::new(Shared { disk, peers, index, cache, restoring, turns, checking, failure, changes })))
     }
 
     pub fn on_disk(&self) -> BTreeSet<Digest> {
@@ -82,6 +83,11 @@ impl Files {
     /// What this node tells a peer that asks for its files. `may_vote` is read first, since the files come before the vote.
     pub fn list(&self, may_vote: bool) -> FileList {
         FileList { is_complete: may_vote, files: self.on_disk() }
+    }
+
+    /// Changes when a file has been written, or found damaged.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.0.changes.subscribe()
     }
 
     pub fn cache(&self) -> &Cache {
@@ -252,6 +258,7 @@ impl Files {
             }
             warn!("the model file {hash} is damaged ({error}); it will be fetched from a peer");
             self.0.index.lock().on_disk.remove(&hash);
+            self.0.changes.send_replace(());
         };
         blocking(move || read(&disk, hash)).await.inspect_err(strike).ok()
     }
@@ -280,6 +287,7 @@ impl Files {
                 Ok(()) => _ = files.0.index.lock().on_disk.insert(hash),
                 Err(error) => _ = files.0.failure.send_replace(Some(error.to_string())),
             }
+            files.0.changes.send_replace(());
             written
         });
         writing.await?
