@@ -1,0 +1,77 @@
+//! Reads a request's query and body, and refuses those that are malformed, too long or too slow.
+
+use axum::body::Body;
+use axum::extract::Query;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use wardround_identity::{Name, Role, codec};
+use wardround_net::{BodyError, Pace, PacedBody};
+use wardround_protocol::{Refusal, RoundId};
+
+use super::Call;
+use crate::api::failure::{Failure, Reply};
+
+/// The error is `None` if the bytes came, but make no sense.
+type Decoded<T> = Result<T, Option<BodyError>>;
+
+impl Call {
+    pub async fn query<T: DeserializeOwned>(&self) -> Reply<T> {
+        match Query::try_from_uri(&self.uri) {
+            Ok(Query(query)) => Ok(query),
+            Err(_) => Err(self.refuse(Refusal::Malformed).await),
+        }
+    }
+
+    pub async fn read<T: Serialize + DeserializeOwned>(&self, body: Body, max_bytes: usize) -> Reply<T> {
+        self.or_refuse(decode(body, max_bytes).await).await
+    }
+
+    /// A site and its message. The message is read first, so that a refusal of the site names the right round.
+    pub async fn site_saying<T: Serialize + DeserializeOwned>(
+        &mut self,
+        body: Body,
+        max_bytes: usize,
+        round_of: impl Fn(&T) -> RoundId,
+    ) -> Reply<(Name, T)> {
+        let is_a_site = self.caller.membership().is_some_and(|member| member.role == Role::Site);
+        let message = if is_a_site { decode(body, max_bytes).await } else { Err(None) };
+        self.round = message.as_ref().ok().map(round_of);
+        Ok((self.site().await?.name, self.or_refuse(message).await?))
+    }
+
+    /// Like [`Self::site_saying`], for a query.
+    pub async fn site_asking<T: DeserializeOwned>(
+        &mut self,
+        round_of: fn(&T) -> RoundId,
+    ) -> Reply<(Name, T)> {
+        let query = Query::try_from_uri(&self.uri).map(|Query(query)| query);
+        // Strangers share one queue of lines, in which each round would need its own.
+        self.round = query.as_ref().ok().map(round_of).filter(|_| self.caller.membership().is_some());
+        Ok((self.site().await?.name, self.or_refuse(query.map_err(|_| None)).await?))
+    }
+
+    /// Wraps the body of an upload or a batch, which must have exactly `len` bytes.
+    pub fn body_of_length(&self, body: Body, len: usize) -> PacedBody {
+        PacedBody::of_length(body, len, self.long_body.clone())
+    }
+
+    pub async fn bad_body(&self, error: BodyError) -> Failure {
+        match error {
+            BodyError::TooLarge { .. } => self.refuse(Refusal::WrongSize).await,
+            BodyError::TooSlow => self.refuse(Refusal::TooSlow).await,
+            BodyError::Broken => Failure::unavailable(error),
+        }
+    }
+
+    async fn or_refuse<T>(&self, decoded: Decoded<T>) -> Reply<T> {
+        match decoded {
+            Ok(message) => Ok(message),
+            Err(None) => Err(self.refuse(Refusal::Malformed).await),
+            Err(Some(error)) => Err(self.bad_body(error).await),
+        }
+    }
+}
+
+async fn decode<T: Serialize + DeserializeOwned>(body: Body, max_bytes: usize) -> Decoded<T> {
+    codec::decode(&wardround_net::read_body(body, max_bytes, Pace::default()).await?).map_err(|_| None)
+}
