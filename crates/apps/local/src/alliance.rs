@@ -1,3 +1,5 @@
+//! Makes an alliance's root, kits and nodes in one folder.
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! The command that starts one node of a local alliance.
+
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};

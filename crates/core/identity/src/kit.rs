@@ -1,3 +1,5 @@
+//! A kit: the folder with one member's key and certificate, and the nodes' addresses.
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 

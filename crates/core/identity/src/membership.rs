@@ -1,3 +1,5 @@
+//! The root's statement that a key belongs to a member, and the roles that a member can have.
+
 use std::fmt;
 use std::time::Duration;
 

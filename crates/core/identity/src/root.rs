@@ -1,3 +1,5 @@
+//! The alliance's root key, and the memberships and kits that it issues.
+
 use std::path::Path;
 use std::time::Duration;
 

@@ -11,10 +11,10 @@ use crate::{Layout, Model, Tensor};
 /// The signed choice of tensors, by patterns of names in which `*` matches any text. By default all are averaged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TensorTerms {
-    /// If there are any, all tensors that match none of them are frozen.
+    /// The only tensors that are trained. If the list is not empty, all others are frozen.
     pub trainable: Vec<String>,
     pub frozen: Vec<String>,
-    /// These take precedence over the other two lists.
+    /// The tensors that each site trains for itself. This list takes precedence over the other two lists.
     pub local: Vec<String>,
     /// How many bytes at the start of the file are the same in every version: the header, and the frozen and local
     /// tensors. A site downloads them once. It is 0 if all tensors are averaged.

@@ -120,7 +120,7 @@ const INQUEST_NORM: f64 = (1u32 << 27) as f64;
 /// An inquest allows for this many times the longest update. A coordinator could then not find a challenge on which a
 /// guessed update fails, however many it tries.
 const INQUEST_ROOM: f64 = 3.0;
-/// And for this many times the usual norm of the noise, which then fails with a probability below 1e-20.
+/// An inquest also allows for this many times the usual norm of the noise, which then fails with a probability below 1e-20.
 const INQUEST_NOISE_ROOM: f64 = 1.25;
 
 impl Privacy {

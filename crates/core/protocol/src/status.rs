@@ -163,7 +163,7 @@ pub struct Participation {
     pub counted: u64,
     /// The length of the rounds that it answered and was not counted in: at most this much training was for nothing.
     pub wasted_ms: u64,
-    /// Since it was last counted: the saved rounds that it answered and did not withdraw from.
+    /// How many saved rounds the site has answered and not withdrawn from, since it was last counted.
     pub left_out_in_a_row: u32,
     /// The round's number, or 0.
     pub last_invited: u64,

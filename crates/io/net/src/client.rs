@@ -1,3 +1,5 @@
+//! The HTTP client with which a member calls a node, over mutual TLS.
+
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;

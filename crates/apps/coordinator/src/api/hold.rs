@@ -53,7 +53,7 @@ impl Hold {
         pause_in_touch(log, self.interval * (self.heartbeats + 1)).await
     }
 
-    /// Until when the site would wait, if the answer that is sent now were lost.
+    /// The time until which the site would wait, if the answer that is sent now were lost.
     pub fn awaited_until(self, began: Instant) -> Instant {
         (began + self.interval * (self.heartbeats + 1)).min(Instant::now() + self.interval)
     }

@@ -24,7 +24,7 @@ pub enum Comparison {
     Late,
     /// No majority of the replicas works without this node, so it must do what it can.
     Needed,
-    /// It hears nobody, and has nothing to compare with.
+    /// The node hears no peer, and so has nothing to compare with.
     Alone,
 }
 

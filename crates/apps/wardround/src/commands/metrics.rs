@@ -51,7 +51,7 @@ pub struct Row {
     study: Name,
     version: u64,
     round: u64,
-    /// Since the study started.
+    /// The time from the study's start to the saving of this version.
     seconds: f64,
     /// How many sites' updates were counted, and how many of those were scaled down.
     sites: usize,
@@ -119,7 +119,7 @@ pub fn describe(name: &str, figure: Option<&Figure>) -> String {
     }
 }
 
-/// In a row, a sum or a mean is a plain number, and a histogram is an array of its shape.
+/// A row's named metrics. In JSON a sum or a mean is a plain number, and a histogram is an array of its shape.
 struct Named(BTreeMap<String, Option<Figure>>);
 
 impl Serialize for Named {

@@ -46,7 +46,7 @@ pub fn describe(charter: &Charter, terms: &Privacy) -> String {
     )
 }
 
-/// For whoever signs a study.
+/// Warns whoever signs a study if its privacy terms do not suit it.
 pub fn warn_if_unsuitable(charter: &Charter) {
     if charter.privacy.is_some_and(|terms| terms.unit == Unit::Hospital)
         && charter.least_quorum < LEAST_SITES_FOR_HOSPITAL_UNIT / 2

@@ -25,7 +25,8 @@ use crate::{
 /// The coordinator's replicated state. Its canonical encoding is the snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    /// This field must stay the first, since it tells every release whether it can read the rest of a snapshot.
+    /// The format that the cluster uses. This field must stay the first, since it tells every release whether it can
+    /// read the rest of a snapshot.
     format: Option<u32>,
     roster: Roster,
     nodes: Nodes,

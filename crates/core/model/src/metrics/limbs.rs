@@ -6,11 +6,11 @@
 use num_bigint::{BigInt, Sign};
 use num_traits::{FromPrimitive, ToPrimitive};
 
-/// A count is below 2^48.
+/// The words for a count, which is below 2^48.
 pub(super) const COUNT_WORDS: usize = 3;
-/// Room for a count times a value.
+/// The words for a total, with room for a count times a value.
 pub(super) const TOTAL_WORDS: usize = 14;
-/// Room for a count times a value's square.
+/// The words for a sum of squares, with room for a count times a value's square.
 pub(super) const SQUARES_WORDS: usize = 26;
 /// A value counts in units of 2^-112, and its square in units of 2^-224.
 pub(super) const UNIT_BITS: i32 = 112;

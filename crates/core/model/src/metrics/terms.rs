@@ -55,7 +55,7 @@ pub enum BadMetric {
 /// The words before each metric's own. Both are 1 if the site has records for it.
 pub(super) const HEAD_WORDS: usize = 2;
 
-/// These bound a line of the audit log, which holds all of a version's figures.
+/// The limits on a study's metrics. They bound a line of the audit log, which holds all of a version's figures.
 const MOST_METRICS: usize = 500;
 const MOST_CELLS_IN_ALL: usize = 20_000;
 const MOST_CELLS: usize = 2_500;

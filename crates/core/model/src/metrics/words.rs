@@ -64,7 +64,7 @@ impl Reporter {
         words
     }
 
-    /// Each class is blurred as a whole. Blurring each of its many bins would drown the AUROC.
+    /// The words for the histograms of scores. Each class is blurred as a whole. Blurring each of its many bins would drown the AUROC.
     fn scores(&self, classes: &[Vec<u64>; 2]) -> Vec<u32> {
         let totals = [0, 1].map(|class| classes[class].iter().sum::<u64>());
         let blurred = [0, 1].map(|class| self.blur("auroc").count(class, totals[class]));
@@ -129,7 +129,7 @@ fn write_mean(mean: f64, records: u64, words: &mut Vec<u32>) {
     limbs::write(&(limbs::to_units(mean, UNIT_BITS) * records), TOTAL_WORDS, words);
 }
 
-/// From 0 to 1.
+/// Turns a random word into a number from 0 to 1.
 fn fraction(word: u32) -> f64 {
     f64::from(word) / (1u64 << 32) as f64
 }

@@ -52,7 +52,7 @@ pub struct Clipping {
     median: Option<Median>,
     /// The tensors' bounds, if any site was clipped. Otherwise they cut nobody, and so do not matter.
     fixed: Option<Vec<Class>>,
-    /// Without this, the first size histograms after a restore would be taken on trust.
+    /// The sizes that were trusted. Without them, the first size histograms after a restore would go unchecked.
     trust: Option<Trust>,
 }
 

@@ -26,7 +26,7 @@ const TOLERATED_ERROR: f64 = 9.5e-4;
 pub(super) struct Count<'a> {
     pub encoding: &'a Encoding,
     pub whole: Histogram,
-    /// For the tensors that can be packed.
+    /// The size reports of each tensor that can be packed.
     pub tensors: Vec<TensorReports<'a>>,
     pub counted: Weights,
     /// Some site says that a learned bound clipped it. Unlike the reports, this cannot be hidden by another site.

@@ -34,9 +34,9 @@ pub(super) struct Noise {
 /// The distance between neighbouring numbers of a format.
 #[derive(Clone, Copy)]
 struct Spacing {
-    /// Between 1 and 2. It doubles with each power of two.
+    /// The gap between neighbouring values from 1 to 2. It doubles with each power of two.
     at_one: f64,
-    /// Near zero.
+    /// The smallest gap, which is that of the values near zero.
     least: f64,
 }
 

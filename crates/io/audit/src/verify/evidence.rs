@@ -62,7 +62,7 @@ impl Evidence {
     }
 
     /// Adds the checkpoints in a file of JSON lines: a site's receipts, an earlier export, or `checkpoint` lines
-    /// kept from one. Each must be signed, so that a mismatch is the coordinator's doing and not the witness's.
+    /// kept from one. Each must be signed, so that a mismatch is the coordinator's doing and not that of whoever kept it.
     /// Returns how many there were.
     pub fn add(&mut self, file: impl BufRead, root_key: &PublicKey) -> Result<u64, VerifyError> {
         let mut count = 0;

@@ -21,7 +21,7 @@ pub struct Step {
     has_ended: bool,
 }
 
-/// About what share of a download has come, from 0 to 1.
+/// The rough share of a download that has come, from 0 to 1.
 pub type Progress = watch::Sender<f64>;
 
 impl Step {

@@ -36,7 +36,7 @@ impl Effort {
 mod tests {
     use super::*;
 
-    /// Of round 7 on version 3, with a time box of 200 s of which the trainer is allowed 120.
+    /// The report on round 7 on version 3, with a time box of 200 s of which the trainer is allowed 120.
     fn outcome(took_s: Option<u64>, next_base_version: u64, last_accepted: u64) -> (u8, u8) {
         let (mut effort, seconds) = (Effort::begin(7, 3), Duration::from_secs);
         if let Some(took_s) = took_s {

@@ -20,8 +20,8 @@ pub struct NoiseSource {
     /// The noise that is being drawn. If a round ends early, the next takes over its unused noise. So aborted rounds
     /// cannot pile up draws.
     drawing: Option<JoinHandle<Noise>>,
-    /// By then a trainer that keeps to the least training time has ended every task that it was given. It is worked out
-    /// from the invitations alone, and never from what the trainer does.
+    /// The time by which a trainer that keeps to the least training time has ended every task that it was given. It is
+    /// worked out from the invitations alone, and never from what the trainer does.
     trainer_free_at: Option<Instant>,
     /// How long the trainer gets to exit when the study is over. It is set once the trainer has been given a model.
     time_to_exit: Option<Duration>,

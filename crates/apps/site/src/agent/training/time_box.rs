@@ -41,7 +41,7 @@ impl TimeBox {
 mod tests {
     use super::*;
 
-    /// Of a ten-minute box, for the earliest and the latest draw.
+    /// The seconds that are left of a ten-minute box, for the earliest and the latest draw.
     fn seconds_left(download_s: u64, upload_s: u64) -> [u64; 2] {
         let [length, download, upload] = [600, download_s, upload_s].map(Duration::from_secs);
         let time_box = TimeBox { length, age: download, download, upload };

@@ -34,7 +34,7 @@ pub struct Trial {
     done: BTreeSet<usize>,
     /// The failures that have been printed, without their digits, so that each is printed only once.
     shown: BTreeSet<String>,
-    /// Since the last saved version.
+    /// Whether a trainer has failed since the last saved version.
     has_trainer_failed: bool,
     aborts: u32,
 }

@@ -8,7 +8,7 @@ use wardround_trainer::Method;
 use super::Finding;
 use crate::confinement::Plan;
 
-/// Also returns how the agent would confine its trainer, unless it would not start.
+/// Checks the hospital's policy. It also returns how the agent would confine its trainer, unless it would not start.
 pub fn check(kit: &Path, state: Option<&Path>) -> (Vec<Finding>, Option<Plan>) {
     let will_not_start = "The agent will not start until then.";
     let policy = match Policy::in_kit(kit) {

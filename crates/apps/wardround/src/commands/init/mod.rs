@@ -16,7 +16,7 @@ pub struct Args {
     dir: PathBuf,
 }
 
-/// As in `train.py`.
+/// The number of inputs of the first model. It must match the `train.py` that this command writes.
 const FEATURES: usize = 8;
 
 pub fn run(Args { dir }: &Args, output: Output) -> Result<()> {
