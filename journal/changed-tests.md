@@ -567,3 +567,8 @@ These changes have not had an independent check.
 |---|---|
 | The seeds' check that a voided upload is sent again within 15 s | The limit is now a tenth of the time box if that is more. It is unchanged for every seed and script that existed, whose box is 1 s. The two new scripts have a box of 400 s, in which a site rightly waits out a poll of 20 s. |
 | `a_peer_that_returns_from_a_silence_without_a_site_does_not_end_its_time_to_move` | Removed with the rule that it tested. The peer itself now goes on naming such a site, which `a_site_is_online_while_it_may_await_an_answer_…` and the script `lost-reply` test. |
+
+## Liars in the deterministic simulation
+
+Two new scripts have a site that lies. In those alone, the checker `honesty.rs` accepts that site's conviction, and an abort as `garbage` of a round that counted its spoiled upload.
+The run does not wait for the liar's agent to end, and ignores that agent's complaint about bytes that it never sent. Every other run has no liar, so it is checked exactly as before.

@@ -33,6 +33,7 @@ impl Coverage {
             Event::CohortFormed { sites, neighbours, .. } if neighbours + 1 < *sites => {
                 self.reach("round: sparse ring");
             }
+            Event::Convicted { .. } => self.reach("site: convicted"),
             Event::Excused { .. } => self.reach("inquest: a silent site was excused"),
             Event::Voided { .. } => self.reach("round: batch voided"),
             Event::RetryDeadlinePassed { .. } => self.reach("study: retry deadline passed"),

@@ -15,6 +15,7 @@ use crate::Script;
 use crate::cast::TRAINING_MS;
 use crate::env::Ms;
 use crate::faults::{Fault, SICKNESS_LASTS, Sickness, Target};
+use crate::site::Lie;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -41,6 +42,8 @@ pub struct Plan {
     pub storm: Storm,
     /// The one fault of a scripted run, until it has struck.
     pub script: Option<Script>,
+    /// What one site lies about. Only scripts have a liar.
+    pub lie: Option<Lie>,
     /// The share of rounds that get a spot check.
     pub spot_check_millionths: u32,
     /// Only scripts lengthen it. The trainers take as long as ever.
@@ -117,6 +120,7 @@ impl Plan {
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
             time_box: TRAINING_MS,
             script: None,
+            lie: None,
             spot_check_millionths: 0,
             bug: None,
             narrate: false,

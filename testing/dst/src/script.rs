@@ -12,6 +12,7 @@ use crate::Plan;
 use crate::env::{Env, Ms, Party, Phase, TICK};
 use crate::faults::{Aftermath, Fault};
 use crate::plan::{Links, Storm};
+use crate::site::Lie;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Script {
@@ -37,6 +38,10 @@ pub enum Script {
     SilentPowerLoss,
     /// With a long time box, a site does not get the reply which says that the cohort is formed.
     LostReply,
+    /// A holder forges its shares, and every node crashes just after it is convicted.
+    ForgedShares,
+    /// A site uploads garbage under its masks, and every node crashes just after the inquest is opened.
+    Garbage,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -83,6 +88,8 @@ impl Script {
             Self::SilentPowerLoss | Self::LostReply => {
                 Plan { time_box: LONG_TIME_BOX, inclusion_hundredths: 100, versions: 2, ..plan }
             }
+            Self::ForgedShares => Plan { lie: Some(Lie::ForgedShares), ..plan },
+            Self::Garbage => Plan { lie: Some(Lie::Garbage), ..plan },
             Self::LostSealedBatch
             | Self::LostShares
             | Self::RevokedAfterOpening
@@ -105,6 +112,7 @@ impl Env {
             Some(Script::RevokedWithoutItsModel) => self.revoke_a_wiped_replica(aftermath),
             Some(Script::SilentPowerLoss) => self.lose_power_silently(aftermath),
             Some(Script::LostReply) => self.lose_a_reply(),
+            Some(Script::ForgedShares | Script::Garbage) => self.crash_when_a_lie_is_noticed(aftermath),
             None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
@@ -117,6 +125,14 @@ impl Env {
     fn wipe_a_debtor(&mut self, aftermath: &mut Aftermath) -> Option<()> {
         self.history.events().find(|event| matches!(event, Event::InquestOpened { .. }))?;
         self.wipe_site(0, aftermath);
+        Some(())
+    }
+
+    fn crash_when_a_lie_is_noticed(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        self.history
+            .events()
+            .find(|event| matches!(event, Event::Convicted { .. } | Event::InquestOpened { .. }))?;
+        (1..=self.plan.nodes).for_each(|id| self.crash(Party::Node(id), aftermath));
         Some(())
     }
 

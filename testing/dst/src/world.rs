@@ -213,7 +213,9 @@ impl Env {
     fn sites_have_finished(&self) -> bool {
         let mut sites = self.sites.iter().zip(&self.cast.hospitals);
         self.all_studies_have_ended()
-            && sites.all(|(site, it)| site.agents_at_work == 0 || !self.is_in_good_standing(&it.name))
+            && sites.all(|(site, it)| {
+                site.agents_at_work == 0 || !self.is_in_good_standing(&it.name) || self.is_liar(&it.name)
+            })
     }
 
     pub fn study_has_ended(&self) -> bool {

@@ -1,9 +1,11 @@
-//! No agent and no node here lies, so whoever is caught at it shows a bug: a wrong sum, for one, looks like garbage.
+//! No node here lies, and no site but a script's liar. Anyone else who is caught at it shows a bug: a wrong sum, for one,
+//! looks like garbage.
 
 use wardround_protocol::{AbortReason, Event, Refusal};
 
 use super::{Finding, ensure};
 use crate::env::Env;
+use crate::site::Lie;
 
 pub fn check(env: &Env) -> Finding {
     if let Some((site, lie)) = env.history.accusations.first() {
@@ -22,9 +24,20 @@ pub fn check(env: &Env) -> Finding {
                     ..
                 }
         );
-        let was_provoked = matches!(event, Event::Refused { site: Some(site), reason, .. }
-            if env.history.provoked.contains(&(site.clone(), *reason)));
+        let was_provoked = match event {
+            Event::Refused { site: Some(site), reason, .. } => {
+                env.history.provoked.contains(&(site.clone(), *reason))
+            }
+            Event::Convicted { site, .. } => env.is_liar(site),
+            Event::Aborted { round, reason: AbortReason::Garbage, .. } => counted_garbage(*round, env),
+            _ => false,
+        };
         ensure!(!accuses || was_provoked, "the log blames honest sites: {event:?}");
     }
     Ok(())
+}
+
+fn counted_garbage(number: u64, env: &Env) -> bool {
+    let counts_the_liar = |event: &Event| matches!(event, Event::Sealed { round, sites } if *round == number && sites.iter().any(|site| env.is_liar(site)));
+    env.plan.lie == Some(Lie::Garbage) && env.history.events().any(counts_the_liar)
 }

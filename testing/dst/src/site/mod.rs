@@ -1,5 +1,6 @@
 //! Starts the real agent, with a made-up trainer and a tap on its requests.
 
+mod liar;
 mod tap;
 mod trainer;
 
@@ -8,8 +9,10 @@ use std::io;
 
 use wardround_disk::Disk;
 use wardround_identity::Name;
+use wardround_protocol::Upload;
 use wardround_site::{Agent, Stopped};
 
+pub use self::liar::Lie;
 use self::tap::Tap;
 use self::trainer::RandomTrainer;
 use crate::env::{self, Env, Ms, Party};
@@ -23,6 +26,8 @@ pub struct Site {
     pub agents_at_work: usize,
     /// The update that it last trained in each round of each study.
     trained: BTreeMap<(StudyNumber, u64), Vec<f32>>,
+    /// The upload that its agent last offered, if the site is to spoil it.
+    honest_upload: Option<Upload>,
 }
 
 /// An agent that the coordinator has shut out stops, and is started again this much later.
@@ -68,10 +73,13 @@ impl Env {
             && !self.history.is_revoked(name)
     }
 
-    /// The agent has logged that it caught the coordinator at a lie. A wrong clock can make it think so.
+    /// The agent has logged that it caught the coordinator at a lie. A wrong clock can make it think so, and
+    /// so can an inquest into the garbage that was sent in its name.
     pub fn hear_accusation(&mut self, site: usize, lie: String) {
         self.coverage.reach("site: sat a round out");
-        if self.now >= self.ailments_of(Party::Site(site)).misled_by_clock {
+        let is_misled = self.now < self.ailments_of(Party::Site(site)).misled_by_clock
+            || self.lie_of(site) == Some(Lie::Garbage);
+        if !is_misled {
             self.history.accusations.push((site, lie));
         }
     }

@@ -1,7 +1,7 @@
 //! Records for the checkers all that an agent sends and is told, whether or not it arrives.
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, Name, NodeAddress, Signed};
 use wardround_merkle::Hash;
@@ -13,6 +13,7 @@ use wardround_protocol::{
 use wardround_secagg::{Secret, Share};
 use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
 
+use super::liar::{self, Lie};
 use crate::env::{self, Env};
 use crate::history::Update;
 use crate::studies::{StudyNumber, about};
@@ -34,6 +35,8 @@ impl Link for Tap {
     }
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
+        let forged = about(self.study, |env| env.forged(self.site, message));
+        let message = forged.as_ref().unwrap_or(message);
         about(self.study, |env| {
             env.history.sent(&self.name(env), message);
             self.leak_if_planted(message, env);
@@ -42,35 +45,19 @@ impl Link for Tap {
     }
 
     async fn offer(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
-        let upload = &signed.body;
-        about(self.study, |env| {
-            let (samples, values) = (
-                env.cast.hospitals[self.site].samples,
-                env.sites[self.site].trained[&(self.study, upload.round)].clone(),
-            );
-            let updates = &mut env.history.round(upload.round).updates;
-            updates.entry(upload.hash).or_insert(Update { upload: upload.clone(), samples, values });
-        });
-        let offer = self.note_verdict(upload.round, self.node.offer(signed).await)?;
-        if let Offer::Accepted(receipt) = &offer {
-            self.note_receipt(upload.round, receipt);
+        if self.spoils_uploads() {
+            env::with(|env| env.sites[self.site].honest_upload = Some(signed.body.clone()));
+            return Ok(Offer::SendFrom(0));
         }
-        Ok(offer)
+        self.pass_offer_on(signed).await
     }
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
-        let round = query.round;
-        let is_damaged = about(self.study, |env| {
-            let is_damaged =
-                query.offset == 0 && env.is_stormy() && env.chance(env.plan.storm.spoiled_uploads);
-            let intact = (!is_damaged).then(|| self.name(env));
-            env.history.round(round).sent_intact.extend(intact);
-            is_damaged
-        });
-        let rest = if is_damaged { damaged(rest) } else { rest };
-        let receipt = self.note_verdict(round, Link::upload(&self.node, query, rest).await)?;
-        self.note_receipt(round, &receipt);
-        Ok(receipt)
+        if self.spoils_uploads() {
+            self.send_garbage(query, rest).await
+        } else {
+            self.pass_upload_on(query, rest).await
+        }
     }
 
     async fn test_speed(&self, body: Bytes) -> Result<SpeedTest, Error> {
@@ -101,6 +88,60 @@ impl Link for Tap {
 impl Tap {
     fn name(&self, env: &Env) -> Name {
         env.cast.hospitals[self.site].name.clone()
+    }
+
+    async fn pass_offer_on(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
+        let upload = &signed.body;
+        about(self.study, |env| {
+            let (samples, values) = (
+                env.cast.hospitals[self.site].samples,
+                env.sites[self.site].trained[&(self.study, upload.round)].clone(),
+            );
+            let updates = &mut env.history.round(upload.round).updates;
+            updates.entry(upload.hash).or_insert(Update { upload: upload.clone(), samples, values });
+        });
+        let offer = self.note_verdict(upload.round, self.node.offer(signed).await)?;
+        if let Offer::Accepted(receipt) = &offer {
+            self.note_receipt(upload.round, receipt);
+        }
+        Ok(offer)
+    }
+
+    async fn pass_upload_on(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+        let round = query.round;
+        let is_damaged = about(self.study, |env| {
+            let is_damaged =
+                query.offset == 0 && env.is_stormy() && env.chance(env.plan.storm.spoiled_uploads);
+            let intact = (!is_damaged).then(|| self.name(env));
+            env.history.round(round).sent_intact.extend(intact);
+            is_damaged
+        });
+        let rest = if is_damaged { damaged(rest) } else { rest };
+        let receipt = self.note_verdict(round, Link::upload(&self.node, query, rest).await)?;
+        self.note_receipt(round, &receipt);
+        Ok(receipt)
+    }
+
+    fn spoils_uploads(&self) -> bool {
+        env::with(|env| env.lie_of(self.site)) == Some(Lie::Garbage)
+    }
+
+    /// Offers and sends garbage in place of the agent's bytes. The receipt for that would be false to the agent, so it
+    /// is told that it came too late.
+    async fn send_garbage(&self, query: UploadQuery, honest_bytes: UploadPieces) -> Result<Receipt, Error> {
+        let honest =
+            env::with(|env| env.sites[self.site].honest_upload.clone()).expect("it was offered first");
+        let (upload, mut bytes) = liar::spoiled(&honest, honest_bytes).await;
+        let signed = env::with(|env| env.cast.site_kit(self.site).key.sign(upload));
+        match self.pass_offer_on(&signed).await? {
+            Offer::Wait => return Err(Error::Unavailable("the node has no room".into())),
+            Offer::Accepted(_) => {}
+            Offer::SendFrom(offset) => {
+                let rest = stream::iter([Ok(bytes.split_off(offset as usize).into())]).boxed();
+                self.pass_upload_on(UploadQuery { offset, ..query }, rest).await?;
+            }
+        }
+        Err(Error::Refused { reason: Refusal::Late, seq: None })
     }
 
     /// Notes a refusal that came from a wrong clock.

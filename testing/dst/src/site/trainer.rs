@@ -22,7 +22,8 @@ impl Trainer for RandomTrainer {
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
         let takes = env::with(|env| {
             let longest = if env.chance(0.2) { 8 * TRAINING_MS } else { 2 * TRAINING_MS };
-            env.draw(1..longest)
+            // A liar is quick, so that no round closes without it.
+            if env.lie_of(self.site).is_some() { 1 } else { env.draw(1..longest) }
         });
         tokio::time::sleep(Duration::from_millis(takes)).await;
         env::with(|env| {

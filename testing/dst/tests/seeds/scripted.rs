@@ -65,6 +65,17 @@ fn a_revoked_replica_is_voted_out_only_once_a_majority_of_the_others_have_every_
     assert_all_finish_by(3 * SEEDS, Script::RevokedWithoutItsModel, "nodes: revoked without its model");
 }
 
+#[test]
+fn a_holder_that_forges_its_shares_is_convicted_and_the_others_finish_the_study() {
+    assert_finishes_by(Script::ForgedShares, "site: convicted");
+}
+
+/// The checker of the mean knows only the liar's true update, so it would fail if any garbage were saved.
+#[test]
+fn no_garbage_is_saved_and_the_others_finish_the_study_without_the_site_that_sent_it() {
+    assert_finishes_by(Script::Garbage, "aborted: Garbage");
+}
+
 /// The retry counts the same sites but the revoked one, so in some seeds the two sums differ by just that site.
 #[test]
 fn a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site() {
