@@ -44,8 +44,10 @@ impl Look {
         let asking = async { tokio::try_join!(node.health(), node.studies(), details(node, &status)) };
         // Every look waits this long for a frozen node.
         let health_of = async |node: &Node| timeout(timing.election(), node.health()).await.ok()?.ok();
-        let (details, healths) =
-            tokio::join!(timeout(timing.silence(), asking), join_all(client.nodes().iter().map(health_of)));
+        let (details, healths) = tokio::join!(
+            timeout(timing.silence(), asking),
+            join_all(client.nodes().into_iter().map(health_of))
+        );
         // Even a refusal is only trouble here. If it stands, the next request for the status will meet it.
         let Ok(Ok((health, studies, (progress, sites)))) = details else {
             return Err(Error::Unavailable(format!("node {} stopped answering", status.node)));

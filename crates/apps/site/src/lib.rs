@@ -11,7 +11,7 @@ pub mod budget;
 pub mod policy;
 
 pub use agent::{
-    ACCUSATION, Agent, Link, ModelPieces, RECEIPTS_FILE, Stopped, UploadPieces, accept_restore,
-    is_state_folder, memory_on, stored_memory,
+    ACCUSATION, Agent, RECEIPTS_FILE, Stopped, accept_restore, is_state_folder, memory_on, stored_memory,
 };
+pub use wardround_client::failover::{Link, ModelPieces, UploadPieces};
 pub use wardround_site_machine as machine;

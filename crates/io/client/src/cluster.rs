@@ -1,46 +1,40 @@
 //! The cluster as one thing, for readers and operators.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
-use wardround_identity::{Digest, Kit, Name, Time};
+use tokio::time::{Instant, timeout, timeout_at};
+use wardround_identity::{Digest, Kit, Name};
 
-use crate::failover::{Backoff, Picker};
+use crate::failover::{Nodes, Route};
 use crate::{Error, Node};
 use wardround_protocol::{
-    ClusterStatus, ListedVersion, ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Timing,
-    Version,
+    ClusterStatus, ListedVersion, ModelQuery, NewStudy, Operation, SiteStatus, Status, Timing, Version,
 };
 
-/// Tries node after node until one answers, renews its certificate as needed, and never reads a version older than
-/// one that it has seen.
+/// Makes the requests of readers and operators through [the failover client](crate::failover), and never reads a version
+/// older than one that it has seen.
 pub struct Client {
-    kit: Kit,
-    nodes: Vec<Node>,
-    timeout: Duration,
     /// `None` if the kit lists no nodes.
-    picker: Option<Mutex<Picker>>,
+    nodes: Option<Nodes<Node>>,
+    timing: Timing,
+    timeout: Duration,
     /// The highest version seen of each study.
     seen: Mutex<BTreeMap<Name, u64>>,
-    has_asked_for_addresses: AtomicBool,
+    next_look_at_the_cluster: Mutex<Instant>,
 }
 
 impl Client {
     pub fn new(kit: &Kit) -> Self {
-        let nodes = Node::all(kit);
         Self {
-            kit: kit.clone(),
-            picker: Picker::new((0..nodes.len()).collect()).map(Mutex::new),
-            nodes,
+            nodes: Nodes::new(kit, Node::all(kit)),
+            timing: Timing::of(kit),
             timeout: Timing::of(kit).give_up(),
             seen: Mutex::default(),
-            has_asked_for_addresses: false.into(),
+            next_look_at_the_cluster: Mutex::new(Instant::now()),
         }
     }
 
@@ -51,7 +45,7 @@ impl Client {
 
     /// Has it ask about this study. Otherwise a node chooses, as [`wardround_protocol::StudyQuery`] describes.
     pub fn about(self, study: &Name) -> Self {
-        Self { nodes: self.nodes.into_iter().map(|node| node.about(study.clone())).collect(), ..self }
+        Self { nodes: self.nodes.map(|nodes| nodes.map_links(|node| node.about(study.clone()))), ..self }
     }
 
     /// Carries over what an earlier client [saw](Self::seen).
@@ -65,27 +59,27 @@ impl Client {
     }
 
     pub fn timing(&self) -> Timing {
-        Timing::of(&self.kit)
+        self.timing
     }
 
-    pub fn nodes(&self) -> &[Node] {
-        &self.nodes
+    /// The cluster's nodes, as far as this client knows.
+    pub fn nodes(&self) -> Vec<&Node> {
+        self.nodes.as_ref().map_or_else(Vec::new, Nodes::links)
     }
 
     /// Has later requests try this node first, and returns it. Behind a load balancer there is only one to return.
     pub fn prefer(&self, id: u64) -> Option<&Node> {
-        let index = self.nodes.iter().position(|node| node.id() == id).unwrap_or(0);
-        self.picker.as_ref()?.lock().prefer(index);
-        self.nodes.get(index)
+        Some(self.nodes.as_ref()?.prefer(|node| node.id() == id))
     }
 
+    /// The status from the node that knows best. Later requests try that node first.
     pub async fn status(&self) -> Result<Status, Error> {
         self.retry(self.silence(), |_| self.best_status()).await
     }
 
     /// The status of each study that this kit belongs to, from the node that knows best.
     pub async fn studies(&self) -> Result<Vec<Status>, Error> {
-        self.prefer(self.status().await?.node);
+        self.status().await?;
         self.retry(self.silence(), |node| async move {
             let studies = node.studies().await?;
             self.check_that_it_is_current(node, &studies)?;
@@ -185,42 +179,45 @@ impl Client {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let Some(picker) = &self.picker else {
+        let Some(nodes) = &self.nodes else {
             return Err(Error::Rejected("the kit lists no nodes; add them to its cluster.toml".into()));
         };
-        let deadline = Instant::now() + self.timeout;
-        let mut backoff = Backoff::new(self.timing());
-        let mut renew = self.kit.renewal_due(Time::now());
-        let mut trouble = String::new();
+        let (deadline, mut route, mut failures) = (Instant::now() + self.timeout, Route::new(nodes), 0);
         loop {
-            let candidates = picker.lock().candidates();
-            for index in candidates {
-                let node = &self.nodes[index];
-                renew = renew && !self.renew(node).await?;
-                trouble = match within(limit, node, attempt(node)).await {
-                    Err(Error::Unavailable(trouble)) => trouble,
-                    Err(expired @ Error::Refused { reason: Refusal::CertificateExpired, .. }) => {
-                        renew = true;
-                        expired.to_string()
-                    }
-                    verdict => {
-                        picker.lock().prefer(index);
-                        if verdict.is_ok() && !self.has_asked_for_addresses.swap(true, Relaxed) {
-                            self.learn_addresses().await;
-                        }
-                        return verdict;
-                    }
-                };
-                picker.lock().failed(index);
-                self.try_another_behind_a_balancer();
+            let trouble = match route.attempt_without_poll(|node| within(limit, node, attempt(node))).await {
+                Ok(answer) => {
+                    self.follow_the_cluster(nodes).await;
+                    return Ok(answer);
+                }
+                Err(Error::Unavailable(trouble)) => trouble,
+                Err(verdict) => return Err(verdict),
+            };
+            self.try_another_behind_a_balancer();
+            failures += 1;
+            // Every node gets one try, however short the timeout.
+            if failures < nodes.links().len() {
+                continue;
             }
             if Instant::now() >= deadline {
                 return Err(Error::Unavailable(format!(
                     "the coordinator is unavailable ({trouble}); check that a majority of its replicas is running"
                 )));
             }
-            sleep(backoff.after_trouble()).await;
+            _ = timeout_at(deadline, self.follow_the_cluster(nodes)).await;
         }
+    }
+
+    /// Asks who the nodes are, unless this client has done so a short while ago.
+    async fn follow_the_cluster(&self, nodes: &Nodes<Node>) {
+        let now = Instant::now();
+        {
+            let mut due = self.next_look_at_the_cluster.lock();
+            if now < *due {
+                return;
+            }
+            *due = now + self.timing.outage();
+        }
+        nodes.follow_the_cluster().await;
     }
 
     /// How long a node may be silent before the next is tried.
@@ -230,39 +227,15 @@ impl Client {
 
     /// An open connection would lead to the same node again.
     fn try_another_behind_a_balancer(&self) {
-        if let [only] = &self.nodes[..] {
+        if let [only] = self.nodes()[..] {
             only.connections().hang_up();
-        }
-    }
-
-    /// Stores the nodes' addresses for the kit's next use. Nothing depends on that now, so it takes the first answer
-    /// and does not wait long.
-    async fn learn_addresses(&self) {
-        if self.kit.is_pinned() {
-            return;
-        }
-        let asking = select_ok(self.nodes.iter().map(|node| Box::pin(node.cluster_config())));
-        if let Ok(Ok((cluster_config, _))) = timeout(self.timing().suspicion(), asking).await {
-            self.kit.store_addresses(|known| cluster_config.update(known));
-        }
-    }
-
-    /// Whether it succeeded. Trouble is no error, since the old certificate may still do.
-    async fn renew(&self, node: &Node) -> Result<bool, Error> {
-        if self.kit.cluster.is_some() {
-            return Ok(self.kit.renew_with_cluster_key(Time::now()).is_ok());
-        }
-        match within(self.silence(), node, node.renew()).await {
-            Ok(certificate) => Ok(self.kit.renewed(certificate).is_ok()),
-            Err(Error::Unavailable(_)) => Ok(false),
-            Err(verdict) => Err(verdict),
         }
     }
 
     /// Asks all nodes at once, so that a frozen one costs nothing, and prefers the leader's view.
     async fn best_status(&self) -> Result<Status, Error> {
         let mut answers: FuturesUnordered<_> =
-            self.nodes.iter().map(|node| self.current_status(node)).collect();
+            self.nodes().into_iter().map(|node| self.current_status(node)).collect();
         let mut best = Err(Error::Unavailable("no node answered".into()));
         let mut wait = self.silence();
         while let Ok(Some(answer)) = timeout(wait, answers.next()).await {
@@ -275,7 +248,7 @@ impl Client {
                 }
                 (Ok(status), Ok(other)) if rank(&status) <= rank(other) => {}
                 (Ok(status), _) => {
-                    // A cut-off node's view is held back for longer, in the hope of a current one.
+                    // A cut-off node's view is used only after a longer wait for a current one.
                     let timing = self.timing();
                     wait = if status.in_touch { timing.round_trip() } else { timing.suspicion() };
                     best = Ok(status);
@@ -286,7 +259,10 @@ impl Client {
         if best.as_ref().is_ok_and(|status| !status.in_touch) {
             self.try_another_behind_a_balancer();
         }
-        best.inspect(|status| self.note_seen(status))
+        let best = best?;
+        self.prefer(best.node);
+        self.note_seen(&best);
+        Ok(best)
     }
 
     async fn current_status(&self, node: &Node) -> Result<Status, Error> {

@@ -1,4 +1,5 @@
-//! Talks to a coordinator: [`Node`] makes one attempt at one node, and [`Client`] finds a node that answers.
+//! Talks to a coordinator: [`Node`] makes one attempt at one node, and [`failover`] finds a node that answers.
+//! [`Client`] puts the two together for commands and the dashboard.
 
 mod audit;
 mod cluster;

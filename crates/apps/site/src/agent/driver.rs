@@ -12,6 +12,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, error, info, warn};
+use wardround_client::failover::{Link, Nodes, Route, upkeep};
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Time};
 use wardround_model::Layout;
@@ -25,10 +26,6 @@ use wardround_trainer::Trainer;
 use super::evidence::{ACCUSATION, Evidence};
 use super::kept_upload::KeptUpload;
 use super::left_out::LeftOut;
-use super::network::link::Link;
-use super::network::nodes::Nodes;
-use super::network::route::Route;
-use super::network::upkeep;
 use super::policy_filter::PolicyFilter;
 use super::receipts::{ReceiptChecker, Receipts};
 use super::spending::Spending;
@@ -127,7 +124,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let nodes = self.nodes.clone();
         tokio::select! {
             result = self.take_part(site) => result?,
-            stopped = upkeep::run(&nodes) => return Err(stopped),
+            shut_out = upkeep::run(&nodes) => return Err(shut_out.into()),
         }
         info!("the study has ended");
         self.wind_up().await

@@ -1,14 +1,13 @@
 //! The shell around the state machine.
 //!
 //! `driver` feeds the machine and acts on its effects. An update comes from `training` and leaves by `upload`, and
-//! every request finds its node through `network`. `store`, `kept_upload`, `receipts`, `evidence` and `spending` are
+//! every request finds its node through [`wardround_client::failover`]. `store`, `kept_upload`, `receipts`, `evidence` and `spending` are
 //! what the site keeps on disk.
 
 mod driver;
 mod evidence;
 mod kept_upload;
 mod left_out;
-mod network;
 mod policy_filter;
 mod receipts;
 mod restore;
@@ -25,7 +24,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tracing::info;
 use wardround_client::Node;
-use wardround_client::failover::Backoff;
+use wardround_client::failover::{Backoff, Link, Nodes};
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Kit, Role};
 use wardround_protocol::Timing;
@@ -36,8 +35,6 @@ use self::driver::{Driver, Records};
 pub use self::evidence::ACCUSATION;
 use self::evidence::Evidence;
 use self::kept_upload::KeptUpload;
-pub use self::network::link::{Link, ModelPieces, UploadPieces};
-use self::network::nodes::Nodes;
 use self::policy_filter::PolicyFilter;
 pub use self::receipts::FILE as RECEIPTS_FILE;
 use self::receipts::Receipts;
@@ -109,7 +106,7 @@ impl<T: Trainer, L: Link> Agent<T, L> {
             return Err(Stopped::NotASite(kit.role()));
         }
         let me = Identity { name: kit.name(), key: kit.key.clone(), root: kit.root };
-        let nodes = Nodes::new(kit, links, longest_hold)?;
+        let nodes = Nodes::new(&kit, links).ok_or(Stopped::NoNodes)?.with_longest_hold(longest_hold);
         let format = disk.format(STATE_FORMATS.oldest)?;
         STATE_FORMATS.check(format).map_err(|unknown| Stopped::UnknownFormat(disk.path().into(), unknown))?;
         let evidence = Evidence::open(disk.clone())?;

@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::warn;
 use wardround_client::Error;
+use wardround_client::failover::{Link, Nodes, Outcome, Route};
 use wardround_disk::{Disk, File};
 use wardround_identity::PublicKey;
 use wardround_merkle::{Hash, verify_consistency};
@@ -17,9 +18,6 @@ use wardround_net::blocking;
 use wardround_protocol::{BadReceipt, Checkpoint, ConsistencyQuery, Receipt, Upload};
 
 use super::evidence::Evidence;
-use super::network::link::Link;
-use super::network::nodes::Nodes;
-use super::network::route::{Outcome, Route};
 use super::stopped::Stopped;
 
 /// `receipts.jsonl` in the state folder: one receipt a line, in the order in which they came.

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use wardround_client::failover::ShutOut;
 use wardround_identity::{Digest, KitError, Name, Role};
 use wardround_protocol::Refusal;
 use wardround_protocol::release::UnknownFormat;
@@ -53,15 +54,8 @@ pub enum Stopped {
     HistoryRewritten { what: String, evidence: PathBuf },
 }
 
-impl Stopped {
-    /// Passes a refusal on, unless it is a last word on the site's credential.
-    pub(super) fn unless_welcome(reason: Refusal) -> Result<Refusal, Self> {
-        use Refusal::{Forbidden, MembershipEnded, NotInStudy, Revoked, UnknownCredential};
-        match reason {
-            Revoked | MembershipEnded | UnknownCredential | Forbidden | NotInStudy => {
-                Err(Self::ShutOut(reason))
-            }
-            _ => Ok(reason),
-        }
+impl From<ShutOut> for Stopped {
+    fn from(ShutOut(reason): ShutOut) -> Self {
+        Self::ShutOut(reason)
     }
 }

@@ -9,11 +9,9 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
+use wardround_client::failover::{Activity, Link, Nodes, Outcome, Route, UploadPieces};
 use wardround_protocol::{OFFER_HOLD, Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
 
-use super::network::link::{Link, UploadPieces};
-use super::network::nodes::Nodes;
-use super::network::route::{Activity, Outcome, Route};
 use super::receipts::Receipts;
 use super::stopped::Stopped;
 use super::training::uplink::Stopwatch;

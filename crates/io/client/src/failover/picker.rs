@@ -29,6 +29,13 @@ impl Picker {
         self.current
     }
 
+    /// The nodes that are in the cluster, in the order in which the caller came to know them.
+    pub fn nodes(&self) -> Vec<usize> {
+        let mut nodes = self.ranking.clone();
+        nodes.sort_unstable();
+        nodes
+    }
+
     /// The node that the caller would use if all were healthy.
     pub fn first_choice(&self) -> usize {
         self.ranking[0]

@@ -66,7 +66,7 @@ pub async fn fetch_models(
 }
 
 fn nodes_among(stage: &Stage, members: &[u64]) -> Vec<Node> {
-    stage.operator.nodes().iter().filter(|node| members.contains(&node.id())).cloned().collect()
+    stage.operator.nodes().into_iter().filter(|node| members.contains(&node.id())).cloned().collect()
 }
 
 async fn fetch_model(stage: &Stage, node: &Node, version: u64, deadline: Instant) -> anyhow::Result<Vec<u8>> {

@@ -4,14 +4,12 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::sync::watch;
 use wardround_client::Error;
+use wardround_client::failover::{Activity, Link, Nodes, Outcome, Route};
 use wardround_identity::Digest;
 use wardround_model::{Model, TensorTerms};
 use wardround_net::blocking;
 use wardround_protocol::{ModelQuery, Version};
 
-use crate::agent::network::link::Link;
-use crate::agent::network::nodes::Nodes;
-use crate::agent::network::route::{Activity, Outcome, Route};
 use crate::agent::stopped::Stopped;
 
 /// The step that leads to one version from the version before it.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use tracing::warn;
 use wardround_client::Error;
+use wardround_client::failover::{Activity, Link, Nodes, Outcome, Route};
 use wardround_identity::Digest;
 use wardround_model::TensorTerms;
 use wardround_net::blocking;
@@ -20,9 +21,6 @@ use wardround_protocol::{ModelQuery, Version};
 
 use super::compact::{Progress, Step};
 use super::fixed_part::FixedPart;
-use crate::agent::network::link::Link;
-use crate::agent::network::nodes::Nodes;
-use crate::agent::network::route::{Activity, Outcome, Route};
 use crate::agent::stopped::Stopped;
 
 /// The way to the newest version that the site has been told of. It is in memory only.

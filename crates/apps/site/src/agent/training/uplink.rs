@@ -10,11 +10,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tracing::debug;
+use wardround_client::failover::{Link, Nodes, Route};
 use wardround_protocol::{MAX_SPEED_TEST_BYTES, SpeedTest};
 
-use crate::agent::network::link::Link;
-use crate::agent::network::nodes::Nodes;
-use crate::agent::network::route::Route;
 use crate::agent::stopped::Stopped;
 
 /// Clones share what has been learned of the link.

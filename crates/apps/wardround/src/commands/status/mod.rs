@@ -92,7 +92,7 @@ impl Look {
 
 /// From the node that has just answered. The study's status is worth showing without them.
 async fn cluster_status(client: &Client, status: &Status) -> Option<ClusterStatus> {
-    let node = client.nodes().iter().find(|node| node.id() == status.node).or(client.nodes().first())?;
+    let node = client.prefer(status.node)?;
     tokio::time::timeout(client.timing().delayed_answer(), node.cluster()).await.ok()?.ok()
 }
 

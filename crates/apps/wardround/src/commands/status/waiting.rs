@@ -24,7 +24,7 @@ impl Waiting {
         let ask = async |node: &Node| {
             tokio::time::timeout(client.timing().delayed_answer(), node.recovery()).await.ok()?.ok()
         };
-        let answers = join_all(client.nodes().iter().map(ask)).await;
+        let answers = join_all(client.nodes().into_iter().map(ask)).await;
         let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
         for answer in answers.into_iter().flatten().filter(|answer| !answer.waiting_for.is_empty()) {
             restarted.insert(answer.node);

@@ -6,6 +6,7 @@ use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
 use tokio::time::sleep;
+use wardround_client::Client;
 use wardround_local::free_ports;
 
 use super::{
@@ -13,7 +14,7 @@ use super::{
     saved_hashes,
 };
 use crate::cluster::Cluster;
-use crate::office::eventually;
+use crate::office::{GIVE_UP, eventually};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_destroyed_replica_is_replaced_with_no_restart_and_the_next_loss_is_survived() {
@@ -216,6 +217,23 @@ async fn a_new_address_is_used_only_once_the_node_has_left_its_old_one() {
     cluster.kill(id % 3 + 1).await;
     goes_on(&cluster).await;
     log_verifies(&cluster).await;
+}
+
+/// The dashboard keeps one client for months. A removed node that still runs tells it where the others are.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_is_kept_open_outlasts_the_replacement_of_every_node() {
+    let mut cluster = Cluster::start("1h").await;
+    let client = Client::new(&cluster.office.kit("reader")).with_timeout(GIVE_UP);
+    client.status().await.unwrap();
+    for old in 1..=3 {
+        replace(&mut cluster, old, old + 3).await;
+    }
+    assert!(client.status().await.unwrap().node > 3);
+    for old in 1..=3 {
+        cluster.kill(old).await;
+    }
+    client.status().await.unwrap();
+    assert_eq!(Vec::from_iter(client.nodes().iter().map(|node| node.id())), [4, 5, 6]);
 }
 
 async fn replace(cluster: &mut Cluster, old: u64, new: u64) {

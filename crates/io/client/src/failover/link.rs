@@ -1,11 +1,10 @@
-//! One node, as the agent sees it.
+//! One node, as the failover client sees it. Tests and simulators put their own links between an agent and its nodes.
 
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, NodeAddress, Signed};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::Body;
@@ -13,6 +12,8 @@ use wardround_protocol::{
     ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, SiteEvents, SiteMessage, SpeedTest,
     Upload, UploadQuery,
 };
+
+use crate::{Error, Node};
 
 /// A request's body. The agent takes each piece that is drawn as progress. An error breaks the connection.
 pub type UploadPieces = BoxStream<'static, io::Result<Bytes>>;

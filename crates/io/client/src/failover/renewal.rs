@@ -1,16 +1,16 @@
-//! Renews the site's short-lived certificate.
+//! Renews the caller's short-lived certificate.
 
 use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
-use wardround_client::Error;
-use wardround_identity::{Kit, Time};
+use wardround_identity::{Kit, Role, Time};
 use wardround_net::blocking;
 use wardround_protocol::Timing;
 
 use super::link::Link;
+use crate::Error;
 
 pub struct Renewal {
     kit: Kit,
@@ -51,6 +51,11 @@ impl Renewal {
 
     /// Makes one try at one node, for at most `limit`.
     pub async fn renew(&self, link: &impl Link, limit: Duration) -> Result<(), Error> {
+        // A node's kit has the cluster key, so it needs nobody else.
+        if self.kit.cluster.is_some() {
+            let renewed = self.kit.renew_with_cluster_key(Time::now());
+            return renewed.map_err(|error| Error::Unavailable(error.to_string()));
+        }
         let mut last = self.last.lock().await;
         if last.is_some_and(|last| last.elapsed() < self.least_gap()) {
             return Ok(());
@@ -60,7 +65,10 @@ impl Renewal {
         let (kit, until) = (self.kit.clone(), certificate.not_after());
         let stored = blocking(move || kit.renewed(certificate)).await;
         stored.map_err(|unfit| Error::Unavailable(unfit.to_string()))?;
-        info!("renewed the certificate until {until}");
+        // A command's output is no place for this.
+        if self.kit.role() == Role::Site {
+            info!("renewed the certificate until {until}");
+        }
         *last = Some(Instant::now());
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Takes one request or transfer from node to node, until it is answered.
 //!
-//! A request starts at the node that answers the site's long poll, and moves to the next when that node fails. An upload
+//! A request starts at the caller's current node, which for a site is the one that answers its long poll, and moves to the
+//! next when that node fails. An upload
 //! that leaves a node loses the bytes that the node has received. So it waits for a silent node as long again as it has
 //! already spent sending there, which we call its *stake*. Waiting then never costs much more than starting over would.
 //! The stake has a limit, because nodes keep a second copy of an upload that takes long.
@@ -12,13 +13,12 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
-use wardround_client::Error;
-use wardround_client::failover::Backoff;
 use wardround_protocol::{Refusal, Timing};
 
+use super::backoff::Backoff;
 use super::link::Link;
-use super::nodes::{Nodes, Setback};
-use crate::agent::stopped::Stopped;
+use super::nodes::{Nodes, Setback, ShutOut};
+use crate::Error;
 
 /// The state of one request between its tries.
 pub struct Route<'a, L> {
@@ -62,12 +62,12 @@ struct Signs {
 
 impl<'a, L: Link> Route<'a, L> {
     pub fn new(nodes: &'a Nodes<L>) -> Self {
-        let here = Visit::to(nodes.polled());
+        let here = Visit::to(nodes.current());
         Self { nodes, here, left_behind: None, failures: 0, backoff: nodes.backoff() }
     }
 
     /// Repeats a small request until it has a verdict.
-    pub async fn insist<T, F>(mut self, request: impl Fn(&'a L) -> F) -> Result<Result<T, Refusal>, Stopped>
+    pub async fn insist<T, F>(mut self, request: impl Fn(&'a L) -> F) -> Result<Result<T, Refusal>, ShutOut>
     where
         F: Future<Output = Result<T, Error>>,
     {
@@ -81,11 +81,11 @@ impl<'a, L: Link> Route<'a, L> {
         }
     }
 
-    /// Makes one try at the current node.
+    /// Makes one try for a site, which lasts for as long as the site's long poll and its probes find the node alive.
     pub async fn attempt<T, F>(
         &mut self,
         request: impl FnOnce(&'a L, Activity) -> F,
-    ) -> Result<Outcome<T>, Stopped>
+    ) -> Result<Outcome<T>, ShutOut>
     where
         F: Future<Output = Result<T, Error>>,
     {
@@ -117,6 +117,37 @@ impl<'a, L: Link> Route<'a, L> {
             Setback::Again => {}
         }
         Ok(Outcome::Again)
+    }
+
+    /// Makes one try for a caller that has no long poll, so `request` must have a time limit of its own. After
+    /// [`Error::Unavailable`] the route has moved on and backed off. Any other result is a verdict.
+    pub(crate) async fn attempt_without_poll<T, F>(
+        &mut self,
+        request: impl FnOnce(&'a L) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let (nodes, node) = (self.nodes, self.here.node);
+        // Trouble with a renewal is no reason to stop, since the old certificate may still do.
+        let renew = async || match nodes.renewal.renew(nodes.link(node), nodes.timing.silence()).await {
+            Err(Error::Unavailable(_)) => Ok(()),
+            verdict => verdict,
+        };
+        if nodes.renewal.is_due() {
+            renew().await?;
+        }
+        let trouble = match request(nodes.link(node)).await {
+            Err(Error::Unavailable(trouble)) => trouble,
+            Err(expired @ Error::Refused { reason: Refusal::CertificateExpired, .. }) => {
+                renew().await?;
+                expired.to_string()
+            }
+            verdict => return verdict,
+        };
+        nodes.leave(node);
+        self.recover(&trouble).await;
+        Err(Error::Unavailable(trouble))
     }
 
     /// Moves to the next node after a refusal that another try may overcome.
@@ -174,12 +205,12 @@ impl<'a, L: Link> Route<'a, L> {
     /// while bytes move. Otherwise the node is probed, and probed again for as long as it answers.
     async fn node_is_gone(&self) {
         let (Visit { node, activity }, timing) = (&self.here, self.nodes.timing);
-        let was_polled = self.nodes.polled() == *node;
+        let was_polled = self.nodes.current() == *node;
         loop {
             self.nodes.until(|picker| picker.current() != *node).await;
             activity.quiet_for(timing.prompt_answer(), timing).await;
             // The failed poll was probe enough, if starting over is quicker than another probe.
-            let poll_has_just_failed = was_polled && !self.nodes.failed_back();
+            let poll_has_just_failed = was_polled && !self.nodes.learned().failed_back;
             if poll_has_just_failed && activity.at_stake() < timing.round_trip() {
                 return;
             }

@@ -3,33 +3,32 @@
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tracing::debug;
-use wardround_client::failover::jittered;
 
+use super::backoff::jittered;
 use super::link::Link;
-use super::nodes::{Nodes, Setback};
-use crate::agent::stopped::Stopped;
+use super::nodes::{Nodes, Setback, ShutOut};
 
 /// The time between two greetings, in longest holds: ten minutes by default. An idle connection is dropped after one
 /// such hold, so each greeting makes a new handshake.
 const HOLDS_BETWEEN_GREETINGS: u32 = 30;
 
 /// Runs all the tasks. It returns only if the site is shut out.
-pub async fn run(nodes: &Nodes<impl Link>) -> Stopped {
+pub async fn run(nodes: &Nodes<impl Link>) -> ShutOut {
     tokio::select! {
-        stopped = renew_at_half_life(nodes) => stopped,
+        shut_out = renew_at_half_life(nodes) => shut_out,
         never = fail_back(nodes) => never,
         never = follow_the_cluster_config(nodes) => never,
         never = greet_other_nodes(nodes) => never,
     }
 }
 
-async fn renew_at_half_life(nodes: &Nodes<impl Link>) -> Stopped {
+async fn renew_at_half_life(nodes: &Nodes<impl Link>) -> ShutOut {
     loop {
         nodes.renewal.until_due().await;
         let mut backoff = nodes.backoff();
         while nodes.renewal.is_due() {
-            match nodes.renew(nodes.polled()).await {
-                Err(stopped) => return stopped,
+            match nodes.renew(nodes.current()).await {
+                Err(shut_out) => return shut_out,
                 Ok(Setback::Again) if !nodes.renewal.is_due() => {}
                 Ok(Setback::Trouble(trouble)) => {
                     debug!("the certificate is not renewed yet: {trouble}");
@@ -54,27 +53,20 @@ async fn fail_back(nodes: &Nodes<impl Link>) -> ! {
     }
 }
 
-/// Asks who the nodes are, when the site events say that they have changed or the site has to leave one. Even a node that was
-/// removed answers that.
+/// Asks who the nodes are, when the site events say that they have changed or the site has to leave one.
 async fn follow_the_cluster_config(nodes: &Nodes<impl Link>) -> ! {
     if nodes.addresses.are_pinned() {
         std::future::pending().await
     }
-    let (mut picker, mut revision) = nodes.subscribe();
+    let (mut picker, mut revision) =
+        (nodes.picker.subscribe(), nodes.polls.cluster_config_revision.subscribe());
     loop {
         tokio::select! {
             _ = picker.changed() => {}
             () = async { _ = revision.wait_for(|&named| named > nodes.addresses.revision()).await } => {}
         }
-        let candidates = picker.borrow_and_update().candidates();
-        for node in candidates {
-            if let Ok(Some(cluster_config)) =
-                timeout(nodes.allowance(), nodes.link(node).cluster_config()).await
-            {
-                nodes.learn(cluster_config).await;
-                break;
-            }
-        }
+        picker.mark_unchanged();
+        nodes.follow_the_cluster().await;
         sleep(nodes.timing.new_connection()).await;
     }
 }
@@ -83,8 +75,8 @@ async fn follow_the_cluster_config(nodes: &Nodes<impl Link>) -> ! {
 /// otherwise keep the site to itself for ever, just by answering its polls.
 async fn greet_other_nodes(nodes: &Nodes<impl Link>) -> ! {
     loop {
-        sleep(jittered(nodes.longest_hold * HOLDS_BETWEEN_GREETINGS)).await;
-        let others = nodes.addresses.links().enumerate().filter(|(node, _)| *node != nodes.polled());
+        sleep(jittered(nodes.polls.longest_hold * HOLDS_BETWEEN_GREETINGS)).await;
+        let others = nodes.addresses.links().enumerate().filter(|(node, _)| *node != nodes.current());
         join_all(others.map(|(_, link)| timeout(nodes.timing.give_up(), link.cluster_config()))).await;
     }
 }

@@ -1,22 +1,22 @@
-//! The nodes that a site knows, as they come and go. An address needs no trust: a node proves itself in the handshake.
+//! The nodes that a caller knows, as they come and go. An address needs no trust: a node proves itself in the handshake.
 
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use wardround_client::failover::Picker;
-use wardround_identity::{Kit, NodeAddress};
+use wardround_identity::{Kit, NodeAddress, Role};
 use wardround_net::blocking;
 use wardround_protocol::ClusterConfig;
 
 use super::link::Link;
+use super::picker::Picker;
 
-/// The most links that a site makes. It bounds what a lying coordinator can make the site hold.
+/// The most links that a caller makes. It bounds what a lying coordinator can make it hold.
 const MOST_LINKS: usize = 1024;
 
 pub struct Addresses<L> {
     kit: Kit,
-    /// A link to every node that the site has known. The list only grows, so that a transfer can go on borrowing its
-    /// link. The site knows a node by its index here.
+    /// A link to every node that the caller has known. The list only grows, so that a transfer can go on borrowing its
+    /// link. The caller knows a node by its index here.
     links: boxcar::Vec<L>,
     book: Mutex<Book>,
 }
@@ -27,10 +27,20 @@ struct Book {
 }
 
 impl<L: Link> Addresses<L> {
-    /// `links` are for the kit's addresses, and there is at least one.
+    /// `links` are for the kit's addresses.
     pub fn new(kit: Kit, links: Vec<L>) -> Self {
         let indexes = kit.nodes.iter().map(|node| (node.id, node.url.clone())).zip(0..).collect();
         Self { kit, links: links.into_iter().collect(), book: Mutex::new(Book { revision: 0, indexes }) }
+    }
+
+    pub fn map_links(self, change: impl FnMut(L) -> L) -> Self {
+        Self { links: self.links.into_iter().map(change).collect(), ..self }
+    }
+
+    /// Puts nodes in the caller's order of preference. Sites are many, so they spread over the nodes. Other callers
+    /// keep to the order in which the nodes are listed.
+    pub fn rank(&self, nodes: Vec<usize>) -> Vec<usize> {
+        if self.kit.role() == Role::Site { Picker::rank_for(&self.kit.name(), nodes) } else { nodes }
     }
 
     pub fn are_pinned(&self) -> bool {
@@ -56,7 +66,7 @@ impl<L: Link> Addresses<L> {
         blocking(move || kit.store_addresses(|known| cluster_config.update(known))).await;
     }
 
-    /// Makes a link to each new node, and returns all of the cluster configuration's nodes in this site's order of preference. It returns
+    /// Makes a link to each new node, and returns all of the cluster configuration's nodes in the caller's order of preference. It returns
     /// `None` if the cluster configuration is old, or of no use.
     pub fn link_up(&self, cluster_config: &ClusterConfig) -> Option<Vec<usize>> {
         let mut book = self.book.lock();
@@ -74,6 +84,6 @@ impl<L: Link> Addresses<L> {
             Some(book.indexes[&key])
         };
         let indexes = nodes.into_iter().map(index).collect::<Option<_>>()?;
-        Some(Picker::rank_for(&self.kit.name(), indexes))
+        Some(self.rank(indexes))
     }
 }

@@ -1,0 +1,168 @@
+//! A site's long poll, which brings it the site events and is also its failure detector.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, info, warn};
+use wardround_protocol::{Poll, SiteEvents, Stage, TrainingKept, Work};
+
+use super::link::Link;
+use super::nodes::{Nodes, Setback, ShutOut};
+use crate::Error;
+
+impl<L: Link> Nodes<L> {
+    /// Polls until some node answers.
+    pub async fn site_events(&self, poll: Poll, hold: Duration) -> Result<SiteEvents, ShutOut> {
+        self.learned().last_poll = poll;
+        let (mut backoff, mut outage) = (self.backoff(), Outage::new(self.timing.outage()));
+        loop {
+            let (node, hold, began) = (self.current(), self.learned().silence.hold(hold), Instant::now());
+            let answer = tokio::select! {
+                answer = self.poll(node, poll, hold) => answer,
+                never = self.report_if_held_up(node, poll) => match never {},
+            };
+            let error = match answer {
+                Ok(site_events) => {
+                    outage.end();
+                    self.polls.cluster_config_revision.send_replace(site_events.cluster_config_revision);
+                    self.note_answer();
+                    return Ok(site_events);
+                }
+                Err(error) => error,
+            };
+            let (trouble, pause) = match self.judge(node, error, &mut backoff).await? {
+                Setback::Again => continue,
+                Setback::Refused(reason) => (reason.to_string(), backoff.after_refusal()),
+                Setback::Trouble(trouble) => {
+                    self.learned().silence.failed(hold, began.elapsed());
+                    (trouble, backoff.after_trouble())
+                }
+            };
+            outage.note(&trouble);
+            self.leave(node);
+            sleep(pause).await;
+        }
+    }
+
+    /// Notes how far the site has got in this round, for its next polls to report.
+    pub fn note_work(&self, round: u64, work: Work) {
+        self.polls.work.send_replace((round, work));
+    }
+
+    /// Tells the node if the site finishes training during this poll, and the round's cohort is still open a moment
+    /// later. The leader may be keeping it open for an absent site, and should hear now that this has a cost.
+    async fn report_if_held_up(&self, node: usize, poll: Poll) -> Infallible {
+        let (mut work, trained) = (self.polls.work.subscribe(), (poll.after.round, Work::Trained));
+        if poll.after.stage < Stage::Upload && *work.borrow() != trained {
+            _ = work.wait_for(|work| *work == trained).await;
+            sleep(self.timing.report_interval()).await;
+            // The open poll goes on, since it is also what notices a frozen node.
+            _ = self.ask(node, &Poll { hold_ms: 0, work: Work::Trained, ..poll }, || {}).await;
+        }
+        std::future::pending().await
+    }
+
+    pub fn note_training(&self, report: TrainingKept) {
+        self.learned().training = Some(report);
+    }
+
+    /// How far the site has got in its latest round.
+    pub fn work(&self) -> Work {
+        self.polls.work.borrow().1
+    }
+
+    /// Probes a node with a poll that it must answer at once.
+    pub(super) async fn is_alive(&self, node: usize) -> bool {
+        let poll = Poll { hold_ms: 0, ..self.learned().last_poll };
+        let answer = timeout(self.allowance(), self.ask(node, &poll, || {})).await;
+        matches!(answer, Ok(Ok(_) | Err(Error::Refused { .. })))
+    }
+
+    /// Waits until the node next says that it has stepped aside.
+    pub(super) async fn until_aside(&self, node: usize) {
+        let mut announcements = self.polls.stepped_aside.subscribe();
+        while announcements.changed().await.is_ok() && *announcements.borrow() != node {}
+    }
+
+    async fn poll(&self, node: usize, poll: Poll, hold: Duration) -> Result<SiteEvents, Error> {
+        let (round, work) = *self.polls.work.borrow();
+        let work = if round == poll.after.round { work } else { Work::Idle };
+        let (hold_ms, training) = (hold.as_millis().try_into().unwrap_or(u32::MAX), self.learned().training);
+        let poll = Poll { hold_ms, work, training, ..poll };
+        let (began, limit) = (Instant::now(), hold + self.allowance());
+        let (last_heard, mut heartbeats) = watch::channel(began);
+        let site_events = tokio::select! {
+            biased;
+            answer = self.ask(node, &poll, || _ = last_heard.send_replace(Instant::now())) => answer?,
+            () = async { while timeout(limit, heartbeats.changed()).await.is_ok() {} } => {
+                self.learned().allowance.timed_out();
+                return Err(Error::Unavailable(format!("a node was silent for {limit:.1?}")));
+            }
+        };
+        self.learned().allowance.answered(last_heard.borrow().elapsed().saturating_sub(hold));
+        // A node that keeps answering at once, with nothing new, must not make the site spin.
+        let is_asked_for_a_proof =
+            site_events.pending_proofs.as_ref().is_some_and(|new| new.digest != poll.pending_proofs);
+        if site_events.cursor <= poll.after
+            && !site_events.finished
+            && !is_asked_for_a_proof
+            && began.elapsed() < hold / 10
+        {
+            sleep(hold / 10).await;
+        }
+        Ok(site_events)
+    }
+
+    /// Sends a poll. The answer that the node has stepped aside is trouble, and is passed on to the transfers there.
+    async fn ask(
+        &self,
+        node: usize,
+        poll: &Poll,
+        on_heartbeat: impl Fn() + Send + Sync,
+    ) -> Result<SiteEvents, Error> {
+        let site_events = self.link(node).poll(poll, on_heartbeat).await?;
+        if site_events.stepped_aside {
+            self.polls.stepped_aside.send_replace(node);
+            return Err(Error::Unavailable("a node has stepped aside".into()));
+        }
+        Ok(site_events)
+    }
+
+    fn note_answer(&self) {
+        let silence = &mut self.learned().silence;
+        let before = silence.limit();
+        silence.answered();
+        if silence.limit() != before {
+            self.addresses.links().for_each(|link| link.limit_idleness(silence.limit()));
+        }
+    }
+}
+
+/// Tells the hospital about a lasting outage, once.
+struct Outage {
+    warn_after: Duration,
+    since: Option<Instant>,
+    reported: bool,
+}
+
+impl Outage {
+    fn new(warn_after: Duration) -> Self {
+        Self { warn_after, since: None, reported: false }
+    }
+
+    fn note(&mut self, trouble: &str) {
+        debug!("trying the next node: {trouble}");
+        if self.since.get_or_insert_with(Instant::now).elapsed() >= self.warn_after && !self.reported {
+            warn!("no node of the coordinator answers ({trouble}); the site keeps trying");
+            self.reported = true;
+        }
+    }
+
+    fn end(self) {
+        if self.reported {
+            info!("the coordinator answers again");
+        }
+    }
+}
