@@ -572,3 +572,9 @@ These changes have not had an independent check.
 
 Two new scripts have a site that lies. In those alone, the checker `honesty.rs` accepts that site's conviction, and an abort as `garbage` of a round that counted its spoiled upload.
 The run does not wait for the liar's agent to end, and ignores that agent's complaint about bytes that it never sent. Every other run has no liar, so it is checked exactly as before.
+
+## A state folder that was still locked
+
+`one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study` failed once on a machine at a load of 70, because `enrol accept-restore` found the state folder locked.
+The test runs the agent inside its own process, where the agent's other tasks and its disk writes can outlast `Agent::run`. A real agent's lock ends with its process.
+The test now waits until the folder is free before it gives that command. It asserts what it did before.

@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use wardround_client::{Error, Node};
+use wardround_disk::Disk;
 use wardround_identity::{Anchor, Kit, Root, Rotation, Signed, Time, codec};
 use wardround_protocol::{
     AllianceEvent, Checkpoint, Cursor, Event, Line, Poll, Refusal, SiteEvent, SiteEvents, Stage, route,
@@ -138,6 +139,8 @@ async fn one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_stud
     let message = stopped.unwrap().unwrap_err().to_string();
     assert!(message.contains(&format!("round {}", cursor.round)) && message.contains("accept-restore"));
     assert!(cluster.office.read("a.state/evidence.json").contains("round_went_back"));
+    // This agent ran in the test's own process, so a write that it had begun can keep its folder locked a little longer.
+    eventually("the state folder is free", async || Disk::open(cluster.office.path("a.state")).ok()).await;
     cluster.office.run("enrol accept-restore --state a.state").await;
     let _returned = run_site(&cluster, "a");
     goes_on(&cluster).await;
