@@ -1,11 +1,9 @@
 //! From the sealed batches to the next model.
 //!
 //! This is the one step that uses floats and takes seconds, so it is done outside the log. After the first pass of
-//! shares, the leader strips the masks from the size histograms and reviews them. After the second, it has the nodes strip the
+//! shares, the leader removes the masks from the size histograms and reviews them. After the second, it has the nodes remove the
 //! masks from the rest, and finishes from their total. Both steps are deterministic, so any leader decides alike and
 //! makes the same bytes.
-
-use std::ops::Range;
 
 use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
@@ -103,33 +101,6 @@ impl Unmasking {
     /// to propose.
     pub fn masks(&self, pass: Pass, encoding: &UploadFormat) -> Result<Masks, Decision> {
         Ok(self.masks_by_ring_index(pass, encoding)?.into_iter().fold(Masks::default(), Masks::and))
-    }
-
-    /// The first pass's work in one place, from the sum of each of [`Self::batches`].
-    ///
-    /// # Panics
-    /// If a sum is not as long as the round's uploads.
-    pub fn run_histograms(&self, sums: &[&[u32]], base: &Model) -> Decision {
-        let review = || {
-            let encoding = self.encoding(base)?;
-            let mut histograms = add_up(sums, encoding.histogram_words(), &encoding);
-            self.masks(Pass::Histograms, &encoding)?.apply(encoding.histogram_words().start, &mut histograms);
-            Ok(self.review_histograms(&histograms, &encoding))
-        };
-        review().unwrap_or_else(|failure| failure)
-    }
-
-    /// The second pass's work in one place, from the sum of each of [`Self::batches`].
-    ///
-    /// # Panics
-    /// If a sum is not as long as the round's uploads.
-    pub fn run(&self, sums: &[&[u32]], base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
-        let encoding = self.encoding(base)?;
-        let mut total = add_up(sums, 0..encoding.words(), &encoding);
-        self.masks(Pass::Histograms, &encoding)?
-            .and(self.masks(Pass::Updates, &encoding)?)
-            .apply(0, &mut total);
-        self.finish(total, base, state)
     }
 
     /// Decides from the unmasked sum of the size histograms whether to [open](Decision::Open) the updates, or to end the round
@@ -256,14 +227,4 @@ impl Unmasking {
         };
         Ok(Unmasked { files, compact_step, new })
     }
-}
-
-/// The total of these words of the batches' sums.
-fn add_up(sums: &[&[u32]], words: Range<usize>, encoding: &UploadFormat) -> Vec<u32> {
-    let mut total = vec![0u32; words.len()];
-    for sum in sums {
-        assert_eq!(sum.len(), encoding.words(), "nodes take only uploads of the round's length");
-        total.iter_mut().zip(&sum[words.clone()]).for_each(|(word, part)| *word = word.wrapping_add(*part));
-    }
-    total
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use rand::prelude::*;
 use rayon::prelude::*;
 use wardround_fixtures::{
-    CurrentStudy, START, ShareStore, admit, authority, define, founding, operator, root, start_study, zeros,
+    CurrentStudy, START, ShareStore, UnmaskAtOnce, admit, authority, define, founding, operator, root,
+    start_study, zeros,
 };
 use wardround_identity::{Digest, Name, Role, Signed, Time, codec};
 use wardround_ledger::{
@@ -216,14 +217,14 @@ impl Alliance {
         }
         if self.ledger.can_review_histograms() {
             let unmasking = self.ledger.unmasking_after(Pass::Histograms).unwrap();
-            let decision = unmasking.run_histograms(&[&self.sum.as_ref().unwrap().1], &self.model);
+            let decision = unmasking.unmask_histograms(&[&self.sum.as_ref().unwrap().1], &self.model);
             assert_eq!(
                 self.apply(Command::Decide { term: 1, study: self.study(), round, decision }),
                 Outcome::Done
             );
         }
         let Some(unmasking) = self.ledger.unmasking() else { return };
-        let decision = match unmasking.run(&[&self.sum.take().unwrap().1], &self.model, None) {
+        let decision = match unmasking.unmask_updates(&[&self.sum.take().unwrap().1], &self.model, None) {
             Ok(unmasked) => {
                 self.model = Model::parse(unmasked.files.model).unwrap();
                 let calibration = self.learns.clone().unwrap_or(unmasked.new.calibration.clone());

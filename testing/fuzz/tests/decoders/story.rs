@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_fixtures::{
-    CurrentStudy, START, ShareStore, admit, authority, define, founding, root, start_study,
+    CurrentStudy, START, ShareStore, UnmaskAtOnce, admit, authority, define, founding, root, start_study,
 };
 use wardround_identity::{Digest, Role, SigningKey, Time};
 use wardround_ledger::{Authority, Batch, BootId, Command, Decision, Entry, Ledger};
@@ -176,7 +176,8 @@ impl Story {
         };
         let uploads: Vec<_> = self.uploads.iter().map(words).collect();
         let sums: Vec<_> = uploads.iter().map(Vec::as_slice).collect();
-        let mut new = self.ledger().unmasking().unwrap().run(&sums, &model(), None).ok().unwrap().new;
+        let mut new =
+            self.ledger().unmasking().unwrap().unmask_updates(&sums, &model(), None).ok().unwrap().new;
         new.storing_nodes = vec![BOOT_ID];
         self.decide(Decision::Save(new));
         assert_ne!(self.ledger().study().unwrap().newest().hash, Digest::of(model().bytes()));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use wardround_fixtures::CurrentStudy;
+use wardround_fixtures::{CurrentStudy, UnmaskAtOnce};
 use wardround_identity::{Name, Signed, SigningKey, Statement, Time, codec};
 use wardround_ledger::{Command, Decision, Entry, Ledger};
 use wardround_protocol::{AbortReason, Poll, SiteMessage};
@@ -130,7 +130,7 @@ fn read_everything(ledger: &Ledger) {
     _ = ledger.round().map(|round| round.progress());
     if let Some(unmasking) = ledger.unmasking_after(Pass::Histograms) {
         let words = unmasking.encoding(&STUDY.model).map_or(0, |encoding| encoding.words());
-        _ = unmasking.run_histograms(&[&vec![0; words]], &STUDY.model);
-        _ = unmasking.run(&[&vec![0; words]], &STUDY.model, None);
+        _ = unmasking.unmask_histograms(&[&vec![0; words]], &STUDY.model);
+        _ = unmasking.unmask_updates(&[&vec![0; words]], &STUDY.model, None);
     }
 }

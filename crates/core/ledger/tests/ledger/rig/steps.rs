@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use wardround_fixtures::CurrentStudy;
+use wardround_fixtures::{CurrentStudy, UnmaskAtOnce};
 use wardround_identity::{Digest, Signed};
 use wardround_ledger::{Batch, BootId, Command, Decision, Inquiry, NewVersion, Outcome, Unmasked, Verdict};
 use wardround_protocol::{InquestCause, SiteMessage, Stage, Upload};
@@ -146,11 +146,11 @@ impl Rig {
         self.ledger
             .unmasking_after(Pass::Histograms)
             .unwrap()
-            .run_histograms(&[&self.masked_sum()], &self.model)
+            .unmask_histograms(&[&self.masked_sum()], &self.model)
     }
 
     pub fn unmask(&self, sum: &[u32]) -> Result<Unmasked, Decision> {
-        self.ledger.unmasking().unwrap().run(&[sum], &self.model, None)
+        self.ledger.unmasking().unwrap().unmask_updates(&[sum], &self.model, None)
     }
 
     pub fn new_version(&self, storing_nodes: &[u64]) -> NewVersion {
