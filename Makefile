@@ -37,9 +37,11 @@ lint-structure:
 	$(PYTHON) scripts/check_dependencies.py
 	$(PYTHON) scripts/check_imports.py
 
-# The first line fails if a build without tests would contain the planted bugs.
+# The first line fails if a build without tests would contain the planted bugs, and the second if the product could
+# switch itself to the simulated network or threads.
 lint-rust: lint-structure
 	test -z "$$(cargo tree --workspace --locked --edges no-dev --invert wardround-planted --depth 0 --format '{f}' || echo failed)"
+	! grep -rnE '(^|[^_[:alnum:]])simulate\(' crates --include='*.rs' | grep -v 'pub fn simulate('
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
