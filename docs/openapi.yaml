@@ -548,7 +548,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/unmask_range:
     post:
-      summary: Have the node add up a range of the sealed batches, and strip its masks
+      summary: Have the node add up a range of the sealed batches, and remove its masks
       tags: [peer]
       x-roles: [node]
       requestBody: {description: "A `Part`.", content: {application/octet-stream: {}}}

@@ -25,7 +25,7 @@ named no source file under `testing/`, `plan` worked, and `sim` said how to get 
 ## The checks
 
 **Dependencies.** We did not try `cargo-deny`. It would have to be compiled first, and its database of advisories lies outside the package registry,
-which is all that `make test` may need. A short script over `cargo metadata` checks licences, sources and layers. Nothing checks advisories.
+which is all that `make test` may need. A short script over `cargo metadata` checks licences, sources and layers. Advisories are left to [a workflow of their own](../.github/workflows/advisories.yml).
 
 The script's first run found that a merge had made `protocol` depend on the HTTP crate again, minutes after we had separated them.
 It also showed a wrong guess: over all platforms, even `rand` reaches tokio, through WebAssembly's bindings. So it looks only at the host's platform.

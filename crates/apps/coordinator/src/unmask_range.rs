@@ -1,4 +1,4 @@
-//! Adds the sealed batches and strips their masks, each node a range of the coordinates.
+//! Adds the sealed batches and removes their masks, each node a range of the coordinates.
 //!
 //! Batches stay where they are, and each node fetches only its range of them. So however many nodes there are, none
 //! moves much more than one batch's bytes. `journal/scale-out.md` compares this with a leader that works alone.
@@ -45,9 +45,9 @@ impl RangeUnmasker {
         peers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
         let (began, timeout, parts) = (Instant::now(), SetOnce::new(), peers.len() + 1);
         let own = async {
-            let stripped = self.unmask_range(whole.slice(0, parts)).await;
+            let unmasked = self.unmask_range(whole.slice(0, parts)).await;
             _ = timeout.set(began + self.gossip.peers.timing().suspicion().max(began.elapsed() * LATE));
-            stripped
+            unmasked
         };
         let others =
             (1..).zip(peers).map(|(index, peer)| self.delegate(peer, whole.slice(index, parts), &timeout));
@@ -76,8 +76,8 @@ impl RangeUnmasker {
         let failed = SetOnce::new();
         let there = async {
             match peer.unmask_range(&part).await {
-                Ok(stripped) => return stripped,
-                Err(error) => debug!("node {} did not strip its part: {error}", peer.id),
+                Ok(unmasked) => return unmasked,
+                Err(error) => debug!("node {} did not unmask its part: {error}", peer.id),
             }
             _ = failed.set(());
             pending().await
@@ -91,8 +91,8 @@ impl RangeUnmasker {
             self.unmask_range(part.clone()).await
         };
         tokio::select! {
-            stripped = there => stripped,
-            stripped = here => stripped,
+            unmasked = there => unmasked,
+            unmasked = here => unmasked,
         }
     }
 

@@ -117,7 +117,7 @@ pub enum Misbehaviour {
     #[error("holder {holder_index} did not confirm this set")]
     ForgedConfirmation { holder_index: HolderIndex },
 
-    #[error("it summoned this site to an inquest on a set that does not count it")]
+    #[error("it asked this site for a proof about a set that does not count it")]
     NotCounted,
     #[error("it asked two different questions about one upload")]
     SecondChallenge,

@@ -64,7 +64,7 @@ impl Prover {
                 None => {}
             }
         }
-        // A case that is not summoned as its round ends never will be, so its bytes are not kept for one.
+        // If no proof is requested as a round ends, none will be later, so its bytes are not kept for one.
         let is_over = |round| (cursor.round, cursor.stage) >= (round, Stage::Ended);
         cases.retain(|&round, case| {
             !is_over(round) || case.question.is_some() && pending_proofs.rounds.contains(&round)

@@ -20,7 +20,7 @@ const FIRST_ELEMENT_ROW: usize = 16;
 type Reaction = Result<Vec<InquestProof>, NoProof>;
 
 /// What the site makes of its proof request, once `tamper` has been at it.
-fn summon(alliance: &mut Alliance, site: usize, tamper: impl FnOnce(&mut ProofRequest)) -> Reaction {
+fn request_proof(alliance: &mut Alliance, site: usize, tamper: impl FnOnce(&mut ProofRequest)) -> Reaction {
     let hospital = &mut alliance.hospitals[site];
     let mut site_events = alliance
         .ledger
@@ -65,14 +65,15 @@ fn dispute(from: &Answer, to: &Answer) -> (RingIndex, Attestation) {
 #[test]
 fn a_site_answers_one_challenge_even_across_reboots() {
     let (mut alliance, counted) = spot_checked();
-    let first = answer(summon(&mut alliance, counted[0], |_| ()));
-    assert_eq!(summon(&mut alliance, counted[0], |_| ()), Ok(vec![]));
+    let first = answer(request_proof(&mut alliance, counted[0], |_| ()));
+    assert_eq!(request_proof(&mut alliance, counted[0], |_| ()), Ok(vec![]));
     for _ in 0..2 {
-        let second = summon(&mut alliance, counted[0], |proof_request| proof_request.challenge.0[0] ^= 1);
+        let second =
+            request_proof(&mut alliance, counted[0], |proof_request| proof_request.challenge.0[0] ^= 1);
         assert_eq!(second, Err(Misbehaviour::SecondChallenge.into()));
         alliance.hospitals[counted[0]].reboot();
     }
-    assert_eq!(answer(summon(&mut alliance, counted[0], |_| ())).edges, first.edges);
+    assert_eq!(answer(request_proof(&mut alliance, counted[0], |_| ())).edges, first.edges);
 }
 
 #[test]
@@ -80,7 +81,7 @@ fn a_false_residue_gets_no_answer_however_near_it_is() {
     let (mut alliance, counted) = spot_checked();
     for (site, by) in [(counted[0], 1), (counted[1], 1 << 31)] {
         assert_eq!(
-            summon(&mut alliance, site, |proof_request| nudge(proof_request, by)),
+            request_proof(&mut alliance, site, |proof_request| nudge(proof_request, by)),
             Err(Misbehaviour::FalseResidue.into())
         );
     }
@@ -91,11 +92,11 @@ fn a_rebooted_site_considers_one_residue_and_never_signs_a_proof_that_fails() {
     let (mut alliance, counted) = spot_checked();
     alliance.hospitals[counted[0]].reboot();
     assert_eq!(
-        summon(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 31)),
+        request_proof(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 31)),
         Err(NoProof::OutOfBounds)
     );
     alliance.hospitals[counted[0]].reboot();
-    let again = summon(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 30));
+    let again = request_proof(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 30));
     assert_eq!(again, Err(Misbehaviour::SecondChallenge.into()));
 }
 
@@ -132,7 +133,7 @@ fn there_is_no_inquest_on_a_set_that_the_holders_did_not_confirm() {
     ];
     let (mut alliance, counted) = spot_checked();
     for (site, (tamper, is_named)) in counted.into_iter().zip(lies) {
-        let reaction = summon(&mut alliance, site, tamper);
+        let reaction = request_proof(&mut alliance, site, tamper);
         assert!(matches!(&reaction, Err(NoProof::Misbehaved(lie)) if is_named(lie)), "{reaction:?}");
     }
 }
@@ -140,14 +141,14 @@ fn there_is_no_inquest_on_a_set_that_the_holders_did_not_confirm() {
 #[test]
 fn no_edge_between_honest_sites_is_opened() {
     let (mut alliance, counted) = spot_checked();
-    let own = answer(summon(&mut alliance, counted[0], |_| ()));
+    let own = answer(request_proof(&mut alliance, counted[0], |_| ()));
     let neighbour = neighbour_of(&own, &alliance);
-    let same = answer(summon(&mut alliance, neighbour, |_| ()));
+    let same = answer(request_proof(&mut alliance, neighbour, |_| ()));
     let (ring_index, genuine) = dispute(&same, &own);
     let forged = Attestation { commitments: Digest::of(b"other"), ..genuine };
     let of_another_edge = same.edges.iter().find(|edge| edge.other != own.own).unwrap().attestation();
     for attestation in [forged, of_another_edge, genuine] {
-        let reaction = summon(&mut alliance, counted[0], |proof_request| {
+        let reaction = request_proof(&mut alliance, counted[0], |proof_request| {
             proof_request.disputes.push((ring_index, attestation))
         });
         assert_eq!(reaction, Err(Misbehaviour::FalseDispute { ring_index }.into()));
@@ -157,7 +158,7 @@ fn no_edge_between_honest_sites_is_opened() {
 #[test]
 fn answers_to_different_challenges_cannot_be_set_against_each_other() {
     let (mut alliance, counted) = spot_checked();
-    let own = answer(summon(&mut alliance, counted[0], |_| ()));
+    let own = answer(request_proof(&mut alliance, counted[0], |_| ()));
     // What a neighbour would sign if it were told another challenge.
     let neighbour = &alliance.hospitals[neighbour_of(&own, &alliance)];
     let (key, secrets) = (neighbour.me.key.clone(), neighbour.stored.secrets().unwrap().clone());
@@ -167,7 +168,7 @@ fn answers_to_different_challenges_cannot_be_set_against_each_other() {
     let edge = secrets.edge(question.context.as_bytes(), &question.probe(), end.ring_index, own.own).unwrap();
     let signed = key.sign(question.edge_claim(end, own.own, &edge.commitments()));
     let attestation = Attestation { commitments: signed.body.commitments, signature: signed.signature };
-    let reaction = summon(&mut alliance, counted[0], |proof_request| {
+    let reaction = request_proof(&mut alliance, counted[0], |proof_request| {
         proof_request.disputes.push((end.ring_index, attestation))
     });
     assert_eq!(reaction, Err(Misbehaviour::FalseDispute { ring_index: end.ring_index }.into()));
@@ -177,7 +178,7 @@ fn answers_to_different_challenges_cannot_be_set_against_each_other() {
 fn an_honest_answer_or_edge_is_no_evidence() {
     let (mut alliance, counted) = spot_checked();
     let secrets = alliance.hospitals[counted[0]].stored.secrets().unwrap().clone();
-    let own = answer(summon(&mut alliance, counted[0], |_| ()));
+    let own = answer(request_proof(&mut alliance, counted[0], |_| ()));
     let (me, edge) = (&alliance.hospitals[counted[0]].me, &own.edges[0]);
     let claim = edge.attestation().signed(own.question, own.own, edge.other);
     let false_edge = |other: &End, by_signer| {

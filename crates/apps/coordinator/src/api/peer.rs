@@ -118,7 +118,7 @@ pub async fn unmask_range(
     let part: Part = codec::decode(&read(body, MAX_PART_BYTES).await?).map_err(Failure::unavailable)?;
     let round = part.round;
     tokio::select! {
-        stripped = range_unmasker.unmask_range(part) => Ok(as_bytes(stripped)),
+        unmasked = range_unmasker.unmask_range(part) => Ok(as_bytes(unmasked)),
         () = call.log.past(round, Stage::Unmask) => Err(Failure::unavailable("that round is over")),
     }
 }

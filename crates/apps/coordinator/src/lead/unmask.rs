@@ -2,7 +2,7 @@
 //!
 //! The leader spends most of that time waiting for holders, and does what it can meanwhile. It loads the base model,
 //! and adds up the last words of the batches, which for a small model are all of them. Only the words before those wait
-//! for the last share, and are then stripped by all nodes together.
+//! for the last share, and are then unmasked by all nodes together.
 
 use std::io;
 use std::ops::Range;
@@ -22,7 +22,7 @@ use crate::log::Log;
 use crate::peers::Part;
 use crate::unmask_range::{self, RangeUnmasker};
 
-/// How many of an upload's last words the leader strips alone, unless the size histograms are more. With 300 sites, a tenth of
+/// How many of an upload's last words the leader unmasks alone, unless the size histograms are more. With 300 sites, a tenth of
 /// them absent, that is about the least work that is worth handing to another node.
 const LAST_WORDS: usize = 1 << 17;
 
@@ -145,7 +145,7 @@ impl Unmasker {
     }
 }
 
-/// Strips the first pass's masks from the sum of the size histograms, and returns the decision to go on, if it may.
+/// Removes the first pass's masks from the sum of the size histograms, and returns the decision to go on, if it may.
 async fn review(
     unmasking: Unmasking,
     masks: &Masks,

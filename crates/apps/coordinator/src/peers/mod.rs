@@ -282,9 +282,9 @@ impl Peer {
         let response = self
             .send(&self.http, self.request(Method::POST, route::UNMASK_RANGE).body(codec::encode(part)))
             .await?;
-        let mut stripped = vec![0; part.words.len()];
-        read_words(response, &mut stripped).await?;
-        Ok(stripped)
+        let mut unmasked = vec![0; part.words.len()];
+        read_words(response, &mut unmasked).await?;
+        Ok(unmasked)
     }
 
     pub async fn relay(&self, relay: &Relay, model: Body) -> io::Result<()> {

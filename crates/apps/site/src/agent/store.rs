@@ -94,7 +94,7 @@ impl Store {
     }
 }
 
-/// The first copy in the file that is whole. The first is never the older.
+/// The newest whole copy in the file. That is the first whole one, because a save writes the copies in order.
 fn newest(file: Vec<u8>) -> Option<(Owner, Memory)> {
     Zeroizing::new(file).chunks(COPY_BYTES).find_map(decode)
 }

@@ -23,8 +23,8 @@ pub struct Args {
 
 /// Replaces this process with the simulator, and gives it the same command line. It returns only if that fails.
 ///
-/// The simulator holds its own copy of the coordinator and the agent. So only the one beside this program is used,
-/// since one on the `PATH` may come from another build.
+/// The simulator is linked with the coordinator's and the agent's code, so it must come from the same build as this
+/// program. That is why only the one beside this program is used, and never one on the `PATH`.
 pub fn hand_over() -> Result<()> {
     let simulator = env::current_exe()?.with_file_name(SIMULATOR);
     let error = Command::new(&simulator).args(env::args_os().skip(1)).exec();

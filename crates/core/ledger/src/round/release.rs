@@ -72,7 +72,7 @@ impl Round {
         }
     }
 
-    /// The counted sites, once there are enough shares to strip all masks from their sum.
+    /// The counted sites, once there are enough shares to remove all masks from their sum.
     pub(crate) fn unmaskable_sites(&self) -> Option<Vec<Name>> {
         self.with_shares_of(Pass::Updates).map(Sealed::sites)
     }

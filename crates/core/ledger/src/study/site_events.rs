@@ -8,8 +8,8 @@ use super::Study;
 use crate::round::Phase;
 use crate::{Roster, Round};
 
-/// The shortest time box for which uninvited sites are told to fetch the model early. Shorter rounds have no lull in
-/// which to do so.
+/// The shortest time box for which uninvited sites are told to fetch the model early. A shorter round leaves
+/// the nodes no idle time in which to serve them.
 const LEAST_TRAINING_MS: u64 = 1000;
 
 impl Study {
@@ -29,10 +29,10 @@ impl Study {
         let cursor = self.cursor();
         let finished = self.finished;
         let pending_proofs = self.inquests.pending_proofs(site, heard);
-        let is_summoned =
+        let is_asked_for_a_proof =
             pending_proofs.digest != heard && (cursor.round, cursor.stage) >= (after.round, after.stage);
         if cursor <= after && !finished {
-            return is_summoned
+            return is_asked_for_a_proof
                 .then(|| SiteEvents { pending_proofs: Some(pending_proofs), ..SiteEvents::nothing(cursor) });
         }
         let heard = (after.round == cursor.round).then_some(after.stage);
@@ -43,13 +43,15 @@ impl Study {
         };
         let ends_a_round = after.stage != Stage::Ended && (heard.is_none() || cursor.stage == Stage::Ended);
         let voided = round.is_some() && cursor.voidings > after.voidings;
-        (finished || is_summoned || ends_a_round || voided || !events.is_empty()).then_some(SiteEvents {
-            cursor,
-            events,
-            finished,
-            pending_proofs: Some(pending_proofs),
-            ..SiteEvents::nothing(cursor)
-        })
+        (finished || is_asked_for_a_proof || ends_a_round || voided || !events.is_empty()).then_some(
+            SiteEvents {
+                cursor,
+                events,
+                finished,
+                pending_proofs: Some(pending_proofs),
+                ..SiteEvents::nothing(cursor)
+            },
+        )
     }
 
     /// Invitations go by turns, so where at least half are invited, a site sits out one round at a time. Two steps are

@@ -17,7 +17,7 @@ fn a_site_that_spoils_every_sum_is_found_and_rests_alone() {
             let mut study = Study::new(online, invite, quorum);
             study.save(20, |sites, _| sites.contains(&culprit));
             let case = format!("site {culprit} of {online}, {invite} invited, quorum {quorum}");
-            assert!(study.rejected <= online, "{case}: {} held back", study.rejected);
+            assert!(study.rejected <= online, "{case}: {} rejected", study.rejected);
             assert_eq!(study.implicated(), [name(culprit)], "{case}");
             let mut honest = (0..online).filter(|&site| site != culprit);
             assert!(honest.all(|site| study.counted[&site] >= 14), "{case}: {:?}", study.counted);
@@ -39,7 +39,7 @@ fn among_seven_sites_the_retry_rule_may_protect_the_last_implicated_one_until_th
             (waivers, study.rejected) = (waivers + 1, 0);
         }
         study.save(19, is_rejected);
-        assert!(study.rejected <= 7, "site {culprit}: {} held back", study.rejected);
+        assert!(study.rejected <= 7, "site {culprit}: {} rejected", study.rejected);
         assert_eq!(study.implicated(), [name(culprit)]);
         assert!((0..7).all(|site| site == culprit || study.counted[&site] >= 14), "{:?}", study.counted);
     }
@@ -51,7 +51,7 @@ fn a_site_that_spoils_only_first_attempts_is_found_too() {
     for culprit in 0..12 {
         let mut study = Study::new(12, 12, 8);
         study.save(30, |sites, attempt| attempt == 0 && sites.contains(&culprit));
-        assert!(study.rejected <= 7, "site {culprit}: {} held back", study.rejected);
+        assert!(study.rejected <= 7, "site {culprit}: {} rejected", study.rejected);
         assert_eq!(study.implicated(), [name(culprit)]);
     }
 }
@@ -104,7 +104,7 @@ impl Study {
 
     /// `is_rejected` gets the sites in a sum, and the number of earlier attempts at its version.
     fn save(&mut self, versions: u64, is_rejected: impl Fn(&[usize], u32) -> bool) {
-        (0..versions).for_each(|_| assert!(self.try_to_save(30, &is_rejected), "30 attempts were held back"));
+        (0..versions).for_each(|_| assert!(self.try_to_save(30, &is_rejected), "30 attempts were rejected"));
     }
 
     fn try_to_save(&mut self, attempts: u32, is_rejected: impl Fn(&[usize], u32) -> bool) -> bool {
