@@ -104,4 +104,11 @@ We planted six bugs: no wait before the upload, masks used twice, one upload too
 
 ## What we left
 
-The retry rule is needless with noise for hospitals, and still applies. The deterministic simulation has no study with noise, because OpenDP takes no seed.
+The retry rule is needless with noise for hospitals, and still applies.
+
+## Noise in the deterministic simulation
+
+At first no seed had a study with noise, because OpenDP takes no seed. A seam for a seeded sampler would have put a way to predict the noise into the product. But its generator gets its key through the C library's `syscall`,
+so the simulation replaces that function too, as it already did `getrandom`, and the real sampler follows the seed. The first thousand seeds keep their plans.
+[The checks](../docs/dst.md#studies-with-noise) catch four planted bugs: an upload that is not paid for, a refund, an ignored limit, and half the noise.
+

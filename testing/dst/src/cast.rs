@@ -10,14 +10,16 @@ use wardround_identity::{
 };
 use wardround_ledger::{Authority, NodeId};
 use wardround_model::{DType, Model, Optimizer, Real, Tensor, UpdateLimits};
+use wardround_protocol::privacy::{Privacy, Rho, StudySize};
 use wardround_protocol::{
     Charter, ClusterConfig, Graph, Hyperparameters, Operation, Settings, Steering, Target,
 };
+use wardround_site::budget::{Budget, Limit};
 
 use crate::Plan;
 use crate::env::Ms;
 use crate::intruder::Outsiders;
-use crate::plan::pick;
+use crate::plan::{Noise, pick};
 use crate::studies::OtherStudy;
 
 /// What a right wall clock says when the run begins.
@@ -33,8 +35,7 @@ pub struct Cast {
     pub outsiders: Outsiders,
     pub hospitals: Vec<Hospital>,
     pub charter: Signed<Charter>,
-    /// Every hospital's approval of the charter.
-    pub approval: Approval,
+    noise: Option<Noise>,
     pub settings: Settings,
     pub first_model: Model,
     /// By base version: the limit on the elements of a usual update.
@@ -85,16 +86,14 @@ impl Cast {
     /// The same study under another name, which every hospital approves too.
     pub fn second_study(&self) -> OtherStudy {
         let charter = self.root.sign(Charter { name: name("second"), ..self.charter.body.clone() });
-        let (approvals, name) = (Approvals::in_kit(&self.folder), &charter.body.name);
-        approvals.add_unsynced(name, charter.body.digest()).expect("it can be written");
-        let approval = approvals.choose(Some(name)).expect("it was just written");
-        OtherStudy::new(charter, approval)
+        self.approve(&charter.body);
+        OtherStudy::new(charter)
     }
 
     /// `folder` is empty.
     pub fn draw(plan: &Plan, folder: &Path, rng: &mut StdRng) -> Self {
         let root = Root::generate((1..=plan.nodes).map(|id| address(id, true)).collect());
-        let (approvals, terms) = (Approvals::in_kit(folder), terms(plan.certificate_lifetime));
+        let terms = terms(plan.certificate_lifetime);
         save(&root.kit(name("operator"), Role::Operator, &terms), folder);
         (1..=plan.nodes).for_each(|id| save(&root.node_kit(id, &terms), folder));
         let first_model = tiny_model(plan.parameters, rng);
@@ -113,7 +112,7 @@ impl Cast {
             max_weight: MAX_WEIGHT,
             limits: UpdateLimits::uniform(1.0),
             max_rounds: plan.versions,
-            privacy: None,
+            privacy: plan.noise.map(|noise| privacy(noise, plan)),
             metrics: Default::default(),
             least_training_ms: TRAINING_MS / 4,
             hyperparameters: Hyperparameters { optimizer: settings.optimizer, ..Hyperparameters::default() },
@@ -122,15 +121,14 @@ impl Cast {
             members: Default::default(),
             series: None,
         });
-        approvals.add_unsynced(&charter.body.name, charter.body.digest()).expect("it can be written");
-        Self {
+        let cast = Self {
             certificate_lifetime: plan.certificate_lifetime,
             outsiders: Outsiders::of(&root),
             hospitals: (0..plan.sites)
                 .map(|number| Hospital::draw(number, plan, &root, folder, rng))
                 .collect(),
             charter,
-            approval: approvals.choose(None).expect("it was just written"),
+            noise: plan.noise,
             settings,
             first_model,
             update_sizes: (0..plan.versions).map(|_| pick(rng, sizes)).collect(),
@@ -141,7 +139,47 @@ impl Cast {
             },
             root,
             folder: folder.into(),
+        };
+        (0..plan.sites).for_each(|site| cast.set_limit(site, 0));
+        cast.approve(&cast.charter.body);
+        cast
+    }
+
+    /// A hospital's approval of the study.
+    pub fn approval(&self, site: usize) -> Approval {
+        let approvals = Approvals::in_kit(self.site_folder(site));
+        approvals.choose(Some(&self.charter.body.name)).expect("every hospital has approved it")
+    }
+
+    /// In a study with noise, has a hospital allow this many more uploads than it did at first.
+    pub fn set_limit(&self, site: usize, raised_by: u64) {
+        let Some((noise, terms)) = self.noise.zip(self.charter.body.privacy) else { return };
+        let Rho(each) = terms.cost(terms.unit).expect("the limit has the study's unit");
+        let epsilon = Rho(each * ((noise.hospitals_limit + raised_by) as f64 + 0.5)).epsilon(terms.delta);
+        self.budget(site).set_limit(Limit { epsilon, ..Limit::of_study(&terms) }).expect("it can be written");
+    }
+
+    pub fn budget_file(&self, site: usize) -> PathBuf {
+        self.site_folder(site).join(format!("budget-{}.jsonl", Budget::USUAL_DATA_SET))
+    }
+
+    /// Every hospital does what `wardround approve` does.
+    fn approve(&self, charter: &Charter) {
+        for site in 0..self.hospitals.len() {
+            let (approvals, digest) = (Approvals::in_kit(self.site_folder(site)), charter.digest());
+            approvals.add_unsynced(&charter.name, digest).expect("it can be written");
+            if let Some(terms) = charter.privacy {
+                self.budget(site).add_study(&charter.name, digest, terms, 0).expect("it can be written");
+            }
         }
+    }
+
+    fn budget(&self, site: usize) -> Budget {
+        Budget::of(&self.site_folder(site), name(Budget::USUAL_DATA_SET))
+    }
+
+    fn site_folder(&self, site: usize) -> PathBuf {
+        self.folder.join(self.hospitals[site].name.as_str())
     }
 
     fn load_kit(&self, name: &str) -> Kit {
@@ -176,6 +214,17 @@ fn settings(plan: &Plan) -> Settings {
         target: Target::default(),
         trainer_settings: "{}".into(),
     }
+}
+
+fn privacy(noise: Noise, plan: &Plan) -> Privacy {
+    let size = StudySize {
+        values: plan.parameters as u64,
+        versions: plan.versions,
+        invite: plan.invite,
+        honest_sites: plan.quorum - plan.colluders,
+        max_samples: MAX_WEIGHT,
+    };
+    Privacy::new(noise.request, size).expect("the noise fits in a word")
 }
 
 fn tiny_model(parameters: usize, rng: &mut StdRng) -> Model {

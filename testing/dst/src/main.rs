@@ -19,6 +19,9 @@ struct Arguments {
     /// From A up to, but not with, B
     #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = range)]
     seeds: Range<u64>,
+    /// Of those seeds, run only the ones whose study has differential privacy
+    #[arg(long, conflicts_with_all = ["replay", "script"])]
+    only_noise: bool,
     /// Run only this seed, and print its plan, its faults and its log
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -40,7 +43,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, replay, json, no_story, plant, script, threads } = Arguments::parse();
+    let Arguments { seeds, only_noise, replay, json, no_story, plant, script, threads } = Arguments::parse();
     let passed = if let Some(seed) = replay {
         let plan = script.map_or_else(|| Plan::draw(seed), |script| script.plan(seed));
         let plan = Plan { bug: plant, narrate: !no_story, ..plan };
@@ -55,6 +58,7 @@ fn main() -> ExitCode {
         let threads = threads.or(available_parallelism().ok()).map_or(1, NonZero::get);
         let began = Instant::now();
         let program = std::env::current_exe().expect("this program knows its path");
+        let seeds = seeds.filter(|&seed| !only_noise || Plan::has_noise(seed));
         let summary = Runner { bug: plant, script, ..Runner::new(program) }.sweep(seeds, threads);
         println!("{summary}, in {:.1?} on {threads} threads", began.elapsed());
         summary.failures.is_empty()

@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use wardround_planted::Bug;
 use wardround_protocol::Stage;
+use wardround_protocol::privacy::{Request, Unit};
 
 use crate::Script;
 use crate::cast::TRAINING_MS;
@@ -39,6 +40,7 @@ pub struct Plan {
     pub certificate_lifetime: Duration,
     pub has_intruder: bool,
     pub has_two_studies: bool,
+    pub noise: Option<Noise>,
     pub storm: Storm,
     /// The one fault of a scripted run, until it has struck.
     pub script: Option<Script>,
@@ -53,6 +55,14 @@ pub struct Plan {
     pub bug: Option<Bug>,
     /// Whether to keep the run's story.
     pub narrate: bool,
+}
+
+/// The terms of a study with differential privacy.
+#[derive(Clone, Copy, Debug)]
+pub struct Noise {
+    pub request: Request,
+    /// How many uploads each hospital's own limit allows at first, for all its studies together.
+    pub hospitals_limit: u64,
 }
 
 /// The rate of each machine's link, which is the same in both directions and holds for the whole run.
@@ -116,6 +126,7 @@ impl Plan {
             certificate_lifetime: 30 * DAY,
             has_intruder: false,
             has_two_studies: seed % 7 == 4,
+            noise: None,
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
             time_box: TRAINING_MS,
@@ -141,12 +152,29 @@ impl Plan {
         plan.storm.spoiled_uploads = pick(rng, &[0.0, 0.0, 0.0, 0.3]);
         plan.has_intruder = rng.random_bool(0.15);
         // Random faults would mostly hide what these seeds look for, so they keep few of them or none.
-        match seed % 10 {
+        let plan = match seed % 10 {
             3 | 7 => plan.with_ambushes(rng),
             5 => plan.with_the_nodes_well(),
             9 => plan.with_one_sick_node(rng),
             _ => plan,
-        }
+        };
+        if Self::has_noise(seed) { plan.with_noise(rng) } else { plan }
+    }
+
+    /// Whether this seed's study has differential privacy. The first seeds are older than that, and keep their plans.
+    pub fn has_noise(seed: u64) -> bool {
+        seed >= 1_000 && seed % 13 == 1
+    }
+
+    /// The budgets are so small that many runs use them up. Most have little noise, so that the mean can be checked closely.
+    fn with_noise(self, rng: &mut StdRng) -> Self {
+        let (unit, epsilon) =
+            pick(rng, &[(Unit::Hospital, 8.0), (Unit::Hospital, 1e4), (Unit::Patient, 8.0)]);
+        let request =
+            Request { unit, epsilon, delta: 1e-6, clip: 0.1, uploads: Some(rng.random_range(1..=5)) };
+        // An agent that stops at its limit may cost a round, which a sick node must not.
+        let hospitals_limit = if self.storm.sickness.is_some() { 10 } else { pick(rng, &[1, 2, 3, 10]) };
+        Self { noise: Some(Noise { request, hospitals_limit }), drift: false, ..self }
     }
 
     fn with_ambushes(self, rng: &mut StdRng) -> Self {

@@ -71,6 +71,7 @@ impl Script {
             links: Links::fast(),
             has_intruder: false,
             has_two_studies: false,
+            noise: None,
             drift: false,
             membership_ends: None,
             script: Some(self),

@@ -6,7 +6,7 @@
 use std::mem::swap;
 use std::ops::Range;
 
-use wardround_identity::{Approval, Signed};
+use wardround_identity::Signed;
 use wardround_protocol::Charter;
 
 use crate::env::{self, Env};
@@ -19,13 +19,12 @@ pub type StudyNumber = usize;
 pub struct OtherStudy {
     number: StudyNumber,
     pub charter: Signed<Charter>,
-    approval: Approval,
     pub observed: Observed,
 }
 
 impl OtherStudy {
-    pub fn new(charter: Signed<Charter>, approval: Approval) -> Self {
-        Self { number: 1, observed: Observed::of(&charter.body.name), charter, approval }
+    pub fn new(charter: Signed<Charter>) -> Self {
+        Self { number: 1, observed: Observed::of(&charter.body.name), charter }
     }
 }
 
@@ -53,7 +52,6 @@ impl Env {
         let other = self.other_study.as_mut().expect("there are two studies");
         other.number = 1 - other.number;
         swap(&mut self.cast.charter, &mut other.charter);
-        swap(&mut self.cast.approval, &mut other.approval);
         swap(&mut self.history.study, &mut other.observed);
         self.log.in_view = self.history.study.name.clone();
     }

@@ -74,6 +74,14 @@ pub enum Bug {
     StaleSecrets,
     /// A site does not send its upload again after its batch was lost.
     NoResend,
+    /// A site signs a noised upload without paying for it.
+    UploadNotCharged,
+    /// A budget counts only each study's last charge, as if the earlier ones had been refunded.
+    ChargesRefunded,
+    /// A site does not hold its uploads to its hospital's own limit.
+    HospitalsLimitIgnored,
+    /// A site adds only half as much noise as the charter says.
+    HalfTheNoise,
 
     // No message has room for these extra shares, so the deterministic simulation leaks them on the site's behalf.
     /// Holders also release the share that they should keep back.

@@ -4,6 +4,7 @@ use std::{fmt, mem, thread};
 
 use opendp::traits::samplers::sample_discrete_gaussian;
 use rand::CryptoRng;
+use wardround_planted::{Bug, is_planted};
 use zeroize::Zeroizing;
 
 use crate::Privacy;
@@ -37,7 +38,8 @@ impl Noise {
         let values = terms.values as usize;
         let mut words = Zeroizing::new(vec![0; values + SPARE_WORDS]);
         words.truncate(values);
-        let fill = |part: &mut [u32]| part.fill_with(|| sample(terms.noise_steps));
+        let deviation = if is_planted(Bug::HalfTheNoise) { terms.noise_steps / 2 } else { terms.noise_steps };
+        let fill = |part: &mut [u32]| part.fill_with(|| sample(deviation));
         let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
         thread::scope(|scope| {
             let mut parts = words.chunks_mut(values.div_ceil(threads).max(LEAST_PART));

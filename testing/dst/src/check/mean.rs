@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use wardround_identity::Digest;
 use wardround_model::Model;
 use wardround_protocol::Event;
+use wardround_protocol::privacy::Privacy;
 use wardround_secagg::encoding::Encoding;
 
 use super::{Finding, ensure};
@@ -26,9 +27,18 @@ pub fn check(env: &Env) -> Finding {
                 let counted = sites.iter().map(|site| transcript.updates.get(uploads.get(&(round, site))?));
                 let counted: Vec<_> =
                     counted.collect::<Option<_>>().ok_or("an upload is counted that no site made")?;
+                let (new, old) = (weights(hash, env)?, weights(parent, env)?);
+                if let Some(terms) = &env.cast.charter.body.privacy {
+                    let step = Vec::from_iter(new.iter().zip(old).map(|(new, old)| new - old));
+                    let mean =
+                        step.iter().zip(&last_step).map(|(step, last)| step - env.plan.momentum * last);
+                    check_noised_mean(mean.collect(), &counted, terms)
+                        .map_err(|it| format!("version {version} {it}"))?;
+                    last_step = step;
+                    continue;
+                }
                 let (mean, size) =
                     weighted_mean(&counted, clipping(transcript, *clipped_sites, env).as_ref(), env);
-                let (new, old) = (weights(hash, env)?, weights(parent, env)?);
                 for (index, last) in last_step.iter_mut().enumerate() {
                     let (step, expected) = (new[index] - old[index], mean[index] + env.plan.momentum * *last);
                     let rounding = 2.0 * f64::from(f32::EPSILON) * (new[index].abs() + old[index].abs());
@@ -40,6 +50,25 @@ pub fn check(env: &Env) -> Finding {
             _ => {}
         }
     }
+    Ok(())
+}
+
+/// What is left of the mean without the clipped updates must be as large as the noise of all counted sites, and no larger.
+fn check_noised_mean(mut mean: Vec<f64>, updates: &[&Update], terms: &Privacy) -> Finding {
+    let (sites, len) = (updates.len() as f64, mean.len() as f64);
+    for update in updates {
+        let values = || update.values.iter().map(|&value| f64::from(value));
+        let clip = (terms.clip / values().map(|value| value * value).sum::<f64>().sqrt()).min(1.0);
+        mean.iter_mut().zip(values()).for_each(|(left, value)| *left -= clip * value / sites);
+    }
+    let step = terms.clip / f64::from(terms.clips_per_site) / f64::from(terms.clip_steps);
+    let variance = (f64::from(terms.noise_steps) * step).powi(2) / sites;
+    let squares = mean.iter().map(|left| left * left).sum::<f64>() / variance;
+    // This is a chi-squared variable, which leaves the range with a chance below 1e-12 (Laurent and Massart, lemma 1).
+    // The least of 0.1 holds as surely for the smallest model.
+    let spread = 2.0 * (30.0 * len).sqrt();
+    let is_noise = ((len - spread).max(0.1)..=len + spread + 60.0).contains(&squares);
+    ensure!(is_noise, "is off the mean by {:.3} times the variance of its sites' noise", squares / len);
     Ok(())
 }
 

@@ -6,6 +6,7 @@
 mod audit;
 mod batches;
 mod boots;
+pub(crate) mod budget;
 mod chain;
 mod closing;
 mod counting;
@@ -34,7 +35,8 @@ use crate::env::Env;
 pub enum Promise {
     /// Every node has the same state, audit lines and outcome after each entry, byte for byte.
     Agreement,
-    /// A version is its parent plus the weighted mean of exactly the logged sites' updates.
+    /// A version is its parent plus the weighted mean of exactly the logged sites' updates. In a study with noise, it also
+    /// has each of those sites' noise.
     Mean,
     /// Each accepted upload is counted once or given up in the log, and sites are told only what the log says.
     Counting,
@@ -64,6 +66,8 @@ pub enum Promise {
     Privacy,
     /// A site masks one update, confirms one set, and never gives a dealer's mask key together with a seed.
     WriteAheadRecord,
+    /// A site pays for each noised upload before it signs it, and keeps to the charter's and its hospital's limits.
+    Budget,
     /// No combination of the sums opened on one model isolates one or two sites.
     RetryRule,
     /// Honest parties are never taken for liars.

@@ -10,11 +10,14 @@ use std::io;
 use wardround_disk::Disk;
 use wardround_identity::Name;
 use wardround_protocol::Upload;
+use wardround_site::budget::BudgetError;
 use wardround_site::{Agent, Stopped};
 
 pub use self::liar::Lie;
 use self::tap::Tap;
 use self::trainer::RandomTrainer;
+use crate::Promise;
+use crate::check::budget::{self, Spending};
 use crate::env::{self, Env, Ms, Party};
 use crate::platform::disk::MemoryDisk;
 use crate::studies::{StudyNumber, about};
@@ -24,6 +27,7 @@ pub struct Site {
     pub disk: MemoryDisk,
     /// How many of its agents have yet to see their study end.
     pub agents_at_work: usize,
+    pub spending: Spending,
     /// The update that it last trained in each round of each study.
     trained: BTreeMap<(StudyNumber, u64), Vec<f32>>,
     /// The upload that its agent last offered, if the site is to spoil it.
@@ -46,13 +50,14 @@ fn start_agent(site: usize, study: StudyNumber) {
     // If the disk has failed, the machine is about to crash.
     let Ok(state) = env::with(|env| env.sites[site].state(study)) else { return };
     let agent = about(study, |env| {
-        Agent::new(env.cast.site_kit(site), env.cast.approval.clone(), state, RandomTrainer { site, study })
+        Agent::new(env.cast.site_kit(site), env.cast.approval(site), state, RandomTrainer { site, study })
     });
     tokio::spawn(async move {
         let ending = agent.map_links(|node| Tap { site, study, node }).run().await;
         env::with(|env| match ending {
             Ok(()) => env.sites[site].agents_at_work -= 1,
             Err(Stopped::ShutOut(_)) => env.ailments_mut(Party::Site(site)).down = env.now + RESTART_AFTER,
+            Err(Stopped::Budget(BudgetError::LimitReached { .. })) => env.raise_limit(site),
             Err(Stopped::Disk(_)) if env.sites[site].disk.has_failed() => {}
             Err(stopped) => env.history.accusations.push((site, stopped.to_string())),
         });
@@ -71,6 +76,21 @@ impl Env {
         let hospital = self.cast.number_of(name).map(|number| &self.cast.hospitals[number]);
         hospital.is_some_and(|it| self.true_time() <= it.membership.body.not_after)
             && !self.history.is_revoked(name)
+    }
+
+    /// An agent has stopped at its hospital's limit. The hospital allows two more uploads, and starts it again.
+    fn raise_limit(&mut self, site: usize) {
+        let party = Party::Site(site);
+        // The agents of two studies may stop at the same moment.
+        if self.ailments_of(party).down > self.now {
+            return;
+        }
+        if let Err(detail) = budget::judge_stop(self, site) {
+            self.violate(Promise::Budget, detail);
+        }
+        self.sites[site].spending.raised_by += 2;
+        self.cast.set_limit(site, self.sites[site].spending.raised_by);
+        self.ailments_mut(party).down = self.now + RESTART_AFTER;
     }
 
     /// The agent has logged that it caught the coordinator at a lie. A wrong clock can make it think so, and

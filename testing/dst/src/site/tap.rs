@@ -14,6 +14,8 @@ use wardround_secagg::{Secret, Share};
 use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
 
 use super::liar::{self, Lie};
+use crate::Promise;
+use crate::check::budget;
 use crate::env::{self, Env};
 use crate::history::Update;
 use crate::studies::{StudyNumber, about};
@@ -93,10 +95,7 @@ impl Tap {
     async fn pass_offer_on(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
         let upload = &signed.body;
         about(self.study, |env| {
-            let (samples, values) = (
-                env.cast.hospitals[self.site].samples,
-                env.sites[self.site].trained[&(self.study, upload.round)].clone(),
-            );
+            let (samples, values) = (env.cast.hospitals[self.site].samples, self.values(upload.round, env));
             let updates = &mut env.history.round(upload.round).updates;
             updates.entry(upload.hash).or_insert(Update { upload: upload.clone(), samples, values });
         });
@@ -142,6 +141,22 @@ impl Tap {
             }
         }
         Err(Error::Refused { reason: Refusal::Late, seq: None })
+    }
+
+    /// The update under this round's upload. In a study with noise it may be zeros, and must have been paid for.
+    fn values(&self, round: u64, env: &mut Env) -> Vec<f32> {
+        let trained = env.sites[self.site].trained.get(&(self.study, round)).cloned();
+        if env.plan.noise.is_none() {
+            return trained.expect("a site uploads what it has trained");
+        }
+        let holds_update = budget::judge_upload(env, self.site, self.study, round).unwrap_or_else(|detail| {
+            env.violate(Promise::Budget, detail);
+            true
+        });
+        if holds_update && trained.is_none() {
+            env.coverage.reach("noise: a late or failed trainer was paid for as zeros");
+        }
+        trained.filter(|_| holds_update).unwrap_or_else(|| vec![0.0; env.plan.parameters])
     }
 
     /// Notes a refusal that came from a wrong clock.

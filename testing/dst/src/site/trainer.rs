@@ -21,7 +21,12 @@ impl Trainer for RandomTrainer {
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
         let takes = env::with(|env| {
-            let longest = if env.chance(0.2) { 8 * TRAINING_MS } else { 2 * TRAINING_MS };
+            // With noise, a trainer that is late or fails counts as zeros, so most must be quicker than the time box.
+            let usual = if task.privacy.is_some() { TRAINING_MS / 4 } else { 2 * TRAINING_MS };
+            let longest = if env.chance(0.2) { 8 * TRAINING_MS } else { usual };
+            if task.privacy.is_some() {
+                env.sites[self.site].trained.remove(&(self.study, task.round));
+            }
             // A liar is quick, so that no round closes without it.
             if env.lie_of(self.site).is_some() { 1 } else { env.draw(1..longest) }
         });

@@ -2,6 +2,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod noise;
 mod planted;
 mod scripted;
 

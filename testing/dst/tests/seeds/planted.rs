@@ -179,10 +179,13 @@ fn assert_caught(bug: Bug, promise: Promise) {
     assert_caught_among(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], bug, promise);
 }
 
-/// Stops soon after the first seed that shows it, which is usually among the first few.
 fn assert_caught_among(last_digits: &[u64], bug: Bug, promise: Promise) {
+    assert_caught_by((0..1_000).filter(|seed| last_digits.contains(&(seed % 10))).collect(), bug, promise);
+}
+
+/// Stops soon after the first seed that shows it, which is usually among the first few.
+pub fn assert_caught_by(seeds: Vec<u64>, bug: Bug, promise: Promise) {
     let (runner, threads) = (runner(Some(bug)), threads());
-    let seeds: Vec<_> = (0..1_000).filter(|seed| last_digits.contains(&(seed % 10))).collect();
     let mut failures =
         seeds.chunks(threads).flat_map(|some| runner.sweep(some.iter().copied(), threads).failures);
     let found = failures.find_map(|(seed, violations)| {

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use tracing::info;
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Digest};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::privacy::Privacy;
 
 use super::stopped::Stopped;
@@ -35,6 +36,9 @@ impl Spending {
 
     /// Returns once the charge would outlast a power cut.
     pub fn charge(&self, charge: &Charge) -> Result<Result<(), MasksUsedBefore>, Stopped> {
+        if is_planted(Bug::UploadNotCharged) {
+            return Ok(Ok(()));
+        }
         let (budget, _) = self.open()?;
         let Ok(paid) = budget.charge(charge)? else { return Ok(Err(MasksUsedBefore)) };
         self.state.write_atomically(&self.count_file(), format!("{paid}\n").as_bytes())?;

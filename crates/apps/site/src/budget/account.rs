@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use wardround_identity::{Digest, Name};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::privacy::{Privacy, Rho};
 
 use super::BudgetError;
@@ -59,6 +60,9 @@ impl Account {
                 }
                 Entry::Upload { charter, holds_update, .. } => {
                     let study = studies.iter_mut().find(|known| known.charter == charter)?;
+                    if is_planted(Bug::ChargesRefunded) {
+                        study.uploads = 0;
+                    }
                     *if holds_update { &mut study.uploads } else { &mut study.noise_only_uploads } += 1;
                 }
             }
@@ -89,7 +93,7 @@ impl Account {
             Ok(Allowance::NoiseAlone)
         } else if terms.cost(self.limit.unit).is_none() {
             Err(BudgetError::WrongUnit(data_set))
-        } else if self.uploads_affordable(terms) == 0 {
+        } else if self.uploads_affordable(terms) == 0 && !is_planted(Bug::HospitalsLimitIgnored) {
             Err(BudgetError::LimitReached { data_set, epsilon: self.limit.epsilon })
         } else {
             Ok(Allowance::Update)
