@@ -547,7 +547,7 @@ These changes have not had an independent check.
 
 | Test | Change, and why |
 |---|---|
-| `one_invitation_from_a_stolen_node_…` | The thief now takes an invitation to a version that is at least as new as any node's. It took whichever node 1 had. If that node lagged, the site rightly stopped over a version that went back, before it joined the false round, and the test waited three minutes for that. All assertions stay, and a site that stops early now fails the test at once. |
+| `one_invitation_from_a_stolen_node_…` | The thief now takes an invitation to a version that is at least as new as any node's. It took whichever node 1 had. If that node lagged, the site rightly stopped over a version that went back, before it joined the false round, and the test waited three minutes for that. Giving the thief an invitation two versions old reproduces this; the one failure that was seen left no message, so we cannot be sure that it was the same. All assertions stay, and a site that stops early now fails the test at once. |
 | The tests of a hung and of a stuck trainer in `test_cluster.py` | They see that the trainer has ended by a lock that it held. Its process id is now that of its own namespace. |
 | The prying trainer | It is told its agent's process id, since in a namespace it has no parent to ask about. |
 | The test of core dumps | It runs only under Landlock. In a namespace the trainer cannot name its agent, so the agent does not end. |

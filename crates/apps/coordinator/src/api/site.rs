@@ -175,7 +175,7 @@ async fn unless_behind(log: &Log, poll: Poll, site_events: SiteEvents) -> Reply<
 }
 
 /// Resolves once this node is out of touch, and hears too few replicas to hope for an election. That is sooner than
-/// [`Log::cut_off`], which suits a poll but not an upload: its site would start over elsewhere.
+/// [`LogView::cut_off`](crate::log::LogView::cut_off), which suits a poll but not an upload: its site would start over elsewhere.
 async fn isolated(log: &Log, gossip: &Gossip) {
     let hears_a_majority = || {
         let replicas = gossip.peers.known_cluster_config().borrow().replicas.clone();
