@@ -79,7 +79,7 @@ impl<'a> SchedulerContext<'a> {
     /// The number of online sites up to which suspended ones are taken back: none, until the study has stood still.
     ///
     /// A bare quorum never gets through a round in which sites drop out. So a second abort for want of sites calls for
-    /// half of the usual margin, and a third for all of it.
+    /// the usual margin.
     fn sites_needed(&self) -> usize {
         let (settings, attempts) = (&self.study.settings, &self.study.attempts);
         let lacked_sites = matches!(
@@ -87,8 +87,7 @@ impl<'a> SchedulerContext<'a> {
             Some(TooFewKeys | TooFewDeals | TooFewUploads | WindowRule | RetryRule)
         );
         match attempts.aborts {
-            2 if lacked_sites => self.half_margin(),
-            3.. if lacked_sites => settings.invite as usize,
+            2.. if lacked_sites => settings.invite as usize,
             _ if self.has_stood_still() => settings.quorum as usize,
             _ => 0,
         }
@@ -126,15 +125,11 @@ impl<'a> SchedulerContext<'a> {
     /// Sorts the sites so that those to invite come first.
     fn rank(&self, sites: &mut [Candidate<'a>], seed: u64) {
         sites.sort_by_cached_key(|site| {
-            let misses = self.study.attempts.misses.get(site.name).copied().unwrap_or(0);
             (
                 // Offline sites fill the places that are left. Nobody waits for them, and one may be back in time.
                 !site.online,
-                // A retry does without the sites that keep letting it down. Once may be chance.
-                misses.max(1),
-                // It favours the sites that no opened sum holds, so that its own differs from those by many.
-                self.rule.protects(site.name),
-                misses,
+                // A retry does without the sites that have let it down.
+                self.study.attempts.misses.get(site.name).copied().unwrap_or(0),
                 // Otherwise it goes by turns, so that a slow site is asked as often as a fast one.
                 self.turn(site.name, seed),
             )
@@ -181,14 +176,11 @@ impl<'a> SchedulerContext<'a> {
         (last_invited, Digest::of_value("wardround invitation v1", &(seed, self.study.last_round, name)))
     }
 
-    /// How many of the online sites may be benched.
+    /// How many of the online sites may be benched. The quorum stays, and half of the sites that are usually invited
+    /// beyond it.
     fn spare(&self, sites: &[Candidate]) -> usize {
-        online(sites).len().saturating_sub(self.half_margin())
-    }
-
-    /// The quorum, and half of the sites that are usually invited beyond it.
-    fn half_margin(&self) -> usize {
-        (self.study.settings.quorum + self.study.settings.invite).div_ceil(2) as usize
+        let kept = (self.study.settings.quorum + self.study.settings.invite).div_ceil(2) as usize;
+        online(sites).len().saturating_sub(kept)
     }
 }
 

@@ -51,14 +51,14 @@ fn no_number_of_failed_retries_stops_the_study() {
 }
 
 #[test]
-fn a_retry_invites_spare_sites_and_favours_those_that_no_opened_sum_holds() {
+fn a_retry_invites_spare_sites_and_the_one_that_sat_out() {
     let mut rig = Rig::at(Stage::Unmask);
     rig.order(Decision::Abort(AbortReason::TooFewShares));
     let (_, Decision::Invite(sites)) = Leader::new(0..INVITED + 1).next(&rig) else {
         panic!("no invitation")
     };
     assert_eq!(sites.len(), INVITED);
-    assert!((QUORUM..=INVITED).all(|site| sites.contains(&name(site))), "{sites:?}");
+    assert!(sites.contains(&name(INVITED)), "{sites:?}");
 }
 
 /// Sites 0 to 3 owe a spot check their proofs. The other four are a quorum, but differ from the opened set in two sites.

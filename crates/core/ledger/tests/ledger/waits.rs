@@ -264,7 +264,7 @@ fn sites_that_owe_a_spot_check_are_taken_back_when_a_bare_quorum_keeps_failing()
         sites.len()
     });
     assert_eq!(rig.ledger.suspended().len(), QUORUM);
-    assert_eq!(invited[1..], [(QUORUM + INVITED).div_ceil(2), INVITED]);
+    assert_eq!(invited[1..], [INVITED; 2]);
 }
 
 #[test]
