@@ -40,6 +40,7 @@ So storing and copying batches, waiting out an election, taking over a peer's sh
 
 Four fixed ticks stay. The leader asks for a decision every 50 ms, because the deadlines are inside the conductor. The replica looks at its election timer every 20 ms.
 The model store is compared with the log every second, and the log's size is checked four times a second. To turn the first two into deadlines, each would have to report its next one.
+The leader's tick and the model store's [have since gone](#the-second-pass-eleven-timers-and-a-leader-that-sleeps).
 
 ## Each heuristic, removed in turn
 
@@ -58,4 +59,67 @@ These were debug builds on 32 cores with a load of 150 to 190. Counts and virtua
 
 Without both rules for a start, one run of `cold_restarts.toml` had four aborts. They were two mends of the same bug, and the later one is enough.
 The leader's rest is meant for thousands of sites, so `fanout.toml` on a quiet machine should decide it.
-The last two matter only with 80 MB uploads and a full disk or link. They need `flat_out.toml` on separate machines.
+The last two matter only with 80 MB uploads and a full disk or link. They need `flat_out.toml` on separate machines. All three [have since been judged](heuristics.md#the-second-experiment).
+
+## The second pass: eleven timers, and a leader that sleeps
+
+A later review found that the first pass had derived the timers, but had hardly made them fewer. Any file could write `round_trips(20)`, and many did.
+
+### The leader
+
+| Option | Why not, or why |
+|---|---|
+| Each rule also returns its deadline | Every wait would be stated twice, and the two could drift apart |
+| Wake at every peer's report, five times a second | That is the tick again, and it grows with the number of nodes |
+| **Each rule compares its time through an alarm, which notes the nearest limit that has not been reached** | A rule reads as before, and cannot forget its deadline |
+
+Only the last was built. The rig of the ledger's tests still looks every 100 ms, and fails if a decision comes before the time that the scheduler gave. So every test of a wait also tests its alarm.
+Beside the alarm, the leader wakes when the ledger changes, when a site comes online or gets further, when a site's time online runs out, and when the peers' batches change.
+
+**It still looks once a second**, in place of twenty times. Nothing announces that the wall clock has jumped past a signed deadline, and a process can tell that it was frozen only by expecting to wake.
+A gap of over two seconds between looks now counts as no time at all, where it used to count as half a second.
+
+### The timers
+
+[`Timing`](../crates/core/protocol/src/timing.rs) has eleven timers, and its way to make another multiple is private. Five waits that must keep a distance from another party's timer are now written as that relation,
+such as `suspicion - new_connection`. The agent's own table of ten timers is gone.
+
+| Timer | Round trips | What it replaced |
+|---|--:|---|
+| `retry_pause` | 1 | Also the pause after a failed proposal, and a trial's looks |
+| `report_interval` | 2 | Also the sign of a full link, the wait before a second peer is asked, and two intervals of looks |
+| `new_connection` | 3 | The least grace after the box, and the least gaps between two renewals and two requests for the list of nodes |
+| `prompt_answer` | 5 | Five multiples, and the refresh of the dashboard and of `status --watch` |
+| `suspicion` | 10 | Also a site's allowance, a stalled upload, the first pause after a refusal, and three checks that ran once a second |
+| `election` | 15 | Also the dashboard's wait for a node's health |
+| `delayed_answer` | 20 | The handover, reconnection, four other multiples, and three timeouts of the dashboard and of `status` |
+| `failover` | 30 | A site's move, a lost batch, and the patience with a sick node |
+| `silence` | 50 | Also two timeouts of commands and the dashboard |
+| `outage` | 100 | Five multiples, the longest backoff, and the dashboard's two times for trouble to last |
+| `give_up` | 300 | A dead connection, a command's timeout, and a sick node's relapse |
+
+At the default, nearly all lengths are as before. The dashboard now raises an alarm after 10 s and not 8 s. The merging also mended a fault: the dashboard and `status` gave a node 1.5 or 2 s on any network,
+which is less than one new connection takes at 800 ms.
+
+The price is that two waits with one timer can no longer be tuned apart. We kept a constant where its length has nothing to do with the network, as for certificates, trainers, the throttle and the limits against floods.
+
+| `scripts/count.py` | Before (`a00fa4a9`) | After |
+|---|--:|--:|
+| Named time constants | 74 | 47 |
+| Other literal durations | 23 | 22 |
+| Multiples of the round trip | 52 | 22 |
+| Sleeps in the coordinator | 37 | 33 |
+
+The script now also counts the replicated log's multiples, which are half of the 22, and no longer takes one module of tests for product code. Without those corrections the first three rows were 74, 25 and 37, and are 47, 24 and 11.
+
+### The sleeps that remain
+
+A pending `cluster move` now waits until the node's reports stop, and a change of nodes until the reports say that the newcomer is ready. A stopping node, the time given to a revoked replica, an aggregator's wish for a vote,
+the log of audit lines, the check of the model store and a full pool of connections also wait for the change that concerns them. The count fell little, because most of these still pause after a try that failed.
+
+About half of the coordinator's sleeps are such pauses. The others pace a measurement, such as reports and echoes, or a rest. Two loops still poll:
+
+- A change of nodes asks again for its peers' lists of files, since reports do not carry those. The first look usually settles it.
+- A node that rests between batches looks five times a second whether sites are still training. Each look goes through all sites, so waking at each site's progress would cost more.
+
+The replicated log also keeps its two ticks, for the election timer and for the log's size.
