@@ -63,7 +63,7 @@ impl SchedulerContext<'_> {
     }
 
     /// Whether to go on waiting for online sites that have not answered their invitation. If they are more than the
-    /// round has to spare, a node has probably frozen with their polls, and they get the time to reach another.
+    /// round has to spare, they get the time to reach another node, because one more dropout could then cost the round.
     fn awaits_unheard(&self, round: &Round, answers: &Answers, until: Duration) -> bool {
         let many_may_be_moving = answers.unheard > answers.done - round.quorum()
             && !self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover);
