@@ -83,7 +83,7 @@ impl Dashboard {
         }
     }
 
-    /// Until there has been a look at the chosen study, this is about the study that the nodes show by default.
+    /// The latest look at the chosen study. Until there has been one, it is that at the study which the nodes show by default.
     async fn latest_of(&self, study: Option<Name>) -> Latest {
         let latest = self.latest.lock().clone();
         let (Some(study), Some(look)) = (study, &latest.look) else { return latest };

@@ -42,7 +42,7 @@ pub enum Bug {
     EarlyReceipt,
     /// A node adds an upload to its batch twice.
     AddedTwice,
-    /// The ledger forgets whom it has accepted, and a node folds its first batch's uploads in again.
+    /// The ledger forgets whom it has accepted, and a node adds its first batch's uploads again.
     DuplicateCounted,
     /// A batch is accepted while only the node that made it has it.
     BatchWithoutCopies,

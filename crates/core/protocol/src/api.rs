@@ -122,7 +122,7 @@ pub struct ModelQuery {
     pub offset: u64,
 }
 
-/// Without a number: the newest version that the node knows.
+/// Asks for the version with this number, or without one for the newest that the node knows.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct VersionQuery {
     pub number: Option<u64>,

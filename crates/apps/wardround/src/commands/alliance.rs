@@ -265,7 +265,7 @@ fn admit(
 }
 
 impl Grant {
-    /// With the addresses that this kit is to have.
+    /// Loads the root, with the addresses that the new kit is to have.
     fn root(&self) -> Result<Root> {
         let mut root = Root::load(&self.root)?;
         if let Some(url) = &self.via {

@@ -108,7 +108,7 @@ impl Calibration {
         self.unpacked_versions
     }
 
-    /// For the calibration that [`Review::Open`](super::Review::Open) gives.
+    /// The bounds at which sites clip. Call it on the calibration that [`Review::Open`](super::Review::Open) gives.
     pub fn clipping(&self) -> Clipping {
         let fixed = self.is_fixed.then(|| self.packings.iter().map(|packing| packing.bound).collect());
         Clipping { bound: self.bound, median: self.median, fixed, trust: self.trust }

@@ -161,8 +161,8 @@ impl<'a> Count<'a> {
         self.whole.largest_without(self.tolerated)
     }
 
-    /// Without an inquest the trusted size never rises. It stays a little above the reports, so that a size which merely
-    /// swings opens none later.
+    /// The trusted size for the next round, which never rises without an inquest. It stays a little above the reports,
+    /// so that a size which merely swings opens no inquest later.
     fn next_trust(&self) -> Option<Trust> {
         let reported = self.reported();
         match self.encoding.calibration.trust {

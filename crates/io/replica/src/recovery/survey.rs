@@ -93,7 +93,7 @@ mod tests {
         }
     }
 
-    /// By node 1, which has heard from nodes 2 and up.
+    /// Node 1's survey, once it has heard from nodes 2 and up.
     fn survey(voters: u64, caught_up: u64, doubtful: u64) -> Survey {
         let mut survey = Survey::new(1, answer(5, 1..=voters, false));
         for place in 0..caught_up + doubtful {

@@ -158,7 +158,7 @@ fn address(id: u64, url: &str, voter: bool) -> NodeAddress {
     NodeAddress { id, url: url.trim_end_matches('/').into(), voter }
 }
 
-/// With a new client each time, since each learns the addresses for the next.
+/// The cluster's status. Each look makes a new client, which asks for the nodes' addresses at once.
 async fn look(session: &Session) -> Result<ClusterStatus> {
     Ok(session.client()?.cluster().await?)
 }

@@ -62,7 +62,7 @@ const CAUSES: [(&str, &str, &str); 11] = [
     ),
 ];
 
-/// Also returns the cluster's status, if it gave one.
+/// Checks the way to each node. It returns the findings, and the cluster's status if a node gave one.
 pub async fn check(kit: &Kit, timeout: Duration) -> (Vec<Finding>, Option<Status>) {
     let http = &wardround_net::client(kit, None);
     let visits = kit.nodes.iter().map(async |node| {

@@ -90,7 +90,7 @@ impl Look {
     }
 }
 
-/// From the node that has just answered. The study's status is worth showing without them.
+/// The nodes' status, from the node that has just answered. The study's status is worth showing without it.
 async fn cluster_status(client: &Client, status: &Status) -> Option<ClusterStatus> {
     let node = client.prefer(status.node)?;
     tokio::time::timeout(client.timing().delayed_answer(), node.cluster()).await.ok()?.ok()
