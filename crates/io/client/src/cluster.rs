@@ -186,7 +186,7 @@ impl Client {
         loop {
             let trouble = match route.attempt_without_poll(|node| within(limit, node, attempt(node))).await {
                 Ok(answer) => {
-                    self.follow_the_cluster(nodes).await;
+                    self.follow_the_cluster_if_due(nodes).await;
                     return Ok(answer);
                 }
                 Err(Error::Unavailable(trouble)) => trouble,
@@ -194,21 +194,25 @@ impl Client {
             };
             self.try_another_behind_a_balancer();
             failures += 1;
-            // Every node gets one try, however short the timeout.
+            // The timeout is checked only between passes, so every node gets a try however short it is.
             if failures < nodes.links().len() {
                 continue;
             }
+            failures = 0;
             if Instant::now() >= deadline {
                 return Err(Error::Unavailable(format!(
                     "the coordinator is unavailable ({trouble}); check that a majority of its replicas is running"
                 )));
             }
-            _ = timeout_at(deadline, self.follow_the_cluster(nodes)).await;
+            // The nodes may all have been removed. Such a node's list is as old as its removal, so the next node that
+            // serves is asked again.
+            _ = timeout_at(deadline, nodes.follow_the_cluster()).await;
+            *self.next_look_at_the_cluster.lock() = Instant::now();
         }
     }
 
     /// Asks who the nodes are, unless this client has done so a short while ago.
-    async fn follow_the_cluster(&self, nodes: &Nodes<Node>) {
+    async fn follow_the_cluster_if_due(&self, nodes: &Nodes<Node>) {
         let now = Instant::now();
         {
             let mut due = self.next_look_at_the_cluster.lock();

@@ -228,6 +228,9 @@ async fn a_client_that_is_kept_open_outlasts_the_replacement_of_every_node() {
     for old in 1..=3 {
         replace(&mut cluster, old, old + 3).await;
     }
+    for founder in client.nodes() {
+        eventually("the founder has heard of its removal", async || founder.status().await.err()).await;
+    }
     assert!(client.status().await.unwrap().node > 3);
     for old in 1..=3 {
         cluster.kill(old).await;
