@@ -578,3 +578,8 @@ The run does not wait for the liar's agent to end, and ignores that agent's comp
 `one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study` failed once on a machine at a load of 70, because `enrol accept-restore` found the state folder locked.
 The test runs the agent inside its own process, where the agent's other tasks and its disk writes can outlast `Agent::run`. A real agent's lock ends with its process.
 The test now waits until the folder is free before it gives that command. It asserts what it did before.
+## The log's append-only file
+
+| Test | Change, and why |
+|---|---|
+| `damage_under_a_running_store_is_repaired_from_memory` | It no longer expects a file that is set aside. The store now never reads its file while it runs, so it does not notice the damage, and the next purge replaces the file. The test still requires that the store reopens with all its contents. |

@@ -117,8 +117,7 @@ impl RaftSnapshotBuilder<Types> for Taken {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let snapshot =
             self.snapshot.clone().ok_or_else(|| io::Error::other("the machine gave no snapshot"))?;
-        self.store.keep_snapshot(snapshot.clone());
-        self.store.flush().await?;
+        self.store.keep_own_snapshot(snapshot.clone());
         Ok(snapshot)
     }
 }

@@ -1,6 +1,6 @@
 //! A replicated state machine that stays right when a minority of its disks are old, empty or damaged.
 //!
-//! Consensus is `openraft`'s and storage is `redb`'s. The owner supplies a [`Machine`] and a [`Network`], and
+//! Consensus is `openraft`'s. The owner supplies a [`Machine`] and a [`Network`], and
 //! gets a [`Replica`]. What this crate adds is `recovery`: the care that Raft leaves out, since Raft assumes that a
 //! disk never forgets.
 //!

@@ -76,7 +76,7 @@ async fn damaged_model_and_audit_bytes_are_mended_and_never_served() {
 async fn a_damaged_log_is_replaced_and_its_key_shares_are_not_kept() {
     let mut study = Study::at_version(2).await;
     study.cluster.kill(B).await;
-    let (log, set_aside) = (study.disk(B).join("log/log.redb"), study.disk(B).join("log/log.redb.damaged"));
+    let (log, set_aside) = (study.disk(B).join("log/log.wal"), study.disk(B).join("log/log.wal.damaged"));
     fs::write(&log, fs::read(&log).unwrap().iter().map(|byte| byte ^ 1).collect::<Vec<_>>()).unwrap();
     study.cluster.kill(A).await;
     study.cluster.start_node(B);

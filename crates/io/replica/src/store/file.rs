@@ -1,61 +1,57 @@
-//! The store's file: a `redb` database whose every record carries a checksum.
+//! The store's file: a write-ahead log, to which each write adds one checksummed record of what has changed.
+//!
+//! The first page holds the *mark*, which says how much of the file is known to be durable. The records follow, each
+//! from the start of a page, so that writing one never touches another. A bad record before the mark is damage. One at or
+//! after the mark is a write that a crash cut short, on which nothing was promised.
+//!
+//! A purge moves to a new file, so the file stays small and keeps no bytes of purged entries, which may hold secrets.
 
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 
-use openraft::LogIdOptionExt;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use wardround_disk::{Disk, File};
+use wardround_planted::{Bug, is_planted};
 
-use super::backend::Backend;
 use super::image::{Changes, Head, Image};
 use crate::Error;
 use crate::codec::{decode, encode};
-use crate::types::{Entry, Snapshot};
+use crate::types::{Entry, Snapshot, SnapshotMeta};
 
-pub(super) const CURRENT: &str = "log.redb";
-pub(super) const DAMAGED: &str = "log.redb.damaged";
-const FRESH: &str = "log.redb.fresh";
+pub(super) const CURRENT: &str = "log.wal";
+pub(super) const DAMAGED: &str = "log.wal.damaged";
+const FRESH: &str = "log.wal.fresh";
+/// The file in which earlier releases kept the log. Starting empty beside it would lose what it holds.
+const EARLIER: &str = "log.redb";
 
 const FORMAT: u8 = 1;
-const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
-const HEAD: TableDefinition<(), &[u8]> = TableDefinition::new("head");
-const SNAPSHOT: TableDefinition<(), &[u8]> = TableDefinition::new("snapshot");
-/// Reads are served from the image, so the cache need only hold the tree's branches.
-const CACHE_BYTES: usize = 8 << 20;
+const PAGE_BYTES: usize = 4096;
+/// A sync is about twice as quick if the file did not grow, since the file system then has nothing of its own to write.
+/// So a small record that makes the file grow is followed by this many zeros, which the next ones overwrite.
+const SPARE_BYTES: usize = 64 * PAGE_BYTES;
 
 pub(super) struct LogFile {
-    /// `None` only while it is being replaced.
-    database: Option<Database>,
     disk: Disk,
+    file: File,
+    /// Where the next record goes. All before it is durable.
+    end: u64,
+    /// The file's length, with the zeros after the last record.
+    len: u64,
 }
 
-pub(super) enum Fault {
-    /// The file's bytes are wrong. Memory or peers can replace them.
-    Damage(String),
-    /// A failure such as a full disk, with which only an operator can help.
-    Fatal(String),
+/// One write's [`Changes`], as they are stored.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    head: Head,
+    from: Option<u64>,
+    entries: Vec<Entry>,
+    snapshot: Option<(SnapshotMeta, bytes::Bytes)>,
 }
 
 impl LogFile {
-    pub fn open(disk: Disk) -> Result<(Self, Image), Fault> {
-        let mut this = Self { database: None, disk };
-        match this.disk.open_file(CURRENT) {
-            Err(error) if error.kind() == ErrorKind::NotFound => this.rewrite(&Changes::default())?,
-            file => match guarded(|| this.load(file?)) {
-                Ok(image) => return Ok((this, image)),
-                Err(Fault::Damage(reason)) => {
-                    tracing::error!(reason, "the log's file is damaged; setting it aside, to start empty");
-                    this.replace(&Changes::default())?;
-                }
-                Err(fatal) => return Err(fatal),
-            },
-        }
-        Ok((this, Image::default()))
+    /// A damaged file is set aside, and an empty one takes its place.
+    pub fn open(disk: Disk) -> Result<(Self, Image), Error> {
+        Self::load_or_create(disk).map_err(storage_error)
     }
 
     /// The last damaged file, if it is still there.
@@ -63,160 +59,142 @@ impl LogFile {
         self.disk.open_file(DAMAGED).is_ok().then(|| self.disk.path().join(DAMAGED))
     }
 
-    /// A damaged file may hold the same secrets as the entries that replaced it, so it goes when those are purged.
-    pub fn forget_damaged(&self) -> Result<(), Fault> {
+    /// Returns once the changes are durable.
+    pub fn append(&mut self, changes: &Changes) -> Result<(), Error> {
+        self.write_mark().and_then(|()| self.write_record(changes)).map_err(storage_error)
+    }
+
+    /// Moves to a new file that holds `contents` alone. A damaged file may hold the same secrets as the entries that
+    /// are left behind, so it goes too.
+    pub fn rewrite(&mut self, contents: &Changes) -> Result<(), Error> {
+        *self = Self::create(self.disk.clone(), contents).map_err(storage_error)?;
         if self.set_aside().is_some() {
-            self.disk.remove(DAMAGED)?;
-            self.disk.sync_dir()?;
+            self.disk.remove(DAMAGED).and_then(|()| self.disk.sync_dir()).map_err(storage_error)?;
         }
         Ok(())
     }
 
-    pub fn commit(&self, changes: &Changes) -> Result<(), Fault> {
-        let database = self.database.as_ref().expect("a failed replacement closes the store");
-        guarded(|| commit(database, changes))
+    /// Moves the mark past the last record, so that damage to it cannot pass for a write that was cut short.
+    pub fn close(self) {
+        _ = self.write_mark().and_then(|()| self.file.sync());
     }
 
-    /// Sets the file aside, and starts another that holds `contents`.
-    pub fn replace(&mut self, contents: &Changes) -> Result<(), Fault> {
-        self.close();
-        self.disk.rename(CURRENT, DAMAGED)?;
-        self.rewrite(contents)
-    }
-
-    /// Moves to a new file that holds `contents` alone. It is built under another name, so that a crash leaves the
-    /// old file or the new, and never a half-made one that looks damaged.
-    pub fn rewrite(&mut self, contents: &Changes) -> Result<(), Fault> {
-        self.close();
-        self.database = Some(open_database(self.disk.create(FRESH)?)?);
-        self.commit(contents)?;
-        self.disk.rename(FRESH, CURRENT)?;
-        Ok(self.disk.sync_dir()?)
-    }
-
-    fn load(&mut self, file: File) -> Result<Image, Fault> {
-        // After a mere crash, what is read here may be in the kernel's cache alone, yet it is taken as durable.
-        file.sync()?;
-        self.disk.remove(FRESH)?;
-        self.disk.sync_dir()?;
-        let reading = self.database.insert(open_database(file)?).begin_read()?;
-        let head = reading.open_table(HEAD)?.get_owned(())?.ok_or_else(|| damage("the vote is missing"))?;
-        let head: Head = unseal(head.value())?;
-        let snapshot = reading.open_table(SNAPSHOT)?.get_owned(())?.map(|record| unseal(record.value()));
-        let snapshot = snapshot.transpose()?.map(|(meta, snapshot)| Snapshot { meta, snapshot });
-        let mut entries = BTreeMap::new();
-        for (index, record) in (head.purged.next_index()..).zip(reading.open_table(ENTRIES)?.iter()?) {
-            let entry: Entry = unseal(record?.1.value())?;
-            if entry.log_id.index != index {
-                return Err(damage("an entry is missing"));
-            }
-            entries.insert(index, entry);
-        }
-        Ok(Image::loaded(head, entries, snapshot))
-    }
-
-    /// Closing writes to the file, so on a damaged one it too may panic.
-    fn close(&mut self) {
-        let database = self.database.take();
-        drop(catch_unwind(AssertUnwindSafe(|| drop(database))));
-    }
-}
-
-impl Drop for LogFile {
-    fn drop(&mut self) {
-        self.close();
-    }
-}
-
-fn open_database(file: File) -> Result<Database, Fault> {
-    let mut builder = Database::builder();
-    Ok(builder
-        .set_cache_size(CACHE_BYTES)
-        .set_check_integrity_on_open(true)
-        .create_with_backend(Backend(file))?)
-}
-
-fn commit(database: &Database, changes: &Changes) -> Result<(), Fault> {
-    let writing = database.begin_write()?;
-    {
-        writing.open_table(HEAD)?.insert((), seal(&changes.head)?.as_slice())?;
-        let mut entries = writing.open_table(ENTRIES)?;
-        entries.retain_in(..changes.head.purged.next_index(), |_, _| false)?;
-        if let Some(from) = changes.from {
-            entries.retain_in(from.., |_, _| false)?;
-        }
-        for entry in &changes.entries {
-            entries.insert(entry.log_id.index, seal(entry)?.as_slice())?;
-        }
-        let mut snapshots = writing.open_table(SNAPSHOT)?;
-        if let Some(Snapshot { meta, snapshot }) = &changes.snapshot {
-            snapshots.insert((), seal(&(meta, snapshot))?.as_slice())?;
-        }
-    }
-    Ok(writing.commit()?)
-}
-
-/// A record is its format, its value, and a hash of both.
-fn seal(value: &impl Serialize) -> io::Result<Vec<u8>> {
-    let mut record = encode(&(FORMAT, value))?;
-    let checksum = blake3::hash(&record);
-    record.extend_from_slice(checksum.as_bytes());
-    Ok(record)
-}
-
-fn unseal<T: DeserializeOwned>(record: &[u8]) -> Result<T, Fault> {
-    let checked = record.split_last_chunk().filter(|(body, checksum)| blake3::hash(body) == **checksum);
-    match checked.and_then(|(body, _)| body.split_first()) {
-        // The checksum shows that this is no damage, so the file must not be set aside.
-        Some((&FORMAT, value)) => decode(value).map_err(|error| {
-            Fault::Fatal(format!("a record cannot be read ({error}); run the version that wrote it"))
-        }),
-        Some((other, _)) => {
-            Err(Fault::Fatal(format!("it has format {other}; run the version that wrote it")))
-        }
-        None => Err(damage("a checksum is wrong")),
-    }
-}
-
-/// `redb` may panic on bytes that it did not write.
-fn guarded<T>(work: impl FnOnce() -> Result<T, Fault>) -> Result<T, Fault> {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(damage("the database panicked")))
-}
-
-fn damage(reason: &str) -> Fault {
-    Fault::Damage(reason.to_owned())
-}
-
-impl<E: Into<redb::Error>> From<E> for Fault {
-    fn from(error: E) -> Self {
-        match error.into() {
-            redb::Error::Io(error) => match error.kind() {
-                ErrorKind::UnexpectedEof | ErrorKind::InvalidData | ErrorKind::InvalidInput => {
-                    Self::Damage(error.to_string())
+    fn load_or_create(disk: Disk) -> io::Result<(Self, Image)> {
+        match disk.open_file(CURRENT) {
+            Ok(file) => {
+                let bytes = disk.read(CURRENT)?;
+                if let Some((image, end)) = replay(&bytes)? {
+                    // What a crash left of a later record must not be read as records, once a shorter one overwrites its start.
+                    file.set_len(end)?;
+                    // After a mere crash, what was read may be in the kernel's cache alone, yet it is taken as durable.
+                    file.sync()?;
+                    disk.remove(FRESH)?;
+                    disk.sync_dir()?;
+                    return Ok((Self { disk, file, end, len: end }, image));
                 }
-                _ => Self::Fatal(error.to_string()),
-            },
-            error @ (redb::Error::PreviousIo | redb::Error::ValueTooLarge(_)) => {
-                Self::Fatal(error.to_string())
+                tracing::error!("the log's file is damaged; setting it aside, to start empty");
+                disk.rename(CURRENT, DAMAGED)?;
             }
-            error => Self::Damage(error.to_string()),
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            Err(_) if disk.open_file(EARLIER).is_ok() => {
+                return Err(io::Error::other("an earlier release wrote it; run that release"));
+            }
+            Err(_) => {}
+        }
+        Ok((Self::create(disk, &Changes::default())?, Image::default()))
+    }
+
+    /// The file is built under another name, so that a crash leaves the old file or the new, and never a half-made one.
+    fn create(disk: Disk, contents: &Changes) -> io::Result<Self> {
+        let mut this = Self { file: disk.create(FRESH)?, disk, end: PAGE_BYTES as u64, len: 0 };
+        this.write_record(contents)?;
+        this.write_mark()?;
+        this.disk.rename(FRESH, CURRENT)?;
+        this.disk.sync_dir()?;
+        Ok(this)
+    }
+
+    /// The mark names only what is durable already, so it may reach the disk at any time, or never.
+    fn write_mark(&self) -> io::Result<()> {
+        self.file.write_at(0, &seal(&self.end)?)
+    }
+
+    fn write_record(&mut self, changes: &Changes) -> io::Result<()> {
+        let bytes = seal(&Record::of(changes))?;
+        let end = self.end + bytes.len() as u64;
+        self.file.write_at(self.end, &bytes)?;
+        if end > self.len && bytes.len() <= SPARE_BYTES / 8 {
+            self.len = end + SPARE_BYTES as u64;
+            // Linux would cache one long write as one large page, and take all of it for changed at each later record.
+            (end..self.len)
+                .step_by(PAGE_BYTES)
+                .try_for_each(|at| self.file.write_at(at, &[0; PAGE_BYTES]))?;
+        }
+        if !is_planted(Bug::LogNotSynced) {
+            self.file.sync()?;
+        }
+        (self.len, self.end) = (self.len.max(end), end);
+        Ok(())
+    }
+}
+
+impl Record {
+    fn of(changes: &Changes) -> Self {
+        let snapshot = changes.snapshot.clone().map(|Snapshot { meta, snapshot }| (meta, snapshot));
+        Self { head: changes.head, from: changes.from, entries: changes.entries.clone(), snapshot }
+    }
+
+    fn apply_to(self, image: &mut Image) {
+        image.head = self.head;
+        self.from.inspect(|&from| image.truncate_from(from));
+        image.append(self.entries);
+        if let Some((meta, snapshot)) = self.snapshot {
+            image.keep_snapshot(Snapshot { meta, snapshot });
         }
     }
 }
 
-impl From<Fault> for Error {
-    fn from(fault: Fault) -> Self {
-        let (Fault::Damage(reason) | Fault::Fatal(reason)) = fault;
-        Self::Storage(reason)
+/// The contents of a file, and where its last whole record ends. `None` if it is damaged.
+fn replay(file: &[u8]) -> io::Result<Option<(Image, u64)>> {
+    // A crash may have torn the mark. Even then the first record must be whole, since the file was made with it.
+    let mark: u64 = unseal(file)?.map_or(PAGE_BYTES as u64 + 1, |(mark, _)| mark);
+    let (mut image, mut end) = (Image::default(), PAGE_BYTES);
+    while let Some((record, bytes)) = unseal::<Record>(file.get(end..).unwrap_or_default())? {
+        record.apply_to(&mut image);
+        end += bytes;
+    }
+    Ok((end as u64 >= mark).then(|| (image.loaded(), end as u64)))
+}
+
+/// A checksum, the length of what it covers, the format and the value, and zeros up to the end of a page.
+fn seal(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    let body = encode(&(FORMAT, value))?;
+    let mut sealed = [blake3::hash(&body).as_bytes(), &(body.len() as u64).to_le_bytes()[..], &body].concat();
+    sealed.resize(sealed.len().next_multiple_of(PAGE_BYTES), 0);
+    Ok(sealed)
+}
+
+/// The value at the start of `bytes` and the room that it takes, or `None` if no whole one is there.
+fn unseal<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> io::Result<Option<(T, usize)>> {
+    let checked = || {
+        let (checksum, rest) = bytes.split_first_chunk::<{ blake3::OUT_LEN }>()?;
+        let (len, rest) = rest.split_first_chunk()?;
+        let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*len).try_into().ok()?)?;
+        let room = (bytes.len() - rest.len()).next_multiple_of(PAGE_BYTES);
+        Some((body.split_first().filter(|_| blake3::hash(body) == *checksum)?, room))
+    };
+    match checked() {
+        None => Ok(None),
+        // The checksum shows that this is no damage, so the file must not be set aside.
+        Some(((&FORMAT, value), room)) => decode(value).map(|value| Some((value, room))).map_err(|error| {
+            io::Error::other(format!("a record cannot be read ({error}); run the version that wrote it"))
+        }),
+        Some(((other, _), _)) => {
+            Err(io::Error::other(format!("it has format {other}; run the version that wrote it")))
+        }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_sound_record_that_cannot_be_read_is_not_taken_for_damage() {
-        assert!(matches!(unseal::<(u8, u8)>(&seal(&1_u8).unwrap()), Err(Fault::Fatal(_))));
-    }
+fn storage_error(error: io::Error) -> Error {
+    Error::Storage(error.to_string())
 }

@@ -39,6 +39,7 @@ pub(super) struct Head {
 #[derive(Default)]
 pub(super) struct Changes {
     pub head: Head,
+    /// Whether entries were purged. The changes are then the whole image, for a new file.
     pub purges: bool,
     /// `entries` replace all stored entries from this index on.
     pub from: Option<u64>,
@@ -49,10 +50,9 @@ pub(super) struct Changes {
 }
 
 impl Image {
-    pub fn loaded(head: Head, entries: BTreeMap<u64, Entry>, snapshot: Option<Snapshot>) -> Self {
-        let mut image = Self { head, snapshot, written_head: head, ..Self::default() };
-        image.append(entries.into_values());
-        Self { changed_from: None, ..image }
+    /// Notes that the disk has all of this image.
+    pub fn loaded(self) -> Self {
+        Self { written_head: self.head, changed_from: None, snapshot_changed: false, ..self }
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {
@@ -115,11 +115,15 @@ impl Image {
         self.memberships = self.memberships.split_off(&(last.index + 1));
     }
 
-    /// A snapshot that was slow to build must not replace a later one from the leader.
     pub fn keep_snapshot(&mut self, snapshot: Snapshot) {
+        self.keep_own_snapshot(snapshot);
+        self.snapshot_changed = true;
+    }
+
+    /// A snapshot that was slow to build must not replace a later one from the leader.
+    pub fn keep_own_snapshot(&mut self, snapshot: Snapshot) {
         if self.snapshot.is_none() || snapshot.meta.last_log_id > self.covered() {
             self.snapshot = Some(snapshot);
-            self.snapshot_changed = true;
         }
     }
 
@@ -128,14 +132,11 @@ impl Image {
         changed.then(|| self.take())
     }
 
-    pub fn take_all(&mut self) -> Changes {
-        self.change_from(0);
-        self.snapshot_changed = true;
-        self.take()
-    }
-
     fn take(&mut self) -> Changes {
         let purges = std::mem::replace(&mut self.written_head, self.head).purged != self.head.purged;
+        if purges {
+            (self.changed_from, self.snapshot_changed) = (Some(0), true);
+        }
         let from = self.changed_from.take();
         Changes {
             head: self.head,

@@ -1,10 +1,9 @@
 //! The log, the vote and the snapshot: in memory for reading, and on disk for the next incarnation.
 //!
-//! Changes go to the `image` at once. One writer task makes whatever has gathered durable, in one transaction,
+//! Changes go to the `image` at once. One writer task makes whatever has gathered durable, as one record,
 //! so a burst shares an fsync and the disk always holds a state that the image once had. The disk is read only at
 //! the start, when all of it is checked, so bytes that rot later can never be served.
 
-mod backend;
 mod file;
 mod image;
 mod log;
@@ -20,7 +19,7 @@ use tokio::task::JoinHandle;
 use wardround_disk::Disk;
 use wardround_threads::{blocking, spawn_blocking};
 
-use self::file::{Fault, LogFile};
+use self::file::LogFile;
 pub(crate) use self::image::Position;
 use self::image::{Changes, Image};
 use crate::error::Failure;
@@ -125,6 +124,11 @@ impl Store {
         self.state().image.keep_snapshot(snapshot);
     }
 
+    /// Keeps a snapshot of this node's own machine. The log can rebuild it, so it is written only with the purge.
+    pub fn keep_own_snapshot(&self, snapshot: Snapshot) {
+        self.state().image.keep_own_snapshot(snapshot);
+    }
+
     pub fn drop_up_to(&self, last: LogId) {
         self.state().image.purge(last);
     }
@@ -165,8 +169,7 @@ impl Store {
             });
             file = writing.await;
         }
-        // Closing the file writes to it.
-        blocking(move || drop(file)).await;
+        blocking(move || file.close()).await;
     }
 
     /// Waits until somebody wants a flush. `None` once the store is closed.
@@ -181,20 +184,11 @@ impl Store {
         }
     }
 
-    fn write(&self, file: &mut LogFile, mut changes: Changes) -> Result<(), Error> {
-        match file.commit(&changes) {
-            Err(Fault::Damage(reason)) => {
-                tracing::error!(reason, "the log's file is damaged; writing it afresh from memory");
-                changes = self.state().image.take_all();
-                file.replace(&changes)?;
-            }
-            // Purged entries may hold secrets, and `redb` leaves their bytes in its free pages.
-            Ok(()) if changes.purges => {
-                changes = self.state().image.take_all();
-                file.rewrite(&changes)?;
-                file.forget_damaged()?;
-            }
-            result => result?,
+    fn write(&self, file: &mut LogFile, changes: Changes) -> Result<(), Error> {
+        if changes.purges {
+            file.rewrite(&changes)?
+        } else {
+            file.append(&changes)?
         }
         let mut state = self.state();
         (state.durable, state.durable_members) = (changes.position, changes.members);

@@ -34,7 +34,7 @@ async fn all_that_was_flushed_survives_power_loss() {
     store.flush().await.unwrap();
     let flushed = contents(&mut store).await;
 
-    // Keeps `redb` from closing the file tidily.
+    // Keeps the store from closing the file tidily.
     faulty::set_full(&path, true).unwrap();
     close(writer, &path).await;
     faulty::lose_power(&path).unwrap();
@@ -74,11 +74,57 @@ async fn a_damaged_file_yields_a_state_that_the_store_once_had_or_nothing() {
 }
 
 #[tokio::test]
+async fn a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, empty) = (root.path().join(CURRENT), reopened(root.path()).await);
+    let (mut store, writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
+    fill(&mut store).await;
+    let mut states = vec![(std::fs::read(&path).unwrap(), contents(&mut store).await)];
+    for first in [40, 44] {
+        Store::append(&store, (first..first + 4).map(|index| entry(1, index)));
+        store.flush().await.unwrap();
+        states.push((std::fs::read(&path).unwrap(), contents(&mut store).await));
+    }
+    close(writer, root.path()).await;
+    let [(first, _), (before, earlier), (after, later)] = &states[..] else { unreachable!() };
+    let page = |file: &[u8], number: usize| file.chunks(4096).nth(number).unwrap_or(&[0; 4096]).to_vec();
+    let changed = |old: &[u8], new: &[u8]| {
+        Vec::from_iter((0..new.len() / 4096).filter(|&number| page(old, number) != page(new, number)))
+    };
+    let with_garbled = |pages: &[usize]| {
+        let mut bytes = after.clone();
+        pages.iter().for_each(|number| bytes[number * 4096..][..4096].fill(0x5a));
+        std::fs::write(&path, bytes).unwrap();
+    };
+
+    let written = changed(before, after);
+    assert!(written.len() > 3 && written[0] == 0);
+    for lost in 0..1 << written.len() {
+        let pages = written.iter().enumerate().filter(|(bit, _)| lost >> bit & 1 == 1);
+        with_garbled(&Vec::from_iter(pages.map(|(_, &number)| number)));
+        assert_eq!(&reopened(root.path()).await, if lost <= 1 { later } else { earlier }, "{lost:b}");
+        assert!(!root.path().join(DAMAGED).exists());
+    }
+    for number in changed(first, before).into_iter().skip(1) {
+        with_garbled(&[number]);
+        assert_eq!(reopened(root.path()).await, empty);
+        std::fs::remove_file(root.path().join(DAMAGED)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_folder_with_the_log_of_an_earlier_release_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    std::fs::write(root.path().join("log.redb"), "entries").unwrap();
+    let refusal = open(Disk::open(root.path()).unwrap(), 3).await.err();
+    assert!(matches!(refusal, Some(Error::Storage(why)) if why.contains("earlier release")));
+}
+
+#[tokio::test]
 async fn damage_under_a_running_store_is_repaired_from_memory() {
     let root = tempfile::tempdir().unwrap();
     let (mut store, writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
     fill(&mut store).await;
-    // Enough to push the first entries out of the cache.
     Store::append(&store, (40..4000).map(|index| entry(1, index)));
     store.flush().await.unwrap();
     let len = root.path().join(CURRENT).metadata().unwrap().len();
@@ -88,7 +134,6 @@ async fn damage_under_a_running_store_is_repaired_from_memory() {
     store.flush().await.unwrap();
     let expected = contents(&mut store).await;
     close(writer, root.path()).await;
-    assert!(root.path().join(DAMAGED).exists());
     assert_eq!(reopened(root.path()).await, expected);
 }
 

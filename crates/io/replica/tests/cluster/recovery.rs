@@ -202,7 +202,7 @@ async fn the_operators_word_does_not_cover_a_damaged_disk() {
     cluster.corrupt(1);
     cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(1) }).allow_voting();
     cluster.commits_nothing(&[1, 2]).await;
-    assert!(cluster.folder(1).join("log.redb.damaged").exists());
+    assert!(cluster.folder(1).join("log.wal.damaged").exists());
 }
 
 /// B cannot tell whether A committed the entry with help that B has forgotten, so this wait is needed.

@@ -104,11 +104,11 @@ impl Cluster {
     }
 
     pub fn back_up(&self, id: NodeId) -> Backup {
-        Backup(fs::read(self.folder(id).join("log.redb")).unwrap_or_default())
+        Backup(fs::read(self.folder(id).join("log.wal")).unwrap_or_default())
     }
 
     pub fn roll_back(&self, id: NodeId, backup: &Backup) {
-        fs::write(self.folder(id).join("log.redb"), &backup.0).unwrap();
+        fs::write(self.folder(id).join("log.wal"), &backup.0).unwrap();
         faulty::forget(self.folder(id)).unwrap();
     }
 
