@@ -154,9 +154,10 @@ impl<M> Clone for Replica<M> {
     }
 }
 
-/// Raft gets a runtime of its own, so that the owner's work cannot starve its timers.
+/// Raft gets a runtime of its own, so that the owner's work cannot starve its timers. One thread runs all its tasks,
+/// because they do little but pass messages to each other, and waking another thread costs more than that.
 fn live(node: &Arc<Node>, parts: Parts, mut stopping: watch::Receiver<bool>) {
-    match runtime::Builder::new_multi_thread().worker_threads(2).thread_name("raft").enable_all().build() {
+    match runtime::Builder::new_current_thread().thread_name("raft").enable_all().build() {
         Err(error) => node.failure.report(Error::Raft(format!("cannot start a runtime: {error}"))),
         Ok(runtime) => runtime.block_on(run_until_stopped(node, parts, &mut stopping)),
     }
