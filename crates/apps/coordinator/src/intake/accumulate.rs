@@ -32,6 +32,8 @@ use crate::signals::StudySignals;
 
 /// How many words of a sum are worked on at a time. They stay in a core's cache while every upload is added.
 const PIECE_WORDS: usize = 1 << 15;
+/// A batch that is quicker than this is mostly waiting for the log, so a rest after it would spare no link.
+const SHORTEST_REST: Duration = Duration::from_millis(20);
 /// While sites are still training, a rest is this many times as long as a batch takes.
 const REST_PER_BATCH_WHILE_TRAINING: u32 = 30;
 /// Such a rest is at most this part of the time box, because the node's death would make its waiting uploads start over.
@@ -82,7 +84,7 @@ impl Batcher {
                 () = signals.past(round.number, Stage::Upload) => continue,
             };
             let pause = rest.after(began.elapsed());
-            rest_until = Instant::now() + pause;
+            rest_until = Instant::now() + if pause < SHORTEST_REST { Duration::ZERO } else { pause };
             if self.counted_sum(round, &id).is_some() {
                 last_accepted = Some(id);
             }

@@ -27,6 +27,9 @@ use crate::shares::Shares;
 use crate::signals::StudySignals;
 use crate::upkeep::reconfiguration::Reconfiguration;
 
+/// Shorter rests between the scheduler's looks are put off, since one could delay each step of a small round.
+const SHORTEST_REST: Duration = Duration::from_millis(20);
+
 /// The task that does the leader's work whenever this node is elected.
 pub struct Leader {
     pub log: Arc<Log>,
@@ -75,6 +78,7 @@ impl Leader {
             self.until_most_sites_are_back().await;
         }
         let (timing, began) = (self.log.timing, Instant::now());
+        let mut owed_until = began;
         let mut scheduler = Scheduler::new(term, rand::random(), timing);
         let (mut entries, mut sites) = (signals.changes(), self.presence.changes(signals.study));
         loop {
@@ -92,10 +96,10 @@ impl Leader {
                 Next::LookIn(time) => time,
             };
             // A look takes time in proportion to the number of sites, and each site adds entries that wake this loop.
-            // Resting after a costly look keeps that work from growing with the square.
-            let cost = looked.elapsed();
-            if cost > Duration::from_micros(250) {
-                sleep((cost * 8).min(timing.retry_pause() / 2)).await;
+            // Resting for eight times as long as the looks have taken keeps that work from growing with the square.
+            owed_until = owed_until.max(looked) + (looked.elapsed() * 8).min(timing.retry_pause() / 2);
+            if owed_until > Instant::now() + SHORTEST_REST {
+                sleep_until(owed_until).await;
             }
             tokio::select! {
                 _ = entries.changed() => {}
