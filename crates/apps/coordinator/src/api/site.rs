@@ -6,9 +6,10 @@ use std::time::Instant;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName};
+use tokio::time::timeout;
 use wardround_identity::{Name, codec};
 use wardround_ledger::{Command, Study};
-use wardround_protocol::{PADDING_BYTES, PADDING_HEADER, Poll, RoundId, SiteEvents, SiteMessage};
+use wardround_protocol::{PADDING_BYTES, PADDING_HEADER, Poll, RoundId, SiteEvents, SiteMessage, Stage};
 
 use super::call::{Call, answer};
 use super::failure::{Failure, Reply};
@@ -140,10 +141,17 @@ async fn next_site_events(
 ) -> SiteEvents {
     loop {
         let next_milestone = log.signals().next_change(poll.study, StudySignals::milestones);
-        if let Some(site_events) = log.ledger().site_events(site, poll) {
-            return site_events;
+        let site_events = log.ledger().site_events(site, poll);
+        match site_events {
+            // The next invitation usually follows within one commit. Sent together, the two cost a site one poll and
+            // one write to its disk.
+            Some(news) if news.cursor.stage == Stage::Ended && news.cursor > poll.after && !news.finished => {
+                _ = timeout(log.timing.round_trip() / 5, next_milestone).await;
+                return log.ledger().site_events(site, poll).unwrap_or(news);
+            }
+            Some(news) => return news,
+            None => next_milestone.await,
         }
-        next_milestone.await;
         at_each_milestone();
     }
 }
