@@ -583,3 +583,10 @@ The test now waits until the folder is free before it gives that command. It ass
 | Test | Change, and why |
 |---|---|
 | `damage_under_a_running_store_is_repaired_from_memory` | It no longer expects a file that is set aside. The store now never reads its file while it runs, so it does not notice the damage, and the next purge replaces the file. The test still requires that the store reopens with all its contents. |
+
+## Stages that end with their last answer
+
+| Test | Change, and why |
+|---|---|
+| The ledger's rig, `Rig::order` | The ledger now forms the committee and the cohort, and closes a round, once every invited site has answered. If it has done so, the rig requires the leader's same decision to be a no-op, where it required it to be done. |
+| `a_site_whose_link_is_down_at_the_start_can_join_…`, and the studies of `rejected_sums.rs` | They accept that step from the ledger, where they waited for the leader to decide it. |

@@ -57,8 +57,8 @@ impl Ledger {
             }
             // Usually a node's word that it has stored a batch is the last thing missing, but a change of nodes can be.
             match only_study {
-                Some(study) => _ = ledger.in_study(study, authority, audit, Study::seal_if_stored),
-                None => ledger.in_each_study(authority, audit, Study::seal_if_stored),
+                Some(study) => _ = ledger.in_study(study, authority, audit, Study::take_due_steps),
+                None => ledger.in_each_study(authority, audit, Study::take_due_steps),
             }
             outcome
         })

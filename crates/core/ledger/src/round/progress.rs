@@ -5,6 +5,7 @@ use wardround_protocol::Progress;
 use wardround_secagg::{HolderIndex, ListIndex};
 
 use super::{Phase, Round};
+use crate::Decision;
 
 impl Round {
     pub fn progress(&self) -> Progress {
@@ -41,6 +42,17 @@ impl Round {
                 threshold,
             ),
         }
+    }
+
+    /// The step that ends the present stage, if every invited site has answered in it.
+    pub(crate) fn step_after_all_answers(&self) -> Option<Decision> {
+        let (answers, step) = match &self.phase {
+            Phase::Setup(setup) if setup.holders().is_none() => (setup.answers(), Decision::FormCommittee),
+            Phase::Setup(setup) => (setup.answers(), Decision::FormCohort),
+            Phase::Upload(intake) if !intake.closed => (intake.accepted.len(), Decision::Close),
+            _ => return None,
+        };
+        (answers == self.invited.len()).then_some(step)
     }
 
     /// The accepted sites' share of the cohort's weight, once there is a cohort.

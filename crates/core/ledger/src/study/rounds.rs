@@ -34,8 +34,15 @@ impl Study {
         self.round.as_mut().map_or(Outcome::NoOp, |round| round.note_stored(storing_node, batches))
     }
 
-    /// Seals the round if it is closed and its batches are stored.
-    pub(crate) fn seal_if_stored(&mut self, shared: &mut Shared) {
+    /// Takes the steps that need no decision. A stage ends when every invited site has answered, since no leader would
+    /// wait any longer, and its decision would cost another commit. The exception is a retry, in which the leader may have
+    /// to leave sites out. A closed round is sealed once its batches are stored.
+    pub(crate) fn take_due_steps(&mut self, shared: &mut Shared) {
+        if let Some(step) = self.round.as_ref().and_then(Round::step_after_all_answers)
+            && !self.retry_rule(shared.roster).applies()
+        {
+            self.decide_in_round(self.last_round, step, shared);
+        }
         if self.round.as_ref().is_some_and(|round| round.is_ready_to_seal(shared.nodes)) {
             let rule = self.retry_rule(shared.roster);
             self.round.iter_mut().for_each(|round| round.seal(&rule, shared.audit));

@@ -28,6 +28,20 @@ fn a_round_closes_early_once_every_site_has_delivered_withdrawn_or_gone_offline(
 }
 
 #[test]
+fn each_stage_ends_with_its_last_answer_and_needs_no_leader_for_that() {
+    let mut rig = with_a_long_box();
+    rig.play_until(Stage::Keys);
+    let stage = |rig: &mut Rig| rig.ledger.cursor().stage;
+    assert_eq!(stage(rig.send_keys(1..INVITED)), Stage::Keys);
+    assert_eq!(stage(rig.send_keys(0..1).send_deals(1..INVITED)), Stage::Deal);
+    assert_eq!(stage(rig.send_deals(0..1)), Stage::Upload);
+    rig.accept(1..INVITED);
+    assert!(!rig.ledger.round().unwrap().is_closed());
+    rig.accept([0]);
+    assert!(rig.ledger.round().unwrap().awaits_seal());
+}
+
+#[test]
 fn a_new_leader_closes_the_round_when_the_old_one_would_have() {
     let rig = with_a_quorum();
     let closes = [0, 300_000, 590_000].map(|took_over_ms| {

@@ -133,7 +133,8 @@ impl Study {
         let holders = sites.clone();
         while rig.ledger.cursor().stage == Stage::Upload {
             rig.accept(sites.iter().copied().filter(|_| rig.accepted() == 0).collect::<Vec<_>>());
-            let (_, decision) = leader.next(rig);
+            let has_closed = rig.ledger.round().unwrap().awaits_seal();
+            let decision = if has_closed { Decision::Close } else { leader.next(rig).1 };
             if let Decision::LeaveOut(left_out) = &decision {
                 sites.retain(|&site| !left_out.contains(&name(site)));
             }

@@ -73,7 +73,7 @@ fn nobody_waits_for_the_keys_of_offline_sites() {
 fn a_site_whose_link_is_down_at_the_start_can_join_in_the_first_half_of_the_time_box() {
     let (mut rig, mut leader) = (long_round_with_one_site_missing(), Leader::new(0..INVITED - 1));
     assert_eq!(leader.within(Duration::from_secs(299), &rig), None);
-    assert_eq!(leader.next(rig.send_deals(INVITED - 1..INVITED)), (0, Decision::FormCohort));
+    assert_eq!(rig.send_deals(INVITED - 1..INVITED).ledger.cursor().stage, Stage::Upload);
 }
 
 #[test]

@@ -57,7 +57,14 @@ impl Rig {
     }
 
     pub fn order(&mut self, decision: Decision) {
-        assert_eq!(self.decide(decision), Outcome::Done);
+        let is_taken = match decision {
+            Decision::FormCommittee => self.ledger.cursor().stage == Stage::Deal,
+            Decision::FormCohort => self.ledger.cursor().stage == Stage::Upload,
+            Decision::Close => self.ledger.round().is_some_and(|round| round.awaits_seal()),
+            _ => false,
+        };
+        // The ledger takes these steps by itself once every invited site has answered.
+        assert_eq!(self.decide(decision), if is_taken { Outcome::NoOp } else { Outcome::Done });
     }
 
     /// Closes the round, and has nodes 0 and 1 store its batches.
