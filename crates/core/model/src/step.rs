@@ -42,7 +42,13 @@ impl Optimizer {
         let (mut model, mut next_state) = (vec![0; base.bytes().len()], vec![0; state_len]);
         let rest = Rest { mean: mean_update, old_state: state, state: &mut next_state };
         let pieces = rest.cut(base, &mut model, self.state_size());
-        let fault = pieces.into_par_iter().map(|piece| piece.step(self)).find_map_first(Result::err);
+        // A small model is not worth waking other threads for.
+        let per_thread = if parameters < PIECE { usize::MAX } else { 1 };
+        let fault = pieces
+            .into_par_iter()
+            .with_min_len(per_thread)
+            .map(|piece| piece.step(self))
+            .find_map_first(Result::err);
         fault.map_or(Ok(Next { model, state: (state_len > 0).then_some(next_state) }), Err)
     }
 

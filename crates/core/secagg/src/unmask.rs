@@ -11,6 +11,9 @@ use crate::{
     ByRingIndex, DealTerms, HolderIndex, InvalidMaskKey, MaskKey, Masks, Pass, Ring, RingIndex, Secret, Share,
 };
 
+/// Waking a thread costs more than rebuilding fewer secrets than this.
+const SECRETS_PER_THREAD: usize = 16;
+
 /// What unmasking needs to know of a round, besides the shares.
 #[derive(Clone, Copy, Debug)]
 pub struct Unmasker {
@@ -101,6 +104,7 @@ impl Unmasker {
             .collect();
         let masks: Vec<_> = quorums
             .par_iter()
+            .with_min_len(SECRETS_PER_THREAD)
             .map(|(which, quorum)| {
                 let secret = weights[&quorum.holder_indices].combine(quorum.shares.iter().copied());
                 cohort.cancel(quorum.ring_index, *which, &secret)

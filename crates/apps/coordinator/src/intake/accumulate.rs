@@ -163,7 +163,9 @@ impl Batcher {
         let (projector, whole) =
             (Projector::new(&challenge, self.intake.shapes.of_round(round).await?), rooms.clone());
         let projecting = blocking(move || {
-            whole.par_iter().map(|upload| project(&projector, upload, words)).collect::<io::Result<_>>()
+            // Small uploads are not worth waking other threads for.
+            let uploads = whole.par_iter().with_min_len(PIECE_WORDS.div_ceil(words.max(1)));
+            uploads.map(|upload| project(&projector, upload, words)).collect::<io::Result<_>>()
         });
         let sum = self.intake.pool.take(words);
         let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);

@@ -72,7 +72,10 @@ impl Encoding {
 
         // Only the high words are judged. Any value of a low limb is worth just a few of them.
         let of_high_words = |grid: &Grid| Magnitude::of(grid, |part| grid.high_words(&sum, part));
-        let magnitudes: Vec<Magnitude> = self.grids.par_iter().map(of_high_words).collect();
+        // A small model is not worth waking other threads for.
+        let per_thread = if sum.len() < CHUNK { usize::MAX } else { 1 };
+        let magnitudes: Vec<Magnitude> =
+            self.grids.par_iter().with_min_len(per_thread).map(of_high_words).collect();
         let word_norm =
             magnitudes.iter().map(|it| it.squares).sum::<f64>().sqrt() / self.element_norm(counted);
         let excess = self.norm_of_mean(&magnitudes, counted) / self.greatest_honest_norm(&count);
