@@ -21,6 +21,16 @@ Noise from floats leaks through its last bits, so we wanted an exact integer sam
 **So we miss the target: 20M values take 18 s on four cores**, and 8 s on eight, of an AMD EPYC VM (`cargo run --release -p wardround-privacy --example noise_cost`). We guessed that the deviation or the allocator would matter. A deviation of 16 is only 8% quicker than one of 65,535,
 and the profile is flat, in rational arithmetic. The noise does not depend on the update, so the agent draws it while the trainer works, and the round waits for none of it. A word-sized path in OpenDP would close the gap.
 
+We later tried what can be had without writing a sampler, on four cores of the same kind of VM. Each figure is for 20M calls of OpenDP's sampler in a small program, and two runs.
+
+| | The system's allocator | mimalloc |
+|---|---|---|
+| As we build it | 15.9 s, 15.9 s | 13.9 s, 14.1 s |
+| With link-time optimization and one code unit | 13.9 s, 14.2 s | 12.9 s, 12.5 s |
+
+Both together still miss the 10 s, and each would change the whole program, so we kept neither. OpenDP 0.16 is still its newest release. What is left is a sampler of our own in machine words.
+All of epsilon would rest on it, and a round waits for the noise only if it allows less time for training than the noise takes, so we did not write one.
+
 OpenDP brings about 45 packages, some of them old, and 90 s of processor time to a clean build. `make wheel` still links. Its manifest names a licence file and no licence, so `scripts/check_dependencies.py` lists it by hand.
 
 ## The accounting
@@ -111,4 +121,7 @@ The retry rule is needless with noise for hospitals, and still applies.
 At first no seed had a study with noise, because OpenDP takes no seed. A seam for a seeded sampler would have put a way to predict the noise into the product. But its generator gets its key through the C library's `syscall`,
 so the simulation replaces that function too, as it already did `getrandom`, and the real sampler follows the seed. The first thousand seeds keep their plans.
 [The checks](../docs/dst.md#studies-with-noise) catch four planted bugs: an upload that is not paid for, a refund, an ignored limit, and half the noise.
+
+`wardround-dst --only-noise --seeds 1000..53000` ran 4,000 such seeds on two 8-core VMs. None broke the budget or the mean. In 1,817 a site sent noise alone, in 1,302 one stopped at its hospital's limit, and in 102 one went on after paying for an upload that never left.
+One seed stalled, for [a reason that has nothing to do with noise](changing-nodes.md#addresses), which is mended.
 
