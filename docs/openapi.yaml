@@ -347,6 +347,17 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/addresses:
+    get:
+      summary: Where this node reaches each of its peers, for a node that is starting and lacks an address
+      tags: [peer]
+      x-roles: [node]
+      responses:
+        "200":
+          description: A URL for each node's id.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /peer/rotation:
     get:
       summary: The newest rotation of the cluster key that has a copy for the calling node, whose certificate may be old

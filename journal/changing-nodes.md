@@ -38,6 +38,10 @@ So does a rolled-back disk from the time when its node was the only voter, so a 
 Only those that an operator gives go in the log. The founders' may differ by caller, as with the simulator's proxies or a private network, so nobody overrides them.
 A node with an old disk needs the new voters' addresses before it can have the log, so it asks the nodes that it knows. A removed node stays up as a signpost.
 
+That was not enough after a power cut, as one of 4,000 seeds with noise showed. The peers answered from their ledgers, which are empty until there is a leader, unless a snapshot holds the change. A replica that had not yet stored the newcomer's address could not pass the gate,
+and since it alone had the newest entry, nobody else could lead. The cluster stood still for good. A node now also asks its peers where they reach a voter that it waits for and has no address for, which they know from their kits.
+The script `unknown-newcomer` failed in 24 of 24 seeds before that, and passes in all. Our first three scripts passed without the mend, because the newest entry was not on that replica alone, or a snapshot had the address.
+
 Sites first asked for the nodes once a minute, and when they had to leave one. `three_grow_to_five_past_a_frozen_leader_and_shrink_again` stalled for good on that: it retires
 all three founders within seconds. Now every poll's answer carries the lineup's revision, for one byte, and an unchanged cluster is not asked at all.
 

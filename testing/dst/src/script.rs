@@ -9,6 +9,7 @@ use wardround_ledger::{Command, Decision};
 use wardround_protocol::{Event, Operation, RoundId, Stage};
 
 use crate::Plan;
+use crate::cast::address;
 use crate::env::{Env, Ms, Party, Phase, TICK};
 use crate::faults::{Aftermath, Fault};
 use crate::plan::{Links, Storm};
@@ -26,6 +27,8 @@ pub enum Script {
     RevokedAfterOpening,
     /// A replica is replaced, and every node crashes just after the newcomer has got its vote.
     CrashInAReplacement,
+    /// After a replacement, all nodes lose power. One alone has the newest entry, and its kit does not list the newcomer.
+    UnknownNewcomer,
     /// Just after a site's upload is accepted, every node crashes, and so does that site, which loses its copy.
     LostUpload,
     /// A batch is accepted and voided, and only seconds later does its maker hear that it was accepted.
@@ -53,6 +56,11 @@ const SETTLING: Ms = 400;
 const HOLDERS_CUT_OFF: Ms = 3_000;
 /// Long enough for a site to hear that its upload was voided, and to offer it again.
 const VERDICT_DELAY: Ms = 3_000;
+
+/// By then every node has taken its snapshots of the time before the first round.
+const FIRST_SNAPSHOTS_TAKEN: Ms = 4_000;
+/// Long enough for a new entry to reach the one disk that works.
+const DISKS_HUNG: Ms = 600;
 
 /// Long enough for a wiped replica to start again and be revoked.
 const TRANSFERS_CUT_OFF: Ms = 15_000;
@@ -85,7 +93,7 @@ impl Script {
             // Only after the storm must a site send a voided upload again in time.
             Self::LateVerdict => Plan { quorum: 4, storm: Storm { longest: 1_000, ..plan.storm }, ..plan },
             Self::MissedReplacements => Plan { nodes: 3, quorum: 4, ..plan },
-            Self::RevokedWithoutItsModel => Plan { nodes: 3, ..plan },
+            Self::RevokedWithoutItsModel | Self::UnknownNewcomer => Plan { nodes: 3, ..plan },
             Self::SilentPowerLoss | Self::LostReply => {
                 Plan { time_box: LONG_TIME_BOX, inclusion_hundredths: 100, versions: 2, ..plan }
             }
@@ -107,6 +115,7 @@ impl Env {
             Some(Script::LostShares) => self.lose_shares(aftermath),
             Some(Script::RevokedAfterOpening) => self.revoke_after_opening(aftermath),
             Some(Script::CrashInAReplacement) => self.crash_in_a_replacement(aftermath),
+            Some(Script::UnknownNewcomer) => self.lose_power_and_an_address(aftermath),
             Some(Script::LostUpload) => self.lose_an_upload(aftermath),
             Some(Script::LateVerdict) => self.delay_a_verdict(aftermath),
             Some(Script::MissedReplacements) => self.replace_every_node(aftermath),
@@ -249,6 +258,34 @@ impl Env {
         self.ailments_mut(Party::Node(silent)).cut_off_from_transfers = self.now + TRANSFERS_CUT_OFF;
         self.lose_disk(wiped, Fault::DiskWiped, aftermath);
         self.revoke_node(wiped, aftermath).then(|| self.coverage.reach("nodes: revoked without its model"))
+    }
+
+    /// Nobody can lead without node 2, and no node can apply the entry with the newcomer's address until somebody does. A
+    /// node stores that address only once it has caught up, so this is the state of one that was still doing so.
+    fn lose_power_and_an_address(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        // Nodes take a snapshot between rounds. So one round is held open, and no snapshot has the address.
+        self.log.round().filter(|round| round.stage() == Stage::Upload)?;
+        (0..self.sites.len()).for_each(|site| self.ailments_mut(Party::Site(site)).cut_off = self.now + TICK);
+        if self.members().contains(&1) {
+            if self.now >= FIRST_SNAPSHOTS_TAKEN {
+                self.replace_node(1, aftermath);
+            }
+            return None;
+        }
+        let hung_until = self.ailments_of(Party::Node(3)).disk_hung;
+        if hung_until == 0 {
+            aftermath.proposals.push((self.leader().filter(|&leader| leader != 1)?, Command::Checkpoint));
+            [3, 4]
+                .into_iter()
+                .for_each(|id| self.ailments_mut(Party::Node(id)).disk_hung = self.now + DISKS_HUNG);
+        }
+        if hung_until == 0 || self.now + TICK < hung_until {
+            return None;
+        }
+        self.strike(Fault::PowerLoss, aftermath);
+        self.cast.node_kit(2).store_addresses(|_| (1..=3).map(|id| address(id, true)).collect());
+        self.coverage.reach("nodes: one did not know the newcomer after a power cut");
+        Some(())
     }
 
     fn crash_in_a_replacement(&mut self, aftermath: &mut Aftermath) -> Option<()> {

@@ -49,7 +49,8 @@ const FOR_OPERATORS: [Route; 4] = [
     (Method::POST, route::ARCHIVE),
     (Method::POST, route::BACKUP),
 ];
-const FOR_NODES: [Route; 13] = [
+const FOR_NODES: [Route; 14] = [
+    (Method::GET, peer_route::ADDRESSES),
     (Method::GET, peer_route::SHARES),
     (Method::PUT, peer_route::SHARES),
     (Method::POST, peer_route::RAFT),

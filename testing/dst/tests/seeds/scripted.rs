@@ -47,6 +47,11 @@ fn a_cluster_that_crashes_in_the_middle_of_a_replacement_starts_again() {
     assert_finishes_by(Script::CrashInAReplacement, "nodes: all crashed in a replacement");
 }
 
+#[test]
+fn a_replica_that_alone_has_the_newest_entry_finds_the_newcomer_after_a_power_cut() {
+    assert_finishes_by(Script::UnknownNewcomer, "nodes: one did not know the newcomer after a power cut");
+}
+
 /// The site offers its upload again at the maker, which still has it staged and has yet to hear the old verdict.
 #[test]
 fn a_site_gets_no_receipt_for_an_acceptance_that_it_knows_to_be_voided() {

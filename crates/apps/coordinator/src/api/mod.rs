@@ -115,6 +115,7 @@ pub fn router(services: Arc<Services>) -> Router {
         .route(peers::route::REPORT, post(peer::report))
         .route(peers::route::ECHO, post(peer::echo))
         .route(peers::route::BARRIER, get(peer::barrier))
+        .route(peers::route::ADDRESSES, get(peer::addresses))
         .route(peers::route::ROTATION, get(peer::rotation))
         .route(peers::route::FILES, get(peer::files))
         .route(peers::route::FILE, get(peer::file).put(peer::keep_file))

@@ -59,6 +59,12 @@ pub async fn barrier(call: Call) -> Reply<()> {
     Ok(call.log.try_barrier().await?)
 }
 
+/// Answered by a node that is starting too, whose kit may list a node that its ledger does not know of yet.
+pub async fn addresses(call: Call) -> Reply<Vec<u8>> {
+    call.peer().await?;
+    Ok(codec::encode(&call.access.peers.addresses()))
+}
+
 /// A rotation holds no secret, since each node's copy of the key is encrypted for that node.
 pub async fn rotation(call: Call) -> Reply<Vec<u8>> {
     let peer = call.peer_even_if_expired().await?;

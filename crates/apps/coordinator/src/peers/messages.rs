@@ -22,6 +22,7 @@ pub mod route {
     pub const REPORT: &str = "/peer/report";
     pub const ECHO: &str = "/peer/echo";
     pub const BARRIER: &str = "/peer/barrier";
+    pub const ADDRESSES: &str = "/peer/addresses";
     pub const ROTATION: &str = "/peer/rotation";
     pub const FILES: &str = "/peer/files";
     pub const FILE: &str = "/peer/file";

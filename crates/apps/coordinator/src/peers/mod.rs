@@ -168,6 +168,11 @@ impl Peers {
         peers.into_iter()
     }
 
+    /// Where this node reaches each peer.
+    pub fn addresses(&self) -> BTreeMap<NodeId, String> {
+        self.all().map(|peer| (peer.id, peer.url.read().clone())).collect()
+    }
+
     pub fn get(&self, id: NodeId) -> Option<&Peer> {
         self.0.peers.iter().map(|(_, peer)| peer).find(|peer| peer.id == id && peer.is_in_the_cluster())
     }
@@ -215,6 +220,10 @@ impl Peer {
         Ok(serde_json::from_slice(
             &read_all(self.fetch(wardround_protocol::route::NODES, &()).await?).await?,
         )?)
+    }
+
+    pub async fn addresses(&self) -> io::Result<BTreeMap<NodeId, String>> {
+        decode(self.fetch(route::ADDRESSES, &()).await?).await
     }
 
     /// The inner error is the peer's own answer, and the outer one is trouble in reaching it.

@@ -1,7 +1,8 @@
 //! Keeps this node's list of peers, and its kit, up with the cluster configuration.
 //!
 //! A node with an old or empty disk must reach the present replicas before it can have the log that names them. So
-//! while it is out of touch, it asks the nodes that it does know.
+//! while it is out of touch, it asks the nodes that it does know. After a power cut their ledgers are empty too, so it
+//! also asks where they reach any voter that it must hear and has no address for.
 
 use std::sync::Arc;
 
@@ -36,10 +37,12 @@ impl Addresses {
             let may_vote = |id| id == self.log.boot_id.node || self.gossip.may_vote(id);
             shut_out_lingering_replicas(&self.peers, self.gossip.changes(), may_vote).await;
         };
-        tokio::join!(self.ask_peers(), self.follow(), expel);
+        let known = watch::Sender::new(self.kit.nodes.clone());
+        tokio::join!(self.ask_peers(&known), self.follow(known.subscribe()), expel);
     }
 
-    async fn ask_peers(&self) {
+    /// `known` has the addresses that hold until the cluster configuration says otherwise: the kit's, and those from peers.
+    async fn ask_peers(&self, known: &watch::Sender<Vec<NodeAddress>>) {
         let mut status = self.log.raft_status();
         while status.wait_for(|status| !status.in_touch).await.is_ok() {
             let mut asking: FuturesUnordered<_> =
@@ -47,15 +50,33 @@ impl Addresses {
             while let Some(answer) = asking.next().await {
                 answer.iter().for_each(|cluster_config| self.peers.hear(cluster_config));
             }
+            let awaited = status.borrow().waiting_for.clone();
+            for id in awaited.into_iter().filter(|&id| known.borrow().iter().all(|node| node.id != id)) {
+                if self.peers.get(id).is_none()
+                    && let Some(url) = self.ask_for_address(id).await
+                {
+                    known.send_modify(|known| known.push(NodeAddress { id, url, voter: true }));
+                }
+            }
             sleep(self.log.timing.prompt_answer()).await;
         }
     }
 
-    async fn follow(&self) {
+    async fn ask_for_address(&self, id: NodeId) -> Option<String> {
+        let mut asking: FuturesUnordered<_> = self.peers.all().map(|peer| peer.addresses()).collect();
+        while let Some(answer) = asking.next().await {
+            if let Some(url) = answer.ok().and_then(|mut addresses| addresses.remove(&id)) {
+                return Some(url);
+            }
+        }
+        None
+    }
+
+    async fn follow(&self, mut known: watch::Receiver<Vec<NodeAddress>>) {
         let (kit, mut cluster_configs) = (&self.kit, self.peers.known_cluster_config());
         loop {
             let cluster_config = cluster_configs.borrow_and_update().clone();
-            let mut nodes = cluster_config.update(&kit.nodes);
+            let mut nodes = cluster_config.update(&known.borrow_and_update());
             nodes.extend(cluster_config.newcomer().cloned());
             if kit.is_pinned() {
                 // It must still reach the nodes that its kit does not list.
@@ -75,6 +96,7 @@ impl Addresses {
             }
             tokio::select! {
                 _ = cluster_configs.changed() => {}
+                _ = known.changed() => {}
                 () = self.lifecycle.until_caught_up(), if !self.lifecycle.is_caught_up() => {}
             }
         }
