@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz upgrade-test
+.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples upgrade-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -88,6 +88,12 @@ pytest/%: built tools
 # Zig links it against glibc 2.28, which RHEL 8 has, whatever this machine has. maturin checks the result.
 wheel: .venv-wheel/ready
 	PATH="$(CURDIR)/.venv-wheel/bin:$$PATH" maturin build --release --locked --zig --compatibility manylinux_2_28 --out dist
+
+# Writes the samples of the messages and folders that are not released yet. See docs/compatibility.md.
+samples: .venv/ready
+	WARDROUND_WRITE_SAMPLES=1 $(CARGO_TEST) --quiet --no-fail-fast --lib --test audit_verify -- ::samples
+	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround PYTHONPATH=$(PYTHONPATH):examples/sepsis \
+	.venv/bin/python python/tests/store_alliance.py testing/samples/stored/unreleased/alliance.tar.xz
 
 # A rolling upgrade and a roll back between two real builds, while a study runs. `FROM=v0.2.0` builds that git revision as
 # the old program, and `OLD=PATH` takes one that is built. The new program is this checkout's, or `NEW=PATH`.

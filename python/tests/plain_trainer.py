@@ -13,6 +13,7 @@ import sys
 import time
 
 PARAMETERS = 50
+LOCAL_STEP = 0.25
 
 
 def samples(site: str) -> int:
@@ -20,8 +21,18 @@ def samples(site: str) -> int:
 
 
 def update(site: str, version: int) -> list[float]:
-    """It differs by site and by version, so an update that is lost, repeated or stale changes the mean."""
+    """It differs by site and by version, so an update that is lost, repeated or stale changes the mean.
+
+    The stored alliances were trained with this formula and with these samples, so neither may change.
+    """
     return [0.1 * math.sin(1.7 * ord(site) + 0.9 * version + index) for index in range(PARAMETERS)]
+
+
+def local_value(model: bytes) -> tuple[float, ...]:
+    """The one value of the tensor `local` in this safetensors file, if it has that tensor."""
+    (length,) = struct.unpack_from("<Q", model)
+    tensor = json.loads(model[8 : 8 + length]).get("local")
+    return struct.unpack_from("<f", model, 8 + length + tensor["data_offsets"][0]) if tensor else ()
 
 
 def main(site: str) -> None:
@@ -40,15 +51,16 @@ def main(site: str) -> None:
         if task["kind"] == "finish":
             return
         if task["kind"] == "task":
-            incoming.read(task["bytes"])
+            local = local_value(incoming.read(task["bytes"]))
             name = f"{task['study']}-{site}-{task['version']}"
             with open("tasks.log", "a") as log:
-                print(name, file=log)
+                print(name, *local, file=log)
             time.sleep(json.loads(task["settings"])["training_s"])
             while os.path.exists(f"hold-{name}"):
                 time.sleep(0.05)
             send("evaluation", [0.75, 0.25], records=2, loss=0.5, positives=1, negatives=1)
-            send("update", update(site, task["version"]), values=PARAMETERS)
+            values = [LOCAL_STEP] * len(local) + update(site, task["version"])
+            send("update", values, values=len(values))
             send("ready", samples=samples(site))
 
 

@@ -23,7 +23,9 @@ def use_plain_trainer(alliance: Alliance) -> None:
 
 def start_site(alliance: Alliance, study: str, site: str, program: list[str] | None = None) -> None:
     options = ["--kit", site, "--study", study, "--state", f"{study}-{site}.state"]
-    words = [*(program or command("")), "site", *options, "--", sys.executable, "train.py", site]
+    # Python cannot sleep under libfaketime, and the trainer needs no date.
+    trainer = ["env", "-u", "LD_PRELOAD", sys.executable, "train.py", site]
+    words = [*(program or command("")), "site", *options, "--", *trainer]
     alliance.start(f"{study}-{site}", words)
 
 

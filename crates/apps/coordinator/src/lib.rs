@@ -39,6 +39,8 @@ mod open_rounds;
 mod peers;
 mod presence;
 mod refusals;
+#[cfg(test)]
+mod samples;
 mod shares;
 mod sickness;
 mod signals;

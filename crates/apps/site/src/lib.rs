@@ -9,6 +9,8 @@ pub mod activity;
 mod agent;
 pub mod budget;
 pub mod policy;
+#[cfg(test)]
+mod samples;
 
 pub use agent::{
     ACCUSATION, Agent, RECEIPTS_FILE, Stopped, accept_restore, is_state_folder, memory_on, stored_memory,

@@ -1,6 +1,7 @@
 //! What this release can speak and read. `docs/compatibility.md` says when and how each number is raised.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -51,8 +52,12 @@ pub fn formats() -> Supported {
 }
 
 impl Supported {
+    pub fn range(self) -> RangeInclusive<u32> {
+        self.oldest..=self.newest
+    }
+
     pub fn contains(self, version: u32) -> bool {
-        (self.oldest..=self.newest).contains(&version)
+        self.range().contains(&version)
     }
 
     pub fn overlaps(self, other: Self) -> bool {

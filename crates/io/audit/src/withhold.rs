@@ -91,3 +91,18 @@ impl SiteView {
         *site == self.site || self.studies.values().any(|members| members.has_site(site))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wardround_protocol::release::formats;
+    use wardround_samples::Samples;
+
+    use super::*;
+
+    /// Compares the line that stands for a withheld one with the stored samples of each release.
+    #[test]
+    fn samples() {
+        let mut samples = Samples::new("withheld-lines", 0..=formats().newest);
+        samples.json::<Withheld>("Withheld").check();
+    }
+}

@@ -192,6 +192,7 @@ struct Clipping {
 }
 
 #[derive(Deserialize)]
+#[cfg_attr(test, derive(Serialize))]
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum FromTrainer {
     Ready {
@@ -217,6 +218,7 @@ enum FromTrainer {
 }
 
 #[derive(Deserialize)]
+#[cfg_attr(test, derive(Serialize))]
 struct EvaluationHead {
     records: u64,
     /// The mean over the records.
@@ -259,8 +261,40 @@ fn invalid(what: &str) -> io::Error {
 mod tests {
     use wardround_fuzz::{Shape, fuzz};
     use wardround_model::{DType, Tensor};
+    use wardround_samples::{Samples, assert_every_type_is_sampled, variants};
 
     use super::*;
+
+    /// Compares the messages with the stored samples of each release.
+    #[test]
+    fn samples() {
+        let from_trainer = variants!(FromTrainer:
+            Ready { samples },
+            Evaluation { 0 },
+            Metric { name, measurement },
+            Update { values, per_patient },
+            WrongShape { message },
+            Exception { message }
+        );
+        let task = ToTrainer::Task {
+            study: "sepsis",
+            version: 1,
+            round: 2,
+            settings: "{}",
+            time_left: Some(0.5),
+            privacy: Some(Clipping { unit: Unit::Patient, clip: 0.25, max_samples: 3 }),
+            metrics: &[("loss".into(), MetricKind::Mean)].into(),
+            frozen: &["base".into()],
+            bytes: 4,
+        };
+        let to_trainer = [task, ToTrainer::Cancel, ToTrainer::Finish];
+        // The compiler stops here at a new kind of message. Add that to the list above.
+        let (ToTrainer::Task { .. } | ToTrainer::Cancel | ToTrainer::Finish) = to_trainer[0];
+        let mut samples = Samples::new("trainer", 1..=PROTOCOL);
+        samples.json_from("from the trainer", from_trainer).written("to the trainer", &to_trainer);
+        samples.json::<MetricKind>("MetricKind").check();
+        assert_every_type_is_sampled(&[samples], &["io/trainer"], &[]);
+    }
 
     #[test]
     fn nothing_that_a_trainer_writes_upsets_the_agent() {

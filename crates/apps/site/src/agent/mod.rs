@@ -13,7 +13,7 @@ mod receipts;
 mod restore;
 mod spending;
 mod stopped;
-mod store;
+pub(crate) mod store;
 mod terms_log;
 mod training;
 mod update_log;

@@ -24,7 +24,7 @@ pub(super) struct Store {
 
 /// Whose memory it is. Each study numbers its rounds for itself, so another's memory would make the site refuse them.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Owner {
+pub(crate) struct Owner {
     root: PublicKey,
     site: Name,
     /// The digest of the charter.

@@ -4,7 +4,7 @@
 //! that data set share it. An agent writes each charge to the disk before it signs the upload, and nothing is refunded.
 
 mod account;
-mod record;
+pub(crate) mod record;
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -57,7 +57,7 @@ struct Contents {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Line {
+pub(crate) struct Line {
     at: Time,
     entry: Entry,
     hash: Digest,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::limbs::{COUNT_LIMIT, COUNT_WORDS, TOTAL_WORDS, VALUE_LIMIT};
 use super::terms::HEAD_WORDS;
@@ -19,7 +19,7 @@ pub struct Evaluation {
 }
 
 /// One site's figures for one named metric. Those that its kind does not have are ignored.
-#[derive(Clone, Default, PartialEq, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Measurement {
     /// The number of records behind a mean or a feature.

@@ -41,7 +41,7 @@ pub(super) struct LogFile {
 
 /// One write's [`Changes`], as they are stored.
 #[derive(Serialize, Deserialize)]
-struct Record {
+pub(super) struct Record {
     head: Head,
     from: Option<u64>,
     entries: Vec<Entry>,

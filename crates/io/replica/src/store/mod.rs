@@ -8,6 +8,8 @@ mod file;
 mod image;
 mod log;
 #[cfg(test)]
+mod samples;
+#[cfg(test)]
 mod tests;
 
 use std::io;

@@ -1,0 +1,225 @@
+//! All that a node sends, receives and stores, for comparison with the samples of each release.
+
+use serde::de::DeserializeOwned;
+use wardround_identity::{EnrolmentRequest, Membership, Name, Rotation, Signed, Statement};
+use wardround_ledger::{BootId, Decision, Entry, Ledger, Outcome, Rejection};
+use wardround_merkle::Hash;
+use wardround_model::Layout;
+use wardround_protocol::release::{formats, protocols};
+use wardround_protocol::*;
+use wardround_samples::{Maker, Samples, assert_every_type_is_sampled, variants};
+
+use crate::backup::Snapshot;
+use crate::peers::vitals::Condition;
+use crate::peers::{BatchLabel, FileLabel, FileList, Part, Relay, Report, StandbyLabel, Wanted, WantedWords};
+
+const CRATES: &[&str] = &[
+    "apps/coordinator",
+    "core/identity",
+    "core/ledger",
+    "core/merkle",
+    "core/model",
+    "core/privacy",
+    "core/protocol",
+    "core/secagg",
+];
+
+const WITHOUT_SAMPLES: &[&str] = &[
+    // The stored alliance has these, in its kits, admissions and study file.
+    "identity::certificate::Claims",
+    "identity::cluster::ClusterFile",
+    "identity::enrolment::Admission",
+    "model::optimizer::OptimizerSettings",
+    "privacy::terms::Request",
+    "protocol::study_file::",
+    // These never leave the process.
+    "identity::caller::Caller",
+    "privacy::accounting::Rho",
+    // The site's and the trainer's samples have these.
+    "model::metrics::evaluation::Measurement",
+    "secagg::secrets::Secrets",
+];
+
+#[test]
+fn samples() {
+    let all = [client_messages(), client_json(), peer_messages(), log_and_snapshot(), documents()];
+    all.iter().for_each(Samples::check);
+    assert_every_type_is_sampled(&all, CRATES, WITHOUT_SAMPLES);
+}
+
+fn client_messages() -> Samples {
+    let mut samples = Samples::new("client-messages", protocols().range());
+    samples
+        .written("route", &routes(include_str!("../../../core/protocol/src/api.rs")))
+        .binary::<Poll>("Poll")
+        .binary::<SiteEvent>("SiteEvent")
+        .binary::<Option<SiteEvents>>("answer to a Poll")
+        .binary::<SiteMessage>("SiteMessage")
+        .binary::<Signed<Upload>>("Upload")
+        .binary::<Offer>("Offer")
+        .binary::<Receipt>("Receipt")
+        .binary::<SpeedTest>("SpeedTest")
+        .binary::<Operation>("Operation")
+        .binary::<NewStudy>("NewStudy")
+        .binary::<Vec<Name>>("answer to a NewStudy")
+        // These are never sent whole, but both sides hash them.
+        .binary::<Context>("Context")
+        .binary::<Cohort>("Cohort");
+    samples
+}
+
+fn client_json() -> Samples {
+    let mut samples = Samples::new("client-json", protocols().range());
+    let waits = variants!(RetryWait: Sites { missing, failing, deadline, exposed }, WaiverAfterBackup { restored_at });
+    samples
+        .json_from("RetryWait", waits)
+        .leave_out::<RetryWait>()
+        .json::<Problem>("Problem")
+        .json::<AbortReason>("AbortReason")
+        .json::<Standing>("Standing")
+        .json::<Stage>("Stage")
+        .json::<Sickness>("Sickness")
+        .json::<Status>("Status")
+        .json::<Health>("Health")
+        .json::<Progress>("Progress")
+        .json::<SiteStatus>("SiteStatus")
+        .json::<Version>("Version")
+        .json::<ListedVersion>("ListedVersion")
+        .json::<Recovery>("Recovery")
+        .json::<ClusterStatus>("ClusterStatus")
+        .json::<Vec<Hash>>("consistency proof")
+        .json::<StudyQuery>("StudyQuery")
+        .json::<UploadQuery>("UploadQuery")
+        .json::<ModelQuery>("ModelQuery")
+        .json::<VersionQuery>("VersionQuery")
+        .json::<AuditQuery>("AuditQuery")
+        .json::<ConsistencyQuery>("ConsistencyQuery")
+        .json::<OperateQuery>("OperateQuery");
+    samples
+}
+
+fn peer_messages() -> Samples {
+    let mut samples = Samples::new("peer-messages", protocols().range());
+    samples
+        .written("route", &routes(include_str!("peers/messages.rs")))
+        .binary::<Condition>("Condition")
+        .binary::<Report>("Report")
+        .binary::<Part>("Part")
+        .binary::<BootId>("BootId")
+        .binary::<FileList>("FileList")
+        .binary::<Option<Signed<Rotation>>>("Rotation")
+        .binary::<Result<(), String>>("search of the archive")
+        .json::<Wanted>("Wanted")
+        .json::<WantedWords>("WantedWords")
+        .json::<FileLabel>("FileLabel")
+        .json::<BatchLabel>("BatchLabel")
+        .json::<StandbyLabel>("StandbyLabel")
+        .json::<Relay>("Relay");
+    samples
+}
+
+fn log_and_snapshot() -> Samples {
+    let mut samples = Samples::new("log-and-snapshot", formats().range());
+    samples
+        .binary::<Rejection>("Rejection")
+        .binary::<Outcome>("Outcome")
+        .binary::<Decision>("Decision")
+        .binary::<Entry>("Entry")
+        .binary::<Ledger>("Ledger")
+        .binary::<Snapshot>("backup");
+    samples
+}
+
+/// Audit logs and signed documents outlive the clusters that made them, so every version of them stays readable.
+fn documents() -> Samples {
+    let mut samples = Samples::new("documents", 0..=formats().newest);
+    let about_a_study = variants!(Event:
+        Convicted { site, conviction },
+        StudyStarted { digest, charter, settings, by },
+        Amended { settings, by },
+        Restored { version, from_version, hash, signature, by },
+        Stopped { by },
+        Paused { at_version, by },
+        Resumed { by },
+        RetryAllowed { waiver, by },
+        RetryDeadlinePassed { sites },
+        RetryDeadlineRestarted {},
+        Invited { round, base_version, quorum, sites },
+        CohortFormed { round, context, sites, holders, threshold, neighbours },
+        Withdrew { round, site, cause },
+        Accepted { round, site, weight, context, hash, signature },
+        Refused { round, site, reason, count },
+        LeftOut { round, sites },
+        Voided { round, sites },
+        Sealed { round, sites },
+        Confirmed { round },
+        Opened { round },
+        Saved { round, version, hash, parent, sites, clipped_sites, clip_norm, metrics, epsilon_spent },
+        Recalibrated { round, cause },
+        Aborted { round, reason },
+        Strict { round },
+        SpotCheckRequested { by },
+        InquestOpened { round, cause },
+        Answered { round, site },
+        Suspended { round, site },
+        Excused { site },
+        InquestClosed { round },
+        StudyFinished { version },
+        Archived { from, before, location, by };
+        except Event::Alliance(_)
+    );
+    let about_the_alliance = variants!(AllianceEvent:
+        Enrolled { site, membership, by },
+        Revoked { site, key, by },
+        StaffRevoked { role, name, by },
+        NodeRevoked { node, by },
+        Reinstated { site, by },
+        NodeChangeOrdered { change, by },
+        NodeChangeCancelled { by },
+        NodesChanged { replicas, aggregators },
+        NodeMoveOrdered { node, url, by },
+        NodeMoved { node, url },
+        BackedUp { by },
+        ClusterRestored {},
+        RestoredClusterFormed {},
+        KeyRotated { rotation, by },
+        FormatRaised { format, by },
+        Checkpoint { checkpoint, signer }
+    );
+    let as_a_line = |event: fn(&mut Maker) -> Event| {
+        move |maker: &mut Maker| Line {
+            seq: maker.make(),
+            at: maker.make(),
+            study: maker.make(),
+            salt: maker.make(),
+            event: event(maker),
+        }
+    };
+    samples
+        .json_from("audit line", about_a_study.map(as_a_line))
+        .json_from("audit event", about_the_alliance)
+        .json::<Receipt>("Receipt")
+        .json::<Signed<EnrolmentRequest>>("EnrolmentRequest")
+        .json::<Signed<Restoration>>("Restoration")
+        // A charter signs the digest of this.
+        .binary::<Layout>("Layout");
+    signed::<Charter>(&mut samples);
+    signed::<Checkpoint>(&mut samples);
+    signed::<EnrolmentRequest>(&mut samples);
+    signed::<Membership>(&mut samples);
+    signed::<Restoration>(&mut samples);
+    signed::<RetryWaiver>(&mut samples);
+    signed::<Rotation>(&mut samples);
+    signed::<Upload>(&mut samples);
+    samples
+}
+
+/// A signature covers a statement's domain and its binary encoding, however the statement travels.
+fn signed<T: Statement + DeserializeOwned + 'static>(samples: &mut Samples) {
+    samples.binary::<T>(T::DOMAIN);
+}
+
+/// The paths that a source file names as constants.
+fn routes(source: &str) -> Vec<&str> {
+    source.lines().filter_map(|line| line.split_once(": &str = \"")?.1.strip_suffix("\";")).collect()
+}

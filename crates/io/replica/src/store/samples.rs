@@ -1,0 +1,23 @@
+//! All that replicas store and say to each other, for comparison with the samples of each release.
+//!
+//! Most of it is `openraft`'s types, so this also shows whether a newer `openraft` can join a running cluster.
+
+use wardround_protocol::release::{formats, protocols};
+use wardround_samples::{Samples, assert_every_type_is_sampled};
+
+use super::file::Record;
+use crate::peers::incarnations::Incarnations;
+use crate::peers::wire::{Reply, Request};
+
+#[test]
+fn samples() {
+    let mut messages = Samples::new("raft-messages", protocols().range());
+    messages
+        .binary::<Incarnations>("Incarnations")
+        .binary::<Request>("Request")
+        .binary::<Reply>("Reply")
+        .check();
+    let mut records = Samples::new("raft-records", formats().range());
+    records.binary::<Record>("Record").check();
+    assert_every_type_is_sampled(&[messages, records], &["io/replica"], &[]);
+}
