@@ -76,6 +76,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Revoking a node, and rotating the cluster key](key-rotation.md)
 - [Changing the nodes of a running cluster](changing-nodes.md)
 - [Backups and the archive](backups.md)
+- [A release that can be upgraded](upgrades.md)
 - [The dashboard, and what monitoring is made from](dashboard.md)
 
 ## Speed

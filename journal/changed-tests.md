@@ -590,3 +590,9 @@ The test now waits until the folder is free before it gives that command. It ass
 |---|---|
 | The ledger's rig, `Rig::order` | The ledger now forms the committee and the cohort, and closes a round, once every invited site has answered. If it has done so, the rig requires the leader's same decision to be a no-op, where it required it to be done. |
 | `a_site_whose_link_is_down_at_the_start_can_join_…`, and the studies of `rejected_sums.rs` | They accept that step from the ledger, where they waited for the leader to decide it. |
+
+## Ranges of protocols
+
+| Test | Change, and why |
+|---|---|
+| `another_releases_wire_and_disk_formats_are_turned_away_by_name` | It keeps its two cases. It now also sends a range that is too old, a header that is no number, and a range that overlaps, and it takes the folder's format from the code. |
