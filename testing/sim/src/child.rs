@@ -70,6 +70,8 @@ async fn node(
     let upkeep = UpkeepConfig { archive: Some(folder.archive().display().to_string()), ..Default::default() };
     let config =
         Config { kit, disk, listen, monitor, trust_disk: false, validate, certificate_lifetime, upkeep };
+    #[cfg(target_os = "linux")]
+    wardround_program::allocator::keep_spares();
     wardround_coordinator::run(config, std::future::pending()).await
 }
 

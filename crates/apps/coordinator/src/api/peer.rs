@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::response::Response;
 use bytes::Bytes;
@@ -88,7 +88,7 @@ pub async fn keep_file(State(files): State<Files>, call: Call, body: Body) -> Re
         return Ok(promise);
     }
     let label: FileLabel = call.query().await?;
-    let bytes = read(body, MAX_MODEL_BYTES).await?;
+    let bytes = read_declared(body, MAX_MODEL_BYTES).await?;
     files.keep(label, blocking(move || files::checked(label.hash, bytes)).await?).await?;
     Ok(promise)
 }
@@ -201,4 +201,14 @@ async fn promise(call: &Call) -> Reply<Vec<u8>> {
 
 async fn read(body: Body, max_bytes: usize) -> Reply<Bytes> {
     wardround_net::read_body(body, max_bytes, Pace::default()).await.map_err(Failure::unavailable)
+}
+
+/// Like [`read`], but takes the peer's word for the length, so that a long body's buffer need not grow step by step.
+async fn read_declared(body: Body, max_bytes: usize) -> Reply<Vec<u8>> {
+    let mut whole = Vec::with_capacity(max_bytes.min(body.size_hint().lower() as usize));
+    let mut body = PacedBody::new(body, max_bytes, Pace::default());
+    while let Some(piece) = body.next().await.map_err(Failure::unavailable)? {
+        whole.extend_from_slice(&piece);
+    }
+    Ok(whole)
 }

@@ -68,6 +68,8 @@ pub async fn run(args: Args) -> Result<()> {
     let upkeep = UpkeepConfig { archive, warn_below_versions };
     let mut terminate = signal(SignalKind::terminate())?;
     let config = Config { kit, disk, listen, monitor, trust_disk, validate, certificate_lifetime, upkeep };
+    #[cfg(target_os = "linux")]
+    wardround_program::allocator::keep_spares();
     wardround_coordinator::run(config, async { _ = terminate.recv().await }).await
 }
 
