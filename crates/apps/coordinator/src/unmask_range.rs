@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use tracing::debug;
 use wardround_identity::Digest;
 use wardround_net::blocking;
-use wardround_secagg::Masks;
+use wardround_secagg::{Masks, add_words};
 
 use crate::intake::batches::Batches;
 use crate::peers::gossip::Gossip;
@@ -63,8 +63,7 @@ impl RangeUnmasker {
         blocking(move || {
             total.par_chunks_mut(PIECE_WORDS).enumerate().for_each(|(index, piece)| {
                 for sum in &sums {
-                    let part = &(**sum).as_ref()[index * PIECE_WORDS..];
-                    piece.iter_mut().zip(part).for_each(|(word, part)| *word = word.wrapping_add(*part));
+                    add_words(piece, &(**sum).as_ref()[index * PIECE_WORDS..]);
                 }
             });
             total

@@ -1,6 +1,7 @@
 //! Element types, and arithmetic on their little-endian bytes.
 
 use half::{bf16, f16};
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
 /// The type of a tensor's elements.
@@ -95,6 +96,7 @@ fn difference<const N: usize, E: Element<N>>(new: &[u8], old: &[u8], update: &mu
     }
 }
 
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn read<const N: usize, E: Element<N>>(bytes: &[u8], values: &mut [f64]) {
     values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, &element)| *value = E::value(element));
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use wardround_secagg::encoding::{ClipNorm, LIMIT_TOLERANCE};
 
@@ -187,6 +188,7 @@ pub(crate) fn matches(pattern: &str, name: &str) -> bool {
     middle.split('*').try_fold(inner, |text, part| Some(text.split_once(part)?.1)).is_some()
 }
 
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn largest_magnitude(values: &[f32]) -> f32 {
     // Without their signs, floats order as integers do. Unlike floats, those are compared with vector instructions.
     let magnitudes = values.iter().map(|value| value.to_bits().cast_signed() & i32::MAX);

@@ -27,7 +27,12 @@ pub(crate) fn add_to_lanes(lanes: &mut Lanes, first: usize, words: &[u32]) {
 pub(crate) fn check_words(values: &[u32]) -> Lanes {
     let mut lanes = [0; CHECK_WORDS];
     add_to_lanes(&mut lanes, 0, values);
-    // Check word `k` has the index `values.len() + k`, and belongs to the lane of that index.
-    lanes.rotate_left(values.len() % CHECK_WORDS);
+    check_words_of_lanes(lanes, values.len())
+}
+
+/// The check words that follow this many values, which have been added to `lanes`.
+pub(crate) fn check_words_of_lanes(mut lanes: Lanes, values: usize) -> Lanes {
+    // Check word `k` has the index `values + k`, and belongs to the lane of that index.
+    lanes.rotate_left(values % CHECK_WORDS);
     lanes.map(u32::wrapping_neg)
 }

@@ -24,15 +24,19 @@ pub(crate) fn expand<'a>(
 ) {
     let ciphers: Vec<_> = seeds.map(|(seed, sign)| (Aes128Enc::new(seed.into()), sign)).collect();
     let mut tile = Tile::new();
-    let (mut first_block, mut skip) = ((first_word / BLOCK_WORDS) as u128, first_word % BLOCK_WORDS);
+    let (mut first_block, mut skip) = ((first_word / BLOCK_WORDS) as u64, first_word % BLOCK_WORDS);
     while !words.is_empty() {
         let (covered, rest) = words.split_at_mut(words.len().min(TILE_WORDS - skip));
         let total = tile.total(&ciphers, first_block, (skip + covered.len()).div_ceil(BLOCK_WORDS));
-        for (word, mask) in covered.iter_mut().zip(&total[skip..]) {
-            *word = word.wrapping_add(*mask);
-        }
-        (words, first_block, skip) = (rest, first_block + TILE_BLOCKS as u128, 0);
+        add_words(covered, &total[skip..]);
+        (words, first_block, skip) = (rest, first_block + TILE_BLOCKS as u64, 0);
     }
+}
+
+/// Adds `words` to `sum` modulo 2^32, as far as both go. It is compiled once for each width of vector.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub fn add_words(sum: &mut [u32], words: &[u32]) {
+    sum.iter_mut().zip(words).for_each(|(total, word)| *total = total.wrapping_add(*word));
 }
 
 const BLOCK_WORDS: usize = 4;
@@ -54,11 +58,9 @@ impl Tile {
     }
 
     /// The signed sum of all streams over `blocks` blocks. The counters are built once and serve every seed.
-    fn total(&mut self, ciphers: &[(Aes128Enc, Sign)], first_block: u128, blocks: usize) -> &[u32] {
+    fn total(&mut self, ciphers: &[(Aes128Enc, Sign)], first_block: u64, blocks: usize) -> &[u32] {
         let (counters, stream) = (&mut self.counters[..blocks], &mut self.stream[..blocks]);
-        for (counter, index) in counters.iter_mut().zip(first_block..) {
-            *counter = index.to_le_bytes().into();
-        }
+        count_from(first_block, Block::slice_as_flattened_mut(counters).as_chunks_mut().0);
         self.total.fill(0);
         for (cipher, sign) in ciphers {
             cipher.encrypt_blocks_b2b(counters, stream).expect("the buffers are equally long");
@@ -72,6 +74,14 @@ impl Drop for Tile {
     fn drop(&mut self) {
         Block::slice_as_flattened_mut(&mut self.stream).zeroize();
         self.total.zeroize();
+    }
+}
+
+/// Writes consecutive counters, each a little-endian number of 128 bits.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn count_from(first: u64, halves: &mut [[u8; 8]]) {
+    for (index, half) in (0..).zip(halves) {
+        *half = if index % 2 == 0 { first + index / 2 } else { 0 }.to_le_bytes();
     }
 }
 

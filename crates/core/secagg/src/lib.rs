@@ -35,6 +35,7 @@ mod unmask;
 pub use committee::{MAX_HOLDERS, default_colluders, threshold};
 pub use deal::DealError;
 pub use encrypted_shares::{EncryptedShares, OpenError};
+pub use expand::add_words;
 pub use index::{ByHolderIndex, ByRingIndex, HolderIndex, Indexed, ListIndex, RingIndex};
 pub use keys::{MaskKey, ShareKey};
 pub use masks::{End, InvalidMaskKey, Masks};

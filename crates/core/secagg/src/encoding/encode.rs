@@ -12,6 +12,7 @@ use super::grid::Grid;
 use super::histograms::{append_report, mark_as_clipped};
 use super::noise::{self, BaseModel, Noise, centred, greater};
 use super::terms::LIMIT_TOLERANCE;
+use crate::checks::{CHECK_WORDS, Lanes, add_to_lanes, check_words_of_lanes};
 use crate::histogram_rows::ROW_WORDS;
 use crate::masks::{Mask, Masks};
 
@@ -77,21 +78,22 @@ impl Encoding {
     ) -> Result<Encoded, EncodeError> {
         self.check(update.len(), weight, extra.len())?;
         let mut words: Vec<u32> = bytemuck::cast_vec(update);
-        self.check_limits(&words)?;
         let extents: Vec<_> = self.grids.iter().map(|grid| grid.extent).collect();
         let noises = noise::for_update(&extents, &words, base);
         let mut inputs = Inputs::new(base, rounding, &words);
         let measure = |(tensor, grid)| inputs.measure(tensor, grid, noises[tensor], &words);
         let measures: Vec<Measure> = self.grids.iter().enumerate().map(measure).collect();
+        self.check_limits(&measures)?;
         let (factors, reports, clipped) = self.clip_and_report(&measures);
 
         words.reserve_exact(self.words() - words.len());
-        words.resize(self.extra_range().start, 0);
+        words.resize(self.value_words(), 0);
+        let mut lanes = [0; CHECK_WORDS];
         for (tensor, grid) in self.grids.iter().enumerate() {
             let scale = grid.scale * self.scales.cohort.share(weight.into()) * factors[tensor];
-            inputs.round(tensor, grid, noises[tensor], scale, &mut words);
+            inputs.round(tensor, grid, noises[tensor], scale, &mut words, &mut lanes);
         }
-        self.write_check_words(&mut words);
+        words.extend(check_words_of_lanes(lanes, self.value_words()));
         words.extend(extra);
         reports.into_iter().for_each(|class| append_report(class, &mut words));
         if clipped.is_outlier || !clipped.tensors.is_empty() {
@@ -115,8 +117,8 @@ impl Encoding {
         }
     }
 
-    fn check_limits(&self, floats: &[u32]) -> Result<(), EncodeError> {
-        let check = |(tensor, grid): (usize, &Grid)| match largest_magnitude(&floats[grid.high.clone()]) {
+    fn check_limits(&self, measures: &[Measure]) -> Result<(), EncodeError> {
+        let check = |(tensor, grid): (usize, &Grid)| match measures[tensor].largest_without_noise {
             largest if !largest.is_finite() => Err(EncodeError::NotFinite { tensor }),
             largest if largest > grid.extent.limit as f32 * LIMIT_TOLERANCE => {
                 Err(EncodeError::BeyondLimit { tensor, largest })
@@ -179,6 +181,8 @@ const LANES: usize = 8;
 struct Measure {
     norm: f64,
     largest: f64,
+    /// What the signed limit applies to. If it is not finite, the other two mean nothing.
+    largest_without_noise: f32,
 }
 
 /// What encoding needs beside each element: the old value and the random words. They are made a piece at a time.
@@ -208,29 +212,41 @@ impl<'a, B: BaseModel> Inputs<'a, B> {
     }
 
     fn measure(&mut self, tensor: usize, grid: &Grid, noise: Noise, words: &[u32]) -> Measure {
-        let (mut squares, mut largest) = (0.0, 0.0);
+        let (mut squares, mut largest, mut largest_bits) = (0.0, 0.0, 0);
         for piece in noise::pieces(grid.len()) {
             self.load(tensor, grid, piece.clone());
-            let found = measure(&words[grid.high.clone()][piece], &self.old, &self.random, noise);
+            let floats = &words[grid.high.clone()][piece];
+            largest_bits = largest_magnitude_bits(floats).max(largest_bits);
+            let found = measure(floats, &self.old, &self.random, noise);
             (squares, largest) = (squares + found.0, greater(largest, found.1));
         }
-        Measure { norm: squares.sqrt(), largest }
+        Measure { norm: squares.sqrt(), largest, largest_without_noise: f32::from_bits(largest_bits) }
     }
 
-    /// Replaces a tensor's floats by words.
-    fn round(&mut self, tensor: usize, grid: &Grid, noise: Noise, scale: f64, words: &mut [u32]) {
+    /// Replaces a tensor's floats by words, and adds those to their `lanes` while they are in the cache.
+    fn round(
+        &mut self,
+        tensor: usize,
+        grid: &Grid,
+        noise: Noise,
+        scale: f64,
+        words: &mut [u32],
+        lanes: &mut Lanes,
+    ) {
         let (before, after) = words.split_at_mut(grid.high.end);
         for piece in noise::pieces(grid.len()) {
             self.load(tensor, grid, piece.clone());
             let high = &mut before[grid.high.start..][piece.clone()];
-            let Some(low) = &grid.low else {
+            if let Some(limbs) = &grid.low {
+                // The limbs are still zero, so they can hold the split's random words meanwhile.
+                let low = &mut after[limbs.start - grid.high.end..][piece.clone()];
+                self.split.apply(grid.high.start + piece.start, low);
+                round_to_two_words(high, low, &self.old, &self.random, noise, scale, grid.limb_bits);
+                add_to_lanes(lanes, limbs.start + piece.start, low);
+            } else {
                 round_to_one_word(high, &self.old, &self.random, noise, scale);
-                continue;
-            };
-            // The limbs are still zero, so they can hold the split's random words meanwhile.
-            let low = &mut after[low.start - grid.high.end..][piece.clone()];
-            self.split.apply(grid.high.start + piece.start, low);
-            round_to_two_words(high, low, &self.old, &self.random, noise, scale, grid.limb_bits);
+            }
+            add_to_lanes(lanes, grid.high.start + piece.start, high);
         }
     }
 
@@ -243,12 +259,12 @@ impl<'a, B: BaseModel> Inputs<'a, B> {
     }
 }
 
-/// The result is not finite if any element is not.
+/// The bits of the largest magnitude, which is not finite if any element is not.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn largest_magnitude(floats: &[u32]) -> f32 {
+fn largest_magnitude_bits(floats: &[u32]) -> u32 {
     // Without their signs, floats order as integers do, with NaN above infinity.
     let magnitudes = floats.iter().map(|bits| bits.cast_signed() & i32::MAX);
-    f32::from_bits(magnitudes.fold(0, i32::max).cast_unsigned())
+    magnitudes.fold(0, i32::max).cast_unsigned()
 }
 
 /// The sum of the squares and the largest magnitude of some elements with their noise.
