@@ -136,7 +136,9 @@ impl Server {
 
 type Stream = tokio_rustls::server::TlsStream<Socket>;
 
-const MEMBER_BUFFER_BYTES: usize = 256 << 10;
+/// The most that hyper reads at a time. It keeps this buffer for as long as a connection lasts, so each site that has
+/// uploaded costs the node this much.
+const MEMBER_BUFFER_BYTES: usize = 64 << 10;
 const STRANGER_BUFFER_BYTES: usize = 16 << 10;
 const LINGER: Duration = Duration::from_secs(5);
 const LINGER_BYTES: u64 = 32 << 20;
