@@ -5,22 +5,22 @@
 //!
 //! Each batch is a copy of the whole sum, which costs more than receiving an upload. So the node rests between batches:
 //! briefly under load, and for long while sites are still training, when the round could not close anyway.
+//! When offers queue for memory, it also [absorbs](super::draft) uploads, so that a batch takes more than memory holds.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
-use rayon::prelude::*;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 use wardround_identity::Digest;
 use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Round, Verdict};
-use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{OFFER_HOLD, RoundId, Stage, Work};
-use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
+use wardround_secagg::inquest::Projector;
 
 use super::Intake;
+use super::draft::{Draft, Whole};
 use super::slot::{Room, Slot};
 use super::words::Words;
 use crate::copies::copy_to_peers;
@@ -30,8 +30,8 @@ use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
 use crate::signals::StudySignals;
 
-/// How many words of a sum are worked on at a time. They stay in a core's cache while every upload is added.
-const PIECE_WORDS: usize = 1 << 15;
+/// With this many uploads in a batch, its copy costs a twentieth of what receiving them does.
+const MOST_ABSORBED: usize = 16;
 /// A batch that is quicker than this is mostly waiting for the log, so a rest after it would spare no link.
 const SHORTEST_REST: Duration = Duration::from_millis(20);
 /// While sites are still training, a rest is this many times as long as a batch takes.
@@ -48,7 +48,12 @@ pub struct Batcher {
     pub presence: Arc<Presence>,
 }
 
-type Whole = (Arc<Slot>, Arc<Room>);
+/// The uploads of one batch.
+struct Uploads {
+    absorbed: Vec<Arc<Slot>>,
+    staged: Vec<Whole>,
+    may_absorb: bool,
+}
 
 /// Copies share the link with uploads, so under load they are made half of the time at most.
 #[derive(Default)]
@@ -63,30 +68,43 @@ impl Batcher {
 
     async fn make_batches(self, signals: Arc<StudySignals>) {
         let (mut last_accepted, mut rest_until) = (None, Instant::now());
-        let mut rest = Rest::default();
+        let (mut rest, mut absorbed_in_vain) = (Rest::default(), None);
         for serial in 0.. {
-            let (uploads, began) = (self.welcome_uploads(&signals, rest_until).await, Instant::now());
-            let round = uploads[0].0.upload.body.round_id();
+            let staged = self.welcome_uploads(&signals, rest_until).await;
+            let round = staged[0].0.upload.body.round_id();
             let parent = last_accepted.and_then(|id| Some((id, self.counted_sum(round, &id)?)));
-            let batch = Batch {
+            let mut batch = Batch {
                 study: round.study,
                 round: round.number,
                 maker: self.log.boot_id,
                 serial,
                 parent: parent.as_ref().map(|(id, _)| *id),
-                uploads: uploads.iter().map(|(slot, _)| slot.upload.clone()).collect(),
+                uploads: Vec::new(),
                 projections: Vec::new(),
                 storing_nodes: Vec::new(),
             };
-            let id = batch.id();
+            // A site can spoil a batch by sending its upload to two nodes. That may cost others theirs once a round.
+            let may_absorb = absorbed_in_vain != Some(round);
+            let (mut uploads, mut began) =
+                (Uploads { absorbed: Vec::new(), staged, may_absorb }, Instant::now());
+            let making = async {
+                let draft = self.draft(&signals, round, parent.map(|(_, sum)| sum), &mut uploads).await?;
+                let Some(draft) = draft else { return Ok(vec![Verdict::Again; uploads.slots().count()]) };
+                began = Instant::now();
+                batch.uploads = uploads.slots().map(|slot| slot.upload.clone()).collect();
+                self.commit(batch.clone(), draft, &uploads.staged).await
+            };
             let verdicts = tokio::select! {
-                verdicts = self.commit(batch, parent.map(|(_, sum)| sum), &uploads) => verdicts,
+                verdicts = making => verdicts,
                 () = signals.past(round.number, Stage::Upload) => continue,
             };
             let pause = rest.after(began.elapsed());
             rest_until = Instant::now() + if pause < SHORTEST_REST { Duration::ZERO } else { pause };
+            let id = batch.id();
             if self.counted_sum(round, &id).is_some() {
                 last_accepted = Some(id);
+            } else if !uploads.absorbed.is_empty() {
+                absorbed_in_vain = Some(round);
             }
             if is_planted(Bug::DuplicateCounted) && serial == 0 {
                 continue;
@@ -94,6 +112,49 @@ impl Batcher {
             self.settle(uploads, verdicts).await;
             self.rest_while_sites_train(round, pause * REST_PER_BATCH_WHILE_TRAINING).await;
         }
+    }
+
+    /// Begins a batch, and absorbs uploads for as long as that pays. There is no draft if the log would turn it down.
+    async fn draft(
+        &self,
+        signals: &StudySignals,
+        round: RoundId,
+        parent: Option<Arc<Words>>,
+        uploads: &mut Uploads,
+    ) -> io::Result<Option<Draft>> {
+        let challenge = self.log.ledger().open_round(round).and_then(Round::challenge);
+        let Some(challenge) = challenge else { return Ok(None) };
+        let shape = self.intake.shapes.of_round(round).await?;
+        let mut draft =
+            Draft::new(self.intake.pool.take(shape.words()), parent, Projector::new(&challenge, shape));
+        while self.should_absorb(round, uploads) {
+            uploads.absorbed.extend(uploads.staged.iter().map(|(slot, _)| slot.clone()));
+            draft = draft.absorb(mem::take(&mut uploads.staged)).await?;
+            let more = self.welcome_uploads(signals, Instant::now() + self.log.timing.suspicion());
+            uploads.staged = timeout(self.log.timing.delayed_answer(), more).await.unwrap_or_default();
+            uploads.staged.retain(|(slot, _)| slot.upload.body.round_id() == round);
+            if !uploads.absorbed.iter().all(|slot| slot.is_absorbed() && self.is_welcome(slot)) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(draft))
+    }
+
+    /// Absorbing pays only while offers wait for memory. It puts off the receipts, so it stops well before the round
+    /// could close. It also risks that the uploads must be sent again, so it is only for a few that came quickly.
+    fn should_absorb(&self, round: RoundId, uploads: &Uploads) -> bool {
+        let (count, ledger) = (uploads.slots().count(), self.log.ledger());
+        let in_all_drafts = count * ledger.cluster_config().nodes().len();
+        let is_far_from_quorum =
+            |round: &Round| round.accepted() + 2 * in_all_drafts <= round.invitation().quorum as usize;
+        let is_in_memory = |(_, room): &Whole| matches!(**room, Room::Memory(..));
+        uploads.may_absorb
+            && self.intake.staging.has_queue(round.study)
+            && ledger.open_round(round).is_some_and(is_far_from_quorum)
+            && count <= MOST_ABSORBED
+            && !uploads.staged.is_empty()
+            && uploads.staged.iter().all(is_in_memory)
+            && uploads.slots().all(|slot| slot.age() < self.log.timing.outage())
     }
 
     /// Rests for up to `longest`, unless the round might close or the node needs the room that a batch would free.
@@ -143,32 +204,19 @@ impl Batcher {
         }
     }
 
+    fn is_welcome(&self, slot: &Slot) -> bool {
+        self.log.ledger().admit(&slot.upload, self.log.now()) == Ok(Admission::Welcome)
+    }
+
     /// The batch's sum, if the log still counts that batch.
     fn counted_sum(&self, round: RoundId, id: &Digest) -> Option<Arc<Words>> {
         let is_counted = self.log.ledger().open_round(round)?.batches().any(|(batch, _)| batch == id);
         self.intake.batches.get(id).filter(|_| is_counted)
     }
 
-    async fn commit(
-        &self,
-        mut batch: Batch,
-        parent: Option<Arc<Words>>,
-        uploads: &[Whole],
-    ) -> io::Result<Vec<Verdict>> {
-        let words = uploads[0].0.len / 4;
-        let rooms: Vec<_> = uploads.iter().map(|(_, room)| room.clone()).collect();
-        let round = uploads[0].0.upload.body.round_id();
-        let challenge = self.log.ledger().open_round(round).and_then(Round::challenge);
-        let Some(challenge) = challenge else { return Ok(vec![Verdict::Again; uploads.len()]) };
-        let (projector, whole) =
-            (Projector::new(&challenge, self.intake.shapes.of_round(round).await?), rooms.clone());
-        let projecting = blocking(move || {
-            // Small uploads are not worth waking other threads for.
-            let uploads = whole.par_iter().with_min_len(PIECE_WORDS.div_ceil(words.max(1)));
-            uploads.map(|upload| project(&projector, upload, words)).collect::<io::Result<_>>()
-        });
-        let sum = self.intake.pool.take(words);
-        let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);
+    async fn commit(&self, mut batch: Batch, draft: Draft, staged: &[Whole]) -> io::Result<Vec<Verdict>> {
+        let (sum, projecting) = draft.finish(staged).await?;
+        let (words, sum) = (sum.len(), Arc::new(sum));
         let Batch { study, round, parent, serial, .. } = batch;
         let label = BatchLabel {
             id: batch.id(),
@@ -193,22 +241,34 @@ impl Batcher {
         copy_to_peers(&self.log, &self.gossip, |peer| peer.keep_batch(label, sum.share())).await
     }
 
-    /// Uploads that got no verdict of their own stay staged for the next batch.
-    async fn settle(&self, uploads: Vec<Whole>, verdicts: io::Result<Vec<Verdict>>) {
-        let slots = uploads.into_iter().map(|(slot, _)| slot);
+    /// Uploads that got no verdict of their own stay staged for the next batch. Those that were absorbed are sent again.
+    async fn settle(&self, uploads: Uploads, verdicts: io::Result<Vec<Verdict>>) {
+        let (staging, slots) = (&self.intake.staging, Vec::from_iter(uploads.slots().cloned()));
+        drop(uploads);
         match verdicts {
-            Ok(verdicts) if verdicts.iter().all(|verdict| *verdict == Verdict::Again) => {
-                tokio::time::sleep(self.log.timing.retry_pause()).await;
-            }
             Ok(verdicts) => {
-                let judged = slots.zip(verdicts).filter(|(_, verdict)| *verdict != Verdict::Again);
-                judged.for_each(|(slot, verdict)| self.intake.staging.close(&slot, verdict));
+                let is_in_vain = verdicts.iter().all(|verdict| *verdict == Verdict::Again);
+                for (slot, verdict) in slots.iter().zip(verdicts) {
+                    if verdict != Verdict::Again || slot.is_absorbed() {
+                        staging.close(slot, verdict);
+                    }
+                }
+                if is_in_vain {
+                    sleep(self.log.timing.retry_pause()).await;
+                }
             }
             Err(error) => {
                 warn!("cannot read staged uploads back, so their sites will send them again: {error}");
-                slots.for_each(|slot| self.intake.staging.close(&slot, Verdict::Again));
+                slots.iter().for_each(|slot| staging.close(slot, Verdict::Again));
             }
         }
+    }
+}
+
+impl Uploads {
+    /// In the order in which they are added to the batch.
+    fn slots(&self) -> impl Iterator<Item = &Arc<Slot>> {
+        self.absorbed.iter().chain(self.staged.iter().map(|(slot, _)| slot))
     }
 }
 
@@ -218,30 +278,6 @@ impl Rest {
     fn after(&mut self, batch: Duration) -> Duration {
         batch.min(std::mem::replace(&mut self.last_batch, batch)).min(OFFER_HOLD)
     }
-}
-
-fn add_up(mut sum: Words, parent: Option<&Words>, uploads: &[Arc<Room>]) -> io::Result<Words> {
-    sum.par_chunks_mut(PIECE_WORDS).enumerate().try_for_each(|(index, piece)| {
-        let first = index * PIECE_WORDS;
-        match parent {
-            Some(parent) => piece.copy_from_slice(&parent[first..][..piece.len()]),
-            None => piece.fill(0),
-        }
-        if is_planted(Bug::AddedTwice) {
-            uploads[0].add_to(first, piece)?;
-        }
-        uploads.iter().try_for_each(|upload| upload.add_to(first, piece))
-    })?;
-    Ok(sum)
-}
-
-/// Taken now, because an upload is gone once it is part of a sum.
-fn project(projector: &Projector, upload: &Room, words: usize) -> io::Result<Projections> {
-    let mut sketch = projector.sketch();
-    for first in (0..words).step_by(BLOCK_WORDS) {
-        sketch.absorb(&upload.read(first, BLOCK_WORDS.min(words - first))?);
-    }
-    Ok(sketch.finish())
 }
 
 #[cfg(test)]

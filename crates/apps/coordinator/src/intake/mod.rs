@@ -2,6 +2,7 @@
 
 pub mod accumulate;
 pub mod batches;
+pub mod draft;
 pub mod replication;
 pub mod scratch;
 pub mod shapes;

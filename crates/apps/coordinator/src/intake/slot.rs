@@ -12,6 +12,7 @@ use wardround_identity::{Digest, Signed};
 use wardround_ledger::Verdict;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Upload;
+use wardround_secagg::add_words;
 
 use super::scratch::ScratchFile;
 use super::words::Words;
@@ -25,6 +26,7 @@ const WRITE_STRIDE: usize = 2 * HASH_STRIDE;
 pub struct Slot {
     pub upload: Signed<Upload>,
     pub len: usize,
+    began: Instant,
     state: Mutex<State>,
     /// The same as in `state`, for readers that must not wait for a write to the disk.
     received: AtomicUsize,
@@ -54,6 +56,8 @@ enum State {
     Filling(Box<Filling>),
     /// The upload has arrived in full, and matches its signed hash.
     Whole(Arc<Room>),
+    /// The upload was whole, and now exists only as part of a [draft](super::draft) batch.
+    Absorbed,
     Closed,
 }
 
@@ -66,18 +70,17 @@ struct Filling {
     turn: Turn,
     /// When the upload last got a stride further. A trickle of bytes, or of offers, does not hold on to memory.
     last_stride: Instant,
-    began: Instant,
 }
 
 impl Slot {
     pub fn new(upload: Signed<Upload>, len: usize, room: Room) -> Self {
         let (unwritten, hasher) = Default::default();
         let now = Instant::now();
-        let filling =
-            Filling { room, received: 0, unwritten, hasher, turn: Turn(0), last_stride: now, began: now };
+        let filling = Filling { room, received: 0, unwritten, hasher, turn: Turn(0), last_stride: now };
         Self {
             upload,
             len,
+            began: now,
             state: Mutex::new(State::Filling(filling.into())),
             received: AtomicUsize::new(0),
             verdict: watch::Sender::default(),
@@ -91,7 +94,7 @@ impl Slot {
                 filling.turn.0 += 1;
                 (filling.turn, filling.received)
             }
-            State::Whole(_) | State::Closed => (Turn(0), self.len),
+            State::Whole(_) | State::Absorbed | State::Closed => (Turn(0), self.len),
         }
     }
 
@@ -130,7 +133,11 @@ impl Slot {
             }
             other => {
                 *state = other;
-                if matches!(*state, State::Whole(_)) { Ok(()) } else { Err(Interrupted::Superseded) }
+                if matches!(*state, State::Whole(_) | State::Absorbed) {
+                    Ok(())
+                } else {
+                    Err(Interrupted::Superseded)
+                }
             }
         }
     }
@@ -142,9 +149,25 @@ impl Slot {
         }
     }
 
-    /// Whether the upload is whole. It never waits for a writer, since an upload that has one is not whole.
+    /// Drops a whole upload's bytes, once they are part of a draft.
+    pub fn note_absorbed(&self) {
+        if let state @ State::Whole(_) = &mut *self.state.lock() {
+            *state = State::Absorbed;
+        }
+    }
+
+    pub fn is_absorbed(&self) -> bool {
+        matches!(*self.state.lock(), State::Absorbed)
+    }
+
+    /// How long ago the upload was first offered here.
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// Whether the upload has arrived in full. It never waits for a writer, since an upload that has one is not whole.
     pub fn seems_whole(&self) -> bool {
-        matches!(self.state.try_lock().as_deref(), Some(State::Whole(_)))
+        matches!(self.state.try_lock().as_deref(), Some(State::Whole(_) | State::Absorbed))
     }
 
     pub fn fills_memory(&self) -> bool {
@@ -161,7 +184,7 @@ impl Slot {
     /// Whether the upload is unfinished, and at its pace so far will take longer than `span` in all.
     pub fn will_take_longer_than(&self, span: Duration) -> bool {
         let State::Filling(filling) = &*self.state.lock() else { return false };
-        filling.began.elapsed() > span.mul_f64(filling.received as f64 / self.len as f64)
+        self.age() > span.mul_f64(filling.received as f64 / self.len as f64)
     }
 
     /// Reads up to `most` of an unfinished upload's bytes, from `offset` on.
@@ -204,7 +227,7 @@ impl Room {
     /// Adds this upload's words from `first` on to `sum`.
     pub fn add_to(&self, first: usize, sum: &mut [u32]) -> io::Result<()> {
         let words = self.read(first, sum.len())?;
-        sum.iter_mut().zip(&*words).for_each(|(total, word)| *total = total.wrapping_add(*word));
+        add_words(sum, &words);
         Ok(())
     }
 

@@ -38,9 +38,7 @@ pub struct Staging {
     /// Notified when a slot or a standby copy is opened.
     used: Notify,
     slots: Mutex<Slots>,
-    /// Each study's allowance of memory, so that a small upload never queues behind another study's large ones. The
-    /// budget bounds their sum.
-    memory_kib: Mutex<BTreeMap<Digest, Arc<Semaphore>>>,
+    queues: Mutex<BTreeMap<Digest, Queue>>,
     bytes_to_memory: AtomicU64,
     bytes_to_scratch: AtomicU64,
     /// A signal for each study, which is notified when one of its uploads has become whole.
@@ -52,6 +50,15 @@ pub struct Staging {
     throttle: Arc<Throttle>,
     /// An upload that has sent next to nothing for this long gives its memory to one that waits.
     stalled: Duration,
+}
+
+/// One study's queue for memory, so that a small upload never queues behind another study's large ones.
+#[derive(Clone)]
+struct Queue {
+    /// The study's allowance. The budget bounds the sum of all studies' uploads.
+    memory_kib: Arc<Semaphore>,
+    /// Each offer that waits holds a reference to this.
+    waiting: Arc<()>,
 }
 
 #[derive(Default)]
@@ -69,7 +76,7 @@ impl Staging {
             copies: StandbyCopies::default(),
             used: Notify::new(),
             slots,
-            memory_kib: Mutex::default(),
+            queues: Mutex::default(),
             bytes_to_memory,
             bytes_to_scratch,
             completed,
@@ -165,6 +172,11 @@ impl Staging {
         *self.last_turned_away.lock() > Some(since) || bytes / 1024 > MEMORY_KIB / 2
     }
 
+    /// Whether some of the study's offers are waiting for memory just now.
+    pub fn has_queue(&self, study: Digest) -> bool {
+        self.queues.lock().get(&study).is_some_and(|queue| Arc::strong_count(&queue.waiting) > 1)
+    }
+
     pub fn whole_hashes(&self) -> BTreeSet<Digest> {
         self.all().iter().filter(|slot| slot.seems_whole()).map(|slot| slot.upload.body.hash).collect()
     }
@@ -193,9 +205,11 @@ impl Staging {
         self.completed.lock().entry(study).or_default().clone()
     }
 
+    /// The study's uploads that take up room.
     fn of_study(&self, study: Digest) -> Vec<Arc<Slot>> {
-        let slots = self.slots.lock();
-        slots.by_site.iter().filter(|((own, _), _)| *own == study).map(|(_, slot)| slot.clone()).collect()
+        let mut slots = self.all();
+        slots.retain(|slot| slot.upload.body.study == study && !slot.is_absorbed());
+        slots
     }
 
     pub fn all(&self) -> Vec<Arc<Slot>> {
@@ -226,8 +240,9 @@ impl Staging {
 
     async fn room_in_memory(&self, study: Digest, words: usize) -> io::Result<Room> {
         let kib = (words * 4).div_ceil(1024).min(MEMORY_KIB / LEAST_UPLOADS) as u32;
-        let fresh = || Arc::new(Semaphore::new(MEMORY_KIB));
-        let memory_kib = self.memory_kib.lock().entry(study).or_insert_with(fresh).clone();
+        let fresh = || Queue { memory_kib: Arc::new(Semaphore::new(MEMORY_KIB)), waiting: Arc::default() };
+        let Queue { memory_kib, waiting: _waiting } =
+            self.queues.lock().entry(study).or_insert_with(fresh).clone();
         let permit = memory_kib.acquire_many_owned(kib).await.map_err(io::Error::other)?;
         Ok(Room::Memory(self.pool.take_for_upload(study, words).await, permit))
     }
