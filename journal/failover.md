@@ -13,8 +13,10 @@ computes it. We use only its sequence of pauses. Its retry loop does not fit, si
 The loops themselves stay apart. A command gives up after its patience, and an agent never does. An agent also has a long poll that tells it which node is alive.
 The coordinator's calls to its peers were left as they are: they ask several nodes at once, or need a majority, and so do not pick one node.
 
-The agent's timers are in `site/src/agent/timers.rs`, as multiples of the round trip. Those that depend on something else remain constants: a firewall's idle limit, the
+The agent's timers were then in a file of their own, as multiples of the round trip. Those that depend on something else remain constants: a firewall's idle limit, the
 wall clock, the longest pause, and the most that a slow machine is allowed.
+
+The sections above describe the first step. [The last section](#one-client-after-all) tells why the two loops became one.
 
 ## Removing each heuristic
 
@@ -59,3 +61,35 @@ The last three rules were then switched off together in four scenarios, side by 
 
 **What a busy machine could not judge.** These were debug builds on 32 cores at a load of 270 to 740, so differences of a few tenths of a second may be noise. The quarter of a hold
 mattered only when training takes over 80 s, which none of these scenarios does. The agent did not get shorter: nearly all of its rules turned out to be needed, and now have a test that says why.
+
+## One client after all
+
+**The problem.** A review counted only 134 shared lines, beside 941 in the agent's `network` folder. The client of commands still had its own list of nodes, retry loop, renewal and way to learn addresses.
+That hid a fault. It stored new addresses for the kit's next use, and never used them itself. So a dashboard that stayed open lost the cluster once its first nodes had been replaced.
+The test `a_client_that_is_kept_open_outlasts_the_replacement_of_every_node` failed on the old code.
+
+| Option | Why, or why not |
+|---|---|
+| Give every caller a long poll and the agent's background tasks | Only sites may poll, and a command lives for a second or two. |
+| Have the agent use time limits, as commands do | The table above shows what each of the agent's rules buys. An upload of minutes has no good time limit. |
+| **One list of nodes and one route, with two ways to tell that a node is dead** | The callers differ only in that, and in whether they ever give up. |
+
+Only the last was built. The agent's folder moved to [`client/src/failover`](../crates/io/client/src/failover/mod.rs), and `Client` lost its own versions.
+Both now choose a node, pause, renew and learn of new nodes by the same code. The product grew by 79 lines, so the gain is one mechanism in place of two, and not length.
+
+`Client` has no background task. It asks for the list of nodes after an answer, at most every ten seconds, and after each pass in which no node served it.
+It does not fail back by a timer as a site does. Each request for the status goes to all nodes, and later requests start at the node that knew best.
+
+**Wrong guess.** At first it waited ten seconds after any request for the list. But a removed node's list is as old as its removal, so the client could miss a node that had joined since. The new test caught that on a busy machine.
+
+These runs used `wardround-sim sim scenarios/NAME.toml` on one 8-core VM, with release builds that differed only by this change, and before that last mend. No run broke a promise, aborted a round or sent an accepted upload again.
+
+| Scenario | Whole run before, s | After | Median stall after a fault before, s | After |
+|---|---|---|---|---|
+| `leader_deaths` | 86.4 | 86.3 | 0.96 | 0.99 |
+| `frozen_nodes`, twice | 73.9, 71.2 | 79.9, 69.6 | 1.17, 1.14 | 1.20, 1.21 |
+| `sick_links` | 16.6 | 16.2 | 1.78 | 1.88 |
+| `blinking_links` | 163.9 | 164.1 | no faults of nodes | |
+
+We ran `frozen_nodes` a second time, in the other order, because the first pair differed by 6 s in rounds with and without a fault. The median stalls are 0.03 to 0.10 s longer in all four pairs.
+So few runs cannot tell whether that is noise. The agent's decisions did not change, but the simulator's own operator uses `Client`. Seeds 0 to 799 pass.

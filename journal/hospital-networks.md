@@ -45,7 +45,7 @@ no round aborted under any policy:
 
 TCP keep-alives every 15 s satisfy a packet filter, but not a box that counts only payload, which is what the test's firewall does. Two things broke.
 Connections were reused after up to 45 s in the pool, whatever `--longest-poll` said; now one limit holds for both. And a hospital had to know its
-firewall's limit; now two polls in a row that die in silence, each followed by a prompt answer, halve it (`site::agent::network::silence`).
+firewall's limit; now two polls in a row that die in silence, each followed by a prompt answer, halve it (`client::failover::silence`).
 
 **Still open.** A site learns only from polls. If rounds are so short that polls last under the firewall's limit, and that is under 20 s, an offer can
 still meet a dropped connection and wait 30 s, until `--longest-poll` is set.

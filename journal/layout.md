@@ -50,7 +50,18 @@ Each figure is one run of `time make quick` on a warm build, after adding one li
 | `ledger` | 373 | 28 s | 56 s |
 | `secagg`, which nearly every crate depends on | 541 | 62 s | 161 s |
 
-The last misses the target of a minute. We did not measure it on a quiet machine, or on two cores.
+The last misses the target of a minute. We later measured it again on an 8-core VM that ran nothing else, with changes to code and not to comments. Each is one run.
+
+| The change | Wall | CPU |
+|---|---|---|
+| None | 7 s | 10 s |
+| A constant in `coordinator` | 28 s | 65 s |
+| A constant in `ledger` | 25 s | 75 s |
+| A constant in `secagg` | 31 s | 88 s |
+| A new public method in `secagg` | 32 s | 118 s |
+
+So the miss came from the busy machine, and nothing needed mending. The load average was 4 to 10 at the start of each run, left over from the run before.
+We have not run it on two cores, where 118 s of CPU would take a minute or more.
 
 ## Counting
 

@@ -48,7 +48,7 @@ sentences such as "strict mode against", and once renamed the uses of a variable
 ## Comments
 
 The review also found that many comments gave a reason without saying what the thing is. We listed the 507 comments on items that began with a word such as *for*, *by* or *so*, read them all, and rewrote 326.
-That search misses a riddle that begins with a noun. A holder index and a ring index now have different names, but both are still a bare `u32`.
+That search misses a riddle that begins with a noun. A holder index and a ring index later got [types of their own](index-types.md).
 
 ## A second pass
 
@@ -62,6 +62,16 @@ Reading the tree again after it had grown by a third, we listed every type name 
 | `Witness`, three times | `ReceiptChecker` in the agent, `Prover` in the site's state machine, `Respondent` in an inquest | a scenario's key, and the term in range proofs |
 | `Silence`, in the site's state machine | `NoProof` | a node that does not answer |
 | `Standing` and `Round`, in the recovery gate | `Progress` and `Probing` | a site's standing, and a round of a study |
+
+## A second pass
+
+We later searched the whole tree for each word of the review's table. *Strip*, *summon*, *fold* and *held back* had survived in some comments, local names and documents, and are now gone in those meanings.
+Three of the review's ten worst comments were still there, and the same search as above found nine more. These words stay on purpose:
+
+- *Implicated* sites are those that were in every rejected sum. Only half of them are benched at a time, so *benched* cannot replace the word.
+- *Resting* now has one meaning, which the glossary gives: a site outside the hours in which its hospital trains.
+- *News* and *life* remain as ordinary English, and name nothing in the protocol.
+- The labels `parcel key`, `seat` and `place` stay, like `vote seed`, since keys and orders are derived from them.
 
 ## The counts afterwards
 
