@@ -37,8 +37,8 @@ SCENARIO = """
 name = "sick_processes"
 seed = 25
 study = {{ enrolled = 20, invited = 20, quorum = 18, rounds = 1000, replicas = {replicas} }}
-declared = {{ median_training_s = 0.9, max_abs_update = 4.0, max_samples = 100000 }}
-training = {{ median_s = 0.7, p99_over_median = 1.3, persistent_share = 0.5 }}
+declared = {{ median_training_s = {time_box_s}, max_abs_update = 4.0, max_samples = 100000 }}
+training = {{ median_s = {training_s}, p99_over_median = 1.3, persistent_share = 0.5 }}
 readers = {{ count = 3, poll_s = 0.1 }}
 expect = {{ saved_versions = 1000, give_up_after_s = 2400 }}
 
@@ -149,6 +149,14 @@ def small_packets(bridge: str) -> Fault:
     return fault
 
 
+def no_calls_to_leader(node: Node) -> Iterator[None]:
+    """The node's calls to the leader are lost. The leader's calls to it, and all its others, work."""
+    addresses = (f"10.9.0.{number}" for number in range(1, 6))
+    leader = next(address for address in addresses if gauge(address, "node_leads"))
+    node.run_inside(f"ip rule add to {leader} ipproto tcp dport {PORT} blackhole")
+    yield
+
+
 FAULTS: dict[str, Fault] = {
     "no_descriptors": no_descriptors,
     "stutter_fast": stutter(0.09, 0.01),
@@ -162,9 +170,14 @@ FAULTS: dict[str, Fault] = {
     "small_packets_sites": small_packets("sites"),
 }
 CASES = [":".join(case) for case in itertools.product("3", ["leader", "follower"], FAULTS)]
+# This fault means nothing for a leader, so it has only one case.
+FAULTS["no_calls_to_leader"] = no_calls_to_leader
+CASES.append("3:follower:no_calls_to_leader")
 
 
-def start_study(programs: Path, replicas: int, cleanup: contextlib.ExitStack) -> list[Node]:
+def start_study(
+    programs: Path, replicas: int, training_s: float, cleanup: contextlib.ExitStack
+) -> list[Node]:
     run("ip link set lo up; ip link add peers up mtu 1500 type bridge; ip link add sites up type bridge")
     run("ip link add hospitals gso_max_segs 1 up type veth peer name uplink")
     run(f"ip link set uplink master sites up; ip address add {SITES_ADDRESS}/16 dev hospitals")
@@ -175,7 +188,8 @@ def start_study(programs: Path, replicas: int, cleanup: contextlib.ExitStack) ->
         run(f"{programs}/wardround alliance issue node {number} --root root --out node-{number}")
         nodes.append(Node(number, programs / "wardround"))
         cleanup.callback(nodes[-1].process.kill)
-    Path("scenario.toml").write_text(SCENARIO.format(replicas=replicas))
+    scenario = SCENARIO.format(replicas=replicas, training_s=training_s, time_box_s=training_s * 9 / 7)
+    Path("scenario.toml").write_text(scenario)
     log = cleanup.enter_context(open("simulator.log", "w"))  # noqa: SIM115
     for command in [
         "sim scenario.toml --root root --listen 127.0.0.1:7100 --hosts 1 --keep run",
@@ -191,11 +205,11 @@ def start_study(programs: Path, replicas: int, cleanup: contextlib.ExitStack) ->
     return nodes
 
 
-def play(programs: Path, case: str, seconds: int) -> bool:
+def play(programs: Path, case: str, seconds: int, training_s: float) -> bool:
     """Plays one case in the current folder and network namespace, and returns whether it met every target."""
     replicas, target, fault = case.split(":")
     with contextlib.ExitStack() as cleanup:
-        nodes = start_study(programs, int(replicas), cleanup)
+        nodes = start_study(programs, int(replicas), training_s, cleanup)
         healthy = watch([nodes[0].address], time.monotonic() + HEALTHY_S)
         usual_s = (healthy[-1] - healthy[0]) / (len(healthy) - 1)
         nodes.sort(key=lambda node: gauge(node.address, "node_leads"), reverse=target == "leader")
@@ -220,12 +234,15 @@ def main() -> int:
         "--programs", type=Path, default="target/release", help="the folder with both programs"
     )
     parser.add_argument("--seconds", type=int, default=60, help="how long each fault lasts")
+    parser.add_argument(
+        "--training", type=float, default=0.7, help="how many seconds the sites train, up to 5"
+    )
     parser.add_argument("--keep", type=Path, help="a folder in which to keep the runs")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     programs = options.programs.resolve()
     if options.inside:
-        return 0 if play(programs, options.cases[0], options.seconds) else 1
+        return 0 if play(programs, options.cases[0], options.seconds, options.training) else 1
     print("| Case | Usual round | Longest gap | Rate | Aborted | The node's `/readyz` | Targets |")
     print("|---|---|---|---|---|---|---|", flush=True)
     all_met = True
@@ -236,7 +253,7 @@ def main() -> int:
             # The case's processes all end with their namespace.
             command = ["unshare", "--net", "--pid", "--fork", "--mount-proc", sys.executable]
             command += [str(Path(__file__).resolve()), "--inside", f"--programs={programs}"]
-            command += [f"--seconds={options.seconds}", case]
+            command += [f"--seconds={options.seconds}", f"--training={options.training}", case]
             all_met &= subprocess.run(command, cwd=folder, check=False).returncode == 0
     return 0 if all_met else 1
 
