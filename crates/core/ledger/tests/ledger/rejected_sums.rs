@@ -17,7 +17,7 @@ fn a_site_that_spoils_every_sum_is_found_and_rests_alone() {
             let mut study = Study::new(online, invite, quorum);
             study.save(20, |sites, _| sites.contains(&culprit));
             let case = format!("site {culprit} of {online}, {invite} invited, quorum {quorum}");
-            assert!(study.rejected <= online, "{case}: {} rejected", study.rejected);
+            assert!(study.rejected <= 8, "{case}: {} rejected", study.rejected);
             assert_eq!(study.implicated(), [name(culprit)], "{case}");
             let mut honest = (0..online).filter(|&site| site != culprit);
             assert!(honest.all(|site| study.counted[&site] >= 14), "{case}: {:?}", study.counted);
