@@ -69,7 +69,7 @@ With all three rules gone, 300 seeds passed on the real node, and so did the inq
 
 ## Kept, although this experiment could not judge them
 
-These did not meet the standard above. In each case the experiment did not reach what the rule is for, or reached it too seldom.
+[The second experiment](#the-second-experiment) has since judged these. They did not meet the standard above. In each case the experiment did not reach what the rule is for, or reached it too seldom.
 
 | Rule | Seeds | Lost rounds | Seconds | Updates counted | What would tell |
 |---|---|---|---|---|---|
@@ -101,3 +101,64 @@ The remaining eight decided when the committee and the cohort close. That whole 
 
 We expected the seeds to condemn many rules. But the seeds have at most 8 sites and 3 versions, and 17 of the 43 rules changed nothing in any of them. Eight of those turned out to have a test or a scenario that needs them.
 Each rule was taken out alone, so two rules that cover for each other would both look idle.
+
+## The second experiment
+
+Thirteen rules were still undecided, and later work had added more. This time each rule got a small scenario that was built for it, since the seeds had reached so few.
+One temporary build of "timers: name eleven timers in one place, and wait on events in the upkeep tasks" had a switch for each of 31 rules, and ran on four 8-core VMs.
+
+We ran seeds 0 to 1999 and noted which rules changed a decision in each. Up to 250 of those seeds then ran again without the rule. The tables give the mean difference and its standard error.
+For scale, a seed loses 1.4 rounds, takes 57 virtual seconds and counts 13.4 updates. No seed failed without any rule.
+
+A scenario ran once with the rule and once without, unless the table gives more figures. Up to eight small ones shared a VM, so differences of a tenth in time mean little. A *box* is the declared training time.
+
+### Removed
+
+| Rule | Evidence |
+|---|---|
+| In a retry, prefer sites that no opened sum holds | In 13 seeds: -0.15 ± 0.19 lost rounds, -2.3 ± 3.7 s. Turns already put the sites that sat out first, and the retry rule still decides what is allowed. |
+| Rank that preference above one miss | In 8 seeds: 0.00 ± 0.19 lost rounds, +1.3 ± 1.8 s. |
+| Take back half of the margin of suspended sites before all of it | It decided something in one seed, which then ran just as before. Whoever can cause two aborts to escape a proof can cause three. |
+
+### Kept, because something got worse
+
+| Rule | Scenario or seeds | With it | Without it |
+|---|---|---|---|
+| Back off after aborts in a row | Six sites with a quorum of five, two of whose trainers always fail, for 60 s | 9 aborts, 23 MB written | 1,040 aborts, 1,700 MB |
+| Invite by turns | 10 of 40 sites, for 40 versions | Each site counted 10 times | From 4 to 16 times |
+| Close a retry before later uploads spoil its set | 15 seeds. This is the weakest case, but the first experiment pointed the same way | | +0.33 ± 0.21 lost rounds |
+| After a rejected sum, choose the least implicated set | The ledger's test with 12 sites and a quorum of 9. Its bound was too loose to notice, and is now 8 | At most 8 sums rejected | Up to 12 |
+| Use benched and suspended sites if the retry rule needs them | No seed reached it | | In its test the study cannot go on |
+| Wait three times as long once the sum is opened | 9 of 12 holders are away for 25 s at that moment | No abort, 27 s | 12 trainings lost, 17 s. With real training the abort is far dearer |
+| Add the transfer time to the wait for uploads | 4.8 MB over 1 Mbit/s, with a box of 1 s | 43 s | An abort, 75 s |
+| Wait 1% of the box for keys although the committee is full | 140 near sites and 60 far ones. 60% of the near ones go offline at the seal for 40 s | 6 s | 46 s |
+| Give unheard sites as long again as the quorum took | 14 sites at 200 ms and 6 at 330 ms, with a box of 0.2 s | 97% of the far sites counted, 51 s | 74%, 48 s |
+| Give them 3 s if more are missing than the round can spare | 12 sites with a quorum of 10. Two are 1.5 s late, and 5% drop out later | No abort, 28 s | 3 aborts, 76 s |
+| Wait 5 s for the deal of a site that has sent keys | 200 sites on 8 cores with no training, twice | All records counted | 93% and 97%. In 250 seeds, -0.82 ± 0.15 updates |
+| Stop waiting for a missing site once a tenth have trained | One of 20 sites is gone. They train for 45 s of a 400 s box, three times | 147 s | 450 s |
+| A site says at once that it has trained, while the cohort is open | The same, and with 8 s of a 120 s box | 147 s, 37 s | 159 s, 45 s |
+| The abort timeout does not run while most sites train | A needed site is away for 50 s of a 60 s box, and others could be invited | 60 s | An abort, 95 s |
+| Always wait for a site with 30% of the records | 208 seeds | | -0.39 ± 0.06 updates |
+| Count queued uploads together | 229 seeds. `crowded_links.toml` showed nothing | | -0.27 ± 0.07 updates |
+| The leader rests after a costly look | `fanout.toml`, twice | 107 and 110 s; 178 and 186 s of CPU | 115 and 127 s; 196 and 220 s |
+| A busy node holds polls longer and sends heartbeats | The same | The same | 123 and 126 s; 214 and 220 s |
+| Proposals gather while an entry is being committed | `small_rounds.toml`, twice on an idle VM. On a shared VM and in `fanout.toml` it gained nothing | 9.3 and 10.3 s | 12.1 and 12.5 s |
+| A node rests between batches | 100 uploads of 80 MB to six nodes on 500 Mbit/s. Three nodes showed nothing, and [twelve once showed more](scale-out.md) | 122 s; 177 s of CPU | 125 s; 188 s |
+| It rests longer while sites train | 60 uploads of 80 MB over a box of 240 s, twice. Smaller models showed nothing | 50 and 47 s of CPU | 54 and 51 s |
+| A sick node takes its peers' word for the majority's lag | `bench/sick_nodes.py 5:follower:partition_from_followers` | A gap of 2.3 s | No version in 60 s |
+| Its link to the leader counts by itself | `bench/sick_processes.py 3:follower:no_calls_to_leader`, which is new | 4.1 s, and the usual rate | 16.7 s, and 16% of it |
+| Its lateness is forgiven half as fast as it is earned | A follower that is 30 times slower, and one that runs a tenth of the time | 95% and 77% of the rate | 78% and 64% |
+
+### Kept, although nothing got worse
+
+| Rule | Evidence | Why it stays |
+|---|---|---|
+| A leader that takes over after the box waits one more grace | In 250 seeds, -0.01 ± 0.01 updates. Ten deaths of the leader in a rush left nobody out | It is part of [the promise to punctual sites](../docs/closing.md#closing). In these small studies the last update is worth a longer wait anyway, but one of 300 is not. We did not build that case. |
+| Let sites gather before the first round | In 250 seeds, +0.09 ± 0.06 lost rounds | The first experiment found +0.08 ± 0.04, so the two together are a real, small effect. |
+
+### What we guessed wrong
+
+We expected to remove many rules, and removed few. Most looked idle in the seeds and in the general scenarios, and then a scenario of ten lines showed a factor of two or more.
+
+The wait of 3 s for missing sites was nearly removed. It was written for frozen nodes, and seven scenarios with those lost no round without it, probably because a frozen node delays the round for about as long as its sites need to move.
+It turned out to matter for another reason, which its comment now gives. So a rule can be right although its stated reason is wrong.

@@ -53,6 +53,7 @@ Both are mended all the same. One log collector often serves all nodes, and in a
 
 **A path that begins to lose only large packets, between the sites and one node.** A site's polls still work there, so it trusts that node and waits 30 s for its other request. The rate was 47% over a minute, which is that one stall.
 The site cannot tell this from a node that is busy. The kernel can, and `TCP_USER_TIMEOUT` would end such a connection sooner. But it also ends a connection whose receiver is merely not reading, which is how a full node holds uploads back. We did not try it.
+It [has since been mended](sick-nodes.md#a-path-that-drops-large-packets) in another way.
 
 **A node that runs for a tenth of the time** is the ten times slower node of [the earlier table](sick-nodes.md#what-it-costs-fault-by-fault), and costs as much.
 

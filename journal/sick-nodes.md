@@ -116,3 +116,36 @@ Connections between nodes now have threads of their own. Only Raft's requests ar
 One suspect is that a leader sends no heartbeat until the one before is answered, and that the answer waits behind the follower's other work.
 
 Both runs on separate machines also failed a rule of the checker that compares times from different hosts: `holders.confirmed_first` by about 10 ms, and `versions.node_goes_forward` by 14 ms. We then measured those hosts' clocks to be 79 ms apart.
+
+## A path that drops large packets
+
+[A review](sick-nodes-review.md#what-is-not-mended) found that such a path between the sites and one node held the study for 30 s. The poll is a site's failure detector, and polls are small, so they went on working.
+
+| Option | Why not, or why |
+|---|---|
+| `TCP_USER_TIMEOUT` | It sees only what the site sends, so a download would still hang |
+| A large probe on a new connection, when a request has been quiet for long | Thousands of sites would shake hands with a node just when it is overloaded |
+| **Pad a poll every 2 s, and every probe, to a full packet in both directions** | The poll then fails as on a dead node, and all that follows was there already. Routers pad their hello packets for this reason |
+
+Only the last was built. It costs a site at most 6 kbit/s each way, and a tenth of that when polls are held for 20 s. With such holds a site needs up to 40 s to notice, but it usually does so while it is still training.
+
+We could not at first repeat the fault: with rounds of a second, five runs of the old code all met the targets. We suppose that a poll then soon meets a large answer or a new connection by chance.
+With 3 s of training it came every time. These are four runs each of `bench/sick_processes.py 3:leader:small_packets_sites` and `3:follower:small_packets_sites`, with `--training 3` and a model of 250,000 values. A usual round took 4.2 s.
+
+| | Longest gap | Rate |
+|---|---|---|
+| Before | 37, 60, 63 and 63 s | 49%, 0%, 0% and 0% |
+| With padding | 4.3, 4.8, 5.7 and 5.9 s | 105% to 111% |
+
+## A keener rule, which we did not take
+
+A node that is ten times slower still costs too much. We tried a rule with a quarter of each allowance, and a margin of four in place of ten. These are single runs of `bench/sick_nodes.py --seconds 60`, three at a time on an 8-core VM.
+
+| Case | The present rule | The keener rule |
+|---|---|---|
+| `3:leader:slow_10` | 55% of the rate | 87%, and it steps aside for its disk |
+| `3:follower:slow_10` | 68% | 113%, likewise |
+| `slow_3` in three places, `3:all:slow_30`, and two healthy studies that filled the VM | | Nobody steps aside |
+
+So it meets the target. But it would put a node aside for good whose disk takes 13 ms to sync while its peers' take 3 ms, and ordinary cloud disks differ that much. That node would raise alerts and serve no site, to save a second in rounds of ten minutes.
+An allowance that shrinks only while rounds are short might get both. We did not build it.
