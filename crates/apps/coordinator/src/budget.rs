@@ -9,9 +9,13 @@ use std::collections::BTreeMap;
 use tokio::sync::watch;
 use wardround_identity::Digest;
 
-/// The memory for uploads, batches and cached models. At 20 million parameters it holds eight uploads, four batches, a
-/// model and its compact step.
-const BYTES: usize = 1050 << 20;
+/// The memory for uploads, batches, cached models and the invited sites. With 300 sites and 20 million parameters it holds
+/// eight uploads, four batches, a model and its compact step.
+const BYTES: usize = 1080 << 20;
+/// About what an invited site's connections and encrypted shares take on each node.
+const BYTES_PER_SITE: usize = 128 << 10;
+/// Sites are charged no more than this in all, so that uploads are left room to work in.
+const MOST_BYTES_FOR_SITES: usize = 320 << 20;
 /// However large the model, one upload can arrive while another's batch is being copied.
 pub const LEAST_UPLOADS: usize = 2;
 /// A study may stage this much even when others have spent the budget. Small uploads need more than two places,
@@ -46,6 +50,11 @@ impl Budget {
     pub fn claim(&self, bytes: usize) -> Claim {
         self.0.send_modify(|total| total.bytes += bytes);
         Claim { budget: self.clone(), bytes, upload_of: None }
+    }
+
+    /// Sets memory aside for this many invited sites, so that a node with thousands of them stages fewer uploads.
+    pub fn claim_for_sites(&self, sites: usize) -> Claim {
+        self.claim((sites * BYTES_PER_SITE).min(MOST_BYTES_FOR_SITES))
     }
 
     pub async fn claim_for_upload(&self, study: Digest, bytes: usize) -> Claim {
@@ -99,6 +108,15 @@ mod tests {
         let budget = Budget::default();
         for (batches, uploads) in [(0, 10), (6, 4), (12, 2), (1, 9)] {
             let _batches = budget.claim(BYTES / 10 * batches);
+            assert_eq!(admit_all(&budget).len(), uploads);
+        }
+    }
+
+    #[test]
+    fn thousands_of_sites_leave_fewer_places_but_never_take_most_of_them() {
+        let budget = Budget::default();
+        for (sites, uploads) in [(0, 10), (1000, 8), (3000, 7), (100_000, 7)] {
+            let _sites = budget.claim_for_sites(sites);
             assert_eq!(admit_all(&budget).len(), uploads);
         }
     }

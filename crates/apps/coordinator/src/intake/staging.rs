@@ -32,6 +32,9 @@ const MEMORY_KIB: usize = 640 << 10;
 const BUSY_BYTES_PER_S: u64 = 100 << 20;
 /// About the rate at which a disk takes bytes. Beyond it, more scratch files would not bring the uploads in any sooner.
 const SCRATCH_BYTES_PER_S: u64 = 400 << 20;
+/// A busy node takes no more uploads at once than this. On a full link each further upload slows the others, which makes
+/// their links look slow too, so without a limit the node would go on until its disk was full.
+const MOST_UPLOADS_WHILE_BUSY: usize = 128;
 
 pub struct Staging {
     pub copies: StandbyCopies,
@@ -228,11 +231,13 @@ impl Staging {
             self.evict_stalled().await?;
         }
         let (memory, scratch) = received();
-        let links_are_slow = memory - memory_before < BUSY_BYTES_PER_S * OFFER_HOLD.as_secs()
-            && are_mostly_filling(&self.of_study(study));
-        let disk_keeps_up = scratch - scratch_before < SCRATCH_BYTES_PER_S * OFFER_HOLD.as_secs();
+        let [to_memory, to_scratch] =
+            [memory - memory_before, scratch - scratch_before].map(|bytes| bytes / OFFER_HOLD.as_secs());
+        let slots = self.of_study(study);
         // If peers answer late too, it is this node's own link that is slow, and more uploads would only crowd it.
-        if !(links_are_slow && disk_keeps_up) || self.throttle.is_crowded() {
+        if !(are_mostly_filling(&slots) && has_use_for_more(to_memory, to_scratch, slots.len()))
+            || self.throttle.is_crowded()
+        {
             return Ok(None);
         }
         Ok(self.scratch.file_in_turn(words as u64 * 4)?.map(Room::Scratch))
@@ -256,6 +261,12 @@ impl Staging {
     }
 }
 
+/// Whether one more upload, in a scratch file, would raise what a node takes in. The rates are in bytes a second.
+fn has_use_for_more(to_memory: u64, to_scratch: u64, uploads: usize) -> bool {
+    let is_full = to_memory + to_scratch >= BUSY_BYTES_PER_S && uploads >= MOST_UPLOADS_WHILE_BUSY;
+    to_memory < BUSY_BYTES_PER_S && to_scratch < SCRATCH_BYTES_PER_S && !is_full
+}
+
 /// Whether most of these uploads are still arriving. If not, their memory is waiting for a batch, as during an
 /// election, and will be free as soon as anything can count.
 fn are_mostly_filling(slots: &[Arc<Slot>]) -> bool {
@@ -271,5 +282,26 @@ impl Slots {
             let late = self.by_site.extract_if(.., |_, slot| is_late(&slot.upload.body));
             late.for_each(|(_, slot)| slot.close(Verdict::Again));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many uploads a node ends up taking at once, if its link and each site's link carry so many MiB a second.
+    fn uploads_at_once(node: f64, site: f64) -> usize {
+        let takes_more = |uploads: &usize| {
+            let each = (site.min(node / *uploads as f64) * f64::from(1 << 20)) as u64;
+            has_use_for_more(8 * each, (*uploads as u64 - 8) * each, *uploads)
+        };
+        (8..1000).take_while(takes_more).count() + 8
+    }
+
+    #[test]
+    fn thin_links_all_get_a_place_but_a_full_link_does_not_send_every_upload_to_disk() {
+        assert_eq!(uploads_at_once(1000.0, 0.05), 1000);
+        assert_eq!(uploads_at_once(330.0, 100.0), 8);
+        assert_eq!(uploads_at_once(330.0, 10.0), MOST_UPLOADS_WHILE_BUSY);
     }
 }

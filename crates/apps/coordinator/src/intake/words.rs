@@ -30,6 +30,10 @@ impl Pool {
         Self { spares: Arc::default(), budget }
     }
 
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
     pub fn take(&self, len: usize) -> Words {
         self.lend(len, self.budget.claim(len * 4))
     }

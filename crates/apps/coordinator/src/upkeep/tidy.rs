@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wardround_ledger::{Cursors, Ledger};
+use wardround_ledger::{Cursors, Ledger, Round};
 use wardround_protocol::Stage;
 use wardround_replica::Replica;
 
@@ -11,12 +11,16 @@ use crate::intake::Intake;
 use crate::log::LogView;
 use crate::machine::Machine;
 
-/// Erases a round's uploads when they can no longer count, and its shares when it ends.
+/// Erases a round's uploads when they can no longer count, and its shares when it ends. While a round is open, it sets
+/// memory aside for the round's sites.
 pub async fn run(log: Arc<LogView>, replica: Replica<Machine>, intake: Arc<Intake>, files: Files) {
     let mut cursors = log.cursors();
     let mut before = Cursors::default();
+    let mut _memory_for_sites;
     while cursors.changed().await.is_ok() {
         let now = cursors.borrow_and_update().clone();
+        let invited = log.ledger().open_rounds().map(Round::invited).sum();
+        _memory_for_sites = intake.pool.budget().claim_for_sites(invited);
         now.iter().for_each(|(study, cursor)| intake.staging.close_before(study, cursor));
         if now.open_rounds().all(|(_, stage)| stage > Stage::Upload) {
             // Unmasking needs several more buffers, which would otherwise come on top of staging's.
