@@ -596,3 +596,9 @@ The test now waits until the folder is free before it gives that command. It ass
 | Test | Change, and why |
 |---|---|
 | `another_releases_wire_and_disk_formats_are_turned_away_by_name` | It keeps its two cases. It now also sends a range that is too old, a header that is no number, and a range that overlaps, and it takes the folder's format from the code. |
+
+## A shifted clock without the `faketime` command
+
+| Test | Change, and why |
+|---|---|
+| `test_it_finds_a_wrong_clock`, and the stored alliances | They load libfaketime directly, with the same shifts and assertions. One case failed on two cores with no output. The command refuses to start if a killed process with the same id has left its semaphore behind, which we reproduced, and that machine had over a hundred of them. The failed run's error was not kept, so the cause is inferred. |

@@ -42,6 +42,15 @@ def tool(name: str) -> str:
     return path
 
 
+def shifted_clock(shift: str) -> dict[str, str]:
+    """The environment in which a program's date is shifted, for example by "-5m". Its timers run as usual.
+
+    We load the library ourselves, because the `faketime` command fails if a killed process once had its id.
+    """
+    (library,) = Path(tool("faketime")).resolve().parents[1].glob("lib*/*/faketime/libfaketimeMT.so.1")
+    return {"LD_PRELOAD": str(library), "FAKETIME": shift, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+
+
 def start_haproxy(alliance: Alliance) -> int:
     port = free_port()
     nodes = {f"NODE_{node}": f"127.0.0.1:{alliance.ports[node]}" for node in NODES}

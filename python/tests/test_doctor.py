@@ -12,7 +12,7 @@ import pytest
 
 from alliance import SITES, Alliance, free_port
 from cluster import wait_for
-from middleboxes import OUTSIDE, start_squid, start_tinyproxy, tool, wait_for_port
+from middleboxes import OUTSIDE, shifted_clock, start_squid, start_tinyproxy, tool, wait_for_port
 
 
 @pytest.fixture(scope="module")
@@ -91,8 +91,7 @@ def test_it_finds_a_site_that_is_not_enrolled_or_revoked(healthy):
     ],
 )
 def test_it_finds_a_wrong_clock(healthy, shift, expected):
-    under = [tool("faketime"), "--exclude-monotonic", "-f", shift]
-    assert examine(healthy, "--kit a", under=under) == expected
+    assert examine(healthy, "--kit a", **shifted_clock(shift)) == expected
 
 
 def via(alliance: Alliance, host: str, port: int) -> str:

@@ -8,7 +8,6 @@ import contextlib
 import json
 import re
 import shutil
-import subprocess
 import tarfile
 import time
 from pathlib import Path
@@ -20,7 +19,7 @@ import releases
 from agent import ROOT
 from alliance import NODES, SITES, Alliance, free_port
 from cluster import TIMEOUT_S
-from middleboxes import tool
+from middleboxes import shifted_clock
 
 FOLDERS = sorted((ROOT / "testing/samples/stored").iterdir())
 DAY_S = 24 * 3600
@@ -46,12 +45,8 @@ def stored(request, tmp_path, monkeypatch):
         archive.extraction_filter = lambda member, _: member
         archive.extractall(tmp_path)
     facts = json.loads((tmp_path / "stored.json").read_text())
-    library = subprocess.check_output(
-        [tool("faketime"), "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True
-    )
-    monkeypatch.setenv("LD_PRELOAD", library.strip())
-    monkeypatch.setenv("FAKETIME", f"{facts['stored_at'] + 2 * DAY_S - int(time.time()):+}")
-    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    for name, value in shifted_clock(f"{facts['stored_at'] + 2 * DAY_S - int(time.time()):+}").items():
+        monkeypatch.setenv(name, value)
     monkeypatch.setenv("WARDROUND_ARCHIVE", "archive")
     with Stored(tmp_path, facts["ports"]) as alliance:
         yield alliance
