@@ -602,3 +602,13 @@ The test now waits until the folder is free before it gives that command. It ass
 | Test | Change, and why |
 |---|---|
 | `test_it_finds_a_wrong_clock`, and the stored alliances | They load libfaketime directly, with the same shifts and assertions. One case failed on two cores with no output. The command refuses to start if a killed process with the same id has left its semaphore behind, which we reproduced, and that machine had over a hundred of them. The failed run's error was not kept, so the cause is inferred. |
+
+## Heuristics that were removed
+
+These changes have not had an independent check. [The experiment](heuristics.md#the-second-experiment) has the reasons.
+
+| Change | Reason |
+|---|---|
+| The unit test that a node stays away longer at each relapse is deleted | It only repeated the numbers of a rule that is gone. |
+| Two of the ledger's tests no longer expect a retry to prefer sites outside the opened sum, or half of the suspended sites to be taken back first | The same. They still require the site that sat out, and the whole margin. |
+| The search for a site that spoils sums may cost 8 rounds, and not as many as there are sites | This is stricter. |

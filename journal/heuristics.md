@@ -119,6 +119,7 @@ A scenario ran once with the rule and once without, unless the table gives more 
 | In a retry, prefer sites that no opened sum holds | In 13 seeds: -0.15 ± 0.19 lost rounds, -2.3 ± 3.7 s. Turns already put the sites that sat out first, and the retry rule still decides what is allowed. |
 | Rank that preference above one miss | In 8 seeds: 0.00 ± 0.19 lost rounds, +1.3 ± 1.8 s. |
 | Take back half of the margin of suspended sites before all of it | It decided something in one seed, which then ran just as before. Whoever can cause two aborts to escape a proof can cause three. |
+| A node that falls sick again soon stays away twice as long | We gave a follower from 3% to 14% of a core for 120 s, in six pairs of runs, so that it should be late only under load. It stepped aside 10 times with the rule and 11 without. The rates were 93% to 138% with it and 91% to 133% without. Four pairs of other faults did not differ either. |
 
 ### Kept, because something got worse
 

@@ -96,7 +96,7 @@ such as `suspicion - new_connection`. The agent's own table of ten timers is gon
 | `failover` | 30 | A site's move, a lost batch, and the patience with a sick node |
 | `silence` | 50 | Also two timeouts of commands and the dashboard |
 | `outage` | 100 | Five multiples, the longest backoff, and the dashboard's two times for trouble to last |
-| `give_up` | 300 | A dead connection, a command's timeout, and a sick node's relapse |
+| `give_up` | 300 | A dead connection, and a command's timeout |
 
 At the default, nearly all lengths are as before. The dashboard now raises an alarm after 10 s and not 8 s. The merging also mended a fault: the dashboard and `status` gave a node 1.5 or 2 s on any network,
 which is less than one new connection takes at 800 ms.

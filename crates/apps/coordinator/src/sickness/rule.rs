@@ -13,9 +13,6 @@ use crate::peers::vitals::Condition;
 pub const MARGIN: f32 = 10.0;
 /// Lateness is forgiven this many times more slowly than it is earned, so being late over a third of the time adds up.
 const FORGIVENESS: u32 = 2;
-/// A node that is sick only under load seems well once its sites have gone. So a node that falls sick again soon after
-/// coming back (within 30 s by default) stays away twice as long, up to 48 s.
-const MOST_DOUBLINGS: u32 = 3;
 
 /// How a node compares with the others at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,9 +30,6 @@ pub struct Judge {
     timing: Timing,
     lateness: Duration,
     is_sick: bool,
-    doublings: u32,
-    /// How long ago the node last came back.
-    well_for: Option<Duration>,
 }
 
 /// The lag within which a majority of the replicas are working, if so many are among `nodes`.
@@ -66,7 +60,7 @@ impl Comparison {
 
 impl Judge {
     pub fn new(timing: Timing) -> Self {
-        Self { timing, lateness: Duration::ZERO, is_sick: false, doublings: 0, well_for: None }
+        Self { timing, lateness: Duration::ZERO, is_sick: false }
     }
 
     /// Takes the comparison at the end of `elapsed`, and says whether the node should now be aside.
@@ -75,20 +69,13 @@ impl Judge {
         let elapsed = elapsed.min(self.timing.suspicion());
         // A node must be late for longer than another node's failure could explain.
         let patience = self.timing.failover();
-        self.well_for = self.well_for.map(|well_for| well_for + elapsed);
         self.lateness = match comparison {
-            Comparison::Late => (self.lateness + elapsed).min(patience * (1 << self.doublings)),
+            Comparison::Late => (self.lateness + elapsed).min(patience),
             Comparison::Prompt => self.lateness.saturating_sub(elapsed / FORGIVENESS),
             Comparison::Needed => Duration::ZERO,
             Comparison::Alone => self.lateness,
         };
-        if !self.is_sick && self.lateness >= patience {
-            let is_relapse = self.well_for.is_some_and(|well| well < self.timing.give_up());
-            self.doublings = if is_relapse { MOST_DOUBLINGS.min(self.doublings + 1) } else { 0 };
-            (self.is_sick, self.lateness) = (true, patience * (1 << self.doublings));
-        } else if self.is_sick && self.lateness.is_zero() {
-            (self.is_sick, self.well_for) = (false, Some(Duration::ZERO));
-        }
+        self.is_sick = if self.is_sick { !self.lateness.is_zero() } else { self.lateness >= patience };
         self.is_sick
     }
 }
@@ -157,18 +144,6 @@ mod tests {
         assert!(!judge.is_sick_after(Duration::from_secs(60), Late));
         assert_eq!(sick_s(&mut judge, 600, |look| if look % 50 >= 40 { Late } else { Prompt }), 0);
         assert!(sick_s(&mut judge, 600, |look| if look % 10 < 5 { Late } else { Prompt }) > 590);
-    }
-
-    #[test]
-    fn a_node_that_is_late_only_under_load_stays_away_longer_each_time() {
-        let mut judge = Judge::new(Timing::default());
-        let mut relapse = |well_s| {
-            sick_s(&mut judge, 3, |_| Late);
-            let away_s = (0..).take_while(|_| judge.is_sick_after(LOOK, Prompt)).count().div_ceil(5);
-            sick_s(&mut judge, well_s, |_| Prompt);
-            away_s
-        };
-        assert_eq!([1, 1, 1, 1, 60, 1].map(&mut relapse), [6, 12, 24, 48, 48, 6]);
     }
 
     #[test]
