@@ -146,11 +146,12 @@ A scenario ran once with the rule and once without, unless the table gives more 
 | Proposals gather while an entry is being committed | `small_rounds.toml`, twice on an idle VM. On a shared VM and in `fanout.toml` it gained nothing | 9.3 and 10.3 s | 12.1 and 12.5 s |
 | A node rests between batches | 100 uploads of 80 MB to six nodes on 500 Mbit/s. Three nodes showed nothing, and [twelve once showed more](scale-out.md) | 122 s; 177 s of CPU | 125 s; 188 s |
 | It rests longer while sites train | 60 uploads of 80 MB over a box of 240 s, twice. Smaller models showed nothing | 50 and 47 s of CPU | 54 and 51 s |
+| Scratch files are given in waves | 120 fast uploads of 80 MB, and all nodes 15 times slower for 4 s of each round, twice. Without that fault nothing showed | 7.6 and 8.1 GB written; 69 s of CPU | 11.5 and 11.9 GB; 81 s |
 | A sick node takes its peers' word for the majority's lag | `bench/sick_nodes.py 5:follower:partition_from_followers` | A gap of 2.3 s | No version in 60 s |
 | Its link to the leader counts by itself | `bench/sick_processes.py 3:follower:no_calls_to_leader`, which is new | 4.1 s, and the usual rate | 16.7 s, and 16% of it |
 | Its lateness is forgiven half as fast as it is earned | A follower that is 30 times slower, and one that runs a tenth of the time | 95% and 77% of the rate | 78% and 64% |
 
-### Kept, although nothing got worse
+### Kept, although this experiment showed no harm without them
 
 | Rule | Evidence | Why it stays |
 |---|---|---|
@@ -159,7 +160,7 @@ A scenario ran once with the rule and once without, unless the table gives more 
 
 ### What we guessed wrong
 
-We expected to remove many rules, and removed few. Most looked idle in the seeds and in the general scenarios, and then a scenario of ten lines showed a factor of two or more.
+We expected to remove many rules, and removed four. Most looked idle in the seeds and in the general scenarios, and then a scenario of ten lines showed a factor of two or more.
 
 The wait of 3 s for missing sites was nearly removed. It was written for frozen nodes, and seven scenarios with those lost no round without it, probably because a frozen node delays the round for about as long as its sites need to move.
 It turned out to matter for another reason, which its comment now gives. So a rule can be right although its stated reason is wrong.

@@ -103,7 +103,7 @@ which is less than one new connection takes at 800 ms.
 
 The price is that two waits with one timer can no longer be tuned apart. We kept a constant where its length has nothing to do with the network, as for certificates, trainers, the throttle and the limits against floods.
 
-| `scripts/count.py` | Before (`a00fa4a9`) | After |
+| `scripts/count.py` | Before (`a00fa4a9`) | After (`3efa9c34`) |
 |---|--:|--:|
 | Named time constants | 74 | 47 |
 | Other literal durations | 23 | 22 |
@@ -123,3 +123,21 @@ About half of the coordinator's sleeps are such pauses. The others pace a measur
 - A node that rests between batches looks five times a second whether sites are still training. Each look goes through all sites, so waking at each site's progress would cost more.
 
 The replicated log also keeps its two ticks, for the election timer and for the log's size.
+
+### Did anything get worse?
+
+These runs were on 8-core VMs. Seeds 0 to 1999 pass before and after, in 114,211 and 114,653 virtual seconds, with 2,887 and 2,950 aborted rounds. Seeds 2000 to 5999 pass too.
+
+We ran 24 scenarios once before and once after, most of them side by side. The later build also had other changes of that day. All passed, with the same number of aborts, and none took more than 7% longer.
+
+| Scenario | Before | After |
+|---|--:|--:|
+| `small_rounds` | 11.1 s | 9.5 s |
+| `leader_deaths` | 94 s | 85 s |
+| `leader_restarts` | 80 s | 77 s |
+| `frozen_nodes` | 70 s | 69 s |
+| `cold_restarts` | 36 s | 39 s |
+| `slow_network` | 90 s | 88 s |
+
+One small difference may be real. In three more pairs of `fanout_tenth.toml`, the study took 2% less time and counted 0.42 to 0.46 of the records, against 0.44 to 0.47. `frozen_nodes` counted 0.89 against 0.92.
+The leader used to close a round up to 50 ms after its rule said so, and we suppose that a few uploads arrived in that time.
