@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, Signed, Time};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, Time};
 use wardround_model::Metrics;
 use wardround_protocol::{
     AbortReason, Attestation, Charter, Conviction, InquestCause, Operation, Refusal, RoundId, Settings,
@@ -52,6 +52,8 @@ pub enum Command {
         sender: Name,
         message: SiteMessage,
         shares: ShareCheck,
+        /// See [`verified_key`](crate::verified_key).
+        verified_key: Option<PublicKey>,
     },
     Batch(Batch),
     /// `storing_node` has these batches of the open round on its disk.
@@ -138,6 +140,9 @@ pub struct Batch {
     pub serial: u64,
     pub parent: Option<Digest>,
     pub uploads: Vec<Signed<Upload>>,
+    /// Whether [`Ledger::admit`](crate::Ledger::admit) has welcomed each upload at some node, which checked its
+    /// signature. The replicas then do not check it again.
+    pub were_admitted: bool,
     /// The projections of each upload under [`Round::challenge`](crate::Round::challenge), in case of an inquest.
     pub projections: Vec<Projections>,
     pub storing_nodes: Vec<BootId>,

@@ -38,6 +38,7 @@ pub use roster::{Enrolment, Roster};
 pub use round::{Admission, Kept, Round};
 pub use scheduler::{AtWork, ClosingRule, Liveness, Scheduler, Tally};
 pub use setup::Holders;
+pub use setup::verified_key;
 pub use share_files::{CohortShares, ShareCheck, ShareFile, SharePlace, ShareTable};
 pub use studies::{Cursors, Studies};
 pub use study::Study;

@@ -273,6 +273,7 @@ impl Alliance {
         let shape = round.encoding(self.model.layout()).unwrap().shape();
         let projector = Projector::new(&round.challenge().unwrap(), shape);
         let mut batch = Batch {
+            were_admitted: false,
             study: self.study(),
             round: round.number(),
             maker: NODE,

@@ -94,6 +94,7 @@ impl Story {
         }
         let uploads = story.uploads.iter().map(|outgoing| outgoing.upload.clone()).collect();
         let batch = Batch {
+            were_admitted: false,
             study: story.study.charter.body.digest(),
             round: 1,
             maker: BOOT_ID,

@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName};
 use tokio::time::timeout;
 use wardround_identity::{Name, codec};
-use wardround_ledger::{Command, Study};
+use wardround_ledger::{Command, Study, verified_key};
 use wardround_protocol::{PADDING_BYTES, PADDING_HEADER, Poll, RoundId, SiteEvents, SiteMessage, Stage};
 
 use super::call::{Call, answer};
@@ -123,10 +123,14 @@ pub async fn message(
         proof::hear(&call, &examiners, sender, proof).await?;
     } else if call.judge(|ledger| ledger.screen(&sender, &message)).await? {
         let (log, site) = (call.log.clone(), sender.clone());
+        let key = call.signed_membership().map(|membership| membership.body.key);
         let proposing = async move {
-            let mut message = message;
+            let (verified_key, mut message) = (key.and_then(|key| verified_key(&message, key)), message);
             let shares = shares.prepare(&mut message).await?;
-            Reply::Ok(log.propose(Command::Site { id: rand::random(), sender, message, shares }).await?)
+            Reply::Ok(
+                log.propose(Command::Site { id: rand::random(), sender, message, shares, verified_key })
+                    .await?,
+            )
         };
         answer(call.access.refusals.paced(site, proposing).await?)?;
     }

@@ -73,7 +73,9 @@ pub async fn receive(
     let admission = match verdict {
         // The verdict can reach this node late, when the acceptance has been voided and the site has offered its upload
         // again. That offer brought this node's ledger up to date, so the ledger knows of the voiding.
-        Verdict::Accepted { .. } => call.judge(|ledger| ledger.admit(&slot.upload, call.log.now())).await?,
+        Verdict::Accepted { .. } => {
+            call.judge(|ledger| ledger.admit_again(&slot.upload.body, call.log.now())).await?
+        }
         Verdict::Refused(reason) => return Err(call.refuse(reason).await),
         Verdict::Again if is_planted(Bug::LateUploadNotRefused) => return Err(offer_again()),
         Verdict::Again => admit(&call, &slot.upload).await?,
@@ -138,7 +140,7 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
         let was_elsewhere = is_elsewhere();
         call.log.barrier().await?;
         let next_batch = call.log.signals().next_change(upload.body.study, StudySignals::keeping);
-        let admission = call.judge(|ledger| ledger.admit(upload, call.log.now())).await?;
+        let admission = call.judge(|ledger| ledger.admit_again(&upload.body, call.log.now())).await?;
         let deadline = *deadline.get_or_insert(Instant::now() + call.log.timing.delayed_answer());
         if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || Instant::now() >= deadline
         {

@@ -80,6 +80,7 @@ impl Batcher {
                 serial,
                 parent: parent.as_ref().map(|(id, _)| *id),
                 uploads: Vec::new(),
+                were_admitted: true,
                 projections: Vec::new(),
                 storing_nodes: Vec::new(),
             };
@@ -195,7 +196,8 @@ impl Batcher {
                 continue;
             }
             let (ledger, now) = (self.log.ledger(), self.log.now());
-            let is_welcome = |(slot, _): &Whole| ledger.admit(&slot.upload, now) == Ok(Admission::Welcome);
+            let is_welcome =
+                |(slot, _): &Whole| ledger.admit_again(&slot.upload.body, now) == Ok(Admission::Welcome);
             let (welcome, others): (Vec<_>, Vec<_>) = whole.into_iter().partition(is_welcome);
             others.iter().for_each(|(slot, _)| self.intake.staging.close(slot, Verdict::Again));
             if !welcome.is_empty() {
@@ -205,7 +207,7 @@ impl Batcher {
     }
 
     fn is_welcome(&self, slot: &Slot) -> bool {
-        self.log.ledger().admit(&slot.upload, self.log.now()) == Ok(Admission::Welcome)
+        self.log.ledger().admit_again(&slot.upload.body, self.log.now()) == Ok(Admission::Welcome)
     }
 
     /// The batch's sum, if the log still counts that batch.

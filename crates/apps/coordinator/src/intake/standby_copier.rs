@@ -58,7 +58,7 @@ impl StandbyCopier {
     }
 
     fn is_welcome(&self, upload: &Signed<Upload>) -> bool {
-        self.log.ledger().admit(upload, self.log.now()) == Ok(Admission::Welcome)
+        self.log.ledger().admit_again(&upload.body, self.log.now()) == Ok(Admission::Welcome)
     }
 
     fn is_slow(&self, slot: &Slot) -> bool {

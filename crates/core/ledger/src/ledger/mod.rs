@@ -8,7 +8,7 @@ mod views;
 use std::mem;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Rotation, Signed, Time};
+use wardround_identity::{Digest, Name, PublicKey, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
 use wardround_protocol::{ClusterConfig, Event, Refusal, RoundId, SiteMessage};
 
@@ -165,10 +165,10 @@ impl Ledger {
                 let outcome = self.as_operator(&by, audit, act);
                 self.operations.remember(id, outcome)
             }),
-            Command::Site { id, sender, message, shares } => self
+            Command::Site { id, sender, message, shares, verified_key } => self
                 .refusals
                 .recall(id)
-                .unwrap_or_else(|| self.hear(id, &sender, message, shares, authority, audit)),
+                .unwrap_or_else(|| self.hear(id, &sender, message, (shares, verified_key), authority, audit)),
             Command::Batch(batch) => self.take_batch(batch, authority, audit),
             Command::Stored { study, storing_node, batches } => self
                 .in_study(study, authority, audit, |study, _| study.note_stored(storing_node, &batches))
@@ -225,13 +225,13 @@ impl Ledger {
         id: u64,
         sender: &Name,
         message: SiteMessage,
-        shares: ShareCheck,
+        checked: (ShareCheck, Option<PublicKey>),
         authority: &Authority,
         audit: &mut Audit,
     ) -> Outcome {
         let round = message.round_id();
         let heard = self.in_study(round.study, authority, audit, |study, shared| {
-            study.hear(sender, message, shares, shared)
+            study.hear(sender, message, checked, shared)
         });
         heard.unwrap_or(Err(Refusal::WrongContext)).unwrap_or_else(|reason| {
             let outcome = self.refuse(sender, Some(round), reason, audit);

@@ -42,6 +42,11 @@ impl Ledger {
         self.study_of(upload.body.study)?.admit(upload, &self.roster, now)
     }
 
+    /// The same for an upload that [`Self::admit`] has welcomed at some node. It does not check the signature again.
+    pub fn admit_again(&self, upload: &Upload, now: Time) -> Result<Admission, Refusal> {
+        self.study_of(upload.study)?.admit_again(upload, &self.roster, now)
+    }
+
     /// The slow part of checking a site's answer to an inquest, or `None` if it is not wanted any more.
     pub fn examination<'a>(
         &self,

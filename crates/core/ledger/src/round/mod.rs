@@ -30,8 +30,8 @@ pub(crate) use self::upload::Intake;
 pub use self::upload::{Admission, Kept};
 use crate::audit::Audit;
 pub(crate) use crate::outcome::require;
-use crate::setup::{Holders, Setup};
-use crate::{Outcome, Roster, ShareCheck};
+use crate::setup::{Checks, Holders, Setup};
+use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
@@ -162,7 +162,7 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         message: SiteMessage,
-        shares: ShareCheck,
+        checks: Checks,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
@@ -171,15 +171,19 @@ impl Round {
         }
         match message {
             SiteMessage::Prove(_) => Err(Refusal::WrongRound),
-            SiteMessage::Keys(keys) => {
-                self.in_setup(sender, |setup, charter| setup.take_keys(sender, keys, charter.digest()))
-            }
-            SiteMessage::Deal(deal) => self.in_setup(sender, |setup, charter| {
-                setup.take_deal(sender, deal, shares, charter, roster, audit)
+            SiteMessage::Keys(keys) => self.in_setup(sender, |setup, charter| {
+                setup.take_keys(sender, keys, charter.digest(), checks.is_verified)
             }),
-            SiteMessage::Confirm(confirm) => self.take_confirmation(sender, confirm, shares, roster, audit),
-            SiteMessage::Release(release) => self.take_release(sender, release, shares, roster, audit),
-            SiteMessage::Complain(complaint) => self.take_complaint(sender, complaint, shares, roster, audit),
+            SiteMessage::Deal(deal) => self.in_setup(sender, |setup, charter| {
+                setup.take_deal(sender, deal, checks, charter, roster, audit)
+            }),
+            SiteMessage::Confirm(confirm) => {
+                self.take_confirmation(sender, confirm, checks.shares, roster, audit)
+            }
+            SiteMessage::Release(release) => self.take_release(sender, release, checks.shares, roster, audit),
+            SiteMessage::Complain(complaint) => {
+                self.take_complaint(sender, complaint, checks.shares, roster, audit)
+            }
             SiteMessage::Withdraw(withdrawal) => {
                 Ok(self.take_withdrawal(&sender.body.name, withdrawal.cause, audit))
             }

@@ -7,6 +7,7 @@ use wardround_identity::{Digest, Membership, Name, Signed};
 use wardround_protocol::{Committee, Holder, Keys, Refusal};
 use wardround_secagg::MAX_HOLDERS;
 
+use super::verified::body_of;
 use super::{Holders, Setup};
 use crate::Outcome;
 use crate::outcome::require;
@@ -23,15 +24,16 @@ impl Setup {
         sender: &Signed<Membership>,
         keys: Signed<Keys>,
         study: Digest,
+        is_verified: bool,
     ) -> Result<Outcome, Refusal> {
         let site = &sender.body.name;
         require(keys.body.site == *site, Refusal::WrongSender)?;
         if let Some(before) = self.keys.get(site) {
             return require(before.keys == keys, Refusal::Duplicate).map(|()| Outcome::Done);
         }
-        let body = keys.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
+        let body = body_of(&keys, &sender.body.key, is_verified)?;
         require(body.study == study, Refusal::WrongContext)?;
-        require(body.share_key.is_valid(), Refusal::Malformed)?;
+        require(is_verified || body.share_key.is_valid(), Refusal::Malformed)?;
         self.keys.insert(site.clone(), Holder { membership: sender.clone(), keys });
         Ok(Outcome::Done)
     }

@@ -5,15 +5,18 @@
 
 mod deal;
 mod keys;
+mod verified;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name};
 use wardround_protocol::{Committee, Holder, Member, Refusal, Stage};
-use wardround_secagg::HolderIndex;
+use wardround_secagg::{HolderIndex, MaskKey};
 
+pub(crate) use self::verified::Checks;
+pub use self::verified::verified_key;
 use crate::share_files::{SharePlace, StoredShareFiles};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,6 +26,8 @@ pub(crate) struct Setup {
     /// `None` until the committee is chosen.
     holders: Option<Holders>,
     deals: BTreeMap<Name, (Member, SharePlace)>,
+    /// The mask keys of all those deals.
+    mask_keys: BTreeSet<MaskKey>,
     pub files: StoredShareFiles,
 }
 

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use wardround_identity::{Digest, Name};
+use wardround_identity::{Digest, Name, PublicKey};
 use wardround_protocol::{AbortReason, Event, Mode, Refusal, SiteMessage};
 use wardround_secagg::encoding::Calibration;
 
 use super::{Shared, Study};
 use crate::participation::Part;
+use crate::setup::Checks;
 use crate::{BootId, Decision, Inquiry, NewVersion, Outcome, Round, ShareCheck};
 
 impl Study {
@@ -16,7 +17,7 @@ impl Study {
         &mut self,
         sender: &Name,
         message: SiteMessage,
-        shares: ShareCheck,
+        (shares, verified_key): (ShareCheck, Option<PublicKey>),
         shared: &mut Shared,
     ) -> Result<Outcome, Refusal> {
         let site = shared.roster.authorize(sender, shared.audit.at)?.membership.clone();
@@ -24,8 +25,9 @@ impl Study {
         {
             return Ok(Outcome::NotKept);
         }
+        let checks = Checks { shares, is_verified: verified_key == Some(site.body.key) };
         match self.round.as_mut().filter(|round| round.number() == message.round()) {
-            Some(round) => round.hear(&site, message, shares, shared.roster, shared.audit),
+            Some(round) => round.hear(&site, message, checks, shared.roster, shared.audit),
             None => Ok(Outcome::NoOp),
         }
     }

@@ -11,31 +11,49 @@ use crate::round::require;
 use crate::{Admission, Batch, Outcome, Roster, Verdict};
 
 impl Study {
-    /// Nodes ask this before they take the bytes, and the log asks again when their batch reaches it.
+    /// Nodes ask this before they take the bytes.
     pub(crate) fn admit(
         &self,
         upload: &Signed<Upload>,
         roster: &Roster,
         now: Time,
     ) -> Result<Admission, Refusal> {
-        let Upload { study, round, site, hash, .. } = &upload.body;
-        require(*study == self.digest, Refusal::WrongContext)?;
-        let key = &roster.authorize(site, now)?.membership.body.key;
+        require(upload.body.study == self.digest, Refusal::WrongContext)?;
+        let key = &roster.authorize(&upload.body.site, now)?.membership.body.key;
         if !is_planted(Bug::UploadSignatureNotChecked) {
             upload.verify(key).map_err(|_| Refusal::BadSignature)?;
         }
+        self.admit_again(&upload.body, roster, now)
+    }
+
+    /// The same for an upload that has been welcome once, without checking its signature again. Only the key that dealt
+    /// can have an upload welcomed, and a round's dealers never change.
+    pub(crate) fn admit_again(
+        &self,
+        upload: &Upload,
+        roster: &Roster,
+        now: Time,
+    ) -> Result<Admission, Refusal> {
+        let Upload { study, round, site, hash, .. } = upload;
+        require(*study == self.digest, Refusal::WrongContext)?;
+        let key = &roster.authorize(site, now)?.membership.body.key;
         if let Some(last) = self.participation.of(site).last_acceptance.filter(|last| last.round == *round)
             && !is_planted(Bug::DuplicateCounted)
         {
             return require(last.hash == *hash, Refusal::Duplicate)
                 .map(|()| Admission::Accepted { seq: last.seq });
         }
-        self.open_round(site, *round)?.check_upload(&upload.body, key)?;
+        self.open_round(site, *round)?.check_upload(upload, key)?;
         Ok(Admission::Welcome)
     }
 
     pub(crate) fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {
-        let judge = |upload: &Signed<Upload>| match self.admit(upload, shared.roster, shared.audit.at) {
+        let (roster, now) = (&*shared.roster, shared.audit.at);
+        let admit = |upload: &Signed<Upload>| match batch.were_admitted {
+            true => self.admit_again(&upload.body, roster, now),
+            false => self.admit(upload, roster, now),
+        };
+        let judge = |upload| match admit(upload) {
             Ok(Admission::Welcome) => Verdict::Again,
             Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
             Err(_) if is_planted(Bug::BatchNotJudgedAgain) => Verdict::Again,

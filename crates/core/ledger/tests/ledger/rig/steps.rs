@@ -113,6 +113,7 @@ impl Rig {
         self.serial += 1;
         let projections = vec![Default::default(); uploads.len()];
         Batch {
+            were_admitted: false,
             study: self.study(),
             round,
             maker: storing_nodes[0],
