@@ -11,6 +11,7 @@ use tokio::runtime::{self, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use wardround_disk::Disk;
 
+use crate::barriers::Barriers;
 use crate::codec::{decode, encode};
 use crate::node::Node;
 use crate::proposals::{MAX_QUEUED, Proposal};
@@ -22,6 +23,7 @@ use crate::{Config, Error, MAX_COMMAND_BYTES, Machine, Network, NodeId, Status, 
 pub struct Replica<M> {
     node: Arc<Node>,
     queue: mpsc::Sender<Proposal>,
+    barriers: Arc<Barriers>,
     /// The node's thread holds the only receiver, until it has let go of everything else.
     stop: watch::Sender<bool>,
     machine: PhantomData<fn() -> M>,
@@ -44,7 +46,7 @@ impl<M: Machine> Replica<M> {
         } else if let Err(error) = thread.spawn(move || live(&running, parts, stopping)) {
             node.failure.report(Error::Raft(format!("cannot start a thread: {error}")));
         }
-        Self { node, queue, stop, machine: PhantomData }
+        Self { node, queue, barriers: Arc::default(), stop, machine: PhantomData }
     }
 
     /// Lets this node vote and stand, as far as the recovery gate does. Call it once the node holds whatever
@@ -88,7 +90,7 @@ impl<M: Machine> Replica<M> {
 
     /// Returns once this node's machine holds every command that was committed before the call.
     pub async fn barrier(&self) -> Result<(), Unavailable> {
-        self.unless_stopped(self.node.barrier()).await?
+        self.unless_stopped(self.barriers.next(&self.node)).await?
     }
 
     /// Answers a peer's [`Network::call`]. The caller must be authenticated as a node. A body can be as large as a snapshot.
@@ -148,6 +150,7 @@ impl<M> Clone for Replica<M> {
         Self {
             node: self.node.clone(),
             queue: self.queue.clone(),
+            barriers: self.barriers.clone(),
             stop: self.stop.clone(),
             machine: PhantomData,
         }

@@ -1,3 +1,4 @@
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -88,4 +89,14 @@ async fn garbage_from_a_peer_is_refused() {
         assert!(cluster.replica(1).handle(body).await.is_err());
     }
     cluster.until_status(1, Status::is_serving).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_burst_of_barriers_makes_far_fewer_calls_than_there_are_callers() {
+    const CALLERS: usize = 5000;
+    let cluster = Cluster::running(3).await;
+    let [_, follower, _] = cluster.roles().await;
+    let (replica, before) = (cluster.replica(follower), cluster.network.calls.load(Relaxed));
+    join_all((0..CALLERS).map(|_| replica.barrier())).await;
+    assert!(cluster.network.calls.load(Relaxed) - before < CALLERS / 2);
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ pub struct Switch {
     pub replicas: Mutex<BTreeMap<NodeId, Replica<List>>>,
     pub reported_voters: Mutex<BTreeSet<NodeId>>,
     pub one_way_delay: Mutex<Duration>,
+    /// How many calls the nodes have made to each other.
+    pub calls: AtomicUsize,
     cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
 }
 
@@ -41,6 +44,7 @@ impl Switch {
     }
 
     async fn carry(self: Arc<Self>, from: NodeId, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
+        self.calls.fetch_add(1, Relaxed);
         self.cross(from, to).await;
         let replica = self.replicas.lock().unwrap().get(&to).cloned();
         let reply = replica.ok_or(io::ErrorKind::ConnectionRefused)?.handle(&body).await;
