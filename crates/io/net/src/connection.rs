@@ -17,8 +17,9 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
-use wardround_identity::{Caller, Kit, Membership, Name, PublicKey, Role};
+use wardround_identity::{Caller, Kit, Membership, Name, Role};
 
+use crate::known_callers::KnownCallers;
 use crate::pool::Pool;
 use crate::socket::Socket;
 use crate::turns::Turns;
@@ -26,7 +27,7 @@ use crate::{Limits, tls};
 
 pub struct Server {
     tls: TlsAcceptor,
-    root: PublicKey,
+    known_callers: KnownCallers,
     router: Router,
     limits: Limits,
     handshakes: Pool<IpAddr>,
@@ -48,7 +49,7 @@ impl Server {
     pub fn new(kit: &Kit, router: Router, limits: Limits, runtimes: Runtimes) -> Self {
         Self {
             tls: Arc::new(tls::server_config(kit)).into(),
-            root: kit.root,
+            known_callers: KnownCallers::new(kit.root, limits.members),
             // Builds the routes now, not on each request.
             router: router.with_state(()),
             handshakes: Pool::new(limits.handshakes),
@@ -78,10 +79,15 @@ impl Server {
     }
 
     async fn handshake(&self, socket: TcpStream) -> Option<(Stream, Caller)> {
-        let accept = self.tls.accept(Socket::new(socket).ok()?);
-        let stream = timeout(self.limits.handshake_timeout, accept).await.ok()?.ok()?;
+        let socket = Socket::new(socket).ok()?;
+        let accept = async {
+            // In a long queue, many callers have given up by the time of their turn. Work for them would keep it long.
+            socket.is_still_calling().await.then_some(())?;
+            self.tls.accept(socket).await.ok()
+        };
+        let stream = timeout(self.limits.handshake_timeout, accept).await.ok()??;
         let caller = match stream.get_ref().1.peer_certificates() {
-            Some([certificate, ..]) => Caller::proved_by(certificate, &self.root),
+            Some([certificate, ..]) => self.known_callers.proved_by(certificate),
             _ => Caller::Stranger,
         };
         Some((stream, caller))

@@ -6,6 +6,7 @@
 mod body;
 mod client;
 mod connection;
+mod known_callers;
 mod lanes;
 mod limits;
 mod low_water;

@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::io::poll_read_buf;
 
@@ -35,6 +35,11 @@ impl Socket {
         stream.set_nodelay(true)?;
         let (buffer, low_water) = Default::default();
         Ok(Self { stream: move_here(&stream)?, is_buffered: false, buffer, low_water })
+    }
+
+    /// Waits for the caller's first bytes, and says whether it has kept the connection open since.
+    pub async fn is_still_calling(&self) -> bool {
+        self.stream.ready(Interest::READABLE).await.is_ok_and(|ready| !ready.is_read_closed())
     }
 
     pub fn long_body(&self) -> LongBody {
@@ -118,6 +123,18 @@ mod tests {
 
     use super::*;
     use crate::low_water::LONGEST_WAIT;
+
+    #[tokio::test]
+    async fn a_caller_that_has_hung_up_is_told_from_one_that_waits() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for hangs_up in [false, true] {
+            let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            caller.write_u8(1).await.unwrap();
+            let _caller = (!hangs_up).then_some(caller);
+            let socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
+            assert_eq!(socket.is_still_calling().await, !hangs_up);
+        }
+    }
 
     #[tokio::test]
     async fn a_few_bytes_of_a_long_body_wait_for_more_but_not_for_ever() {
