@@ -1,9 +1,12 @@
 //! From released shares to the masks that remain in the sum of the counted uploads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
-use curve25519_dalek::Scalar;
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::{RistrettoPoint, Scalar};
 use rayon::prelude::*;
+use zeroize::Zeroizing;
 
 use crate::masks::{End, Mask};
 use crate::shamir::Weights;
@@ -87,7 +90,8 @@ impl Unmasker {
                 ring_indices: self.ring.size(),
             });
         }
-        let cohort = Cohort { round: self, dealers };
+        let cohort =
+            Cohort { round: self, dealers, points: dealers.iter().map(|_| OnceLock::new()).collect() };
         let quorums: Vec<_> = self
             .ring
             .indices()
@@ -171,6 +175,8 @@ impl<'a> Quorum<'a> {
 struct Cohort<'a> {
     round: &'a Unmasker,
     dealers: &'a ByRingIndex<Dealer>,
+    /// The dealers' mask keys, each decoded once, however many absent neighbours it has.
+    points: ByRingIndex<OnceLock<Option<RistrettoPoint>>>,
 }
 
 impl Cohort<'_> {
@@ -199,13 +205,20 @@ impl Cohort<'_> {
             )]),
             Secret::MaskKey => {
                 // Each counted neighbour's mask is cancelled by the one that the absent site would have added.
-                let edge = |other| {
-                    Mask::pairwise(context, secret, self.end(ring_index), self.end(other))
-                        .map(|mask| (other, mask))
+                let neighbours = Vec::from_iter(self.counted_neighbours(ring_index));
+                let points =
+                    neighbours.iter().map(|&other| self.point(other)).collect::<Result<Vec<_>, _>>()?;
+                let edge = |(other, agreed)| {
+                    (other, Mask::agreed(context, agreed, self.end(ring_index), self.end(other)))
                 };
-                Ok(self.counted_neighbours(ring_index).map(edge).collect::<Result<_, _>>()?)
+                Ok(neighbours.into_iter().zip(agree_with_all(secret, &points).iter()).map(edge).collect())
             }
         }
+    }
+
+    fn point(&self, ring_index: RingIndex) -> Result<RistrettoPoint, InvalidMaskKey> {
+        let decode = || self.dealer(ring_index).mask_key.point();
+        self.points[ring_index].get_or_init(decode).ok_or(InvalidMaskKey { ring_index })
     }
 
     fn counted_neighbours(&self, ring_index: RingIndex) -> impl Iterator<Item = RingIndex> {
@@ -219,4 +232,12 @@ impl Cohort<'_> {
     fn dealer(&self, ring_index: RingIndex) -> &Dealer {
         &self.dealers[ring_index]
     }
+}
+
+/// The Diffie-Hellman result of `secret` with each point. The library can encode many points for the price of one, but
+/// only as it doubles them, so this multiplies by half the secret.
+fn agree_with_all(secret: &Scalar, points: &[RistrettoPoint]) -> Zeroizing<Vec<CompressedRistretto>> {
+    let half = Zeroizing::new(secret.div_by_2());
+    let halves = Zeroizing::new(Vec::from_iter(points.iter().map(|point| point * *half)));
+    Zeroizing::new(RistrettoPoint::double_and_compress_batch(halves.iter()))
 }
