@@ -64,6 +64,8 @@ impl Uplink {
     }
 
     pub async fn test(&self, nodes: &Nodes<impl Link>, model_bytes: u64) -> Result<(), Stopped> {
+        // A test that is broken off costs a connection, and would mostly fare no better in the next round.
+        self.0.lock().uploads_until_test = UPLOADS_PER_TEST;
         let bytes = (model_bytes / MODEL_PER_TEST).clamp(LEAST_TEST_BYTES, MAX_SPEED_TEST_BYTES as u64);
         let timed = Route::new(nodes).insist(|link| async move {
             let began = Instant::now();
