@@ -91,6 +91,20 @@ impl Timing {
         self.round_trips(300)
     }
 
+    /// How much later than usual a healthy node may answer in a study with this quorum (0.1 s for every 200 sites).
+    /// All the sites answer each step of a round at the same moment, so their requests queue. A site that took this for
+    /// a failure would connect to another node, and the handshakes would make every queue longer.
+    pub fn queueing(self, quorum: u32) -> Duration {
+        (self.round_trip() * quorum / 200).min(self.outage())
+    }
+
+    /// How long a node gathers the requests of a study with this quorum before it acts on them together. That is a tenth
+    /// of the queueing, or zero if that would gather next to nothing.
+    pub fn gathering(self, quorum: u32) -> Duration {
+        let period = (self.queueing(quorum) / 10).min(self.report_interval());
+        if period < self.round_trip() / 20 { Duration::ZERO } else { period }
+    }
+
     fn round_trips(self, count: u32) -> Duration {
         self.round_trip() * count
     }
@@ -107,8 +121,8 @@ impl Timing {
     /// How long a site asks a node to hold its long poll in a study with this time box, unless its longest hold is
     /// less. A frozen node goes unnoticed for up to one hold, so that should be short beside a round. With the shortest
     /// hold, a site leaves a frozen leader just before the next one serves.
-    pub fn hold(self, time_box: Duration) -> Duration {
-        (time_box / 20).max(self.election() - self.suspicion() - self.round_trip())
+    pub fn hold(self, time_box: Duration, quorum: u32) -> Duration {
+        (time_box / 20).max(self.queueing(quorum)).max(self.election() - self.suspicion() - self.round_trip())
     }
 
     /// How long a node keeps a poll beyond its hold while an election is under way. A site that is sent away during an
@@ -124,8 +138,9 @@ impl Timing {
 
     /// How long a site counts as online after its node has fallen silent. The site notices that only when its hold
     /// ends, and of five replicas the next one that it tries may be frozen too.
-    pub fn online_after_its_node(self, time_box: Duration) -> Duration {
-        self.online_after_poll() + 2 * self.hold(time_box).min(Self::LONGEST_HOLD)
+    pub fn online_after_its_node(self, time_box: Duration, quorum: u32) -> Duration {
+        self.online_after_poll()
+            + 2 * (self.hold(time_box, quorum).min(Self::LONGEST_HOLD) + self.queueing(quorum))
     }
 }
 
@@ -136,6 +151,19 @@ mod tests {
     fn for_every_setting(holds: impl Fn(Timing) -> bool) {
         for ms in u64::from(RoundTrip::SHORTEST)..=RoundTrip::LONGEST.into() {
             assert!(holds(Timing::new(ms.try_into().unwrap())), "with a round trip of {ms} ms");
+        }
+    }
+
+    #[test]
+    fn only_a_large_study_waits_longer_and_its_sites_stay_online_while_they_move() {
+        let timing = Timing::default();
+        assert_eq!(timing.gathering(99), Duration::ZERO);
+        assert_eq!(timing.hold(Duration::ZERO, 800), timing.hold(Duration::ZERO, 0));
+        for quorum in [200, 2000, 6700, u32::MAX] {
+            let leaves_after =
+                timing.hold(Duration::ZERO, quorum) + timing.suspicion() + timing.queueing(quorum);
+            assert!(2 * leaves_after < timing.online_after_its_node(Duration::ZERO, quorum));
+            assert!(timing.gathering(quorum) < timing.suspicion() / 4);
         }
     }
 
@@ -152,7 +180,7 @@ mod tests {
     #[test]
     fn a_site_that_moves_to_another_node_stays_online_meanwhile() {
         for_every_setting(|timing| {
-            let moving = timing.hold(Duration::ZERO) + timing.suspicion() + timing.new_connection();
+            let moving = timing.hold(Duration::ZERO, 0) + timing.suspicion() + timing.new_connection();
             let reported = timing.failover() + timing.report_interval() + timing.round_trip();
             moving < timing.failover() && reported < timing.online_after_poll()
         });

@@ -126,6 +126,10 @@ pub async fn message(
         let key = call.signed_membership().map(|membership| membership.body.key);
         let proposing = async move {
             let (verified_key, mut message) = (key.and_then(|key| verified_key(&message, key)), message);
+            // Deals gather in their file, and only the holders send the other kinds.
+            if matches!(message, SiteMessage::Keys(_) | SiteMessage::Withdraw(_)) {
+                log.gather(message.round_id().study).await;
+            }
             let shares = shares.prepare(&mut message).await?;
             Reply::Ok(
                 log.propose(Command::Site { id: rand::random(), sender, message, shares, verified_key })

@@ -136,6 +136,7 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
     let is_elsewhere = || gossip.is_about_to_be_judged(&upload.body.hash);
     // The other node may answer its peers and yet be unable to reach the leader, so the wait has an end.
     let mut deadline = None;
+    call.log.gather(upload.body.study).await;
     loop {
         let was_elsewhere = is_elsewhere();
         call.log.barrier().await?;

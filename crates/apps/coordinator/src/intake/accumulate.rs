@@ -70,6 +70,7 @@ impl Batcher {
         let (mut last_accepted, mut rest_until) = (None, Instant::now());
         let (mut rest, mut absorbed_in_vain) = (Rest::default(), None);
         for serial in 0.. {
+            self.log.gather(signals.study).await;
             let staged = self.welcome_uploads(&signals, rest_until).await;
             let round = staged[0].0.upload.body.round_id();
             let parent = last_accepted.and_then(|id| Some((id, self.counted_sum(round, &id)?)));

@@ -10,7 +10,7 @@ pub mod watch;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::info;
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Liveness, Outcome, Scheduler};
@@ -101,6 +101,8 @@ impl Leader {
             if owed_until > Instant::now() + SHORTEST_REST {
                 sleep_until(owed_until).await;
             }
+            // This must not outlast a wait. A round closes at a short pause in the uploads, which rare looks would miss.
+            _ = timeout_at(looked + next_look_in, self.log.gather(signals.study)).await;
             tokio::select! {
                 _ = entries.changed() => {}
                 _ = sites.changed() => {}
@@ -135,7 +137,7 @@ impl Leader {
         let ledger = self.log.ledger();
         let study = ledger.studies().get(study).expect("no study is ever removed");
         let time_box = Duration::from_millis(study.settings.expected_training_ms);
-        let time_to_move = self.log.timing.online_after_its_node(time_box);
+        let time_to_move = self.log.timing.online_after_its_node(time_box, study.settings.quorum);
         let (online, first_goes_offline_in) =
             self.presence.online_or_moving(Some(study.digest), time_to_move);
         let blind_for = time_to_move.checked_sub(self.watch.unbroken_for()).filter(|left| !left.is_zero());

@@ -117,7 +117,7 @@ mod tests {
             // Downloads are slowed long before they could cause an election.
             assert!(4 * timing.report_interval() < election_timeout);
             // A site leaves a frozen leader about when the next is elected.
-            let leaves_after = timing.hold(Duration::ZERO) + timing.suspicion();
+            let leaves_after = timing.hold(Duration::ZERO, 0) + timing.suspicion();
             assert!((election_timeout..=timing.election()).contains(&leaves_after));
             // A node that notices the leader's death must keep its polls until the next leader serves.
             assert!(timers.contact() + timing.hold_during_election() >= timing.election());

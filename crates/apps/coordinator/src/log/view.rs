@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use parking_lot::RwLockReadGuard;
 use tokio::sync::watch;
-use tokio::time::timeout;
-use wardround_identity::{Clock, Kit, Time};
+use tokio::time::{Instant, sleep_until, timeout};
+use wardround_identity::{Clock, Digest, Kit, Time};
 use wardround_ledger::{BootId, Cursors, Ledger};
 use wardround_protocol::{ClusterConfig, RoundId, Stage, Timing};
 use wardround_replica::{Replica, Status};
@@ -21,13 +21,21 @@ pub struct LogView {
     pub boot_id: BootId,
     pub clock: Clock,
     pub timing: Timing,
+    started: Instant,
     pub(super) machine: Arc<Machine>,
     pub(super) replica: Replica<Machine>,
 }
 
 impl LogView {
     pub fn new(kit: &Kit, boot_id: BootId, machine: Arc<Machine>, replica: Replica<Machine>) -> Self {
-        Self { boot_id, clock: kit.clock.clone(), timing: Timing::of(kit), machine, replica }
+        Self {
+            boot_id,
+            clock: kit.clock.clone(),
+            timing: Timing::of(kit),
+            started: Instant::now(),
+            machine,
+            replica,
+        }
     }
 
     /// This node's copy of the ledger, which may lag. Never hold it across an `await`.
@@ -48,6 +56,18 @@ impl LogView {
     /// Whether the log counts this boot's promises to keep bytes.
     pub fn has_joined(&self) -> bool {
         self.ledger().boot_id_of(self.boot_id.node) == Some(self.boot_id)
+    }
+
+    /// In a study with hundreds of sites, waits for the next tick of a clock that all callers share.
+    ///
+    /// A log entry, a barrier, a file of shares and a batch each cost every node far more than one site's part in them
+    /// does. Callers that go on at the same moment share one. In a small study this returns at once.
+    pub async fn gather(&self, study: Digest) {
+        let quorum = self.ledger().studies().get(study).map_or(0, |study| study.settings.quorum);
+        let period = self.timing.gathering(quorum).as_micros() as u64;
+        if let Some(ticks) = (self.started.elapsed().as_micros() as u64).checked_div(period) {
+            sleep_until(self.started + Duration::from_micros((ticks + 1) * period)).await;
+        }
     }
 
     pub fn in_touch(&self) -> bool {

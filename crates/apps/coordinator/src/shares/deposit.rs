@@ -47,7 +47,9 @@ impl Shares {
     }
 
     async fn make_files(self: Arc<Self>, round: RoundId, holders: Holders) {
-        while let Some(waiting) = self.deposits.take(round) {
+        loop {
+            self.log.gather(round.study).await;
+            let Some(waiting) = self.deposits.take(round) else { return };
             let (tables, dealers): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
             let stored = tokio::select! {
                 biased;

@@ -3,6 +3,7 @@
 //! None of them asks why something is slow, so they also catch the faults that nobody has thought of.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tokio::time::Instant;
 use wardround_disk::Disk;
@@ -36,8 +37,14 @@ impl Symptom {
         Self { lag, cause, detail: format!("{what} waited {:.2} s", lag.waited.as_secs_f64()) }
     }
 
-    pub fn max(self, other: Self) -> Self {
-        if other.lag > self.lag { other } else { self }
+    /// The worst of the symptoms, where a wait of no more than `excused` counts as none.
+    pub fn worst_beyond<const N: usize>(excused: Duration, symptoms: [Self; N]) -> Self {
+        let excuse = |symptom: Self| match symptom.lag.waited <= excused {
+            true => Self { lag: Lag::default(), ..symptom },
+            false => symptom,
+        };
+        let worse = |one: Self, other: Self| if other.lag > one.lag { other } else { one };
+        symptoms.into_iter().map(excuse).reduce(worse).expect("a node has several things to measure")
     }
 }
 
@@ -89,5 +96,27 @@ impl Backlog {
         self.due.take_if(|_| applied >= wanted);
         let lag = self.due.map(|(_, since)| Lag::new(since.elapsed(), log.timing.suspicion()));
         Symptom::new(lag.unwrap_or_default(), SicknessCause::Log, "an entry of the replicated log")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_that_thousands_of_sites_explain_is_no_symptom_and_hides_no_longer_one() {
+        let timing = Timing::default();
+        let worst = |quorum, log_ms| {
+            let symptom = |ms, allowance, cause| {
+                Symptom::new(Lag::new(Duration::from_millis(ms), allowance), cause, "")
+            };
+            let link = symptom(2500, timing.report_interval(), SicknessCause::Network);
+            let log = symptom(log_ms, timing.suspicion(), SicknessCause::Log);
+            let worst = Symptom::worst_beyond(timing.queueing(quorum), [link, log]);
+            (worst.lag.ratio > 1.0).then_some(worst.cause)
+        };
+        assert_eq!(worst(200, 0), Some(SicknessCause::Network));
+        assert_eq!(worst(6700, 1800), None);
+        assert_eq!(worst(6700, 4000), Some(SicknessCause::Log));
     }
 }

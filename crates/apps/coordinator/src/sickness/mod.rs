@@ -54,7 +54,8 @@ impl Watchdog {
         loop {
             let (peers, replicas) =
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
-            let others = [
+            let symptoms = [
+                lags::of_links(&self.log, &self.gossip, &replicas, &peers),
                 lags::of_disk(&self.disk, timing),
                 backlog.lag(&self.log, &self.replica, &peers),
                 threads.lag(timing),
@@ -64,9 +65,8 @@ impl Watchdog {
                     "a model for its --validate command",
                 ),
             ];
-            let worst = others
-                .into_iter()
-                .fold(lags::of_links(&self.log, &self.gossip, &replicas, &peers), Symptom::max);
+            let lag = symptoms.iter().map(|symptom| symptom.lag.ratio).fold(0.0, f32::max);
+            let worst = Symptom::worst_beyond(self.queueing(), symptoms);
             let comparison = Comparison::of(worst.lag.ratio, &replicas, &peers);
             if comparison == Comparison::Late {
                 debug!("this node is late: {}", worst.detail);
@@ -84,7 +84,7 @@ impl Watchdog {
                 node,
                 is_working: is_caught_up && !is_sick && !self.lifecycle.is_leaving(),
                 sickness: sickness.clone(),
-                lag: worst.lag.ratio,
+                lag,
                 majority_lag: None,
                 calls: self
                     .gossip
@@ -99,6 +99,14 @@ impl Watchdog {
             self.act(before, sickness).await;
             sleep(timing.report_interval()).await;
         }
+    }
+
+    /// How long work may wait merely because many sites call at once. The leader has more of that work than its peers,
+    /// and so would its successor, so nothing is gained if it steps aside.
+    fn queueing(&self) -> Duration {
+        let ledger = self.log.ledger();
+        let running = ledger.studies().iter().filter(|study| !study.finished);
+        self.log.timing.queueing(running.map(|study| study.settings.quorum).sum())
     }
 
     /// The permission to lead is renewed at each look, so a node also loses the lead if this task is stuck.

@@ -280,7 +280,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         self.left_out.note_invitation(invitation, self.nodes.work(), last_accepted);
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.nodes.note_work(invitation.round, Work::Fetching);
-        self.hold = self.nodes.timing.hold(Duration::from_millis(invitation.expected_training_ms));
+        self.hold =
+            self.nodes.timing.hold(Duration::from_millis(invitation.expected_training_ms), invitation.quorum);
+        self.nodes.note_quorum(invitation.quorum);
         let (nodes, training, began) = (self.nodes.clone(), self.training.clone(), self.round_began);
         self.spawn_until(self.round.work_stopped.clone(), async move {
             let mut training = training.lock().await;

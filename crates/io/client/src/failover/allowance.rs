@@ -20,6 +20,10 @@ impl Allowance {
         Self { least, extra: Duration::ZERO }
     }
 
+    pub fn set_least(&mut self, least: Duration) {
+        self.least = least;
+    }
+
     pub fn get(self) -> Duration {
         self.least + self.extra
     }

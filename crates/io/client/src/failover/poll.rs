@@ -68,6 +68,11 @@ impl<L: Link> Nodes<L> {
         self.learned().training = Some(report);
     }
 
+    /// Allows the nodes the time that they need to serve a study of this size.
+    pub fn note_quorum(&self, quorum: u32) {
+        self.learned().allowance.set_least(self.timing.suspicion() + self.timing.queueing(quorum));
+    }
+
     /// How far the site has got in its latest round.
     pub fn work(&self) -> Work {
         self.polls.work.borrow().1
