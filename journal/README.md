@@ -87,6 +87,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Runs on separate machines, one by one](fleet-runs.md)
 - [Bottlenecks on one machine](bottlenecks.md)
 - [What a round costs the nodes at real speed](real-speed-cost.md)
+- [The cost of large uploads, a second attempt](large-uploads.md)
 - [More nodes, more bytes a second](scale-out.md)
 - [A cheaper round for small models](cheaper-rounds.md)
 
