@@ -106,7 +106,7 @@ impl Cast {
             model_bytes: first_model.bytes().len() as u64,
             tensors: Default::default(),
             layout: wardround_protocol::layout_digest(first_model.layout()),
-            fixed_part: None,
+            fixed_part: wardround_protocol::fixed_part_digest(&Default::default(), first_model.bytes()),
             least_quorum: plan.quorum,
             colluders: plan.colluders,
             max_weight: MAX_WEIGHT,

@@ -26,7 +26,7 @@ pub struct Series {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirstModel {
     pub hash: Digest,
-    pub fixed_part: Option<Digest>,
+    pub fixed_part: Digest,
 }
 
 impl Series {

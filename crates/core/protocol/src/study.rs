@@ -33,8 +33,8 @@ pub struct Charter {
     /// model in a coarser number format, or rename a tensor so that another limit applies to it.
     pub layout: Digest,
     /// The [`fixed_part_digest`] of the first model, and so of every version. Without it a coordinator could craft the
-    /// frozen tensors.
-    pub fixed_part: Option<Digest>,
+    /// frozen tensors, or write a header that a trainer reads differently from its agent, or that makes it crash.
+    pub fixed_part: Digest,
     /// The least quorum. No sum of fewer sites is ever unmasked.
     pub least_quorum: u32,
     /// How many sites may side with a lying coordinator before privacy is lost.
@@ -181,10 +181,12 @@ pub fn layout_digest(layout: &Layout) -> Digest {
     Digest::of_value("wardround layout v1", layout)
 }
 
-/// The hash of the [fixed start](TensorTerms::fixed_bytes) of a model's `file`, or `None` if all tensors are averaged.
-pub fn fixed_part_digest(tensors: &TensorTerms, file: &[u8]) -> Option<Digest> {
-    let len = tensors.fixed_bytes.min(file.len() as u64) as usize;
-    (tensors.fixed_bytes > 0).then(|| Digest::of(&file[..len]))
+/// The hash of the start of a model's `file` that no round changes: the header, and any
+/// [frozen and local tensors](TensorTerms::fixed_bytes).
+pub fn fixed_part_digest(tensors: &TensorTerms, file: &[u8]) -> Digest {
+    // A safetensors file begins with 8 bytes that give the length of the rest of its header.
+    let header = file.first_chunk().map_or(0, |length| u64::from_le_bytes(*length)).saturating_add(8);
+    Digest::of(&file[..tensors.fixed_bytes.max(header).min(file.len() as u64) as usize])
 }
 
 impl Charter {

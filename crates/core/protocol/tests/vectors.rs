@@ -44,7 +44,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         model_bytes: 5,
         tensors: Default::default(),
         layout,
-        fixed_part: None,
+        fixed_part: Digest::of(b"header"),
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,

@@ -34,7 +34,9 @@ pub enum Misbehaviour {
     WrongModelSize { bytes: u64, signed: u64 },
     #[error("it sent a model whose tensor names, shapes or number formats are not the charter's")]
     WrongLayout,
-    #[error("it sent a model whose frozen or local tensors are not those that the charter signs")]
+    #[error(
+        "it sent a model whose header, frozen tensors or local tensors are not those that the charter signs"
+    )]
     WrongFixedPart,
     #[error("it named version {} as the newest, after version {}", told.number, seen.number)]
     VersionWentBack { seen: Version, told: Version },

@@ -29,6 +29,9 @@ async fn a_model_of_the_signed_length_with_another_layout_never_reaches_the_trai
         let mut rig = Rig::new();
         let crafted = Model::from_tensors([(tensor, vec![0x3c; 4 * PARAMETERS])]).unwrap().bytes().clone();
         assert_eq!(crafted.len(), rig.play.model.bytes().len());
+        // Otherwise the hash of the header would stop this model before its layout is looked at.
+        let fixed_part = wardround_protocol::fixed_part_digest(&Default::default(), &crafted);
+        rig.play.sign_charter(|charter| charter.fixed_part = fixed_part);
         rig.play.invitation.base.hash = Digest::of(&crafted);
         rig.cluster = Cluster::new(rig.play.root.cluster.clone(), rig.play.kits[0].clone(), crafted);
         rig.boot();
@@ -36,6 +39,26 @@ async fn a_model_of_the_signed_length_with_another_layout_never_reaches_the_trai
         rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;
         assert_eq!(rig.script.borrow().begun, 0);
     }
+}
+
+/// The agent's parser reads this header as the signed layout, and the Python package's raises an error. A coordinator
+/// could so restart a trainer at will. With the patient as the unit, the next round then gets the site's whole update or
+/// zeros, depending on how long its records take to load.
+#[tokio::test(start_paused = true)]
+async fn a_model_of_the_signed_layout_with_another_header_never_reaches_the_trainer() {
+    let mut rig = Rig::new();
+    let mut crafted = rig.play.model.bytes().to_vec();
+    let header = 8..crafted.len() - 4 * PARAMETERS;
+    let text = format!(r#"{{"w":["F32",[{PARAMETERS}],[0,{}]]}}"#, 4 * PARAMETERS);
+    crafted[header.clone()].copy_from_slice(format!("{text:0$}", header.len()).as_bytes());
+    assert_eq!(Model::parse(crafted.clone()).unwrap().layout(), rig.play.model.layout());
+    rig.play.invitation.base.hash = Digest::of(&crafted);
+    rig.state().model = crafted.into();
+    rig.boot();
+    rig.announce(Stage::Keys, [rig.play.invitation()]);
+    let has_trained = || rig.script.borrow().begun > 0;
+    rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved) || has_trained()).await;
+    assert!(!has_trained());
 }
 
 /// The hospital once approved a pilot as well, but this agent was started for the study.

@@ -146,7 +146,7 @@ fn describe_metrics(MetricTerms { named, exact }: &MetricTerms) -> String {
 /// Whole lines, or nothing if every tensor is averaged.
 fn describe_tensors(
     TensorTerms { trainable, frozen, local, fixed_bytes }: &TensorTerms,
-    fixed_part: Option<Digest>,
+    fixed_part: Digest,
 ) -> String {
     let line = |patterns: &[String], before: &str, after: &str| {
         let names =
@@ -168,10 +168,10 @@ fn describe_tensors(
         ),
     ]
     .concat();
-    if let Some(hash) = fixed_part {
+    if *fixed_bytes > 0 {
         lines += &format!(
             "- The agent downloads {fixed_bytes} of the model's bytes only once, and keeps them on disk. \
-             It trains on no version in which they differ from the first model's, whose hash is {hash}.\n"
+             It trains on no version in which they differ from the first model's, whose hash is {fixed_part}.\n"
         );
     }
     lines

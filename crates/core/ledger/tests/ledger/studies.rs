@@ -96,7 +96,7 @@ fn one_signature_starts_each_run_of_a_series_once_and_nothing_beyond_them() {
         |run| (run.name, run.series.as_mut().unwrap().run) = (called("sweep-4"), 4),
         |run| (run.name, run.series.as_mut().unwrap().run) = (called("sweep-0"), 0),
         |run| run.series.as_mut().unwrap().first_models.push(first_model(b"4")),
-        |run| run.fixed_part = Some(Digest::of(b"crafted")),
+        |run| run.fixed_part = Digest::of(b"crafted"),
         |run| run.first_model = Digest::of(b"1"),
         |run| run.max_rounds += 1,
         |run| run.series = None,
@@ -267,5 +267,5 @@ fn called(name: &str) -> Name {
 }
 
 fn first_model(file: &[u8]) -> FirstModel {
-    FirstModel { hash: Digest::of(file), fixed_part: None }
+    FirstModel { hash: Digest::of(file), fixed_part: Digest::of(b"header") }
 }

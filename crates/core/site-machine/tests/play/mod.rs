@@ -75,7 +75,7 @@ impl Play {
             model_bytes: base.bytes,
             tensors: Default::default(),
             layout: layout_digest(model.layout()),
-            fixed_part: None,
+            fixed_part: fixed_part_digest(&Default::default(), model.bytes()),
             least_quorum: QUORUM,
             colluders: COLLUDERS,
             max_weight: 100,
@@ -132,7 +132,9 @@ impl Play {
             honest_sites: QUORUM - COLLUDERS,
             max_samples: 100,
         };
+        let fixed_part = fixed_part_digest(&Default::default(), play.model.bytes());
         play.sign_charter(|charter| {
+            charter.fixed_part = fixed_part;
             (charter.model_bytes, charter.layout, charter.least_training_ms) = (bytes, layout, 60_000);
             charter.privacy = Some(Privacy::new(request, size).unwrap());
         });

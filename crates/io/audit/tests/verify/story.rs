@@ -206,7 +206,7 @@ pub fn charter() -> Charter {
         model_bytes: 1,
         tensors: Default::default(),
         layout: Digest::of(b"layout"),
-        fixed_part: None,
+        fixed_part: Digest::of(b"header"),
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,

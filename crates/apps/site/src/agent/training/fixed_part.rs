@@ -1,4 +1,4 @@
-//! The start of the model's file, which holds the frozen tensors and is the same in every version.
+//! The start of the model's file, which holds the header and the frozen tensors, and is the same in every version.
 //!
 //! The site keeps it on disk, so that it downloads it once in a study, however often it reboots or misses rounds. The
 //! file needs no checksum: it is only ever used as the start of a download, which must match its version's hash. The
@@ -37,16 +37,18 @@ impl FixedPart {
         blocking(move || disk.read(FILE)).await.ok().filter(|kept| kept.len() == len).unwrap_or(old)
     }
 
-    /// Checks that the file of a `version` starts as the charter says, and makes sure that the disk has that start.
+    /// Checks that the file of a `version` starts as the charter says. If that start holds more than the header, it makes
+    /// sure that the disk has it.
     pub async fn check_and_keep(&mut self, version: &Bytes, charter: &Charter) -> Result<(), Misbehaviour> {
-        if charter.fixed_part.is_none() {
-            return Ok(());
-        }
         let (tensors, file) = (charter.tensors.clone(), version.clone());
-        if blocking(move || fixed_part_digest(&tensors, &file)).await != charter.fixed_part {
+        let has_tensors = tensors.fixed_bytes > 0;
+        let hash = move || fixed_part_digest(&tensors, &file);
+        // A header alone is too short to be worth another thread.
+        let found = if has_tensors { blocking(hash).await } else { hash() };
+        if found != charter.fixed_part {
             return Err(Misbehaviour::WrongFixedPart);
         }
-        if !mem::replace(&mut self.was_kept, true) {
+        if has_tensors && !mem::replace(&mut self.was_kept, true) {
             self.keep(version.slice(..version.len().min(charter.tensors.fixed_bytes as usize))).await;
         }
         Ok(())

@@ -88,7 +88,7 @@ impl Rig {
             model_bytes: self.model.bytes().len() as u64,
             tensors: Default::default(),
             layout: wardround_protocol::layout_digest(self.model.layout()),
-            fixed_part: None,
+            fixed_part: wardround_protocol::fixed_part_digest(&Default::default(), self.model.bytes()),
             least_quorum: self.quorum as u32,
             colluders: 1,
             max_weight: 100,
