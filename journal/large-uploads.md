@@ -107,7 +107,7 @@ This is one round of `many_sites.toml` on three nodes. The targets are no electi
 
 | | `22622099` | With `4b1b4ed2`, on nineteen hosts |
 |---|---|---|
-| The round | 283 s. It was 347 s at `c2bc5b1` | We stopped it after 220 s, with about 1,750 of 2,700 uploads in, since our time on the machines had run out |
+| The round | 283 s. It was 347 s at `c2bc5b1` | It had 1,668 of 2,700 uploads in after about 210 s. We then stopped it, since our time on the machines had run out |
 | Elections | **1** | **3** |
 | The nodes' peak memory, MB | **2,245, 2,441, 2,270** | **2,066**, 1,985, **2,182** until then |
 | Scratch files on each node, at one moment | 287, which filled the disk's allowance | 92, 14, 126 |
