@@ -80,7 +80,7 @@ pub const PADDING_HEADER: &str = "wardround-padding";
 /// The length of that header's value, which is the largest packet of an ordinary network.
 pub const PADDING_BYTES: usize = 1500;
 
-/// How fast a body reached a node: so many bytes followed its first piece, in so many microseconds.
+/// How fast a body reached a node: so many bytes followed its first TLS record, in so many microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SpeedTest {
     pub bytes: u64,
