@@ -24,8 +24,6 @@ pub(super) struct Pace {
     most_online: (usize, Duration),
     /// The round's age when this leader first saw it with enough uploads to close.
     pub quorum_at: Option<Duration>,
-    /// How many sites have finished training, and the round's age when the last of them did.
-    pub trained: (usize, Duration),
 }
 
 /// What a round without enough uploads is waiting for.
@@ -43,7 +41,7 @@ impl Pace {
     pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize, needed: usize) {
         self.now = now;
         if cursor.round != self.cursor.round {
-            (self.round_began, self.quorum_at, self.trained) = (now, None, Default::default());
+            (self.round_began, self.quorum_at) = (now, None);
         }
         if cursor != self.cursor {
             (self.phase_began, self.held_up, self.most_online) = (now, None, (0, now));

@@ -17,12 +17,6 @@ impl SchedulerContext<'_> {
         let owing: Vec<_> = owing.filter_map(|site| Some((site, self.presence(round, site)?))).collect();
         let online = owing.iter().filter(|(_, online)| *online);
         let at_work: Vec<_> = online.map(|(site, _)| self.at_work(intake, site)).collect();
-        let has_trained =
-            |site: &&Name| intake.accepted.contains_key(*site) || self.work_of(site) >= Work::Trained;
-        let trained = intake.dealt.ring_indices.keys().filter(has_trained).count();
-        if trained > self.pace.trained.0 {
-            self.pace.trained = (trained, self.liveness.round_age);
-        }
         let Err(shortfall) = round.may_seal(&self.rule) else {
             let waits =
                 self.is_too_early_to_close(intake, &at_work) && self.allows_all_uploads(round, intake);
@@ -55,15 +49,9 @@ impl SchedulerContext<'_> {
             inclusion: f64::from(settings.inclusion_hundredths) / 100.0,
             timing: self.timing,
         };
-        let (accepted_at, trained_at) = (age.saturating_sub(self.pace.quiet()), self.pace.trained.1);
-        let is_any_uploading = at_work.iter().any(|site| site.work >= Work::Trained);
         let tally = Tally {
             quorum_at: *self.pace.quorum_at.get_or_insert(age),
-            last_upload_at: if is_any_uploading {
-                accepted_at.max(trained_at)
-            } else {
-                accepted_at.min(trained_at)
-            },
+            last_upload_at: age.saturating_sub(self.pace.quiet()),
             led_since: age.saturating_sub(self.pace.round_age()),
             records: intake.records(),
             at_work,
