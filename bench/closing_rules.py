@@ -54,6 +54,7 @@ class Tally:
     due_s: float
     due_records: float
     last_upload_s: float
+    last_trained_s: float
     records: float
     at_work: np.ndarray
     trained: np.ndarray
@@ -63,6 +64,11 @@ class Tally:
     def renewed(self, expected: float) -> float:
         """The deadline if each arrival starts a new wait for the `expected` records."""
         return self.last_upload_s * (1 + expected / self.records)
+
+    def overlapped(self, while_uploading_s: float) -> float:
+        """Rule K's wait, counted from the last trainer's end unless some site is uploading."""
+        since_s = while_uploading_s if len(self.trained) else self.last_trained_s
+        return since_s * (1 + max(self.average(), self.queue()) / self.records)
 
     def earned(self, expected: float) -> float:
         """The deadline if every record that came late has paid for its share of the time."""
@@ -97,6 +103,8 @@ RULES: dict[str, Rule] = {
     "I": or_dominant(lambda t: t.renewed(max(t.average() / 2, t.largest(), t.queue()))),
     "J": or_dominant(lambda t: t.renewed(max(t.average(), t.largest(), t.queue()))),
     "K": or_dominant(lambda t: t.renewed(max(t.average(), t.queue()))),
+    "L": or_dominant(lambda t: t.overlapped(t.last_upload_s)),
+    "M": or_dominant(lambda t: t.overlapped(max(t.last_upload_s, t.last_trained_s))),
 }
 
 
@@ -139,6 +147,7 @@ class Round:
                 due_s,
                 due_records,
                 max(box_s, self.arrives_s[is_in].max()),
+                max(box_s, self.trained_s[self.trained_s <= now_s].max()),
                 self.weights[is_in].sum(),
                 self.weights[at_work],
                 self.weights[at_work & (self.trained_s <= now_s)],
