@@ -17,6 +17,8 @@ pub(super) struct Pace {
     last_arrival: Duration,
     /// When the present phase first had as many arrivals as it needs.
     had_enough: Option<Duration>,
+    /// The least time that any phase of this round has needed for that.
+    quickest_phase: Option<Duration>,
     last_paused: Duration,
     held_up: Option<(Holdup, Duration)>,
     /// For how long the deadlines have stood still since the last arrival.
@@ -41,13 +43,17 @@ impl Pace {
     pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize, needed: usize) {
         self.now = now;
         if cursor.round != self.cursor.round {
-            (self.round_began, self.quorum_at) = (now, None);
+            (self.round_began, self.quorum_at, self.quickest_phase) = (now, None, None);
         }
         if cursor != self.cursor {
             (self.phase_began, self.held_up, self.most_online) = (now, None, (0, now));
             self.had_enough = None;
         }
-        self.had_enough = self.had_enough.or((arrivals >= needed).then_some(now));
+        if self.had_enough.is_none() && arrivals >= needed {
+            let took = self.phase_age();
+            self.had_enough = Some(now);
+            self.quickest_phase = Some(self.quickest_phase.map_or(took, |least| least.min(took)));
+        }
         if (cursor, arrivals) != (self.cursor, self.arrivals) {
             (self.cursor, self.arrivals, self.last_arrival) = (cursor, arrivals, now);
             self.stood_still = Duration::ZERO;
@@ -92,10 +98,12 @@ impl Pace {
         self.last_arrival - self.phase_began
     }
 
-    /// Whether the phase has had enough arrivals for as long as it took to get them, or for `ceiling` if that is less.
+    /// Whether the phase has had enough arrivals for as long as the round's quickest phase took to get them, or for
+    /// `ceiling` if that is less. A silent site needs only to send its keys to be awaited further, so the time that
+    /// deals take to compute says nothing about how long to wait for it.
     pub fn has_given_as_long_again(&self, ceiling: Duration, alarm: &Alarm) -> bool {
-        let took = |at: Duration| at.saturating_sub(self.phase_began);
-        self.had_enough.is_some_and(|at| alarm.has_reached(self.now - at, took(at).min(ceiling)))
+        let moments = self.had_enough.zip(self.quickest_phase);
+        moments.is_some_and(|(at, took)| alarm.has_reached(self.now - at, took.min(ceiling)))
     }
 
     /// For how long every look has found this holdup, and no new arrival.

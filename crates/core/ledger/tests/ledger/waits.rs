@@ -132,6 +132,16 @@ fn keys_that_a_frozen_node_held_up_do_not_double_the_wait_for_the_rest() {
 }
 
 #[test]
+fn deals_that_are_slow_to_compute_do_not_lengthen_the_wait_for_a_site_that_has_sent_nothing() {
+    let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..INVITED));
+    assert_eq!(leader.within(Duration::from_millis(200), &rig), None);
+    assert_eq!(leader.next(rig.send_keys(1..INVITED)), (300, Decision::FormCommittee));
+    rig.order(Decision::FormCommittee);
+    assert_eq!(leader.within(Duration::from_millis(800), &rig), None);
+    assert_eq!(leader.next(rig.send_deals(1..INVITED)), (200, Decision::FormCohort));
+}
+
+#[test]
 fn a_site_that_sent_keys_gets_five_seconds_for_its_deal_however_short_the_round() {
     let mut rig = Rig::at(Stage::Deal);
     assert_eq!(Leader::new(0..INVITED).next(rig.send_deals(1..INVITED)), (5_000, Decision::FormCohort));
