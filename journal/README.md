@@ -47,6 +47,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [A review of sick nodes, and ten planted bugs](sick-nodes-review.md)
 - [Keeping the cohort open](open-cohort.md)
 - [When a round closes](closing-rule.md)
+- [Where the time of a short round goes](late-rounds.md)
 - [The audit log: whole through compaction, and checkable offline](audit-log.md)
 - [The transport](transport.md)
 - [Floods and bad input](floods.md)
