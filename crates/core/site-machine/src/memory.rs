@@ -13,9 +13,6 @@ use zeroize::Zeroizing;
 use super::Misbehaviour;
 use super::invitation::Invited;
 
-/// With a longer time box, sites train during the set-up, so sending keys ahead gains nothing.
-const LONGEST_BOX_FOR_KEYS_AHEAD_MS: u64 = 1000;
-
 /// A site's durable state in one study.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Memory {
@@ -23,8 +20,6 @@ pub struct Memory {
     joined: Option<Joined>,
     /// Erased when the site leaves that round.
     write_ahead: Option<WriteAheadRecord>,
-    /// The secrets that the last round drew for the next. They serve only the round right after `joined`.
-    ahead: Option<Secrets>,
     /// The identity key under which the site drew the secrets in `write_ahead` and `cases`.
     signer: Option<PublicKey>,
     /// The last time that it sat a round out. The coordinator would wait for it until it hears this.
@@ -50,10 +45,6 @@ pub(super) struct WriteAheadRecord {
     pub secrets: Secrets,
     /// Fixed at the start, so that a deal made again after a reboot is the same deal.
     pub weight: u32,
-    /// Whether the round before drew these secrets, and so has probably sent their keys.
-    pub were_drawn_ahead: bool,
-    /// The next round's secrets, if rounds are so short that their keys are worth sending ahead.
-    pub next: Option<Secrets>,
     pub committee: Option<Digest>,
     pub contribution: Option<Contribution>,
     pub confirmation: Option<Confirmation>,
@@ -104,7 +95,6 @@ impl Memory {
             }
             self.erase_write_ahead();
             self.cases.clear();
-            self.ahead = None;
         }
     }
 
@@ -134,19 +124,12 @@ impl Memory {
         if joined.base.number >= max {
             return Err(Misbehaviour::TooManyVersions { max });
         }
-        let mut draw = || {
-            let mut seed = Zeroizing::new([0; 32]);
-            rng.fill_bytes(&mut *seed);
-            Secrets::from_seed(*seed)
-        };
-        let follows_at_once = self.joined.is_some_and(|last| last.round + 1 == joined.round);
-        let ahead = self.ahead.take().filter(|_| follows_at_once);
+        let mut seed = Zeroizing::new([0; 32]);
+        rng.fill_bytes(&mut *seed);
         self.joined = Some(joined);
         self.signer = Some(signer);
         self.write_ahead = Some(WriteAheadRecord {
-            were_drawn_ahead: ahead.is_some(),
-            secrets: ahead.unwrap_or_else(&mut draw),
-            next: (invited.invitation().expected_training_ms < LONGEST_BOX_FOR_KEYS_AHEAD_MS).then(draw),
+            secrets: Secrets::from_seed(*seed),
             weight: invited.charter().weight_of(samples),
             committee: None,
             contribution: None,
@@ -193,9 +176,7 @@ impl Memory {
     }
 
     pub(super) fn erase_write_ahead(&mut self) {
-        if let Some(record) = self.write_ahead.take() {
-            self.ahead = record.next;
-        }
+        self.write_ahead = None;
     }
 }
 

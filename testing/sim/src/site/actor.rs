@@ -29,7 +29,6 @@ pub struct State {
     /// The digest of the charter that the agent works for.
     pub study: Digest,
     pub silent: bool,
-    pub invited_to: u64,
     /// For the round that the site was last invited to.
     pub part: Part,
     /// The rounds whose uploads the network holds back.

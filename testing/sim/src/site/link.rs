@@ -35,9 +35,6 @@ impl Link for Watched {
             self.actor.reach(site_events.cursor.round, point).await;
         }
         for event in &site_events.events {
-            if let SiteEvent::Invited(invitation) = event {
-                self.actor.state.send_modify(|state| state.invited_to = invitation.round);
-            }
             if let SiteEvent::Committee(committee) = event {
                 shares::note_committee(&self.actor, committee);
             }
@@ -62,10 +59,7 @@ impl Link for Watched {
         if let SiteMessage::Keys(keys) = message {
             self.actor.state.send_modify(|state| state.newest.keys = Some(keys.body.clone()));
         }
-        let is_ahead = message.round() > self.actor.state.borrow().invited_to;
         let (before, after) = match message {
-            // Keys that are sent ahead must not wait for their round to begin.
-            SiteMessage::Keys(_) if is_ahead => (None, None),
             SiteMessage::Keys(_) => (Some(Point::BeforeKeys), None),
             SiteMessage::Deal(_) => (None, Some(Point::Dealt)),
             SiteMessage::Release(release) if release.body.secret == Secret::MaskKey => {

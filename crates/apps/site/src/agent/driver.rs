@@ -260,9 +260,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             }
         }
         let (nodes, answered) = (self.nodes.clone(), CancellationToken::new());
-        // The next round's keys must not hold up this round's messages.
-        let is_ahead = matches!(message, SiteMessage::Keys(_)) && self.round.upload.is_some();
-        let previous = if is_ahead { None } else { self.round.last_message.replace(answered.clone()) };
+        let previous = self.round.last_message.replace(answered.clone());
         self.spawn_until(self.round.over.clone(), async move {
             let _answered = answered.drop_guard();
             if let Some(previous) = previous {

@@ -69,8 +69,6 @@ pub struct Study {
     round: Option<Round>,
     /// The number of the latest round. Each attempt has a number of its own, from 1.
     pub(crate) last_round: u64,
-    /// The keys that sites have sent for the next round.
-    keys_ahead: crate::setup::Setup,
     pub(crate) inquests: Inquests,
     pub(crate) participation: ParticipationBySite,
     /// The counted sites' share of the weight in the last saved round's cohort.
@@ -191,7 +189,6 @@ impl Study {
             rejected_sums: RejectedSums::default(),
             round: None,
             last_round: 0,
-            keys_ahead: Default::default(),
             inquests: Inquests::default(),
             participation: ParticipationBySite::default(),
             records_counted_thousandths: None,

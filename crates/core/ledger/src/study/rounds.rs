@@ -26,11 +26,6 @@ impl Study {
             return Ok(Outcome::NotKept);
         }
         let checks = Checks { shares, is_verified: verified_key == Some(site.body.key) };
-        if let SiteMessage::Keys(keys) = &message
-            && self.takes_keys_ahead(sender, keys.body.round)
-        {
-            return self.keys_ahead.take_keys(&site, keys.clone(), self.digest, checks.is_verified);
-        }
         match self.round.as_mut().filter(|round| round.number() == message.round()) {
             Some(round) => round.hear(&site, message, checks, shared.roster, shared.audit),
             None => Ok(Outcome::NoOp),
@@ -153,13 +148,7 @@ impl Study {
             quorum,
             sites: sites.iter().cloned().collect(),
         });
-        let (mut round, ahead) =
-            (Round::new(invitation, sites, audit.at), std::mem::take(&mut self.keys_ahead));
-        if ahead.answers() == round.invited.len() && round.invited.iter().all(|site| ahead.has_answered(site))
-        {
-            (round.answered, round.phase) = (round.invited.clone(), crate::round::Phase::Setup(ahead));
-        }
-        self.round = Some(round);
+        self.round = Some(Round::new(invitation, sites, audit.at));
         self.last_round = number;
         Outcome::Done
     }

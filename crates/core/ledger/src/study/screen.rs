@@ -13,23 +13,12 @@ use crate::round::{Phase, Sealed};
 impl Study {
     /// Whether the message is worth an entry. It is not if it comes too late, or if the log has it already.
     pub(crate) fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
-        if let SiteMessage::Keys(keys) = message
-            && self.takes_keys_ahead(sender, keys.body.round)
-        {
-            return Ok(self.keys_ahead.wants_keys(sender, keys));
-        }
         match (message.round().cmp(&self.last_round), &self.round) {
             (Ordering::Greater, _) => Err(Refusal::WrongRound),
             (Ordering::Equal, Some(round)) if round.invited.contains(sender) => round.screen(sender, message),
             (Ordering::Equal, Some(_)) => Err(Refusal::NotInvited),
             _ => Ok(false),
         }
-    }
-
-    /// Whether the site may send its keys for this round before that has begun.
-    pub(crate) fn takes_keys_ahead(&self, site: &Name, round: u64) -> bool {
-        round == self.last_round + 1
-            && self.round.as_ref().is_none_or(|round| round.is_sealed() && round.invited.contains(site))
     }
 
     /// Judges bytes that come without an offer. It says why no offer for that round could succeed, if none could.

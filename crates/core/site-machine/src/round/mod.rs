@@ -58,22 +58,15 @@ impl Round {
 
     /// Answers the invitation. Even once the committee is chosen, keys show the coordinator that a deal is worth waiting for.
     pub fn announce(&self, turn: &mut Turn) {
-        let are_known = turn.stage == Stage::Deal && turn.write_ahead.were_drawn_ahead;
-        if turn.stage <= Stage::Deal && !are_known {
-            self.send_keys(turn, self.number(), turn.write_ahead.secrets.share_key());
+        if turn.stage <= Stage::Deal {
+            let keys = Keys {
+                study: self.invited.study(),
+                round: self.number(),
+                site: turn.me.name.clone(),
+                share_key: turn.write_ahead.secrets.share_key(),
+            };
+            turn.send(SiteMessage::Keys(turn.me.key.sign(keys)));
         }
-    }
-
-    /// Sends the next round's keys, so that its committee can be chosen together with its invitation.
-    pub fn announce_next(&self, turn: &mut Turn) {
-        if let Some(next) = &turn.write_ahead.next {
-            self.send_keys(turn, self.number() + 1, next.share_key());
-        }
-    }
-
-    fn send_keys(&self, turn: &mut Turn, round: u64, share_key: wardround_secagg::ShareKey) {
-        let keys = Keys { study: self.invited.study(), round, site: turn.me.name.clone(), share_key };
-        turn.send(SiteMessage::Keys(turn.me.key.sign(keys)));
     }
 
     pub fn number(&self) -> u64 {

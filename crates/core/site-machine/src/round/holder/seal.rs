@@ -35,7 +35,6 @@ impl Round {
         let (confirmation, histogram_seeds) =
             (turn.me.key.sign(confirmation), turn.me.key.sign(cohort.histogram_seeds(seal)));
         turn.send(SiteMessage::Confirm(Confirm { confirmation, histogram_seeds }));
-        self.announce_next(turn);
         Ok(())
     }
 }
