@@ -5,7 +5,7 @@
 With a small model, a round's cost is its control traffic. An independent review of `7d6f251` named three causes. Waiting sites polled every 400 ms. Every encrypted share went through the Raft log and its snapshots.
 And a round is more than ten steps in a row through the log. The targets, against `875819e`, were 2.5 times the versions a second in `small_rounds.toml`, and in `fanout.toml` a third of the nodes' CPU time and a fifth of their disk writes.
 
-**All three were missed.** This file says what was built, where the cost now is, and what it would take.
+**All three were missed.** This file, and [a later one](small-rounds.md), say what was built, where the cost now is, and what it would take.
 
 ## Where a small round's time goes
 
@@ -36,7 +36,7 @@ Snapshots no longer hold shares, which matters most with [several studies](../do
 
 **We expected this to cut the disk writes, and it did not.** At `875819e` the nodes wrote 840 MB in the three rounds of `fanout.toml`, at `7d6f251` 3,900 MB by the review's count, and now 980 MB.
 The shares alone are 61 MB a round on two disks, or 366 MB, so a fifth of 840 MB cannot be reached while they survive a power cut. Most of the rest is the log, which still holds the dealings, each upload's projections and the released shares.
-A trace of `small_rounds.toml` showed that `redb` writes about ten pages for each commit, and that the log was 91% of the bytes. An append-only file would write one or two pages. We did not replace the one part of the storage that every outside test has tried.
+A trace of `small_rounds.toml` showed that `redb` writes about ten pages for each commit, and that the log was 91% of the bytes. An append-only file would write one or two pages. It [has since replaced `redb`](small-rounds.md#an-append-only-file-for-the-log).
 
 ## Heartbeats in place of polls
 
@@ -75,10 +75,9 @@ In `fanout.toml` it also [waits for the sites that are at work](../docs/closing.
 We ran `fanout.toml` three more times on the code of `0821c1c`, on a quiet 32-core machine but with no older build beside it. It took 40, 41 and 45 s, with 155, 144 and 163 s of the nodes' CPU time and 953 to 997 MB of writes.
 There was no election, and rounds counted 2,150 to 2,390 sites. Three runs that shared the machine with a build took 38, 53 and 42 s.
 
-## Overlapping the next round's set-up is not built
+## A second attempt at small rounds
 
-The set-up is 52 of the 133 ms. So even a free set-up would give 1.6 times the rate, and not 2.5. It would need two open rounds in the ledger and in every site's write-ahead record, which is where the privacy argument lives.
-Sending only the keys ahead is simpler and saves 16 ms. But fresh keys are also how a site shows that it is alive, so sites that had since gone would become holders. At real speed neither gains anything, because sites train during the set-up.
+[Its own file](small-rounds.md) covers what followed: an append-only log, fewer commits in a row, and an experiment in overlapping the next round's set-up.
 
 ## A stall that the seeds found
 

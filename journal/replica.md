@@ -7,6 +7,7 @@ See `recovery-gate.md` for old and empty disks. Alternatives without numbers wer
 - **The log lives in memory, and the disk is read only at the start**, when all of it is checked. Compaction keeps it
   near 64 MiB at most. So rot can never be served, a leader never reads the disk to feed a follower (the path of `openraft`
   issue 1795), and damage under a running node is repaired from memory. One thread writes whatever has gathered.
+- **The file is append-only**, with a checksummed record for each write. It [was a `redb` database](small-rounds.md#an-append-only-file-for-the-log) at first.
 - **A purge rewrites the file.** The log is small just then. It holds other writes up for several fsyncs, at most once a
   second; that cost is not measured. The file system's own free blocks are beyond our reach. A file that was set
   aside as damaged is removed at the next purge: when the node takes a peer's snapshot, or a round ends.
