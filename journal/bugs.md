@@ -456,7 +456,7 @@ so that it saw no round end. It now looks for such files whenever any study move
 
 ## A sweep that never ended
 
-Seeds 3050000 to 3055000 at `24eace8` did not finish on one machine, and the sweep printed nothing until its end. We ran them again at that commit on two 8-core VMs, in six minutes, and no seed hung. So that machine was slow.
+Seeds 3050000 to 3055000 at `24eace8` did not finish on one machine, and the sweep printed nothing until its end. We ran them again at that commit on two 8-core VMs, in six minutes, and no seed hung. So that machine was slow. At `266be391`, all 5,000 pass.
 A seed that spun was already ended by a limit on its CPU time, but one that waited for ever was not. A sweep now ends any seed after ten minutes and names it, and it prints each failure at once.
 
 ## A wiped replica made a saved model look lost
