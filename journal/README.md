@@ -92,11 +92,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [More nodes, more bytes a second](scale-out.md)
 - [A cheaper round for small models](cheaper-rounds.md)
 - [Thousands of sites: busy is not sick](thousands-of-sites.md)
-<<<<<<< ours
 - [Small rounds: an append-only log, fewer commits, and keys sent ahead](small-rounds.md)
-=======
-- [Thousands of sites: busy is not sick](thousands-of-sites.md)
->>>>>>> theirs
 
 ## Testing
 

@@ -50,7 +50,7 @@ The price is that with a quorum of 6,700, a site leaves a frozen node after up t
   At that size an upload is worth a wait of 11 ms, so a round closes at the first pause of that length, and looks that were 0.2 s apart never saw one. A rest now ends when the scheduler's next wait does. No test shows this; only that run did.
 - **mimalloc lost again.** On the overloaded VM it took the nodes from 130 s to 115 s, in one run each, and their peak memory from 2.3 GB to 2.7 GB. With a quarter of the sites, so that the cores were not full, it gained nothing: 29.5 and 31.6 s, against 27.7 and 32.8 s.
 - **Raising the priority of the threads for Raft and for handshakes did not stop the elections** on one machine. Its one run of `fanout.toml` had one, and 10,000 sites still aborted their first round. It also needs privileges.
-  It is the commit "threads: let heartbeats and handshakes go first on a full machine", which the next one removes.
+  Its code is in `63e55341`, and "threads: leave the priority of threads alone again" removes it.
 - **We expected the gathering of requests to remove most of the cost of the log.** With a quarter of the sites, the nodes went from 32.8 s to 30.6 s, together with the changes to barriers, handshakes and unmasking. That is within the noise.
 - **We expected the encoding of answers to matter most**, since the nodes send 2.9 GB of them. The encoder was 4% of the time, so we left it.
 - **These VMs' speed changes with their neighbours.** `875819e` took 182 s of the nodes' CPU time in one run, and 64 s on another VM half an hour later. Only runs that alternate on one machine can be compared, so the single runs above are weak evidence.

@@ -38,8 +38,7 @@ pub fn serve(
 ) -> impl Future<Output = io::Result<()>> + Send + use<> {
     let (kit, limits) = (kit.clone(), limits.within_open_files(raise_open_file_limit()));
     async move {
-        // The other nodes' new connections come through the door too.
-        let door = Threads::start_urgent("door", limits.door_threads)?;
+        let door = Threads::start("door", limits.door_threads)?;
         let members = Threads::start("members", limits.member_threads)?;
         let runtimes = Runtimes { nodes: BETWEEN_NODES.handle(), members: members.handle() };
         let server = Arc::new(Server::new(&kit, router, limits, runtimes));

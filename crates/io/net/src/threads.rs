@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 /// may run there, since one blocked thread can hold up every socket of its runtime.
 pub(crate) static BETWEEN_NODES: LazyLock<Threads> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Threads::start_urgent("nodes", cores).expect("a process that is starting can start threads")
+    Threads::start("nodes", cores).expect("a process that is starting can start threads")
 });
 
 /// Runs `work` on another runtime. Dropping the future cancels it.
@@ -33,18 +33,8 @@ pub struct Threads(Option<Runtime>);
 
 impl Threads {
     pub fn start(name: &str, count: usize) -> io::Result<Self> {
-        Self::start_with(name, count, || {})
-    }
-
-    /// Threads that go first when the cores are full, if the process may ask for that.
-    pub fn start_urgent(name: &str, count: usize) -> io::Result<Self> {
-        Self::start_with(name, count, wardround_threads::raise_priority)
-    }
-
-    fn start_with(name: &str, count: usize, prepare: fn()) -> io::Result<Self> {
-        let mut builder = Builder::new_multi_thread();
         Ok(Self(Some(
-            builder.worker_threads(count).thread_name(name).on_thread_start(prepare).enable_all().build()?,
+            Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()?,
         )))
     }
 

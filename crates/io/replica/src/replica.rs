@@ -160,7 +160,6 @@ impl<M> Clone for Replica<M> {
 /// Raft gets a runtime of its own, so that the owner's work cannot starve its timers. One thread runs all its tasks,
 /// because they do little but pass messages to each other, and waking another thread costs more than that.
 fn live(node: &Arc<Node>, parts: Parts, mut stopping: watch::Receiver<bool>) {
-    wardround_threads::raise_priority();
     match runtime::Builder::new_current_thread().thread_name("raft").enable_all().build() {
         Err(error) => node.failure.report(Error::Raft(format!("cannot start a runtime: {error}"))),
         Ok(runtime) => runtime.block_on(run_until_stopped(node, parts, &mut stopping)),

@@ -32,20 +32,6 @@ pub fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     })
 }
 
-/// Asks Linux to give this thread, and those that it starts, about nine times the usual share of a busy core.
-///
-/// It is for the few threads on which the nodes' contact with each other depends, so that a full machine makes the
-/// cluster slow and not leaderless. It needs root or a raised `RLIMIT_NICE`, and otherwise does nothing.
-pub fn raise_priority() {
-    #[cfg(target_os = "linux")]
-    if let Ok(niceness) = rustix::process::getpriority_process(None) {
-        _ = rustix::process::setpriority_process(None, niceness.min(RAISED_NICENESS));
-    }
-}
-
-#[cfg(target_os = "linux")]
-const RAISED_NICENESS: i32 = -10;
-
 /// Makes all blocking work that this thread starts an ordinary task, which waits for `duration()` and then does it.
 pub fn simulate(duration: fn() -> Duration) {
     SIMULATED_DURATION.set(Some(duration));
