@@ -473,3 +473,11 @@ A seed that spun was already ended by a limit on its CPU time, but one that wait
 
 We ran 60,000 seeds at `bd2f33c`, 35,000 at `24eace8` and 15,400 at `0821c1c`. A further 5,000 at `24eace8` did not finish on the slowest machine. The failures of the first two sweeps are above.
 The last sweep had no leftover shares, and two failures, seeds 4000668 and 4070432, which are mended above too.
+
+## Replicas whose logs were all damaged formed a new cluster
+
+- **Found by** [the third check of the promises](promise-check.md#the-third-check), while it tried itself on a planted bug that leaves the log unsynced. A disk that ignores fsync would do the same in a power cut.
+- **Cause.** A replica sets a damaged log aside and starts empty, to be refilled by its peers. When all three did so, they looked just like a new cluster. They said that they were ready, and wrote a new audit log over the old one.
+  No promise covers the loss of every log. But the nodes destroyed what was left, and forgot every revocation.
+- **Fix.** A replica that has set its log aside stops if no peer has a log either, as a single replica already did.
+- **Test.** `voters_whose_logs_are_all_damaged_found_no_new_cluster` failed before the fix.

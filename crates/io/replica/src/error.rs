@@ -30,7 +30,7 @@ pub enum Error {
     #[error("the replicated log cannot be stored: {0}")]
     Storage(String),
     #[error(
-        "the only voter's log was damaged and is set aside as {}; restore the folder from a backup, \
+        "the log was damaged and is set aside as {}, and no other replica has one to copy; restore a backup, \
          or remove that file to start from nothing",
         .0.display()
     )]

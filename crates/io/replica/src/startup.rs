@@ -52,10 +52,7 @@ impl Node {
             self.status
                 .send_if_modified(|now| std::mem::replace(&mut now.waiting_for, silent) != now.waiting_for);
         };
-        self.gate
-            .pass(&self.link, store, waiting_for)
-            .await
-            .map_err(|error| Error::Storage(error.to_string()))
+        self.gate.pass(&self.link, store, waiting_for).await
     }
 
     async fn start_raft(

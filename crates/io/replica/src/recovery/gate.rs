@@ -24,7 +24,7 @@ use crate::peers::link::Link;
 use crate::peers::wire::{Answer, Reply, Request};
 use crate::store::{Position, Store};
 use crate::types::{Entry, LogId, NOBODY, Vote, first_log_id, lock, term_of};
-use crate::{Config, Members, NodeId};
+use crate::{Config, Error, Members, NodeId};
 
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -68,7 +68,7 @@ impl Gate {
         link: &Link,
         store: &Store,
         waiting_for: impl Fn(Vec<NodeId>),
-    ) -> io::Result<()> {
+    ) -> Result<(), Error> {
         let mut complained_at = Instant::now();
         let (best, incarnation, members) = loop {
             match self.probe(link, store).await {
@@ -85,7 +85,11 @@ impl Gate {
             }
         };
         waiting_for(Vec::new());
-        self.prepare(store, best).await?;
+        // If no peer has a log either, going on would found a new, empty cluster over what is left of this one.
+        if let Some(damaged) = store.set_aside().filter(|_| best.last <= Some(first_log_id())) {
+            return Err(Error::Damaged(damaged.to_owned()));
+        }
+        self.prepare(store, best).await.map_err(|error| Error::Storage(error.to_string()))?;
         let mut state = lock(&self.state);
         state.progress.note_survey(best);
         state.members = members;
@@ -194,7 +198,7 @@ impl Gate {
             silent.extend(noted.err().map(|trouble| (peer, trouble)));
         }
         let members = survey.members().clone();
-        let trusted = self.config.trust_disk && !store.was_lost() && survey.has_bare_majority();
+        let trusted = self.config.trust_disk && store.set_aside().is_none() && survey.has_bare_majority();
         if link.incarnations() != incarnations {
             Probing::Unsettled
         } else if trusted || survey.is_complete() {

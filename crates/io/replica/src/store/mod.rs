@@ -13,6 +13,7 @@ mod samples;
 mod tests;
 
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -41,7 +42,8 @@ pub(crate) struct Writer(Store, JoinHandle<()>);
 struct Shared {
     state: Mutex<State>,
     work: Notify,
-    was_lost: bool,
+    /// The damaged file, if the store began empty in its place.
+    set_aside: Option<PathBuf>,
 }
 
 #[derive(Default)]
@@ -72,14 +74,14 @@ impl Store {
             image,
             ..State::default()
         });
-        let store = Self(Arc::new(Shared { state, work: Notify::new(), was_lost: set_aside.is_some() }));
+        let store = Self(Arc::new(Shared { state, work: Notify::new(), set_aside }));
         let task = tokio::spawn(store.clone().write_until_closed(file, failure));
         Ok((store.clone(), Writer(store, task)))
     }
 
-    /// Whether the store began empty because its file was damaged.
-    pub fn was_lost(&self) -> bool {
-        self.0.was_lost
+    /// The damaged file, if the store began empty in its place.
+    pub fn set_aside(&self) -> Option<&Path> {
+        self.0.set_aside.as_deref()
     }
 
     pub fn durable(&self) -> Position {

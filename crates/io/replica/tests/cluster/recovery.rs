@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::sleep;
 use wardround_faulty_disk as faulty;
-use wardround_replica::{Config, NodeId};
+use wardround_replica::{Config, Error, NodeId};
 
 use crate::rig::{A_WHILE, Backup, Cluster, Command};
 
@@ -21,6 +22,23 @@ async fn a_rolled_back_voter_does_not_help_to_forget_a_command() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_voter_does_not_help_to_forget_a_command() {
     only_a_remembers(|cluster, b, _| cluster.corrupt(b)).await;
+}
+
+/// A new, empty cluster would overwrite the audit log, and would have forgotten every revocation.
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_whose_logs_are_all_damaged_found_no_new_cluster() {
+    let cluster = Cluster::running(3).await;
+    cluster.commit(1, 1).await;
+    cluster.agree().await;
+    for id in 1..=3 {
+        cluster.kill(id).await;
+    }
+    (1..=3).for_each(|id| cluster.corrupt(id));
+    cluster.start_all();
+
+    let failure = async || (1..=3).find_map(|id| cluster.replica(id).failed().now_or_never());
+    assert!(matches!(cluster.until("a node stops", failure).await, Error::Damaged(_)));
+    cluster.commits_nothing(&[1, 2, 3]).await;
 }
 
 /// Commits on A and B only, harms B, and cuts A off.
