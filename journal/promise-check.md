@@ -1,6 +1,6 @@
-# Two independent checks of the promises, on real processes
+# Three independent checks of the promises, on real processes
 
-There have been two such checks. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise.
+There have been three such checks. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the alliance's brief and the project's documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -216,3 +216,7 @@ We also read `changes.rs`, `recovery/survey.rs` and `serve.rs` in `crates/io/rep
 - Aggregators, adding or revoking a node, upgrades, backups, the archive and key rotation.
 - Optimizers other than the plain mean, frozen and local tensors, the patient as the unit of privacy, and the time of a private upload.
 - Whether a standby copy was used, the full size, and every figure for speed.
+
+## The third check
+
+The third check was made before the first release, by someone who had written none of the system. Its driver and checker are in [`bench/promises`](../bench/promises), and [the list of promises](../docs/promises.md#repeating-the-independent-check) says how to run them.
