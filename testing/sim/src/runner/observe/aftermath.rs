@@ -10,7 +10,7 @@ use wardround_audit::Evidence;
 use wardround_client::Node;
 use wardround_protocol::AuditQuery;
 
-use super::lookout::whole_audit;
+use super::lookout::{renew_if_expired, whole_audit};
 use super::readers::fetch;
 use crate::runner::stage::Stage;
 
@@ -78,6 +78,7 @@ async fn fetch_model(stage: &Stage, node: &Node, version: u64, deadline: Instant
             let context = || format!("after healing, node {} does not serve version {version}", node.id());
             return fetched.map(|_| bytes).with_context(context);
         }
+        renew_if_expired(stage, &fetched).await;
         sleep(PAUSE).await;
     }
 }

@@ -102,10 +102,8 @@ impl Watcher {
         loop {
             let _ = timeout(TIMEOUT, self.read_new_lines()).await;
             let status = timeout(TIMEOUT, self.node.status()).await;
-            if let Ok(Err(Error::Refused { reason: Refusal::CertificateExpired, .. })) = status {
-                // A rotation of the cluster key ends every certificate. The operator's client renews its own when it is
-                // refused, which a request to one node does not. If this reaches a node that lags, the next look tries again.
-                let _ = timeout(TIMEOUT, self.stage.operator.cluster()).await;
+            if let Ok(status) = &status {
+                renew_if_expired(&self.stage, status).await;
             }
             match status {
                 Ok(Ok(status)) => self.note(status),
@@ -158,6 +156,14 @@ impl Watcher {
             exchange.end(&Ok(()), |()| Reply::Lines { lines: texts });
         }
         Ok(())
+    }
+}
+
+/// A rotation of the cluster key ends every certificate, and wrong clocks issue wrongly dated ones. The operator's client
+/// renews its own when it is refused, which a request to one node does not. If this fails, the next refusal tries again.
+pub async fn renew_if_expired<T>(stage: &Stage, answer: &Result<T, Error>) {
+    if let Err(Error::Refused { reason: Refusal::CertificateExpired, .. }) = answer {
+        let _ = timeout(TIMEOUT, stage.operator.cluster()).await;
     }
 }
 
