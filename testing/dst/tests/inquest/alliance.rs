@@ -12,6 +12,7 @@ use wardround_fixtures::{
 use wardround_identity::{Digest, Name, Role, Signed, Time, codec};
 use wardround_ledger::{
     Authority, Batch, BootId, Command, Decision, Entry, Ledger, Liveness, NewVersion, Outcome, Scheduler,
+    ShareFiles,
 };
 use wardround_model::Model;
 use wardround_protocol::{Event, Line, Operation, SiteMessage, Steering, Timing, Upload, Work};
@@ -204,7 +205,7 @@ impl Alliance {
             round_age: self.clock - self.round_began,
             alive: &[NODE].into(),
             held: &held,
-            has_shares: true,
+            share_files: ShareFiles::AllHere,
         };
         let command = self.scheduler.decide(self.ledger.study().unwrap(), self.ledger.roster(), &liveness);
         command.into_iter().for_each(|command| _ = self.apply(command));

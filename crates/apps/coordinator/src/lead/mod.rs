@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::info;
 use wardround_identity::Digest;
-use wardround_ledger::{Command, Liveness, Outcome, Scheduler};
+use wardround_ledger::{Command, Liveness, Outcome, Scheduler, ShareFiles};
 use wardround_protocol::{RoundId, Stage};
 
 use self::finish::Finisher;
@@ -151,7 +151,7 @@ impl Leader {
             round_age: notes.age,
             alive: &inventories.keys().copied().collect(),
             held: &inventories.into_values().flatten().collect(),
-            has_shares: study.round().is_none_or(|round| self.shares.has_all_of(round)),
+            share_files: study.round().map_or(ShareFiles::AllHere, |round| self.shares.state_of(round)),
         };
         match scheduler.decide(study, ledger.roster(), &liveness) {
             Some(command) => Next::Propose(command.into()),

@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
 /// Asks each in turn, as soon as the one before has failed or had its head start. So a frozen peer costs
-/// only that much.
+/// only that much. The error is `NotFound` only if every peer has said so.
 pub async fn first_to_answer<P, T, F>(
     peers: Vec<P>,
     head_start: Duration,
@@ -20,11 +20,12 @@ where
     F: Future<Output = io::Result<T>>,
 {
     let (mut unasked, mut calls) = (peers.into_iter(), FuturesUnordered::new());
-    let mut failure = io::Error::new(io::ErrorKind::NotFound, "this node has no peers to ask");
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "no other node has it");
     loop {
         calls.extend(unasked.next().map(&ask));
         match timeout(head_start, calls.next()).await {
             Ok(Some(Ok(answer))) => return Ok(answer),
+            Ok(Some(Err(error))) if error.kind() == io::ErrorKind::NotFound => {}
             Ok(Some(Err(error))) => failure = error,
             Ok(None) => return Err(failure),
             Err(_) => {}
@@ -50,6 +51,16 @@ mod tests {
             }
         });
         (answer.await.ok(), asked.get())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_thing_counts_as_not_found_only_if_every_peer_says_so() {
+        use io::ErrorKind::{NotFound, TimedOut};
+        for (answers, expected) in [([NotFound, NotFound], NotFound), ([TimedOut, NotFound], TimedOut)] {
+            let asking =
+                first_to_answer(answers.to_vec(), Duration::ZERO, async |it| Err::<(), _>(it.into()));
+            assert_eq!(asking.await.unwrap_err().kind(), expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

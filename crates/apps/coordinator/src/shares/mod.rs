@@ -11,15 +11,17 @@
 mod deposit;
 mod store;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 use tracing::debug;
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Name};
-use wardround_ledger::{BootId, CohortShares, Decision, Ledger, Round, ShareCheck};
+use wardround_ledger::{BootId, CohortShares, Decision, Ledger, Round, ShareCheck, ShareFiles};
 use wardround_net::blocking;
 use wardround_protocol::{AbortReason, RoundId, SiteEvents, SiteMessage};
 
@@ -38,11 +40,14 @@ pub struct Shares {
     gossip: Arc<Gossip>,
     pub store: Store,
     deposits: Deposits,
+    /// The studies in which the latest search for a file ended with every peer saying that it lacks the file.
+    searched_in_vain: Mutex<BTreeSet<Digest>>,
 }
 
 impl Shares {
     pub fn open(disk: Disk, log: Arc<LogView>, gossip: Arc<Gossip>) -> io::Result<Self> {
-        Ok(Self { log, gossip, store: Store::open(disk)?, deposits: Deposits::default() })
+        let (deposits, searched_in_vain) = Default::default();
+        Ok(Self { log, gossip, store: Store::open(disk)?, deposits, searched_in_vain })
     }
 
     /// Keeps this node's files in step with the ledger, with a task for each study.
@@ -88,9 +93,15 @@ impl Shares {
         evidence.await.map_or(decision, Decision::BlameDealers)
     }
 
-    /// Whether all of this round's files are in memory here.
-    pub fn has_all_of(&self, round: &Round) -> bool {
-        round.share_files().all(|(&hash, _)| self.store.has(hash))
+    /// Whether all of this round's files are in memory here, and if not, whether a peer may still have them.
+    pub fn state_of(&self, round: &Round) -> ShareFiles {
+        if round.share_files().all(|(&hash, _)| self.store.has(hash)) {
+            ShareFiles::AllHere
+        } else if self.searched_in_vain.lock().contains(&round.id().study) {
+            ShareFiles::Lost
+        } else {
+            ShareFiles::Missing
+        }
     }
 
     /// Waits until this node has done its part for the files of every open round, so that another node may fail.
@@ -150,6 +161,16 @@ impl Shares {
         // Callers take turns, so that a hundred holders who ask at once cause one fetch of each file.
         let turn = self.store.turn_to_load(study);
         let _turn = turn.lock().await;
+        let loaded = self.load_each_missing(study).await;
+        let mut searched_in_vain = self.searched_in_vain.lock();
+        match &loaded {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => searched_in_vain.insert(study),
+            _ => searched_in_vain.remove(&study),
+        };
+        loaded
+    }
+
+    async fn load_each_missing(&self, study: Digest) -> io::Result<()> {
         let missing = self.files_of(study, |_, hash, _| !self.store.has(hash));
         for some in missing.chunks(PARALLEL_FETCHES) {
             try_join_all(

@@ -30,8 +30,17 @@ pub struct Liveness<'a> {
     pub alive: &'a BTreeSet<BootId>,
     /// The batches that any of them has.
     pub held: &'a BTreeSet<Digest>,
-    /// Whether this node has all of the round's files of encrypted shares. It keeps asking its peers for any that it lacks.
-    pub has_shares: bool,
+    pub share_files: ShareFiles,
+}
+
+/// Whether the leader has the round's files of encrypted shares. It keeps asking its peers for any that it lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShareFiles {
+    AllHere,
+    /// One is missing, but a peer may have it.
+    Missing,
+    /// One is missing, and every peer has answered that it lacks that file too.
+    Lost,
 }
 
 /// The ledger, the leader's view and its memory, at one look.

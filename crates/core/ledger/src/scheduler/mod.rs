@@ -27,8 +27,8 @@ use wardround_protocol::{AbortReason, Stage, Timing};
 
 use self::alarm::Alarm;
 pub use self::closing::{AtWork, ClosingRule, Tally};
-pub use self::context::Liveness;
 use self::context::SchedulerContext;
+pub use self::context::{Liveness, ShareFiles};
 use self::lost_batches::LostBatches;
 use self::pace::Pace;
 use self::waits::Waits;
@@ -85,10 +85,12 @@ impl Scheduler {
         let rule = study.retry_rule(roster);
         let waits = Waits::new(study, self.timing);
         // Holders need their shares before the seal. The phases after it end by their own deadlines.
-        if liveness.has_shares || study.cursor().stage != Stage::Upload {
+        if liveness.share_files == ShareFiles::AllHere || study.cursor().stage != Stage::Upload {
             self.had_shares = self.clock;
         }
-        let are_shares_lost = alarm.has_reached(self.clock - self.had_shares, waits.abort_timeout);
+        let wait =
+            if liveness.share_files == ShareFiles::Lost { waits.lost_batch } else { waits.abort_timeout };
+        let are_shares_lost = alarm.has_reached(self.clock - self.had_shares, wait);
         let mut context = SchedulerContext {
             roster,
             study,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Time;
-use wardround_ledger::{BootId, Command, Decision, Ledger, Liveness, Scheduler};
+use wardround_ledger::{BootId, Command, Decision, Ledger, Liveness, Scheduler, ShareFiles};
 use wardround_protocol::{Timing, Work};
 
 use super::{Rig, boot_ids};
@@ -60,7 +60,7 @@ impl Leader {
             round_age: self.took_over_at + self.now,
             alive: &self.alive,
             held: &batches.map(|(id, _)| *id).collect(),
-            has_shares: true,
+            share_files: ShareFiles::AllHere,
         };
         let Command::Decide { decision, .. } =
             self.scheduler.decide(ledger.study()?, ledger.roster(), &liveness)?
