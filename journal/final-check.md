@@ -2,12 +2,12 @@
 
 Made by someone who wrote none of the system, against [the list of promises](../docs/promises.md). Commit `a74787e`, one release build, with new seeds.
 
-**No run broke a promise of the brief.** There are [three smaller findings](#findings), and [five runs did not exit 0](#runs-that-did-not-exit-0). None was run again on that commit.
+**No run broke one of the five basic promises.** There are [three smaller findings](#findings), and [five runs did not exit 0](#runs-that-did-not-exit-0). None was run again on that commit.
 After the last fixes, the check was [repeated](#the-repeat-after-the-last-fixes).
 
 ## A second checker
 
-Each record was judged by `testing/checker`, and by a throwaway Python script that shares nothing with it. That script holds the record against the brief's five promises.
+Each record was judged by `testing/checker`, and by a throwaway Python script that shares nothing with it. That script holds the record against the five basic promises, which the project's requirements make.
 It also works out from each saved model's own bytes, by the witness tensor, which sites were counted and how often.
 
 It caught 11 of 11 doctored records: a site counted twice in a model, a site dropped from a saved set, a version missing from a replica, a reader shown another hash, a skipped version,
@@ -77,7 +77,7 @@ While a minority was down, the longest gap between two steps of a round was 2.5 
 By another outsider, on one release build of `36ece45`, whose system is that of `c2bc5b1`. The scenarios, seeds, faults and both checkers were the same, and each run was made once.
 It covers all 23 runs on one machine, and the two fleets with 9M parameters. **The four longer fleets were not repeated.**
 
-**No run broke a promise of the brief.** The second checker again caught 11 of 11 doctored records, and raised the same false alarm in `--any 78203` (0.88 times).
+**No run broke one of the five basic promises.** The second checker again caught 11 of 11 doctored records, and raised the same false alarm in `--any 78203` (0.88 times).
 
 | Run | Faults | Versions | Rounds aborted | Largest error |
 |---|---|---|---|---|
@@ -103,7 +103,7 @@ The system's changes since `a74787e` were also read, and no wrong answer, loss o
 
 ## The check before
 
-At `f80a0dc`, by another outsider: six scenarios and 12 random runs on one machine, and fleets of three and five replicas for 200 versions each. No run broke a promise of the brief.
+At `f80a0dc`, by another outsider: six scenarios and 12 random runs on one machine, and fleets of three and five replicas for 200 versions each. No run broke one of the five basic promises.
 Its review found [two bugs](bugs.md), both fixed: `study restore` could drop a set from the retry rule, and a batch came back from disk unchecked. It also made the checker excuse a lying site only in that lie's rounds.
 
 ### A stall after an inquest

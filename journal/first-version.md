@@ -22,7 +22,7 @@ encrypted at 4.1 and moved 2.6 over loopback (medians of three). Each scenario w
 | a site's upload, MB | 0.05 | 80.03 | 80.27 |
 | largest relative error | 1.0e-5 | 1.5e-4 | 2.1e-4 |
 
-No run broke a promise or aborted a round. The spread of `flat_out` is the host's: in the three sessions of runs, the virtual cores waited 109, 39 and 0.5 s for real ones.
+No run broke a promise or aborted a round. The spread of `flat_out` is the host's: in the three series of runs, the virtual cores waited 109, 39 and 0.5 s for real ones.
 
 What stood out: two rounds of `smoke` sat out a fixed wait of 3 s; nodes were over their 2 GB; sites were over their 0.6 CPU-seconds; and `larkspur`
 took 1.40 times its ideal. [Bottlenecks](bottlenecks.md) follows these up.

@@ -33,7 +33,7 @@ Here the log's own writes outweigh the batches, and `memory` ran one more round.
 
 **Decision: memory.** We expected fsync to be slow, and on this disk it costs only about 5% of a round. But it writes 21 times as much, four times the target of a tenth, and on a disk
 of 0.37 GB/s those writes alone would take 25 s, or 8 s with a disk for each node. All that it buys is one round when both keepers of a batch fail together after the seal. That is a majority
-of three replicas, for which the brief allows an abort. Before the seal, the sites just send again. Saved models and the log are always fsynced.
+of three replicas, for which our requirements allow an abort. Before the seal, the sites just send again. Saved models and the log are always fsynced.
 
 ## Cumulative batches, one for each node
 
