@@ -353,7 +353,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 - **Found by** `--any 10491`, which ends with the event in `not_run`.
 - **Cause.** The generator drew slow training for a region, and cannot know who will be invited. None of its free sites was.
-- **Not fixed.** The report is right, and the seed is [listed](../docs/simulator.md#worlds-that-cannot-end) and left as it is.
+- **Not fixed.** The report is right, and the seed is [listed](long-runs.md#random-worlds-that-cannot-pass) and left as it is.
 
 ## A lying coordinator could read one site's update
 

@@ -80,7 +80,7 @@ Each bug in the last column was put into the code for one run, and then taken ou
 | Accusations are read from a site's error log | The agent names those log events, and the simulation listens for that name at every level, as well as for any error. `a_site_that_refuses_a_seal_below_the_quorum_is_heard` fails if it hears none. | As a named warning the accusation is still heard. As a warning without the name it is not, and that test fails. |
 | The checker ignores `retry_deadline_restarted` | That line ends the deadline's exemptions, and no waiver. | A checker that ignores the line fails `a_restart_of_the_deadline_ends_its_exemptions_but_no_waiver`. |
 | Both believe the list in `retry_deadline_passed` | Both bound it from the log. A sum must have been opened. Of its sites, at most the enrolled less the quorum may be named, and of other sites only as many as the quorum then lacks. The script `revoked-after-opening` reaches that line. Neither checks that the named sites were the absent ones, and the bound is loose where far more sites are enrolled than the quorum. | A leader that exempts every site breaks `RetryRule` in all four seeds. A checker without the bound fails `a_deadline_that_exempts_more_sites_than_a_retry_can_need_is_caught`. |
-| Some `--any` worlds [draw a delay that has no upload to delay](../docs/simulator.md#worlds-that-cannot-end) | From seed 50000 on, such a delay gets another moment. Earlier seeds and `not_run` are unchanged, and so are the worlds 78200 to 78211, which the journal cites. | A generator that keeps the moment fails `only_earlier_seeds_delay_an_upload_that_is_over`. |
+| Some `--any` worlds [draw a delay that has no upload to delay](long-runs.md#random-worlds-that-cannot-pass) | From seed 50000 on, such a delay gets another moment. Earlier seeds and `not_run` are unchanged, and so are the worlds 78200 to 78211, which the journal cites. | A generator that keeps the moment fails `only_earlier_seeds_delay_an_upload_that_is_over`. |
 
 ### The other verdicts
 The four rows about forged outlier votes, the field-by-field test, flipped bits and the empty sum were then mended as proposed. Vote rows are no longer empty, so none of their fields is exempt.

@@ -46,6 +46,21 @@ Of 25 worlds written by hand, two more cannot end as written: the same clipping,
 One expected no save while three of five replicas were cut off together, but those are a majority.
 About 80 more found several of the faults in [bugs.md](bugs.md), and the [worlds that cannot end](../docs/simulator.md#worlds-that-cannot-end).
 
+## Random worlds that cannot pass
+
+When dropouts leave no quorum online, a round [waits as for an outage](../docs/simulator.md#worlds-that-cannot-end), for at least 105 s.
+In `--any 50147`, a study of four sites, that happens for both versions, so the run reaches its limit of 210 s and is reported as stalled. So does `--any 83001`.
+
+`--any 10491` ends, but cannot pass: it draws an event for a region none of whose free sites is invited in round 2. Nothing is
+injected there, so the event is rightly in `not_run`. The seed is left as it is.
+
+About 2% of the `--any` worlds from seed 10000 to 49999 also end with no violation but exit 1, because a `delay_upload` had no upload to delay and is in `not_run`. These seeds are left as they are too.
+
+| The delay | Examples | From seed 50000 on |
+|---|---|---|
+| is drawn for `intake_closed` or a later moment, when the round takes no more uploads | 40148, 40152 | It is not drawn. Nor is one at `after_upload`, when the site's upload has arrived. |
+| is drawn for an earlier moment, but the round closes before its sites get there | 40160, in some runs | It can still happen. Which sites the close leaves behind is known only in the run. |
+
 ## A whole study's length
 
 `wardround sim scenarios/whole_study.toml`, one run of `c2bc5b1`: 3,000 versions in 541 s, under 68 coordinator faults, site reboots and credential turnover, with no operator and no violation.

@@ -80,8 +80,23 @@ Both commits ran side by side on one 7-core VM for each seed.
 | 0.83 | 751, 669, 645 | 657, 653, 633 |
 
 **We expected a clear gain, and there is at most a small one.** The goal of 0.83 came 2 to 13% sooner, but the curve is nearly flat there, and the earlier marks show no difference. Both commits counted every site at some time.
-We did not measure the training kept in these runs. A likely reason is that this model's progress follows the number of versions more than the steps in each: [halving the box](../docs/long-tail.md#figures) also made it learn sooner.
+We did not measure the training kept in these runs. A likely reason is that this model's progress follows the number of versions more than the steps in each: [halving the box](#how-short-a-box-should-be) also made it learn sooner.
 So keeping the training pays where local work is what limits a study, and this example is not such a study.
+
+## How short a box should be
+
+`python examples/sepsis/time_box.py FOLDER OUT --seed N` trains on real records at 100 hospitals. Training takes 3 s at the median, and twenty times as long at the 99th percentile. Each study ran for 200 s, with seeds 1, 2 and 3.
+Commit `c2bc5b1`, with an 8-core virtual machine for each study.
+
+| Training | Seconds to an AUROC of 0.80 | AUROC at the end | Sites counted |
+|---|---|---|---|
+| Whole, closing at the quorum | 49, 57, 58 | 0.834, 0.839, 0.836 | 93, 94, 93 |
+| Boxed to the median | 50, 42, 41 | 0.838, 0.841, 0.838 | 100 |
+| The same, normalized as in FedNova | 48, 45, 41 | 0.838, 0.839, 0.837 | 100 |
+| Boxed to half the median (`--box 0.5`) | 28, 27, 27 | 0.842, 0.845, 0.839 | 100 |
+
+**With seed 1, a box of the median reached 0.80 no sooner.** A busy 32-core machine gave the same: 46 s whole and 47 s boxed, and for seed 2, 55 and 40 s. An earlier commit gave 57, 59 and 66 s against 40, 42 and 39.
+A shorter box pays for as long as the transfers are small beside it.
 
 ## What is left
 
