@@ -23,7 +23,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)
 - [Deciding the retry rule](retry-rule.md)
-- [Opening the votes before the updates](votes-first.md)
+- [Opening the size histograms before the updates](votes-first.md)
 - [The inquest](inquest.md)
 - [Differential privacy that the sites enforce](privacy.md)
 - [A crafted model that makes a trainer late](late-trainers.md)
@@ -36,7 +36,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The replicated log: storage, elections and proposals](replica.md)
 - [Pre-votes that cross](crossing-pre-votes.md)
 - [The recovery gate](recovery-gate.md)
-- [A promise to keep bytes names the life in which it was made](lives.md)
+- [A node's promise to keep bytes holds only until it restarts](lives.md)
 - [Keeping accepted uploads](keeping-uploads.md)
 - [Storing the batches before the seal](storing-before-the-seal.md)
 - [Deadlines live in the leader's memory](deadlines.md)
@@ -111,7 +111,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Checking that each test of an attack can fail](removing-fixes.md)
 - [Where `make test` spends its time](test-time.md)
 - [Following the guides](following-the-guides.md)
-- [Two trials by a newcomer](newcomers.md)
+- [Trials and readings by newcomers](newcomers.md)
 - [The final check](final-check.md)
 - [The second review](second-review.md)
 - [Fault tests that were changed](changed-tests.md)

@@ -2,7 +2,7 @@
 
 There have been three such checks. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
-The release build of commit 6d028b0 was checked against the alliance's brief and the project's documents. The driver and the checker were written from the documents, apart from
+The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
 
 ## What was run and recorded
