@@ -108,6 +108,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Testing privacy](privacy-tests.md)
 - [Attacking the noise: an independent review of differential privacy](attacking-the-noise.md)
 - [Attacking metrics, frozen tensors and a hospital's controls](attacking-the-newest-features.md)
+- [The last attack on privacy before the first release](last-attack.md)
 - [Checking that each test of an attack can fail](removing-fixes.md)
 - [Where `make test` spends its time](test-time.md)
 - [Following the guides](following-the-guides.md)

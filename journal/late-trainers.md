@@ -31,5 +31,5 @@ That needs a limit on each patient's time, so that no patient can use another's.
 | Charge more, or stop, after a late round | Whether the site stops then depends on one patient, and shows for certain. |
 | **The hospital names a constant limit, `seconds_each`** | Chosen. It depends on no record, so a slow patient changes only its own part. |
 
-It is off by default. No constant suits every model, and after the flush an ordinary network does not need it. It interrupts with a signal, so it cannot cut one long call into native code short.
+It is off by default. No constant suits every model. We thought that after the flush an ordinary network does not need it, but [a later review](last-attack.md#flushing-does-not-stop-every-slow-model) showed that it does. It interrupts with a signal, so it cannot cut one long call into native code short.
 A process for each patient could be killed, but CUDA does not survive a fork.

@@ -100,6 +100,23 @@ def test_in_a_namespace_a_trainer_cannot_kill_the_processes_that_would_end_its_h
     wait_for(lambda: not is_locked(alliance.folder / "work/lock"), "the helper's end")
 
 
+@pytest.mark.skipif(not HAS_LANDLOCK, reason="no Landlock")
+def test_a_known_limit_is_that_under_landlock_a_trainer_can_starve_the_process_that_ends_it(alliance):
+    """Each busy process that the trainer puts on the same core then delays its end by about a second."""
+    trainer = """
+import os, time
+os.sched_setscheduler(os.getpgrp(), os.SCHED_IDLE, os.sched_param(0))
+open(f"work/watchdog-{os.getpgrp()}", "w")
+time.sleep(600)
+"""
+    # Root's capabilities would protect that process.
+    unprivileged = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
+    alliance.start("a", unprivileged + without("namespaces") + agent_with(alliance, trainer))
+    wait_for(lambda: any(alliance.folder.glob("work/watchdog-*")), "the trainer's attempt")
+    [note] = alliance.folder.glob("work/watchdog-*")
+    assert os.sched_getscheduler(int(note.name.removeprefix("watchdog-"))) == os.SCHED_IDLE
+
+
 # In a namespace the trainer cannot name its agent.
 @pytest.mark.skipif(not HAS_LANDLOCK, reason="no Landlock")
 @pytest.mark.skipif(not DUMPS_TO_FILES, reason="this system has hard limits, or pipes core dumps")

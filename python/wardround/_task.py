@@ -190,9 +190,9 @@ class Task:
         does a patient for whom it raises or is not finite. Each gradient is clipped, and the agent adds noise
         to their sum. The study's `[optimizer]` sets the learning rate.
 
-        If the time that `gradient` takes can depend on the weights, as in a loop that runs until it
-        converges, set `seconds_each`. A patient who takes longer is interrupted and counts as zero, and so
-        takes no time from the others. Use a constant that is not worked out from the records.
+        Crafted weights can slow `gradient` down, even in an ordinary network, so set `seconds_each`. A
+        patient who takes longer is interrupted and counts as zero, and so takes no time from the others. Use
+        a constant that is not worked out from the records.
         """
         self._require_open()
         if self.privacy is None or self.privacy.unit != "patient":

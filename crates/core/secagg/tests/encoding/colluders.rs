@@ -3,7 +3,8 @@
 //! Two sums that differ only in how one site was clipped would reveal its update. The tests whose names begin with
 //! `a_known_limit` carry out attacks that work, and that the threat model describes.
 
-use wardround_secagg::encoding::{Calibration, ClipNorm, Review, Verdict};
+use rand::prelude::*;
+use wardround_secagg::encoding::{Calibration, ClipNorm, Clipped, Review, Verdict};
 
 use crate::alliance::{Alliance, Attempt, LENGTHS, Task, Trainers};
 use crate::repeats::{OUTLIER, assert_sent_alike, calibrated, honest, with_outlier};
@@ -127,6 +128,66 @@ fn a_forger_cannot_have_a_site_cut_in_a_version_that_is_made_again_after_a_resto
     let (_, tightened) = alliance.save(with_victim(), &shift_down);
     alliance.calibration = tightened.next.retracing(&after_review(&first).clipping());
     assert_sent_alike(VICTIM, &first, &alliance.save(with_victim(), &shift_down).0);
+}
+
+/// A search for attacks that nobody has thought of. On one model, the forger moves reports at random, sends false clip
+/// marks, and has sums lost, rounds made strict and the version restored.
+#[test]
+fn no_random_forgeries_have_a_site_clipped_differently_in_two_sums_on_one_model() {
+    let (mut clipped, mut unclipped) = (0, 0);
+    for seed in 0..SEARCHES {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut alliance = calibrated(8, Large, ClipNorm::Outliers);
+        let victims_size = [2.0, 30.0, 1e3][rng.random_range(0..3)];
+        let trainers = honest(move |site, _| if site == VICTIM { victims_size } else { 1.0 });
+        let mut first_sum = None;
+        for _ in 0..8 {
+            let mut attempt = alliance.attempt(trainers);
+            forge_at_random(&mut attempt, &mut rng);
+            let held = match attempt.review() {
+                Review::Open(held) => held,
+                Review::Repeat(repeat) => {
+                    alliance.calibration = repeat.next;
+                    continue;
+                }
+                Review::Malformed(_) => continue,
+            };
+            let clipping = attempt.clipping_of(VICTIM);
+            *(if *clipping == Clipped::NOTHING { &mut unclipped } else { &mut clipped }) += 1;
+            alliance.calibration = match (attempt.verdict(), rng.random_range(0..3)) {
+                (Verdict::Repeat(repeat), _) => repeat.next,
+                (_, 0) => held.clipping().calibration(),
+                (_, 1) => held.strict(1),
+                _ => held,
+            };
+            match &first_sum {
+                Some(first) => assert_sent_alike(VICTIM, first, &attempt),
+                None => first_sum = Some(attempt),
+            }
+        }
+    }
+    println!("the victim was clipped in {clipped} opened sums, and not in {unclipped}");
+    assert!(clipped > SEARCHES && unclipped > SEARCHES);
+}
+
+const SEARCHES: u64 = 16;
+
+fn forge_at_random(attempt: &mut Attempt, rng: &mut SmallRng) {
+    let (words, sum) = (attempt.encoding.histogram_words(), attempt.sum());
+    let own = attempt.uploads[0].1.words[words.clone()].chunks_mut(96);
+    for (row, total) in own.zip(sum[words.clone()].chunks(96)) {
+        let shift = if rng.random() { 0 } else { rng.random_range(-30..30i8).into() };
+        let hides_the_largest = rng.random();
+        let largest = total.iter().rposition(|&word| word as u16 > 0);
+        for (class, reports) in total.iter().map(|word| word & 0xffff).enumerate() {
+            row[class] = row[class].wrapping_sub(reports);
+            if !(hides_the_largest && Some(class) == largest) {
+                let forged = &mut row[class.saturating_add_signed(shift).min(94)];
+                *forged = forged.wrapping_add(reports);
+            }
+        }
+    }
+    attempt.uploads[0].1.words[words.start] ^= u32::from(rng.random_ratio(1, 5)) << 31;
 }
 
 /// Among four sites of which one is an outlier, the second largest is the median. It only overstates its own size.
