@@ -5,11 +5,13 @@
 //! begins, so the journal is right wherever the process is killed, and another process can then play it back.
 
 mod bytes;
+mod failing;
 mod hindrance;
 mod names;
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +19,7 @@ use std::time::Duration;
 use wardround_disk::{Device, Disk, Explain, Plain};
 
 use self::bytes::ByteJournal;
+use self::failing::Failing;
 pub use self::hindrance::Hindrance;
 use self::hindrance::{Marker, QUICKEST_SYNC, Target};
 use self::names::NameJournal;
@@ -32,6 +35,12 @@ pub fn open(path: impl AsRef<Path>) -> io::Result<Disk> {
         hindrance.iter().try_for_each(|hindrance| set_hindrance(path, hindrance))?;
     }
     Disk::open_on(path, Arc::new(Faulty::beside(path)?))
+}
+
+/// Like [`open`], but the calls that change or sync the disk are numbered from 0, and those in `failing` fail.
+pub fn open_failing(path: impl AsRef<Path>, failing: Range<usize>) -> io::Result<Disk> {
+    let path = path.as_ref();
+    Disk::open_on(path, Arc::new(Failing::new(Faulty::beside(path)?, failing)))
 }
 
 /// Undoes every write, resize, creation, rename and removal that no sync has covered. The folder's owner must be

@@ -41,6 +41,36 @@ async fn all_that_was_flushed_survives_power_loss() {
     assert_eq!(reopened(&path).await, flushed);
 }
 
+/// One call fails, as on a full disk, or all from that one on, as in a crash. The power fails then, or after the next start.
+#[tokio::test]
+async fn a_failure_at_any_call_to_the_disk_loses_at_most_the_write_that_it_hit() {
+    for call in 0.. {
+        for (last, restarts) in [(call, false), (call, true), (usize::MAX - 1, false), (usize::MAX - 1, true)]
+        {
+            let root = tempfile::tempdir().unwrap();
+            let path = root.path().join("node");
+            let mut allowed = vec![reopened(&path).await];
+            if write_each_kind(faulty::open_failing(&path, call..last + 1).unwrap(), &mut allowed)
+                .await
+                .is_ok()
+            {
+                return assert!(call > 20, "there were only {call} calls");
+            }
+            if restarts {
+                // What this start reads counts as durable from then on. A full disk keeps it from closing the file tidily.
+                let (mut store, writer) = open(faulty::open(&path).unwrap(), 3).await.unwrap();
+                let found = contents(&mut store).await;
+                allowed.retain(|state| *state == found);
+                faulty::set_full(&path, true).unwrap();
+                close(writer, &path).await;
+            }
+            faulty::lose_power(&path).unwrap();
+            assert!(allowed.contains(&reopened(&path).await), "calls {call} to {last}, restart: {restarts}");
+            assert!(!path.join(DAMAGED).exists());
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_damaged_file_yields_a_state_that_the_store_once_had_or_nothing() {
     let root = tempfile::tempdir().unwrap();
@@ -186,6 +216,42 @@ async fn contents(store: &mut Store) -> blake3::Hash {
     let entries = store.try_get_log_entries(..).await.unwrap();
     let snapshot = store.snapshot().map(|snapshot| (snapshot.meta, snapshot.snapshot));
     blake3::hash(&encode(&(store.vote(), store.purged(), entries, snapshot)).unwrap())
+}
+
+/// Makes each kind of write, until one fails. `allowed` is left with the state that was last flushed and the one that failed.
+async fn write_each_kind(disk: Disk, allowed: &mut Vec<blake3::Hash>) -> io::Result<()> {
+    fn snapshot(index: u64) -> Snapshot {
+        let meta = SnapshotMeta { last_log_id: Some(LogId::new_term_index(2, index)), ..Default::default() };
+        Snapshot { meta, snapshot: vec![index as u8; 40_000].into() }
+    }
+    // Each record is too large to be followed by spare zeros, which would take 64 more calls.
+    let writes: [fn(&Store); 7] = [
+        |store| store.append((0..20).map(|index| entry(1, index))),
+        |store| {
+            store.set_vote(Vote::new(2, 1));
+            store.state().image.truncate_from(5);
+            store.append((5..18).map(|index| entry(2, index)));
+        },
+        |store| {
+            store.keep_own_snapshot(snapshot(7));
+            store.drop_up_to(LogId::new_term_index(2, 7));
+        },
+        |store| store.append((18..30).map(|index| entry(2, index))),
+        |store| store.keep_snapshot(snapshot(50)),
+        |store| store.drop_up_to(LogId::new_term_index(2, 50)),
+        |store| store.append((51..70).map(|index| entry(2, index))),
+    ];
+    let (mut store, writer) = open(disk, 3).await.map_err(io::Error::other)?;
+    for write in writes {
+        write(&store);
+        allowed.push(contents(&mut store).await);
+        if let Err(error) = store.flush().await {
+            assert!(store.flush().await.is_err(), "the store went on after a failed write");
+            return writer.finish().await.and(Err(error));
+        }
+        allowed.remove(0);
+    }
+    writer.finish().await
 }
 
 /// A vote, a snapshot, a purge and entries, in one write.
