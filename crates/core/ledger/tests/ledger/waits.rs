@@ -8,7 +8,7 @@ use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Timi
 
 use crate::rig::*;
 
-/// For a study whose training takes a second. The wait ends on the first look after it.
+/// For a study whose training takes a second.
 const ABORT_TIMEOUT: u128 = 15_000;
 const STAGES: [Stage; 6] =
     [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask];

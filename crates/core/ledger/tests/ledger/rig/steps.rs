@@ -5,7 +5,7 @@ use std::ops::Range;
 use wardround_fixtures::{CurrentStudy, UnmaskAtOnce};
 use wardround_identity::{Digest, Signed};
 use wardround_ledger::{Batch, BootId, Command, Decision, Inquiry, NewVersion, Outcome, Unmasked, Verdict};
-use wardround_protocol::{InquestCause, SiteMessage, Stage, Upload};
+use wardround_protocol::{InquestCause, Refusal, SiteMessage, Stage, Upload};
 use wardround_secagg::encoding::RepeatCause;
 use wardround_secagg::inquest::{Scope, Shape};
 use wardround_secagg::{Pass, Secret};
@@ -107,13 +107,14 @@ impl Rig {
         self.send_each(sites, |rig, _| rig.withdrawal())
     }
 
-    /// Node 0's next batch, which node 1 keeps too.
+    /// Node 0's next batch, which node 1 keeps too. Like a real node, it vouches for the signatures that hold.
     pub fn batch_of(&mut self, uploads: Vec<Signed<Upload>>) -> Batch {
         let (round, storing_nodes) = (self.round(), boot_ids(&[0, 1]));
         self.serial += 1;
         let projections = vec![Default::default(); uploads.len()];
+        let is_forged = |upload| self.ledger.admit(upload, self.now) == Err(Refusal::BadSignature);
         Batch {
-            were_admitted: false,
+            were_admitted: !uploads.iter().any(is_forged),
             study: self.study(),
             round,
             maker: storing_nodes[0],
