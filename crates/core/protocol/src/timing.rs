@@ -178,6 +178,13 @@ mod tests {
     }
 
     #[test]
+    fn a_poll_that_is_kept_during_an_election_is_answered_before_its_site_leaves() {
+        for_every_setting(|timing| {
+            timing.hold_during_election() + timing.new_connection() <= timing.suspicion()
+        });
+    }
+
+    #[test]
     fn a_site_that_moves_to_another_node_stays_online_meanwhile() {
         for_every_setting(|timing| {
             let moving = timing.hold(Duration::ZERO, 0) + timing.suspicion() + timing.new_connection();
