@@ -525,8 +525,6 @@ This independent check read the changes that the sixth left, and ran nothing.
 
 ## The leader's deadlines
 
-This change has not had an independent check.
-
 | Change | Reason |
 |---|---|
 | Nine waits in the ledger's tests (`waits.rs`, `giving_up.rs`, `retries.rs`) are expected to end exactly at their deadline, and not one look of 100 ms later | The leader now sleeps until the deadline itself. The tests are as exact as before. Their rig also fails if any decision comes before the time that the scheduler gave for its next look. |
@@ -542,8 +540,6 @@ These go with [the clip mark](clip-mark.md).
 | The helper that forges reports in those tests | It finds the fullest class by the low 16 bits of each word. | The high bits can now hold a clip mark. It moves the same reports as before. |
 
 ## Mending the hospital's three leaks
-
-These changes have not had an independent check.
 
 | Test | Change, and why |
 |---|---|
@@ -578,6 +574,7 @@ The run does not wait for the liar's agent to end, and ignores that agent's comp
 `one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study` failed once on a machine at a load of 70, because `enrol accept-restore` found the state folder locked.
 The test runs the agent inside its own process, where the agent's other tasks and its disk writes can outlast `Agent::run`. A real agent's lock ends with its process.
 The test now waits until the folder is free before it gives that command. It asserts what it did before.
+
 ## The log's append-only file
 
 | Test | Change, and why |
@@ -605,10 +602,50 @@ The test now waits until the folder is free before it gives that command. It ass
 
 ## Heuristics that were removed
 
-These changes have not had an independent check. [The experiment](heuristics.md#the-second-experiment) has the reasons.
+[The experiment](heuristics.md#the-second-experiment) has the reasons.
 
 | Change | Reason |
 |---|---|
 | The unit test that a node stays away longer at each relapse is deleted | It only repeated the numbers of a rule that is gone. |
 | Two of the ledger's tests no longer expect a retry to prefer sites outside the opened sum, or half of the suspended sites to be taken back first | The same. They still require the site that sat out, and the whole margin. |
 | The search for a site that spoils sums may cost 8 rounds, and not as many as there are sites | This is stricter. |
+
+## The eighth check
+
+This independent check read every change to a test, a checker or a scenario since `a00fa4a9`. The recorded ones are the sections from [the leader's deadlines](#the-leaders-deadlines) to [the removed heuristics](#heuristics-that-were-removed).
+
+| Recorded change | As strict? |
+|---|---|
+| The leader's deadlines | Yes, and stricter. One wait that had only a lower limit is now exact. |
+| Bounds that stay fixed | Yes for the two attacks. The test of accuracy asks for less, but so does the promise, and the documents say so. |
+| The stolen node's invitation, and the locked state folder | Yes. No assertion or limit changed. |
+| The hung, the stuck and the prying trainer | Yes. A missing lock file is an error, and without confinement the prying trainer's attempts must still succeed. |
+| The test of core dumps | Yes. The agent sets the same limit however the trainer is confined. A machine without Landlock now skips the test. |
+| The tests of a backup, the former known leaks, the blur, the ranges of protocols, and the shifted clock | Yes. |
+| The limit for sending again, and the liars | Yes. Only the new scripts get the wider limit or the exemptions. |
+| The deleted test of a peer that returns from a silence | Yes. A poll that ends in a failure also counts as open until its hold is over, so the peer does go on naming the site. |
+| The damaged file under a running store | Yes. The dropped assertion was about the old mechanism, and the contents are still compared. |
+| `Rig::order` | Yes, together with `each_stage_ends_with_its_last_answer_…`. The rig alone would accept a stage that the ledger ended too early, and that test would not. |
+| The removed heuristics | They ask for less, because the rules are gone. No promise named those rules. |
+
+| Change that was not recorded | As strict? |
+|---|---|
+| Four relations left the tests of `Timing` | Three moved to the coordinator's `log/mod.rs`, where they use the log's real election timeout. **One was lost:** that a poll which is kept during an election is answered before its site leaves. It is back. |
+| The ledger's rig sent every batch with `were_admitted: false` | **No.** No node sends that, so the tests of batches no longer ran the path that the product takes. The rig now vouches for signatures that hold, as a node does, and all tests pass. |
+| The test of a revoked replica in `upkeep/addresses.rs` | Yes. Its times are the same. It now gives the signal of a change itself, and in a node that signal comes from the very list that `may_vote` reads. |
+| `scenarios/ten_thousand.toml` | Yes. The leader's death was done by hand, and is now in the file. The expectations are the same. |
+| One seed in 13, from 1,000 on, now has noise | Yes for `make test`, whose earlier seeds keep their plans. In those seeds the mean is checked only to within the noise. |
+| A seed's limit of 600 s of processor time became 600 s on the clock | Yes in a sweep. A single `--replay` now has no limit. |
+| The simulator renews an expired certificate while it fetches the last models | Yes. The deadline is the same, and a real command renews too. |
+| The dashboard's test of an old look | Yes. It follows the dashboard's threshold, which went from 8 s to 10 s. |
+
+### New code on which durability rests
+
+The same check tried to break the following, and found no defect.
+
+- **The log's file.** The new test `a_failure_at_any_call_to_the_disk_…` fails each call in turn, once or for good, and cuts the power then or after the next start.
+  We planted four bugs: an ignored error from fsync, no sync of the file or of the folder at a start, and no sync of the folder after a rename. The new test caught all four, and the store's other tests caught only the last.
+- **Uploads that a busy node absorbs.** No seed reaches that code, since its uploads are too small to fill memory. So for one build we made `should_absorb` ignore the queue and the distance from the quorum.
+  All 720 seeds passed, and so did 120 that kept some distance. A planted bug that forgets one of several absorbed uploads failed 16 of 30 seeds, which shows that the code was reached. `make test` still has only the draft's unit test.
+- **One barrier for several callers.** A planted bug that lets a caller join a barrier which has already begun fails both tests in the replica's `random_faults.rs`.
+- **The allocator, and the stop when every log is damaged,** were only read.
