@@ -11,10 +11,10 @@ use wardround_planted::pretends_to_be_the_next_release;
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// The versions of all that goes over the network.
-const PROTOCOLS: Supported = Supported { oldest: 5, newest: 5 };
+const PROTOCOLS: Supported = Supported { oldest: 6, newest: 6 };
 
 /// The versions of the log's entries, of what applying them does, and of all that a node stores or backs up.
-const FORMATS: Supported = Supported { oldest: 5, newest: 5 };
+const FORMATS: Supported = Supported { oldest: 6, newest: 6 };
 
 /// The versions of a site's state folder.
 pub const STATE_FORMATS: Supported = Supported { oldest: 1, newest: 1 };
