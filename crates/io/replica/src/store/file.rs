@@ -61,7 +61,8 @@ impl LogFile {
 
     /// Returns once the changes are durable.
     pub fn append(&mut self, changes: &Changes) -> Result<(), Error> {
-        self.write_mark().and_then(|()| self.write_record(changes)).map_err(storage_error)
+        let record = seal(&Record::of(changes)).map_err(storage_error)?;
+        self.write_mark().and_then(|()| self.write_record(&record)).map_err(storage_error)
     }
 
     /// Moves to a new file that holds `contents` alone. A damaged file may hold the same secrets as the entries that
@@ -107,8 +108,10 @@ impl LogFile {
     /// The file is built under another name, so that a crash leaves the old file or the new, and never a half-made one.
     fn create(disk: Disk, contents: &Changes) -> io::Result<Self> {
         let mut this = Self { file: disk.create(FRESH)?, disk, end: PAGE_BYTES as u64, len: 0 };
-        this.write_record(contents)?;
-        this.write_mark()?;
+        let record = seal(&Record::of(contents))?;
+        // This mark may run ahead of the record, since one sync covers both before the file gets its name.
+        this.file.write_at(0, &seal(&(this.end + record.len() as u64))?)?;
+        this.write_record(&record)?;
         this.disk.rename(FRESH, CURRENT)?;
         this.disk.sync_dir()?;
         Ok(this)
@@ -119,10 +122,9 @@ impl LogFile {
         self.file.write_at(0, &seal(&self.end)?)
     }
 
-    fn write_record(&mut self, changes: &Changes) -> io::Result<()> {
-        let bytes = seal(&Record::of(changes))?;
+    fn write_record(&mut self, bytes: &[u8]) -> io::Result<()> {
         let end = self.end + bytes.len() as u64;
-        self.file.write_at(self.end, &bytes)?;
+        self.file.write_at(self.end, bytes)?;
         if end > self.len && bytes.len() <= SPARE_BYTES / 8 {
             self.len = end + SPARE_BYTES as u64;
             // Linux would cache one long write as one large page, and take all of it for changed at each later record.
