@@ -649,3 +649,11 @@ The same check tried to break the following, and found no defect.
   All 720 seeds passed, and so did 120 that kept some distance. A planted bug that forgets one of several absorbed uploads failed 16 of 30 seeds, which shows that the code was reached. `make test` still has only the draft's unit test.
 - **One barrier for several callers.** A planted bug that lets a caller join a barrier which has already begun fails both tests in the replica's `random_faults.rs`.
 - **The allocator, and the stop when every log is damaged,** were only read.
+
+## Failed syncs of the append-only log
+
+| Test | Change, and why |
+|---|---|
+| `test_a_node_stops_whichever_of_its_first_writes_and_syncs_fails[fdatasync]` | It made the first, second and third `fdatasync` of a lone node fail. With the append-only log, such a node makes only one on each thread, so the record showed that nothing was injected and the test waited in vain. It keeps the first case. A new test fails each of the first four syncs of a node in a working cluster, and also requires that the node never syncs again. |
+
+Three other tests of that suite failed because the new log's first page was written after its sync and before its rename. There the system was mended, and the tests are unchanged.

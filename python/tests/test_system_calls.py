@@ -16,7 +16,7 @@ import pytest
 
 import system_calls
 from alliance import NODES, SITES, Alliance, command
-from cluster import TIMEOUT_S
+from cluster import TIMEOUT_S, wait_for
 from system_calls import Call, Disk, strace
 
 MAJORITY = len(NODES) // 2 + 1
@@ -150,15 +150,43 @@ def test_a_write_that_is_cut_short_is_not_taken_for_a_whole_one(alliance: Allian
             assert (run.returncode == 0) == succeeds, f"{line} with files of up to {limit} bytes"
 
 
-@pytest.mark.parametrize("call", ["fsync", "fdatasync", "pwrite64"])
-def test_a_node_stops_whichever_of_its_first_writes_and_syncs_fails(alliance: Alliance, call: str):
-    for number in (1, 2, 3):
+# strace counts the calls of each thread. A node that is alone makes only one fdatasync on any of them.
+@pytest.mark.parametrize(("call", "calls"), [("fsync", 3), ("fdatasync", 1), ("pwrite64", 3)])
+def test_a_node_stops_whichever_of_its_first_writes_and_syncs_fails(
+    alliance: Alliance, call: str, calls: int
+):
+    for number in range(1, calls + 1):
         failure = f"--inject={call}:error=EIO:when={number}"
         words = strace(alliance.folder / "records/node", failure) + command(
             f"node --kit node-1 --data data-{number}"
         )
         assert alliance.start(f"{call}-{number}", words).wait(TIMEOUT_S) != 0
         assert "Input/output error" in alliance.log(f"{call}-{number}")
+
+
+@pytest.mark.parametrize("number", [1, 2, 3, 4])
+def test_a_node_in_a_working_cluster_stops_whichever_sync_of_its_log_fails(alliance: Alliance, number: int):
+    alliance.start_nodes()
+    alliance.enrol()
+    alliance.processes["node-1"].kill()
+    alliance.processes["node-1"].wait()
+    failure = strace(alliance.folder / "records/node", f"--inject=fdatasync:error=EIO:when={number}")
+    node = alliance.start("failing", failure + command("node --kit node-1 --data data-1"))
+    newcomers = (f"newcomer-{index}" for index in itertools.count())
+
+    def has_stopped_after_another_entry() -> bool:
+        alliance.admit(site := next(newcomers))
+        alliance.operate(f"roster add {site}.admission")
+        return node.poll() is not None
+
+    wait_for(has_stopped_after_another_entry, "the node to stop")
+    assert node.returncode != 0
+    assert "Input/output error" in alliance.log("failing")
+    records = [record.read_text() for record in (alliance.folder / "records").iterdir()]
+    # A node that went on after the failure would have synced again on that thread.
+    failed = [record.partition("INJECTED")[2] for record in records if "INJECTED" in record]
+    assert failed
+    assert not any(" fdatasync(" in rest for rest in failed)
 
 
 def test_a_command_fails_whichever_of_its_syncs_fails(alliance: Alliance):
