@@ -18,7 +18,7 @@ T = TypeVar("T")
 
 
 class Cluster:
-    """The coordinators and their sites. Leaving the `with` block stops them all; logs stay in `folder`."""
+    """The nodes and the sites. Leaving the `with` block stops them all; logs stay in `folder`."""
 
     def __init__(
         self, folder: Path, study: Path, sites: int, options: Sequence[str] = (), replicas: int = 3

@@ -1,4 +1,4 @@
-"""Trains the sepsis model across hospitals on this machine, and kills the coordinators' leader on the way."""
+"""Trains the sepsis model across hospitals on this machine, and kills the coordinator's leader on the way."""
 
 import argparse
 import shutil
