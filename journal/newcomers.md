@@ -1,4 +1,4 @@
-# Two trials by a newcomer
+# Trials and readings by newcomers
 
 An independent reader who had not seen the project tried it twice, with the repository alone: first as a data scientist, and then as a new maintainer.
 The trials ran on a crowded 32-core machine, with `cargo build --workspace --bins` in place of `pip install .`, so installing was not tried.
@@ -73,7 +73,7 @@ From the first edit to the last test result took 5 min 10 s, of which about 4.5 
 ## A later reading of the documents
 
 Another independent reader, who knew some machine learning and no cryptography, then read the pages below in order, and rewrote 256 passages. Most are one sentence.
-Each is counted once, under its main fault. This is one reader's judgement, and nobody has yet read the new text afresh.
+Each is counted once, under its main fault. This is one reader's judgement. [Another reader](#a-reading-before-the-first-release) later read the new text afresh.
 
 | Page | Had to be read twice | Used a word before explaining it | Disagreed with another page or the code |
 |---|--:|--:|--:|
@@ -104,3 +104,49 @@ These faults were the commonest:
 
 The disagreements were small. The hospital's guide said that the alliance sees the number of records, which is untrue with differential privacy. The operator's guide let every member see the status, although a study can list its members.
 Two pages said that any study of one round sends exact counts, but the code blurs them in a series. The introduction said that "a little over half" of the shares rebuild a key, above a diagram that needs four of five.
+
+## A reading before the first release
+
+Before release 0.2.0, one more independent reader read the README, then the guides, and then the rest of `docs/`. The reader had written none of it, and rewrote 182 passages.
+Each is counted once, under its main fault. Again this is one reader's judgement, and nobody has read the rewritten sentences afresh. The formulas of the protocol, the encoding and the inquest were not checked against the code.
+
+| Pages | Had to be read twice | Used a word without explaining it | Untrue or incomplete |
+|---|--:|--:|--:|
+| `README.md` | 4 | 0 | 4 |
+| The index, and how a round works | 2 | 0 | 0 |
+| The four pages in `docs/guides` | 22 | 0 | 0 |
+| Upgrading and compatibility, which were new | 23 | 3 | 0 |
+| The glossary | 3 | 4 | 0 |
+| The other guides, such as operations and the runbook | 47 | 1 | 2 |
+| The other reference pages | 26 | 3 | 6 |
+| The threat model, the architecture and the deterministic simulation | 21 | 1 | 0 |
+| `CONTRIBUTING.md`, the sepsis example and the journal's index | 6 | 3 | 1 |
+| All | 154 | 15 | 13 |
+
+The README and the four guides had 64 such sentences at the reading before, and 26 now. The two new pages were the hardest for their length, so new text still starts out too compressed.
+
+| Before | After |
+|---|---|
+| No decision depends on a release's name. These numbers decide, and a release supports a range of each. | The programs never compare release names such as 0.2.0. They compare the four version numbers below, and a release supports a range of each. |
+| Each keeps real the part that it doubts, and lets the test speak for the rest. | Each rig runs the real code of the part that is under test, and the test plays the other parts. |
+| Each agent takes its own download and the time that its own link needs for the upload off it. | Each agent subtracts the time that its own link needs for the two transfers. |
+| One that is made again, as when its answer was lost, is another. | A request that is repeated, as when its answer was lost, is counted again. |
+| Node 3's own word on what it has counts for nothing. That goes ahead of a `cluster add`. | Node 3 is not asked which models it has, since it could lie. If a `cluster add` or `replace` is still waiting for its new node, the revocation goes first. |
+
+The last example shows a new kind of fault. A mend had put its sentence between two others, so that "That" no longer pointed at the right thing. After you add a sentence, read its whole paragraph again.
+
+**What was untrue.** Most cases were a summary that had not followed the page that it sums up. The README still said that a hospital can work out who takes part in another study, and the page on monitoring told operators to restart the dashboard after replacing a node. Both faults had been mended.
+In the other direction, the README and the list of promises said that the Python package keeps a crafted model from making a trainer late. That holds only if the trainer sets `seconds_each`.
+
+**The changelog** listed over a hundred changes against commits that were never released. It now says what 0.2.0 does. The history of single runs moved from the pages on slow hospitals, on separate machines and on the simulator into this journal.
+
+**From a fresh clone** of `7dc2ca0e`, on a busy 32-core machine, the README's commands worked as printed:
+
+| Step | Time | Result |
+|---|---|---|
+| `make demo` | 4 min 15 s, of which 3 min 49 s were the build | 40 versions through the leader's death, and an AUROC of 0.935 |
+| `pip install .` in a new virtual environment | 51 s more | |
+| `wardround init` and `wardround dev` with the README's trainer | 5 s | 20 versions, and an AUROC of 0.9998 |
+
+There was one stumble. Every line that `dev` printed ended with "accuracy withheld (too few sites reported it)", because the study that `init` writes names a metric that the README's trainer did not report. The test of that trainer looks only at the model.
+The trainer now reports it. This reader did not run `make test`.
