@@ -481,3 +481,19 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
   No promise covers the loss of every log. But the nodes destroyed what was left, and forgot every revocation.
 - **Fix.** A replica that has set its log aside stops if no peer has a log either, as a single replica already did.
 - **Test.** `voters_whose_logs_are_all_damaged_found_no_new_cluster` failed before the fix.
+
+## A round whose shares were on no disk went on for the abort timeout
+
+- **Found by** seed 5060326 at `5587f9c2`. A site whose upload was voided neither sent it again nor withdrew within 15 s.
+- **Cause.** Replicas and aggregators had lost their disks, and one file of encrypted shares was on no node. So every poll of a holder that had restarted failed, and that site heard nothing.
+  The leader would have aborted the round at the abort timeout, which is 15 s there and five minutes with rounds of ten minutes. It waited that long even though every node had answered that it lacked the file.
+- **Fix.** A search among the peers now ends in "not found" only if every peer says so, and the leader then gives the file up after 3 s. If any peer is silent, the abort timeout still applies.
+  We did not shorten the wait for all cases, because a leader that is slow to load the files of thousands of sites would then throw their training away.
+- **Test.** The script `lost-shares` now requires the abort within 8 s. It failed in 6 of 6 seeds before the fix, and passes 40 of 40.
+
+## The simulator's operator kept an expired certificate
+
+- **Found by** `--any 90075` at `5587f9c2`. The clock of the only replica was 25 hours behind when the study ended. Once it was set right, the operator could fetch neither models nor the audit log.
+- **Cause.** The simulator was wrong, not the system. The operator had been given a certificate that was dated by the wrong clock. Real commands renew theirs when they are refused,
+  but the simulator asks each node directly at the end, and had already stopped the task that renews.
+- **Fix.** It now renews there too. No check changed. No test forces this path, which needs the operator to renew in the moment before the nodes replace their own certificates.
