@@ -130,7 +130,12 @@ impl World {
         env::with(|env| env.follow_script(&mut self.aftermath));
         env::with(|env| env.spring_ambushes(&mut self.aftermath));
         env::with(|env| match env.phase {
-            Phase::Storm { until } if env.now >= until || env.has_had_enough_rounds() => env.heal(),
+            Phase::Storm { until } if env.now >= until || env.has_had_enough_rounds() => {
+                // An agent that stopped in the last step must still be started again, although healing ends its wait.
+                let stopped = self.machines.keys().filter(|&&party| env.now < env.ailments_of(party).down);
+                self.aftermath.crashed.extend(stopped);
+                env.heal();
+            }
             Phase::Storm { .. } if env.is_on_a_tick() => env.rage(&mut self.aftermath),
             _ => {}
         });
