@@ -497,3 +497,20 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
 - **Cause.** The simulator was wrong, not the system. The operator had been given a certificate that was dated by the wrong clock. Real commands renew theirs when they are refused,
   but the simulator asks each node directly at the end, and had already stopped the task that renews.
 - **Fix.** It now renews there too. No check changed. No test forces this path, which needs the operator to renew in the moment before the nodes replace their own certificates.
+
+## Two old disks brought the cluster of four back
+
+- **Found by** seed 6068168 at `7dc2ca0e`, as `Agreement`: committed entries were overwritten. Four replicas grew to five while one of the four was cut off. Two others then came back on copies of their disks from before the change, which five replicas must survive.
+- **Cause.** Those two and the laggard all knew of four voters. The recovery gate took it that four voters lose at most one disk, so each was content with hearing the other two, and they elected a leader without the one replica that remembered.
+  The assumption [was written down](changing-nodes.md#the-gate-when-the-disks-voters-are-old), but nobody had seen that ordinary growth breaks it. The model checker has no changes of membership.
+- **Fix.** The gate allows for two lost disks among four voters, as among five. Nothing changes for three or five. The price is that four replicas with one gone now wait if two others restart at once, as five always did.
+  We also thought of holding the change open until all four have stored it. But one dead replica would then block every later change, its own removal included.
+- **Test.** `two_old_disks_from_before_the_fifth_voter_do_not_help_to_forget_a_command` runs real Raft. Before the fix, the three committed.
+- **What remains.** If one of three replicas misses both steps to five, and both others go back to copies from the time of three, those three are exactly the old cluster, and no gate can tell.
+  No seed has done that, and [the promises](../docs/promises.md#where-an-operator-ends-a-promise) now name the limit.
+
+## The deterministic simulation forgot to restart an agent
+
+- **Found by** seed 6072483 at `7dc2ca0e`. Two sites never heard that their second study had ended.
+- **Cause.** The simulation was wrong, not the system. Two agents stopped at their hospital's privacy limit in the last step of the storm. Healing then ended their wait for a restart before their machines had been halted, so they were never started again.
+- **Fix.** Healing first halts such machines. No check changed.

@@ -657,3 +657,13 @@ The same check tried to break the following, and found no defect.
 | `test_a_node_stops_whichever_of_its_first_writes_and_syncs_fails[fdatasync]` | It made the first, second and third `fdatasync` of a lone node fail. With the append-only log, such a node makes only one on each thread, so the record showed that nothing was injected and the test waited in vain. It keeps the first case. A new test fails each of the first four syncs of a node in a working cluster, and also requires that the node never syncs again. |
 
 Three other tests of that suite failed because the new log's first page was written after its sync and before its rename. There the system was mended, and the tests are unchanged.
+
+## After the sweeps of release 0.2.0
+
+These changes have not had an independent check. [The bugs](bugs.md#a-round-whose-shares-were-on-no-disk-went-on-for-the-abort-timeout) have the details. No limit, seed or storm changed.
+
+| Change | Reason |
+|---|---|
+| The script `lost-shares` must see the abort within 8 s | This is stricter. |
+| The simulator's operator renews its certificate while it fetches the models at the end | It was refused for ever with a certificate from a wrong clock, which a real command renews. |
+| The deterministic simulation restarts an agent that stopped in the storm's last step | It restarts every other such agent. This one was left stopped by mistake. |

@@ -62,6 +62,8 @@ impl Survey {
     }
 
     /// A minority may have lost its disks, this node among them, and any that has not caught up may be one of the rest.
+    ///
+    /// Four voters are allowed two lost disks, as five are, because a fifth may have joined since those disks were copied.
     fn covers(&self, voters: &BTreeSet<NodeId>) -> bool {
         let others = || voters.iter().filter(|&&voter| voter != self.me).map(|voter| self.answers.get(voter));
         let silent = others().filter(Option::is_none).count();
@@ -71,7 +73,7 @@ impl Survey {
         if is_planted(Bug::EveryAnswerNeeded) {
             return silent == 0;
         }
-        let (own, minority) = (usize::from(voters.contains(&self.me)), voters.len().saturating_sub(1) / 2);
+        let (own, minority) = (usize::from(voters.contains(&self.me)), voters.len() / 2);
         silent == 0 || silent + own + doubtful.min(minority.saturating_sub(own)) <= voters.len() / 2
     }
 
@@ -113,6 +115,7 @@ mod tests {
     #[test]
     fn a_recovering_peer_cannot_speak_for_a_silent_one() {
         assert!(!survey(5, 2, 1).is_complete());
+        assert!(!survey(4, 1, 1).is_complete());
     }
 
     #[test]

@@ -91,6 +91,32 @@ async fn an_old_disk_with_old_voters_does_not_help_to_forget_a_command() {
     assert!(cluster.agree().await.contains(&1));
 }
 
+/// Five voters may lose two disks. If both copies are from the time of four, they and a laggard are a majority of those four.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_old_disks_from_before_the_fifth_voter_do_not_help_to_forget_a_command() {
+    let mut cluster = Cluster::running(4).await;
+    let [a, b, c, laggard] = cluster.roles().await;
+    let backups = [(b, cluster.back_up(b)), (c, cluster.back_up(c))];
+    cluster.network.cut(&[laggard], &[a, b, c, 5]);
+    change_voters(&mut cluster, [a, b, c, laggard, 5]).await;
+    cluster.commit(a, 1).await;
+    cluster.network.cut(&[a, 5], &[b, c]);
+    for (id, backup) in &backups {
+        cluster.kill(*id).await;
+        cluster.roll_back(*id, backup);
+    }
+    for id in [b, c] {
+        cluster.network.mend(id, laggard);
+        cluster.start(id);
+    }
+
+    cluster.commits_nothing(&[b, c, laggard]).await;
+    cluster.until_status(b, |status| status.waiting_for == [a]).await;
+    cluster.network.heal();
+    cluster.commit(b, 2).await;
+    assert!(cluster.agree().await.contains(&1));
+}
+
 /// Raft alone would let A and B commit as two of three. If B then lost its disk, nothing that C and D know would tell it
 /// to wait for A.
 #[tokio::test(flavor = "multi_thread")]
@@ -163,7 +189,7 @@ async fn one_seeded_voter_brings_its_snapshot_to_a_new_cluster() {
 }
 
 /// Starts those that are new. The nodes' own lists keep naming the founders as the voters.
-async fn change_voters(cluster: &mut Cluster, voters: [NodeId; 3]) {
+async fn change_voters<const N: usize>(cluster: &mut Cluster, voters: [NodeId; N]) {
     for id in voters {
         if !cluster.up().contains(&id) {
             cluster.learners.push(id);
