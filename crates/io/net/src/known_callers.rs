@@ -9,6 +9,9 @@ use std::collections::HashMap;
 use parking_lot::Mutex;
 use wardround_identity::{Caller, Digest, PublicKey};
 
+/// No honest certificate is this long. A stolen cluster key, even a replaced one, can sign any number that take 64 KB.
+const MAX_REMEMBERED_BYTES: usize = 1024;
+
 pub struct KnownCallers {
     root: PublicKey,
     capacity: usize,
@@ -28,7 +31,7 @@ impl KnownCallers {
             return known.clone();
         }
         let caller = Caller::proved_by(der, &self.root);
-        if caller != Caller::Stranger {
+        if caller != Caller::Stranger && der.len() <= MAX_REMEMBERED_BYTES {
             let mut members = self.members.lock();
             // Certificates are renewed, so a full table is mostly old ones.
             if members.len() >= self.capacity {
@@ -42,9 +45,13 @@ impl KnownCallers {
 
 #[cfg(test)]
 mod tests {
-    use wardround_identity::{Root, Terms};
+    use std::time::Duration;
+
+    use rustls::SignatureScheme;
+    use wardround_identity::{Role, Root, SigningKey, Terms, Time};
 
     use super::*;
+    use crate::tls::tls_key;
 
     #[test]
     fn a_remembered_certificate_vouches_for_no_other_and_the_table_stays_bounded() {
@@ -60,5 +67,30 @@ mod tests {
             assert_eq!(known.proved_by(&forged), Caller::Stranger);
             assert!(known.members.lock().len() <= 2);
         }
+    }
+
+    /// Whoever has stolen a cluster key, even a replaced one, can sign any number of these.
+    #[test]
+    fn a_padded_certificate_is_not_remembered() {
+        let root = Root::generate(vec![]);
+        let (known, thief) = (KnownCallers::new(root.public(), 2), root.node_kit(1, &Terms::default()));
+        let usual = root.cluster.issue(&thief.membership(), Time::now(), Duration::from_secs(60));
+        assert_ne!(known.proved_by(&padded(usual.der(), &root.cluster.key)), Caller::Stranger);
+        assert!(known.members.lock().is_empty());
+
+        let longest = root.kit("n".repeat(64).parse().unwrap(), Role::Operator, &Terms::default());
+        let usual = root.cluster.issue(&longest.membership(), Time::now(), Duration::from_secs(60));
+        known.proved_by(usual.der());
+        assert_eq!(known.members.lock().len(), 1);
+    }
+
+    /// The same certificate with a serial number of 60,000 bytes.
+    fn padded(der: &[u8], issuer: &SigningKey) -> Vec<u8> {
+        let long = |tag, body: &[u8]| [&[tag, 0x82], &(body.len() as u16).to_be_bytes(), body].concat();
+        let (fields, signature) = der[8..].split_at(der.len() - 8 - 74);
+        let (version, after_serial) = (&fields[..5], &fields[7 + usize::from(fields[6])..]);
+        let signed = long(0x30, &[version, &long(2, &[1; 60_000]), after_serial].concat());
+        let signer = tls_key(issuer).choose_scheme(&[SignatureScheme::ED25519]).unwrap();
+        long(0x30, &[&signed, &signature[..10], &signer.sign(&signed).unwrap()].concat())
     }
 }

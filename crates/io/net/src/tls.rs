@@ -39,7 +39,7 @@ pub fn server_config(kit: &Kit) -> ServerConfig {
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
         .with_client_cert_verifier(Arc::new(AnyKeyHolder))
-        .with_cert_resolver(Arc::new(CurrentCertificate { kit: kit.clone(), key: tls_key(kit) }));
+        .with_cert_resolver(Arc::new(CurrentCertificate { kit: kit.clone(), key: tls_key(&kit.key) }));
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     config.ignore_client_order = true;
@@ -52,7 +52,10 @@ pub fn client_config(kit: &Kit, certificate: &Certificate, target: Target, epoch
         .expect("the provider has TLS 1.3")
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(NodeOfAlliance { kit: kit.clone(), target, epoch }))
-        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified(certificate, tls_key(kit)))));
+        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified(
+            certificate,
+            tls_key(&kit.key),
+        ))));
     config.resumption = Resumption::disabled();
     config
 }
@@ -72,8 +75,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-fn tls_key(kit: &Kit) -> Arc<dyn SigningKey> {
-    let der = PrivateKeyDer::Pkcs8(kit.key.to_pkcs8().to_vec().into());
+pub fn tls_key(key: &wardround_identity::SigningKey) -> Arc<dyn SigningKey> {
+    let der = PrivateKeyDer::Pkcs8(key.to_pkcs8().to_vec().into());
     PROVIDER.key_provider.load_private_key(der).expect("the provider reads Ed25519 keys")
 }
 
@@ -217,5 +220,43 @@ impl ServerCertVerifier for NodeOfAlliance {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         vec![SignatureScheme::ED25519]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::get;
+    use axum::{Extension, Json, Router};
+    use wardround_identity::{Caller, Root, Terms};
+
+    use super::*;
+    use crate::{Limits, listen, serve};
+
+    #[tokio::test]
+    async fn a_certificate_that_the_server_remembers_helps_nobody_without_its_key_anywhere_in_a_chain() {
+        let (root, terms) = (Root::generate(vec![]), Terms::default());
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("https://{}", listener.local_addr().unwrap());
+        let router = Router::new().route("/", get(async |Extension(who): Extension<Caller>| Json(who)));
+        tokio::spawn(serve(listener, &root.node_kit(1, &terms), router, Limits::default()));
+        let [victim, member] = [2, 3].map(|id| root.node_kit(id, &terms));
+        let stranger = Root::generate(vec![]).node_kit(2, &terms);
+
+        let who = async |holder: &Kit, chain: &[&Kit]| {
+            let chain = chain.iter().map(|kit| kit.certificate().der().to_vec().into()).collect();
+            let mut config = client_config(&victim, &victim.certificate(), Target::AnyNode, 0);
+            config.client_auth_cert_resolver =
+                Arc::new(SingleCertAndKey::from(CertifiedKey::new(chain, tls_key(&holder.key))));
+            let http = reqwest::Client::builder().tls_backend_preconfigured(config).no_proxy().build();
+            http.unwrap().get(&url).send().await.ok()?.json::<Caller>().await.ok()
+        };
+        assert_eq!(who(&victim, &[&victim]).await, Some(Caller::Member(victim.certificate())));
+        for (thief, itself) in
+            [(&member, Caller::Member(member.certificate())), (&stranger, Caller::Stranger)]
+        {
+            assert_eq!(who(thief, &[&victim]).await, None);
+            assert_eq!(who(thief, &[&victim, thief]).await, None);
+            assert_eq!(who(thief, &[thief, &victim]).await, Some(itself));
+        }
     }
 }
