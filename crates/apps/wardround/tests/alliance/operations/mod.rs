@@ -1,5 +1,6 @@
 //! The procedures in `docs/operations.md`, while sites train without a pause.
 
+mod addresses;
 mod archive;
 mod backup;
 mod next_study;
@@ -7,6 +8,7 @@ mod nodes;
 mod revocation;
 mod rotation;
 mod sickness;
+mod thief;
 mod upgrade;
 
 use std::collections::BTreeSet;

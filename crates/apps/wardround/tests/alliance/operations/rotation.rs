@@ -12,14 +12,14 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use wardround_client::{Error, Node};
 use wardround_disk::Disk;
-use wardround_identity::{Anchor, Kit, Root, Rotation, Signed, Time, codec};
+use wardround_identity::{Anchor, Certificate, Kit, Root, Rotation, Signed, Time, codec};
 use wardround_protocol::{
     AllianceEvent, Checkpoint, Cursor, Event, Line, Poll, Refusal, SiteEvent, SiteEvents, Stage, route,
 };
 
 use super::revocation::revoke_node;
 use super::{SITES, goes_on, log_verifies, lost_no_round, nodes, pause, running_study};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, sleep_past};
 use crate::credentials::verdict;
 use crate::office::{GIVE_UP, eventually};
 use crate::sites::{agent, run_site};
@@ -364,6 +364,45 @@ async fn a_backup_from_before_a_rotation_is_restored_under_the_new_key() {
     cluster.run("cluster rotate-key rotation.json --kit operator").await;
     cluster.office.write("audit.jsonl", &cluster.run("audit export --kit auditor").await);
     assert!(cluster.office.run("audit verify audit.jsonl --kit auditor").await.contains("key epoch 3"));
+}
+
+/// A node remembers the certificates that it has found genuine. Each question here comes on a new connection.
+#[tokio::test]
+async fn a_remembered_certificate_stops_working_when_it_expires_is_revoked_or_its_issuer_is_replaced() {
+    let cluster = Cluster::start("1h").await;
+    cluster.enrol("mercy").await;
+    cluster.issue_node(5).await;
+    let [site, reader, auditor, spare] =
+        ["mercy", "reader", "auditor", "node-5"].map(|it| cluster.office.kit(it));
+    let old_key = spare.cluster_key().unwrap();
+    // A kit that hears of the rotation would renew its certificate, so each question has a new one.
+    let ask = async |kit: &Kit, certificate: &Certificate| {
+        let kit = Kit::new(kit.root, kit.key.clone(), certificate.clone(), kit.nodes.clone()).unwrap();
+        verdict(async || Node::all(&kit)[0].status().await.map(drop)).await
+    };
+    let issue =
+        |kit: &Kit, seconds| old_key.issue(&kit.membership(), Time::now(), Duration::from_secs(seconds));
+
+    let welcomed = async || {
+        let brief = issue(&reader, 1);
+        ask(&reader, &brief).await.ok().map(|()| brief)
+    };
+    let brief = eventually("a brief certificate is welcome", welcomed).await;
+    sleep_past(brief.not_after()).await;
+    assert_eq!(ask(&reader, &brief).await, Err(Refusal::CertificateExpired));
+
+    let lasting = [&site, &auditor, &spare].map(|kit| (kit, issue(kit, 3600)));
+    for (kit, certificate) in &lasting {
+        assert_eq!(ask(kit, certificate).await, Ok(()));
+    }
+    cluster.run("roster revoke mercy --kit operator --replica 1").await;
+    assert_eq!(ask(&site, &lasting[0].1).await, Err(Refusal::Revoked));
+
+    make(&cluster, "1,2,3").await;
+    cluster.run("cluster rotate-key rotation.json --kit operator --replica 1").await;
+    for (kit, certificate) in &lasting[1..] {
+        assert_eq!(ask(kit, certificate).await, Err(Refusal::CertificateExpired));
+    }
 }
 
 /// Writes `rotation.json`.
