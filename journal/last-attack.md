@@ -74,3 +74,58 @@ A seccomp filter cannot tell the watchdog's id from that of one of the trainer's
 ## Not attacked
 
 We ran no attack on real nodes, so the new log file, the absorbing of uploads and the shared barriers had at most a reading. We did not try GPU trainers, older kernels, timing side channels, local tensors under crafted models, or stolen kits during a rolling upgrade.
+
+## A second review, on real nodes
+
+Two changes for speed had only been read: a node remembers the certificates that it has found genuine, and only the node that receives a site's message checks its signature.
+Another independent review spent about 15 minutes attacking both, and the routes that give out addresses, on three real nodes. It found one hole, which is mended. The threat model said too little about a stolen node's kit, and now says more.
+
+### Mended: a replaced cluster key could fill a node's memory
+
+The table of certificates was bounded by their number, 32,768, and not by their size. A cluster key can sign a certificate of up to 64 KB, and the table keeps each about twice.
+A certificate is remembered if it is genuine, whatever its holder's standing. So the attack still worked after the stolen node was revoked and the key was rotated, when the thief should be able to do nothing.
+
+We did both, and then connected to one node with 3,000 certificates that differed in a serial number of 64,000 bytes. That took one caller 14 s.
+
+| The node's resident memory | At first | After 3,000 certificates |
+|---|---|---|
+| Before the mend | 35 MB | 416 MB |
+| After it | 35 MB | 37 MB |
+
+At that rate a full table takes about 4 GB. Now a certificate of more than 1,024 bytes is checked each time and never remembered. One with the longest name is still shorter.
+Refusing long certificates outright would have changed what nodes accept after the formats were frozen, and a table for each member would have been more code. The test is `a_padded_certificate_is_not_remembered`.
+The thief can still empty the table with 32,768 short certificates, which costs each member one more check.
+
+### What a node's kit can forge
+
+The thief had a spare node's kit, which has no vote, and sent commands to the leader as a follower does. `cargo test --workspace --test alliance thief::` repeats the first five rows.
+
+| Forgery | New with the change? | The log | The sites | `audit verify` |
+|---|---|---|---|---|
+| An upload | Yes. It is refused without `were_admitted`. | Accepts and seals it | Confirm nothing, so the round is aborted | Rejects the log |
+| Keys, with an invalid key | Yes | Takes them | Withdraw, and say that the coordinator misbehaved | Passes |
+| A deal, with an invalid key | Yes | Forms a cohort with it | The same | Passes |
+| A conviction without evidence | No | Convicts the site | | Rejects the log |
+| A revocation in an operator's name | No | Revokes the site | | **Passes** |
+| A leader's decision of the highest possible term | No | Ignores every later decision, also once the thief is revoked | | |
+
+No forged message was counted in a version, or led to a conviction by itself. After a forged upload the audit log gives only `too_few_confirmations` as the reason, and the accusation is in the sites' own logs.
+The keys and the deal were wrong in more than their signatures, in order to see whether an unchecked key crashes a replica. It did not. The site machine's own tests cover each check alone.
+A sum that was shorter than an upload did make one of a node's threads panic. That too needs a node's kit, and we left it.
+
+We mended none of these. Nodes are trusted not to lie to each other, and the last three rows show that checking every signature on every replica again would not change that.
+
+### What held
+
+| Attack | Test |
+|---|---|
+| A remembered certificate on a new connection, after it expired, its site was revoked, or its cluster key was replaced | `--test alliance a_remembered` |
+| A remembered certificate without its key, alone or at either end of a chain, from a member and from a stranger | `--lib a_certificate_that_the_server` |
+| A site sends keys or an upload in another's name, or with another's signature | `--test alliance thief::` |
+| `/peer/addresses` with a site's kit, a revoked site's, a revoked node's and a stranger's, also at a removed node that has restarted | `--test alliance addresses::` |
+| A stranger asks a live or a removed node for the list of nodes | The same. A revoked node gets that list from any node, and a revoked site from a removed one. Both are by design, and now in the threat model. |
+
+### Not tried
+
+We did not try a site whose key is replaced between the check and the entry, a forged deal followed by an accomplice's complaint, forged standby copies, or a kit of an aggregator that had joined, which passes the same check as a spare's.
+Nor did we try the restore after a forgery, or attack the skipping of handshakes, which came in the same commit as the table.
