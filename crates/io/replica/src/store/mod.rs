@@ -169,9 +169,11 @@ impl Store {
                     store.close();
                 }
                 waiters.into_iter().for_each(|waiter| waiter(result.clone().map_err(io::Error::other)));
-                file
+                result.is_ok().then_some(file)
             });
-            file = writing.await;
+            // A file whose write has failed is not touched again, since a later sync could succeed without that write.
+            let Some(written) = writing.await else { return };
+            file = written;
         }
         blocking(move || file.close()).await;
     }
