@@ -660,10 +660,22 @@ Three other tests of that suite failed because the new log's first page was writ
 
 ## After the sweeps of release 0.2.0
 
-These changes have not had an independent check. [The bugs](bugs.md#a-round-whose-shares-were-on-no-disk-went-on-for-the-abort-timeout) have the details. No limit, seed or storm changed.
+[The bugs](bugs.md#a-round-whose-shares-were-on-no-disk-went-on-for-the-abort-timeout) have the details. No limit, seed or storm changed.
 
 | Change | Reason |
 |---|---|
 | The script `lost-shares` must see the abort within 8 s | This is stricter. |
 | The simulator's operator renews its certificate while it fetches the models at the end | It was refused for ever with a certificate from a wrong clock, which a real command renews. |
 | The deterministic simulation restarts an agent that stopped in the storm's last step | It restarts every other such agent. This one was left stopped by mistake. |
+
+## The ninth check
+
+This independent check read the two sections above.
+
+| Change | As strict? |
+|---|---|
+| The failed syncs of a lone node | Yes, together with the new test in a working cluster. That test **failed in 5 of 18 runs**: after a failed sync, the store still closed its file with one more. No data was at risk. The store was mended, the test is unchanged, and it then passed 36 runs of 36. |
+| The script `lost-shares`, and the operator's certificate | Yes. |
+| The restart of an agent that stopped in the storm's last step | Yes. It restarts only a party that was already due for a restart, and every checker still applies. |
+
+The mends of the log's first page and of the gate for four voters were read too, and both are sound. The second only makes a replica wait for more answers.
