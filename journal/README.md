@@ -116,5 +116,5 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The final check](final-check.md)
 - [The second review](second-review.md)
 - [Fault tests that were changed](changed-tests.md)
-- [Two independent checks of the promises, on real processes](promise-check.md)
+- [Three independent checks of the promises, on real processes](promise-check.md)
 - [Bugs](bugs.md)

@@ -679,3 +679,12 @@ This independent check read the two sections above.
 | The restart of an agent that stopped in the storm's last step | Yes. It restarts only a party that was already due for a restart, and every checker still applies. |
 
 The mends of the log's first page and of the gate for four voters were read too, and both are sound. The second only makes a replica wait for more answers.
+
+## Two rules of the third check of the promises
+
+Both were changed before [the check](promise-check.md#the-third-check) was first committed, but after a run had failed them. These changes have not had an independent check.
+
+| Change | Reason |
+|---|---|
+| During a failure of nodes, `counted.healthy_site` lets a site miss the cohort once a quarter of the time box has passed, and not half. The report counts each such case | [Joining](../docs/closing.md#joining) gives a site a quarter of the box to answer its invitation. The list of promises had left that limit out, and now states it. |
+| `kept.outlasts_minority` counts the nodes that a fault struck, and not the machines | While a node is replaced, the driver runs the old and the new one on one machine. It had killed both, which is two nodes of four. |

@@ -118,7 +118,10 @@ CASES: list[tuple[str, Change]] = [
     ("privacy.paid_for", rows("kept-s1-budget-*", lambda entries: entries.pop(4))),
     ("kept.trained_once", rows("tasks", lambda tasks: tasks.append(nth(tasks, study="quick", round=3)))),
     ("kept.no_abort", rows("audit-*", lambda log: nth(log, kind="saved").update(kind="aborted", reason=""))),
-    ("kept.outlasts_minority", rows("audit-*", lambda log: nth(log, kind="accepted").update(kind="voided"))),
+    (
+        "kept.outlasts_minority",
+        rows("audit-*", lambda log: nth(log, kind="accepted").update(kind="voided", sites=[])),
+    ),
     ("progress.goes_on", rows("end", lambda ends: ends[-1].update(t=ends[-1]["t"] + 60))),
     ("progress.nodes_stay", add("exits-0", machine=0, node=1, code=101, t=0)),
     ("studies.outsider_gets_nothing", add("outsider", code=0)),
