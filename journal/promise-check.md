@@ -220,3 +220,70 @@ We also read `changes.rs`, `recovery/survey.rs` and `serve.rs` in `crates/io/rep
 ## The third check
 
 The third check was made before the first release, by someone who had written none of the system. Its driver and checker are in [`bench/promises`](../bench/promises), and [the list of promises](../docs/promises.md#repeating-the-independent-check) says how to run them.
+RESULT
+
+### What is new in it
+
+The driver of the second check had not been kept in the repository. We read it, kept its studies and its method, and wrote it again. Its checker had taken the faults from the timetable, had only listed aborted rounds, and had ignored a node that crashed.
+Now the faults come from the record, and any abort or unexplained exit fails the run. The new faults aim at what had changed since:
+
+| What had changed | What the check does to it |
+|---|---|
+| The replicated log is our own append-only file, and rounds have fewer fsyncs | One node, a majority or all lose power. A log gets half of one more record, a torn first page, or a spoiled byte in a record that was synced. Disks fill up, on one node or on all |
+| The leader has no tick, timers were merged, and there is one failover client | Every round is searched for a healthy site that it left out, with boxes of 3 to 400 s |
+| A busy node absorbs large uploads | Thirty-three sites upload 120 MB each at the same moment, and nodes are killed meanwhile |
+| Rolling upgrades | Nodes go forward, back and forward again. Each restart comes a second before another fault, and waits for no other node. Agents and commands change over halfway |
+| Revocation and replacement | Nodes are replaced and revoked, also while all are killed. A revocation leaves two or four replicas for a few seconds |
+
+On one machine, a power loss is Linux's `FS_IOC_SHUTDOWN` on a file system in a file, which drops all that was not synced. That machine was shared, and often had several times more work than cores.
+The separate machines were three 2-core VMs for the replicas and an 8-core VM for the clients. There the power loss also left connections open and silent, and there were partitions, blocked ports and wrong clocks.
+
+### The runs
+
+Each seed ran once. The last column counts a site once for each saved round in which it was neither killed, frozen, revoked nor deliberately late.
+
+| Commit | Seed | Replicas | Machines | What is special | Faults of nodes | Versions | Receipts | Healthy sites left out |
+|---|---|---|---|---|---|---|---|---|
+| `2c33af4f` | 1 | 3 | one | | 31 | 284 | 4,034 | 0 of 3,538 |
+| `2c33af4f` | 2 | 3 | one | 120 MB uploads | 12 | 33 | 683 | 0 of 537 |
+| `2c33af4f` | 3 | 5 | one | Upgrade | 46 | 235 | 3,297 | **1** of 2,895 |
+| `2c33af4f` | 101 | 3 | separate | Power losses and partitions | 19 | 445 | 6,108 | 0 of 5,140 |
+| `2c33af4f` | 102 | 3 | separate | Upgrade | 41 | 482 | 6,585 | 0 of 6,099 |
+| `690d1b9a` | 5 | 3 | one | 42 power losses, about 2 s apart | 60 | 184 | 2,794 | 0 of 2,260 |
+| `37b43d4d` | 103 | 3 | separate | 120 MB uploads | 12 | 28 | 517 | 0 of 327 |
+| `77dced2e` | 6 | 5 | one | | 31 | 408 | 5,675 | **6** of 5,165 |
+FROZENROWS
+
+Seed 103 ran a build with one more line of logging, to see that the workload does what it is meant to. The nodes absorbed 61 of its uploads.
+
+### What it found
+
+- **Replicas whose logs were all damaged formed a new, empty cluster,** and wrote over the audit log. No promise covers that many lost disks, but it destroyed what was left. [It is mended.](bugs.md#replicas-whose-logs-were-all-damaged-formed-a-new-cluster)
+- **The list of promises claimed too much.** In seed 3, two of five replicas were frozen when a round with a box of 3 s began. Its cohort was formed 0.8 s later, without a site that was still looking for a node.
+  [The rules for joining](../docs/closing.md#joining) allow that, but the list said that a punctual site is counted when its node freezes. It now states this limit. Waiting longer would make every short round pay for each site that has dropped out.
+  The six sites of seed 6 also met two frozen replicas, in boxes of 3 and 8 s.
+- **Seed 5 failed the rule that no study goes 45 s without a version,** with gaps of up to 86 s. A new leader waits 3 s before it gives up a lost batch, and in those gaps the next fault of a majority nearly always came sooner.
+  Every study went on at the first longer pause. The promise is only that a study goes on once the faults heal, so we changed neither the system nor the rule.
+- **Seed 102 failed the rule that no fault of a minority voids an acceptance.** The driver had killed a machine that ran both an old node and its replacement, and those two held a batch. That is half of four nodes, so [the rule was corrected](changed-tests.md#two-rules-of-the-third-check-of-the-promises). The sites sent again, and were counted.
+- The list of promises also lacked the revocation of nodes, the rotation of the cluster key, wrong addresses, torn writes, the salt of withheld lines, a trainer's detached processes, and a crafted model that slows a trainer.
+
+The second check's fault is gone: no healthy site missed a round of the study with a box of 400 s, in any run.
+
+### The third check can fail
+
+`run.py doctor` spoils a record in 30 ways, and the expected rule notices each. We also ran builds with a planted bug:
+
+| Bug | What the check reported |
+|---|---|
+| The log skips its fsync | After a power loss, exports and receipts contradicted the log, and readers had seen versions that were withdrawn |
+| The model store skips its fsync | After a power loss the nodes never served again, so no version could be fetched |
+| A node adds one upload twice | Every round was aborted, since its sum was garbage |
+
+### Promises that the third check left out
+
+- Masks, shares and the retry rule, since nothing on the wire was recorded, and hostile sites and coordinators.
+- Aggregators, backups, the archive, key rotation and expired credentials.
+- Optimizers other than the plain mean, frozen and local tensors, and the patient as the unit of privacy.
+- An upgrade between two real releases, since there is only one. The next release was a test build that pretends to have a new format.
+- Hundreds of sites, slow links, and every figure for speed.
+- A disk was lost or damaged only when all replicas had been ready just before, since more than a minority could otherwise have been lost.
