@@ -169,8 +169,9 @@ impl Node {
                 return Ok(());
             }
         };
-        Err(error
-            .context(format!("node {} has stopped; nothing that it confirmed is lost", log.boot_id.node)))
+        let is_log_lost = matches!(error.downcast_ref(), Some(wardround_replica::Error::Damaged(_)));
+        let comfort = if is_log_lost { "" } else { "; nothing that it confirmed is lost" };
+        Err(error.context(format!("node {} has stopped{comfort}", log.boot_id.node)))
     }
 
     fn spawn_tasks(&self) -> JoinSet<()> {
