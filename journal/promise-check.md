@@ -220,7 +220,9 @@ We also read `changes.rs`, `recovery/survey.rs` and `serve.rs` in `crates/io/rep
 ## The third check
 
 The third check was made before the first release, by someone who had written none of the system. Its driver and checker are in [`bench/promises`](../bench/promises), and [the list of promises](../docs/promises.md#repeating-the-independent-check) says how to run them.
-RESULT
+
+**No run broke a promise about saved models, readers, the audit log or privacy budgets, and no fault aborted a round.** The worst error of a step was 6.5e-5, against a limit of 1e-3.
+Every run on the frozen release and its mends passed every rule. In those, 4 healthy sites in over 31,000 cases missed a round, each because a failure of nodes had used up a time box of 3 s.
 
 ### What is new in it
 
@@ -240,7 +242,7 @@ The separate machines were three 2-core VMs for the replicas and an 8-core VM fo
 
 ### The runs
 
-Each seed ran once. The last column counts a site once for each saved round in which it was neither killed, frozen, revoked nor deliberately late.
+Each seed ran once. A change of nodes counts as a fault, and so does each restart for an upgrade. The last column counts a site once for each saved round in which it was neither killed, frozen, revoked nor deliberately late.
 
 | Commit | Seed | Replicas | Machines | What is special | Faults of nodes | Versions | Receipts | Healthy sites left out |
 |---|---|---|---|---|---|---|---|---|
@@ -252,9 +254,16 @@ Each seed ran once. The last column counts a site once for each saved round in w
 | `690d1b9a` | 5 | 3 | one | 42 power losses, about 2 s apart | 60 | 184 | 2,794 | 0 of 2,260 |
 | `37b43d4d` | 103 | 3 | separate | 120 MB uploads | 12 | 28 | 517 | 0 of 327 |
 | `77dced2e` | 6 | 5 | one | | 31 | 408 | 5,675 | **6** of 5,165 |
-FROZENROWS
+| **`7dc2ca0e`, release 0.2.0 as frozen** | 11 | 3 | one | | 31 | 377 | 5,332 | **1** of 4,781 |
+| `7dc2ca0e` | 12 | 5 | one | Upgrade | 46 | 406 | 5,660 | 0 of 5,137 |
+| `7dc2ca0e` | 111 | 3 | separate | Power losses and partitions | 20 | 459 | 6,274 | 0 of 5,331 |
+| `52c8dcb9`, with a mend of the log's first page | 13 | 3 | one | 120 MB uploads | 12 | 33 | 759 | 0 of 572 |
+| `52c8dcb9` | 14 | 3 | one | Power losses | 21 | 256 | 3,914 | 0 of 3,242 |
+| `52c8dcb9` | 112 | 3 | separate | Upgrade | 43 | 501 | 6,769 | **3** of 6,340 |
+| `ca712ec3`, with a mend for four replicas | 15 | 5 | one | Revocations and power losses | 23 | 181 | 2,616 | 0 of 2,210 |
+| `ca712ec3` | 113 | 3 | separate | Revocations and power losses | 18 | 311 | 4,329 | 0 of 3,918 |
 
-Seed 103 ran a build with one more line of logging, to see that the workload does what it is meant to. The nodes absorbed 61 of its uploads.
+Seed 103 ran a build with one more line of logging, to see that the workload does what it is meant to. The nodes absorbed 61 of its uploads. Seeds 15 and 113 also had one reworded message.
 
 ### What it found
 
@@ -282,8 +291,8 @@ The second check's fault is gone: no healthy site missed a round of the study wi
 ### Promises that the third check left out
 
 - Masks, shares and the retry rule, since nothing on the wire was recorded, and hostile sites and coordinators.
-- Aggregators, backups, the archive, key rotation and expired credentials.
+- Aggregators, backups, the archive, key rotation, expired credentials, and growing from three replicas to five.
 - Optimizers other than the plain mean, frozen and local tensors, and the patient as the unit of privacy.
 - An upgrade between two real releases, since there is only one. The next release was a test build that pretends to have a new format.
 - Hundreds of sites, slow links, and every figure for speed.
-- A disk was lost or damaged only when all replicas had been ready just before, since more than a minority could otherwise have been lost.
+- A disk that is lost or damaged while another replica is still recovering. The driver skips that, since more than a minority could then be lost.
