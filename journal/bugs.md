@@ -514,3 +514,9 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
 - **Found by** seed 6072483 at `7dc2ca0e`. Two sites never heard that their second study had ended.
 - **Cause.** The simulation was wrong, not the system. Two agents stopped at their hospital's privacy limit in the last step of the storm. Healing then ended their wait for a restart before their machines had been halted, so they were never started again.
 - **Fix.** Healing first halts such machines. No check changed.
+
+## An offer that was held across an abort got no verdict
+
+- **Found by** seed 7001195 at `ca712ec3`, as `Verdicts`. A round was aborted while a node made room for an offer, and the node answered 503 where it owed the refusal `late`. Nothing was miscounted.
+- **Cause.** [An earlier fix](#an-offer-that-was-held-across-the-seal-was-told-to-wait) judged an offer again only before the answer "wait". Making room can also fail because the round is gone.
+- **Fix.** The node judges the offer again in both cases. With only that change the seed runs as before up to that offer, and then logs the refusal. No script forces this moment.

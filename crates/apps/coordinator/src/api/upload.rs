@@ -43,12 +43,15 @@ pub async fn offer(
             let last_line = call.log.ledger().audit_frontier().size() - 1;
             Offer::Accepted(receipt(&machine, last_line).await?.into())
         }
-        Admission::Welcome => make_room(&call, &machine, &intake, &gossip, &upload).await?,
+        Admission::Welcome => {
+            let offer = make_room(&call, &machine, &intake, &gossip, &upload).await;
+            if matches!(offer, Ok(Offer::Wait) | Err(Failure::Unavailable(_))) {
+                // The round may have closed while the offer was held, and the site is then owed a refusal.
+                admit(&call, &upload).await?;
+            }
+            offer?
+        }
     };
-    if matches!(offer, Offer::Wait) {
-        // The round may have closed while the offer was held, and the site is then owed a refusal.
-        admit(&call, &upload).await?;
-    }
     Ok(codec::encode(&offer))
 }
 
