@@ -107,21 +107,21 @@ Two pages said that any study of one round sends exact counts, but the code blur
 
 ## A reading before the first release
 
-Before release 0.2.0, one more independent reader read the README, then the guides, and then the rest of `docs/`. The reader had written none of it, and rewrote 182 passages.
-Each is counted once, under its main fault. Again this is one reader's judgement, and nobody has read the rewritten sentences afresh. The formulas of the protocol, the encoding and the inquest were not checked against the code.
+Before release 0.2.0, one more independent reader read the README, then the guides, and then the rest of `docs/`. The reader had written none of it, and rewrote 187 passages.
+Each is counted once, under its main fault. Again this is one reader's judgement, and nobody has read the rewritten sentences afresh. The formulas of the protocol, the encoding and the inquest were not checked against the code. The pages on performance and on the targets were being rewritten, and were not read.
 
 | Pages | Had to be read twice | Used a word without explaining it | Untrue or incomplete |
 |---|--:|--:|--:|
-| `README.md` | 4 | 0 | 4 |
+| `README.md` | 4 | 0 | 6 |
 | The index, and how a round works | 2 | 0 | 0 |
 | The four pages in `docs/guides` | 22 | 0 | 0 |
 | Upgrading and compatibility, which were new | 23 | 3 | 0 |
 | The glossary | 3 | 4 | 0 |
-| The other guides, such as operations and the runbook | 47 | 1 | 2 |
+| The other guides, such as operations and the runbook | 48 | 1 | 3 |
 | The other reference pages | 26 | 3 | 6 |
-| The threat model, the architecture and the deterministic simulation | 21 | 1 | 0 |
+| The threat model, the architecture and the deterministic simulation | 22 | 1 | 0 |
 | `CONTRIBUTING.md`, the sepsis example and the journal's index | 6 | 3 | 1 |
-| All | 154 | 15 | 13 |
+| All | 156 | 15 | 16 |
 
 The README and the four guides had 64 such sentences at the reading before, and 26 now. The two new pages were the hardest for their length, so new text still starts out too compressed.
 
