@@ -674,7 +674,7 @@ This independent check read the two sections above.
 
 | Change | As strict? |
 |---|---|
-| The failed syncs of a lone node | Yes, together with the new test in a working cluster. That test **failed in 5 of 18 runs**: after a failed sync, the store still closed its file with one more. No data was at risk. The store was mended, the test is unchanged, and it then passed 36 runs of 36. |
+| The failed syncs of a lone node | Yes, together with the new test in a working cluster. But that test **failed in 5 of 18 runs**: see [the next section](#a-sync-after-a-failed-one). |
 | The script `lost-shares`, and the operator's certificate | Yes. |
 | The restart of an agent that stopped in the storm's last step | Yes. It restarts only a party that was already due for a restart, and every checker still applies. |
 
@@ -688,3 +688,13 @@ Both were changed before [the check](promise-check.md#the-third-check) was first
 |---|---|
 | During a failure of nodes, `counted.healthy_site` lets a site miss the cohort once a quarter of the time box has passed, and not half. The report counts each such case | [Joining](../docs/closing.md#joining) gives a site a quarter of the box to answer its invitation. The list of promises had left that limit out, and now states it. |
 | `kept.outlasts_minority` counts the nodes that a fault struck, and not the machines | While a node is replaced, the driver runs the old and the new one on one machine. It had killed both, which is two nodes of four. |
+
+## A sync after a failed one
+
+The author of the ninth check made this change, and it has not had an independent check.
+
+`test_a_node_in_a_working_cluster_stops_whichever_sync_of_its_log_fails` had two causes of failure, and neither put data at risk.
+
+- **The store** closed its file with one more sync after a failed one. That was mended. We first took it for the only cause, because 36 runs passed, but those had run an old program by mistake. With the right one, 5 of 36 still failed.
+- **The test** forbade any later sync on the same thread. The log and the audit files share a pool of threads, so that thread sometimes finished the other's work while the node stopped.
+  It now forbids a later sync of the same file, on any thread. That fails 1 of 14 runs of the store before its mend, and none of 42 after it.

@@ -182,11 +182,13 @@ def test_a_node_in_a_working_cluster_stops_whichever_sync_of_its_log_fails(allia
     wait_for(has_stopped_after_another_entry, "the node to stop")
     assert node.returncode != 0
     assert "Input/output error" in alliance.log("failing")
-    records = [record.read_text() for record in (alliance.folder / "records").iterdir()]
-    # A node that went on after the failure would have synced again on that thread.
-    failed = [record.partition("INJECTED")[2] for record in records if "INJECTED" in record]
+    records = "".join(record.read_text() for record in (alliance.folder / "records").iterdir())
+    syncs = re.findall(r"^(\S+) fdatasync\(\d+<(.*?)>(.*)", records, re.MULTILINE)
+    failed = [(float(time), file) for time, file, result in syncs if "INJECTED" in result]
     assert failed
-    assert not any(" fdatasync(" in rest for rest in failed)
+    # A node that went on would sync that file again, on some thread. Work on other files may still finish.
+    for failed_at, failed_file in failed:
+        assert not any(file == failed_file and float(time) > failed_at for time, file, _ in syncs)
 
 
 def test_a_command_fails_whichever_of_its_syncs_fails(alliance: Alliance):
