@@ -682,12 +682,15 @@ The mends of the log's first page and of the gate for four voters were read too,
 
 ## Two rules of the third check of the promises
 
-Both were changed before [the check](promise-check.md#the-third-check) was first committed, but after a run had failed them. These changes have not had an independent check.
+Both were changed before [the check](promise-check.md#the-third-check) was first committed, but after a run had failed them.
 
 | Change | Reason |
 |---|---|
 | During a failure of nodes, `counted.healthy_site` lets a site miss the cohort once a quarter of the time box has passed, and not half. The report counts each such case | [Joining](../docs/closing.md#joining) gives a site a quarter of the box to answer its invitation. The list of promises had left that limit out, and now states it. |
 | `kept.outlasts_minority` counts the nodes that a fault struck, and not the machines | While a node is replaced, the driver runs the old and the new one on one machine. It had killed both, which is two nodes of four. |
+
+An independent check read both. The first is **less strict** than its first form. But that form asked for more than the rule which `docs/closing.md` already gave at `a00fa4a9`, and the new one asks for exactly that rule.
+The second is as strict: a batch is only promised to outlast a minority, and two of four nodes are none.
 
 ## A sync after a failed one
 
