@@ -694,7 +694,7 @@ The second is as strict: a batch is only promised to outlast a minority, and two
 
 ## A sync after a failed one
 
-The author of the ninth check made this change, and it has not had an independent check.
+The author of the ninth check made this change. The test's first author then read it and found it as strict: it covers every thread, and gives up only the claim about other files, which no document makes.
 
 `test_a_node_in_a_working_cluster_stops_whichever_sync_of_its_log_fails` had two causes of failure, and neither put data at risk.
 
