@@ -469,7 +469,7 @@ A seed that spun was already ended by a limit on its CPU time, but one that wait
   So it can neither hide a file nor hold up its own removal with a slow answer. The others still stop hearing it after ten seconds, whether or not the copying is done.
 - **Test.** The script `revoked-without-its-model` failed in 6 of 16 seeds before the fix.
 
-## The last sweeps
+## The sweeps up to `0821c1c`
 
 We ran 60,000 seeds at `bd2f33c`, 35,000 at `24eace8` and 15,400 at `0821c1c`. A further 5,000 at `24eace8` did not finish on the slowest machine. The failures of the first two sweeps are above.
 The last sweep had no leftover shares, and two failures, seeds 4000668 and 4070432, which are mended above too.
@@ -496,7 +496,7 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
 - **Found by** `--any 90075` at `5587f9c2`. The clock of the only replica was 25 hours behind when the study ended. Once it was set right, the operator could fetch neither models nor the audit log.
 - **Cause.** The simulator was wrong, not the system. The operator had been given a certificate that was dated by the wrong clock. Real commands renew theirs when they are refused,
   but the simulator asks each node directly at the end, and had already stopped the task that renews.
-- **Fix.** It now renews there too. No check changed. No test forces this path, which needs the operator to renew in the moment before the nodes replace their own certificates.
+- **Fix.** It now renews there too. No check changed. No test forces this path, which needs the operator to renew in the moment before the nodes replace their own certificates. The world passed one run after the fix.
 
 ## Two old disks brought the cluster of four back
 
@@ -511,9 +511,9 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
 
 ## The deterministic simulation forgot to restart an agent
 
-- **Found by** seed 6072483 at `7dc2ca0e`. Two sites never heard that their second study had ended.
+- **Found by** seeds 6072483 and 6007392 at `7dc2ca0e`. In the first, two sites never heard that their second study had ended.
 - **Cause.** The simulation was wrong, not the system. Two agents stopped at their hospital's privacy limit in the last step of the storm. Healing then ended their wait for a restart before their machines had been halted, so they were never started again.
-- **Fix.** Healing first halts such machines. No check changed.
+- **Fix.** Healing first halts such machines. No check changed. Both seeds then run as before up to the end of the storm, and pass.
 
 ## An offer that was held across an abort got no verdict
 

@@ -3,6 +3,35 @@
 Most of this ran on one machine of 32 cores that was busy with other work, so times are high and uneven. [bugs.md](bugs.md) has what was found.
 The first long runs led to [bounds on a node's memory and open files](node-bounds.md).
 
+## The sweeps of release 0.2.0
+
+These ran on 8-core VMs. The seeds ran at the lowest priority beside four random worlds at a time, and took about 1.15 core-seconds each. A world took about 20. A failure was run again only to study it, or to try its fix.
+
+| Commit | Seeds of `wardround-dst` | Ran | Failed | Exposed a site, as the rules allow |
+|---|---|---|---|---|
+| `5587f9c2`, before the release | the first 2,500 to 5,000 from each of 5000000, 5010000, 5030000, 5040000, 5050000 and 5060000 | 25,500 | [5060326](bugs.md#a-round-whose-shares-were-on-no-disk-went-on-for-the-abort-timeout) | 239 |
+| `7dc2ca0e`, the release | 6000000 to 6099999 | 100,000 | [6068168](bugs.md#two-old-disks-brought-the-cluster-of-four-back); [6007392 and 6072483](bugs.md#the-deterministic-simulation-forgot-to-restart-an-agent) | 1,070 |
+| `ca712ec3`, with those mended | the first 500 to 2,000 of each 4,000 from 7000000 to 7099999, until the time ran out | 42,750 | [7001195](bugs.md#an-offer-that-was-held-across-an-abort-got-no-verdict) | 463 |
+| `ca712ec3`, on one 32-core machine | 7200000 to 7202999 | 3,000 | none | 25 |
+| `ca712ec3` with the change of `680d635c`, on that machine | 7300000 to 7301499 | 1,500 | none | 17 |
+
+Each failure is mended. Five of these 172,750 seeds failed, so expect another 100,000 to find something new.
+
+| Commit | `wardround sim --any` | Passed | Did not pass |
+|---|---|---|---|
+| `5587f9c2` | 90000 to 90099 | 99 | [90075](bugs.md#the-simulators-operator-kept-an-expired-certificate), a mistake in the simulator, which is mended |
+| `7dc2ca0e` | 100000 to 100499 | 493 | The seven below |
+
+None of the seven saved a wrong model or broke another promise, and we left them as they are. Each is of [a kind that cannot end or be played](#random-worlds-that-cannot-pass).
+
+- **100016, 100352, 100354 and 100458** draw a `delay_upload` for after 13 to 16 uploads, with a quorum of 9 or 11. It was never played, which is what happens when the round closes first.
+- **100020** draws an event for a region in a round of four sites, and it was never played either.
+- **100036** ran out of its 450 s with five of six versions saved. In four rounds, 8 to 11 of its 36 sites dropped out with a quorum of 30, and such a round waits 105 s for them.
+- **100214** saved one of four versions. In every attempt, the clock of its only replica jumps past the end of all memberships, which aborts the round.
+
+**The scenarios.** At `7dc2ca0e` we played 44 files of `scenarios` once each, beside `whole_study`. All passed but `near_misses`, whose first event is meant to end in `not_run`, as it did.
+They include every scenario with faults but six. `larkspur` brought a VM with 32 GB to a standstill in an earlier run. `fifty_rounds`, `real_rush`, `sick_machines`, `ten_thousand` and `twenty_studies` are as large, or need separate machines.
+
 ## Random worlds
 
 `wardround sim --any SEED` draws a small world and its events from the whole vocabulary. Most runs kept their folders in memory-backed files, where power loss is still simulated.
@@ -63,7 +92,23 @@ About 2% of the `--any` worlds from seed 10000 to 49999 also end with no violati
 
 ## A whole study's length
 
-`wardround sim scenarios/whole_study.toml`, one run of `c2bc5b1`: 3,000 versions in 541 s, under 68 coordinator faults, site reboots and credential turnover, with no operator and no violation.
+**At `7dc2ca0e`**, `wardround sim scenarios/whole_study.toml` saved its 3,000 versions in 746 s on one 8-core VM, under 68 coordinator faults, with no violation and no aborted round.
+
+| Versions | Fastest, s | Median, s | Node: most MB | open files | other disk, MB | Site: MB | open files | disk, MB |
+|---|---|---|---|---|---|---|---|---|
+| 1 to 600 | 0.078 | 0.181 | 56 | 98 | 0.61 | 26 | 22 | 0.7 |
+| 601 to 1,200 | 0.075 | 0.124 | 100 | 106 | 0.67 | 41 | 23 | 1.4 |
+| 1,201 to 1,800 | 0.084 | 0.167 | 101 | 110 | 0.57 | 43 | 24 | 2.1 |
+| 1,801 to 2,400 | 0.076 | 0.146 | 90 | 124 | 0.81 | 43 | 24 | 2.9 |
+| 2,401 to 3,000 | 0.079 | 0.188 | 100 | 125 | 0.61 | 43 | 23 | 3.6 |
+
+- **Memory levels off** at about 100 MB, and its peak was 107 MB. Restarts could hide a leak, so we also ran the same study without any event on a busy 32-core machine, and stopped it after 8,443 versions.
+  From version 850 to 7,200, each node's anonymous memory rose by 7 to 10 MB, to between 56 and 69 MB. That is under 2 kB a version, and we have not found out where it goes. Open files kept within a band of eight.
+- **Open files are not flat: the largest node's rose by 27.** We sorted all three nodes' files by their other end every 15 s. Only the sites' connections grew, from 104 to 143, while the sites that call grew from 17 to 21.
+  The scenario replaces five revoked sites, and the simulator keeps those calling, which a real agent does not. So each site holds six or seven throughout. A run at `37b43d4d` on the 32-core machine stayed between 112 and 116.
+- The nodes wrote 8.5 GB.
+
+**Earlier,** one run of `c2bc5b1`: 3,000 versions in 541 s, under 68 coordinator faults, site reboots and credential turnover, with no operator and no violation.
 Two rounds aborted. A replica wiped at version 2,980 served all 3,000 at the end.
 
 | Versions | Fastest, s | Median, s | Node: most MB | open files | other disk, MB | Site: MB | open files | disk, MB |
