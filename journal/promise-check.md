@@ -222,7 +222,7 @@ We also read `changes.rs`, `recovery/survey.rs` and `serve.rs` in `crates/io/rep
 The third check was made before the first release, by someone who had written none of the system. Its driver and checker are in [`bench/promises`](../bench/promises), and [the list of promises](../docs/promises.md#repeating-the-independent-check) says how to run them.
 
 **No run broke a promise about saved models, readers, the audit log or privacy budgets, and no fault aborted a round.** The worst error of a step was 6.5e-5, against a limit of 1e-3.
-Every run on the frozen release and its mends passed every rule. In those, 4 healthy sites in over 31,000 cases missed a round, each because a failure of nodes had used up a time box of 3 s.
+Every run on the frozen release and its mends passed every rule. In those, 4 healthy sites in 37,880 cases missed a round, each because a failure of nodes had used up a time box of 3 s.
 
 ### What is new in it
 
@@ -262,6 +262,8 @@ Each seed ran once. A change of nodes counts as a fault, and so does each restar
 | `52c8dcb9` | 112 | 3 | separate | Upgrade | 43 | 501 | 6,769 | **3** of 6,340 |
 | `ca712ec3`, with a mend for four replicas | 15 | 5 | one | Revocations and power losses | 23 | 181 | 2,616 | 0 of 2,210 |
 | `ca712ec3` | 113 | 3 | separate | Revocations and power losses | 18 | 311 | 4,329 | 0 of 3,918 |
+| `843b6452`, with three more mends | 16 | 3 | one | | 31 | 381 | 5,383 | 0 of 4,819 |
+| `01ab4855`, with a mend for late offers | 17 | 3 | one | A short run | 8 | 125 | 1,785 | 0 of 1,530 |
 
 Seed 103 ran a build with one more line of logging, to see that the workload does what it is meant to. The nodes absorbed 61 of its uploads. Seeds 15 and 113 also had one reworded message.
 
