@@ -1,4 +1,4 @@
-"""Draws the plots in docs/performance from the figures that are kept beside them. It needs matplotlib."""
+"""Draws docs/performance/recovery.png from the figures that are kept beside it. It needs matplotlib."""
 
 import csv
 from itertools import groupby
@@ -10,10 +10,9 @@ FOLDER = Path(__file__).parent.parent / "docs" / "performance"
 
 
 def main() -> None:
-    for name, draw in [("recovery", recovery), ("targets", targets)]:
-        with (FOLDER / f"{name}.csv").open() as file:
-            figure = draw(list(csv.DictReader(file)))
-        figure.savefig(FOLDER / f"{name}.png", dpi=110)
+    with (FOLDER / "recovery.csv").open() as file:
+        figure = recovery(list(csv.DictReader(file)))
+    figure.savefig(FOLDER / "recovery.png", dpi=110)
 
 
 def recovery(rows: list[dict]) -> plt.Figure:
@@ -37,22 +36,6 @@ def recovery(rows: list[dict]) -> plt.Figure:
         panel.set(title=title, xlabel="absent sites", xticks=absent, ylim=(0, 1.15 * complete[-1]))
     panels[0].set_ylabel("stripping 20M words on 32 cores, s")
     figure.legend(*panels[0].get_legend_handles_labels(), loc="outside lower center", ncols=2, frameon=False)
-    return figure
-
-
-def targets(rows: list[dict]) -> plt.Figure:
-    figure, panel = plt.subplots(figsize=(9, 0.5 * len(rows) + 1.2), layout="constrained")
-    for column, shift, colour in [("first version", -0.2, "0.7"), ("now", 0.2, "C0")]:
-        shares = [float(row[column]) / float(row["target"]) for row in rows]
-        bars = panel.barh(
-            [index + shift for index in range(len(rows))], shares, 0.4, color=colour, label=column
-        )
-        panel.bar_label(bars, [row[column] for row in rows], padding=3)
-    panel.axvline(1, color="C3", label="target", zorder=0)
-    panel.set_yticks(range(len(rows)), [row["what"] for row in rows])
-    panel.set(xlabel="median, as a share of its target (less is better)", xmargin=0.1)
-    panel.invert_yaxis()
-    figure.legend(loc="outside lower center", ncols=3, frameon=False)
     return figure
 
 
