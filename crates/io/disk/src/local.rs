@@ -17,7 +17,7 @@ const LOCK: &str = ".lock";
 #[derive(Debug)]
 pub(crate) struct Local {
     device: Arc<dyn Device>,
-    _lock: fs::File,
+    lock: fs::File,
 }
 
 #[derive(Debug)]
@@ -31,11 +31,18 @@ impl Local {
         create_folder(path).explain("create", path)?;
         let lock = lock(path).explain("lock", path)?;
         remove_unfinished(path).explain("tidy", path)?;
-        Ok(Self { device, _lock: lock })
+        Ok(Self { device, lock })
     }
 
     fn wrap(&self, file: fs::File) -> Box<dyn OpenFile> {
         Box::new(LocalFile { file, device: self.device.clone() })
+    }
+}
+
+/// Closing the file is not enough to unlock the folder, because a child process that is just being started shares it.
+impl Drop for Local {
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
     }
 }
 
