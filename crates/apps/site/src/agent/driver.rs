@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::OptionFuture;
 use tokio::sync::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -148,6 +147,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             let was_masked = matches!(input, Input::Masked(_));
             let effects;
             (site, effects) = self.step(site, input).await;
+            self.keep_upload(&effects).await;
             for effect in effects {
                 match effect {
                     Effect::Persist(_) if is_planted(Bug::UnsyncedWriteAhead) && was_masked => continue,
@@ -314,17 +314,22 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         });
     }
 
+    /// Puts a new upload on disk before the record that names it. A site that stopped between the two in the other order
+    /// would have to withdraw, since it may neither send the lost bytes nor mask others.
+    async fn keep_upload(&mut self, effects: &[Effect]) {
+        for effect in effects {
+            if let Effect::Upload(Outgoing { upload, bytes: Some(bytes), .. }) = effect {
+                self.kept_upload.keep(upload.body.round, bytes.clone()).await;
+            }
+        }
+    }
+
     fn upload(&mut self, outgoing: Outgoing) {
         self.nodes.note_work(outgoing.upload.body.round, Work::Uploading);
         let stopwatch = self.uplink.time_upload(outgoing.size);
-        let keeping =
-            outgoing.bytes.clone().map(|bytes| self.kept_upload.keep(outgoing.upload.body.round, bytes));
         let uploader = Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing);
         let closed = self.round.work_stopped.clone();
-        let task = self.spawn(async move {
-            OptionFuture::from(keeping).await;
-            uploader.run(closed, stopwatch).await
-        });
+        let task = self.spawn(uploader.run(closed, stopwatch));
         if let Some(replaced) = self.round.upload.replace(task) {
             replaced.abort();
         }
