@@ -520,3 +520,15 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
 - **Found by** seed 7001195 at `ca712ec3`, as `Verdicts`. A round was aborted while a node made room for an offer, and the node answered 503 where it owed the refusal `late`. Nothing was miscounted.
 - **Cause.** [An earlier fix](#an-offer-that-was-held-across-the-seal-was-told-to-wait) judged an offer again only before the answer "wait". Making room can also fail because the round is gone.
 - **Fix.** The node judges the offer again in both cases. With only that change the seed runs as before up to that offer, and then logs the refusal. No script forces this moment.
+
+## Three tests that failed in the last full run
+
+`make test` passed at `ca712ec3`, and three tests failed in the next run, at `de51fc51`. No test was changed for them.
+
+- **A restarted agent lost its round** (`test_upgrade.py`). It wrote the record of its upload first and the upload itself afterwards, and was stopped between the two. It may then neither send the lost bytes nor mask others, so it withdrew.
+  The upload is now kept first. The agent's main loop waits for that write, as it does for the record. No test aims a fault at this moment, and we did not time the change.
+- **A folder was still locked after its owner had let go** (the store's tests). Another test of that program starts child processes, and each shares the lock file until it runs its own program. We inferred that cause.
+  A folder is now unlocked explicitly.
+- **Not mended: a site did not stop after a restore** (`a_backup_is_restored_and_sites_that_saw_more_stop_until_their_hospitals_accept_it`). The test then passed 72 of 72 runs alone, so the cause comes from reading.
+  A node tells a site that the cluster is behind it only at the end of a held poll, and only by the round's number. If the restored cluster has begun a round of that number by then, the site takes its invitation for an old one and ignores it.
+  It uploads nothing, and stops at the next invitation. But none comes while the other sites have stopped. Round numbers that never repeat after a restore would close this.
