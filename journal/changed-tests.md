@@ -701,3 +701,9 @@ The author of the ninth check made this change. The test's first author then rea
 - **The store** closed its file with one more sync after a failed one. That was mended. We first took it for the only cause, because 36 runs passed, but those had run an old program by mistake. With the right one, 5 of 36 still failed.
 - **The test** forbade any later sync on the same thread. The log and the audit files share a pool of threads, so that thread sometimes finished the other's work while the node stopped.
   It now forbids a later sync of the same file, on any thread. That fails 1 of 14 runs of the store before its mend, and none of 42 after it.
+
+## A path that only a bug let the random seeds reach
+
+| Test | Change, and why |
+|---|---|
+| `the_first_seeds_keep_every_promise_and_reach_the_rare_paths` | It no longer requires a random seed to reach `withdrew: UpdateLost`. The first 300 seeds reached it only through [the gap between an upload's record and its file](bugs.md#three-tests-that-failed-in-the-last-full-run), which is now closed. The script `lost-upload` already requires that path in each of its seeds. No seed, storm or checker changed. |

@@ -67,7 +67,6 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "round: sparse ring",
         "study: finished beside another",
         "withdrew: KeysLost",
-        "withdrew: UpdateLost",
     ];
     for path in rare {
         assert!(summary.coverage.seeds_reaching(path) > 0, "no seed reached {path}:\n{summary}");
