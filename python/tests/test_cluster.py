@@ -92,16 +92,16 @@ def test_a_hospital_that_alone_trains_a_head_is_not_clipped_and_costs_no_round(m
     torch.manual_seed(0)
     wardround.save_model(two_tasks.network().state_dict(), model)
     trainers = [[sys.executable, two_tasks.__file__, site] for site in range(4)]
-    # The sites take turns, so the head's owner is missing from some versions.
-    with running(model.parent, trainers, rounds=8, invite=3, quorum=3, expected_training_s=60) as cluster:
+    # A drawn site sits each round out. In twenty rounds, the head's owner is all but sure to be one of them.
+    with running(model.parent, trainers, rounds=20, invite=3, quorum=3, expected_training_s=60) as cluster:
         cluster.steer("pause")
         wait_for(lambda: cluster.status()["sites_online"] == 4, "every site")
         cluster.steer("resume")
         finish(cluster)
         saved = cluster.audit("saved")
-        assert [(line["round"], line["clipped_sites"]) for line in saved] == [(it, 0) for it in range(1, 9)]
+        assert [(line["round"], line["clipped_sites"]) for line in saved] == [(it, 0) for it in range(1, 21)]
         assert {"site-0" in line["sites"] for line in saved[1:]} == {True, False}
-        versions = [safetensors.torch.load_file(cluster.fetch(version)) for version in range(9)]
+        versions = [safetensors.torch.load_file(cluster.fetch(version)) for version in range(21)]
     for line, (old, new) in zip(saved, itertools.pairwise(versions), strict=True):
         states = [two_tasks.trained(old, int(site.removeprefix("site-"))) for site in line["sites"]]
         for name, tensor in new.items():
