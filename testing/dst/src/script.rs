@@ -31,6 +31,8 @@ pub enum Script {
     UnknownNewcomer,
     /// Just after a site's upload is accepted, every node crashes, and so does that site, which loses its copy.
     LostUpload,
+    /// The seed's own plan and storm, but a site loses its copy of its upload in every crash.
+    UploadsLostInCrashes,
     /// A batch is accepted and voided, and only seconds later does its maker hear that it was accepted.
     LateVerdict,
     /// A site is cut off while every node is replaced, and then the removed nodes restart.
@@ -90,6 +92,7 @@ impl Script {
             // A site has some rounds to answer a spot check, so the study must outlast them.
             Self::WipedDebtor => Plan { quorum: 4, versions: 5, spot_check_millionths: 1_000_000, ..plan },
             Self::LostUpload => Plan { quorum: 4, ..plan },
+            Self::UploadsLostInCrashes => Plan { script: Some(self), ..Plan::draw(seed) },
             // Only after the storm must a site send a voided upload again in time.
             Self::LateVerdict => Plan { quorum: 4, storm: Storm { longest: 1_000, ..plan.storm }, ..plan },
             Self::MissedReplacements => Plan { nodes: 3, quorum: 4, ..plan },
@@ -123,7 +126,7 @@ impl Env {
             Some(Script::SilentPowerLoss) => self.lose_power_silently(aftermath),
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::ForgedShares | Script::Garbage) => self.crash_when_a_lie_is_noticed(aftermath),
-            None => None,
+            Some(Script::UploadsLostInCrashes) | None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
             self.tell(|| format!("FAULT {script:?}"));

@@ -299,6 +299,9 @@ impl Env {
             1 => disk.after_power_cut(),
             _ => disk.after_torn_writes(&mut self.rng),
         };
+        if self.plan.script == Some(crate::Script::UploadsLostInCrashes) {
+            self.disk_of(party).lose_file("masked-upload");
+        }
         self.afflict(party, |ailments| &mut ailments.down);
         self.close_connections_of(party);
         aftermath.crashed.push(party);

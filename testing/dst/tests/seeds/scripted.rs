@@ -32,6 +32,14 @@ fn a_site_whose_upload_is_lost_at_both_ends_withdraws_and_the_study_goes_on() {
 }
 
 #[test]
+fn sites_that_lose_their_uploads_amid_random_storms_withdraw_and_every_promise_holds() {
+    let summary =
+        Runner { script: Some(Script::UploadsLostInCrashes), ..runner(None) }.sweep(0..40, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.coverage.seeds_reaching("withdrew: UpdateLost") > 0, "{summary}");
+}
+
+#[test]
 fn a_round_stays_open_for_a_site_that_has_not_yet_noticed_the_nodes_power_loss() {
     assert_finishes_by(Script::SilentPowerLoss, "site: lost its connections in silence");
 }

@@ -1,6 +1,6 @@
 //! The site's masked upload on its disk, so that a reboot costs no training.
 //!
-//! The file holds only the bytes that the site sends anyway. It has no checksum of its own, because the state machine
+//! The file holds only the masked bytes that the site is about to send. It has no checksum of its own, because the state machine
 //! takes the bytes back only if they have the hash that it signed. The site can do without the file, so a failure to
 //! write or read it is only a warning.
 
