@@ -521,7 +521,7 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
 - **Cause.** [An earlier fix](#an-offer-that-was-held-across-the-seal-was-told-to-wait) judged an offer again only before the answer "wait". Making room can also fail because the round is gone.
 - **Fix.** The node judges the offer again in both cases. With only that change the seed runs as before up to that offer, and then logs the refusal. No script forces this moment.
 
-## Three tests that failed in the last full run
+## Three tests that failed just before the release
 
 `make test` passed at `ca712ec3`, and three tests failed in the next run, at `de51fc51`. No test was changed for them.
 
@@ -532,3 +532,5 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
 - **Not mended: a site did not stop after a restore** (`a_backup_is_restored_and_sites_that_saw_more_stop_until_their_hospitals_accept_it`). The test then passed 72 of 72 runs alone, so the cause comes from reading.
   A node tells a site that the cluster is behind it only at the end of a held poll, and only by the round's number. If the restored cluster has begun a round of that number by then, the site takes its invitation for an old one and ignores it.
   It uploads nothing, and stops at the next invitation. But none comes while the other sites have stopped. Round numbers that never repeat after a restore would close this.
+
+After the two mends, at `051d3c1`, seeds 8000000 to 8001199 passed. So did a short run of the independent check, with nine faults of nodes and 177 versions (`python bench/promises/run.py local DIR --seed 31 --faults 8`).

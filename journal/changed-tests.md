@@ -706,7 +706,7 @@ The author of the ninth check made this change. The test's first author then rea
 
 | Test | Change, and why |
 |---|---|
-| `the_first_seeds_keep_every_promise_and_reach_the_rare_paths` | It no longer requires a random seed to reach `withdrew: UpdateLost`. The first 300 seeds reached it only through [the gap between an upload's record and its file](bugs.md#three-tests-that-failed-in-the-last-full-run), which is now closed. The script `lost-upload` already requires that path in each of its seeds. An independent check found that not quite as strict, and asked for the path amid random storms. A new test now requires it there, with the script `uploads-lost-in-crashes`. |
+| `the_first_seeds_keep_every_promise_and_reach_the_rare_paths` | It no longer requires a random seed to reach `withdrew: UpdateLost`. The first 300 seeds reached it only through [the gap between an upload's record and its file](bugs.md#three-tests-that-failed-just-before-the-release), which is now closed. The script `lost-upload` already requires that path in each of its seeds. An independent check found that not quite as strict, and asked for the path amid random storms. A new test now requires it there, with the script `uploads-lost-in-crashes`. |
 
 ## A test that depended on a draw
 
