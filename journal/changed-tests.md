@@ -706,9 +706,9 @@ The author of the ninth check made this change. The test's first author then rea
 
 | Test | Change, and why |
 |---|---|
-| `the_first_seeds_keep_every_promise_and_reach_the_rare_paths` | It no longer requires a random seed to reach `withdrew: UpdateLost`. The first 300 seeds reached it only through [the gap between an upload's record and its file](bugs.md#three-tests-that-failed-just-before-the-release), which is now closed. The script `lost-upload` already requires that path in each of its seeds. An independent check found that not quite as strict, and asked for the path amid random storms. A new test now requires it there, with the script `uploads-lost-in-crashes`. |
+| `the_first_seeds_keep_every_promise_and_reach_the_rare_paths` | It no longer requires a random seed to reach `withdrew: UpdateLost`. The first 300 seeds reached it only through [the gap between an upload's record and its file](bugs.md#three-tests-that-failed-just-before-the-release), which is now closed. The script `lost-upload` already requires that path in each of its seeds. An independent check found that not quite as strict, and asked for the path amid random storms. A new test now requires it there, with the script `uploads-lost-in-crashes`. A second independent check read that test and found it as strict. |
 
 ## A test that depended on a draw
 
 `test_a_hospital_that_alone_trains_a_head_is_not_clipped_and_costs_no_round` has no faults. It needs one site to sit out a round, and ties between invitations are drawn, so with eight rounds it failed about once in fifteen runs.
-It now makes the same assertions over twenty rounds.
+It now makes the same assertions over twenty rounds. An independent check read the change and found it as strict.
