@@ -246,7 +246,7 @@ async fn one_signature_and_one_approval_cover_a_series_within_its_ranges() {
 }
 
 /// A trainer that never finishes.
-struct Endless;
+pub struct Endless;
 
 impl Trainer for Endless {
     async fn samples(&mut self) -> Result<u64, Failure> {

@@ -15,13 +15,13 @@ use wardround_protocol::{
     WrongSecret,
 };
 use wardround_secagg::{EncryptedShares, Secret};
-use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use super::SITES;
 use crate::cluster::Cluster;
 use crate::credentials::verdict;
 use crate::office::eventually;
 use crate::sites::{agent_with, run_site};
+use crate::studies::Endless;
 
 const VICTIM: &str = "d";
 /// The length of a forged sum, which is more than an upload has in this study.
@@ -269,17 +269,4 @@ async fn answer(request: RequestBuilder) -> Option<Vec<u8>> {
 
 fn victim() -> Name {
     VICTIM.parse().unwrap()
-}
-
-/// Its site deals, and never uploads.
-struct Endless;
-
-impl Trainer for Endless {
-    async fn samples(&mut self) -> Result<u64, Failure> {
-        Ok(100)
-    }
-
-    async fn train(&mut self, _: Task) -> Result<Trained, Failure> {
-        std::future::pending().await
-    }
 }
