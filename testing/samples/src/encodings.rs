@@ -16,7 +16,20 @@ pub fn read_binary<T: Serialize + DeserializeOwned>(sample: &str) -> Result<(), 
     let bytes =
         hex::decode(sample.split('\t').next().unwrap_or_default()).map_err(|error| error.to_string())?;
     let now = to_binary(&postcard::from_bytes::<T>(&bytes).map_err(|error| error.to_string())?);
-    if now == sample { Ok(()) } else { Err(format!("it now reads as {now}")) }
+    let is_same = without_empty_fields(&now) == without_empty_fields(sample);
+    if is_same { Ok(()) } else { Err(format!("it now reads as {now}")) }
+}
+
+/// Removes each field that takes no bytes, such as `,added:()`. A field that a later version has added reads like that.
+fn without_empty_fields(sample: &str) -> String {
+    let mut kept = String::new();
+    for piece in sample.split_inclusive(":()") {
+        let before_name = piece.strip_suffix(":()").map(|piece| {
+            piece.trim_end_matches(|letter: char| letter.is_ascii_alphanumeric() || letter == '_')
+        });
+        kept += before_name.and_then(|before| before.strip_suffix(',')).unwrap_or(piece);
+    }
+    kept
 }
 
 pub fn to_json<T: Serialize>(value: &T) -> String {

@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 use wardround_identity::{EnrolmentRequest, Membership, Name, Rotation, Signed, Statement};
-use wardround_ledger::{BootId, Decision, Entry, Ledger, Outcome, Rejection};
+use wardround_ledger::{BootId, Decision, Entry, Ledger, Outcome, Rejection, in_format};
 use wardround_merkle::Hash;
 use wardround_model::Layout;
 use wardround_protocol::release::{formats, protocols};
@@ -125,8 +125,8 @@ fn log_and_snapshot() -> Samples {
         .binary::<Outcome>("Outcome")
         .binary::<Decision>("Decision")
         .binary::<Entry>("Entry")
-        .binary::<Ledger>("Ledger")
-        .binary::<Snapshot>("backup");
+        .binary_by_version::<Ledger>("Ledger", |format, read| in_format(Some(format), read))
+        .binary_by_version::<Snapshot>("backup", |format, read| in_format(Some(format), read));
     samples
 }
 
@@ -183,6 +183,7 @@ fn documents() -> Samples {
         ClusterRestored {},
         RestoredClusterFormed {},
         KeyRotated { rotation, by },
+        Founded { format },
         FormatRaised { format, by },
         Checkpoint { checkpoint, signer }
     );

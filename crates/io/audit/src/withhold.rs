@@ -73,6 +73,8 @@ impl SiteView {
             | AllianceEvent::Reinstated { site, .. } => self.shares_a_study_with(site),
             AllianceEvent::Checkpoint { .. }
             | AllianceEvent::KeyRotated { .. }
+            | AllianceEvent::Founded { .. }
+            | AllianceEvent::FormatRaised { .. }
             | AllianceEvent::ClusterRestored
             | AllianceEvent::RestoredClusterFormed => true,
             AllianceEvent::StaffRevoked { .. }
@@ -82,7 +84,6 @@ impl SiteView {
             | AllianceEvent::NodesChanged { .. }
             | AllianceEvent::NodeMoveOrdered { .. }
             | AllianceEvent::NodeMoved { .. }
-            | AllianceEvent::FormatRaised { .. }
             | AllianceEvent::BackedUp { .. } => false,
         }
     }

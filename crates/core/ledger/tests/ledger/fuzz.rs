@@ -124,7 +124,7 @@ fn screen(ledger: &Ledger, entry: &Entry) {
 }
 
 fn read_everything(ledger: &Ledger) {
-    codec::decode::<Ledger>(&codec::encode(ledger)).expect("a snapshot restores");
+    Ledger::from_snapshot(&ledger.to_snapshot()).expect("a snapshot restores");
     let study = ledger.study().map(|study| study.digest).unwrap_or_default();
     (0..INVITED).for_each(|site| _ = ledger.site_events(&name(site), Poll { study, ..Poll::default() }));
     _ = ledger.round().map(|round| round.progress());

@@ -87,7 +87,7 @@ fn a_late_batch_adds_no_line_to_the_one_with_which_its_node_refuses_each_request
 fn a_ledger_restored_before_every_entry_ends_the_same() {
     let (rig, mut snapshot) = (eventful_study(), codec::encode(&Ledger::default()));
     for entry in &rig.entries {
-        let mut ledger: Ledger = codec::decode(&snapshot).unwrap();
+        let mut ledger = Ledger::from_snapshot(&snapshot).unwrap();
         ledger.apply(&rig.authority, entry.clone());
         snapshot = codec::encode(&ledger);
     }
