@@ -819,11 +819,12 @@ components:
           type: object
           additionalProperties: {type: [object, "null"]}
     Recovery:
-      description: The list `waiting_for` is empty once the node has heard enough replicas.
+      description: The list `waiting_for` is empty once the node has heard enough replicas. The list `foreign` has the replicas whose data folders belong to another cluster than its own.
       type: object
       properties:
         node: {$ref: "#/components/schemas/Count"}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        foreign: {type: array, items: {$ref: "#/components/schemas/Count"}}
     Health:
       description: The study's remaining versions will take `bytes_to_come` of the disk.
       type: object

@@ -712,3 +712,8 @@ The author of the ninth check made this change. The test's first author then rea
 
 `test_a_hospital_that_alone_trains_a_head_is_not_clipped_and_costs_no_round` has no faults. It needs one site to sit out a round, and ties between invitations are drawn, so with eight rounds it failed about once in fifteen runs.
 It now makes the same assertions over twenty rounds. An independent check read the change and found it as strict.
+
+## A test whose folder was gone
+
+`readers_see_only_true_prefixes_while_the_writer_appends_and_rewinds` dropped its temporary folder in its first line, and worked on files that were already removed.
+A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test keeps the folder. Its steps and assertions are the same.

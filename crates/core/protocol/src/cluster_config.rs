@@ -72,6 +72,9 @@ pub struct Recovery {
     pub node: u64,
     /// The silent replicas that it must hear first, in case its own disk is old. Empty once it has heard enough.
     pub waiting_for: Vec<u64>,
+    /// The replicas that it cannot hear because their data folders and its own belong to different clusters.
+    #[serde(default)]
+    pub foreign: Vec<u64>,
 }
 
 /// One node's view of them all.

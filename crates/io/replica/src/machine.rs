@@ -15,6 +15,13 @@ pub trait Machine: Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Clone + Send + Sync;
     type Outcome: Serialize + DeserializeOwned + Clone + Send + Sync;
 
+    /// Asked each time that the recovery gate has heard enough voters, until it says yes. Till then the gate goes on
+    /// probing, and nothing is written to the log. `is_new` says that neither this node nor those voters have a log, so
+    /// that starting would found a cluster. It may block.
+    fn may_start(&self, _is_new: bool) -> io::Result<bool> {
+        Ok(true)
+    }
+
     /// Must be deterministic, and may block. `index` rises strictly from one command to the next, with gaps,
     /// and is the same on every node.
     fn apply(&self, index: u64, command: Self::Command) -> io::Result<Self::Outcome>;
@@ -29,12 +36,17 @@ pub trait Machine: Send + Sync + 'static {
 
 /// A [`Machine`] that deals in bytes, so that nothing but [`crate::Replica`] is generic.
 pub(crate) trait ByteMachine: Send + Sync {
+    fn may_start(&self, is_new: bool) -> io::Result<bool>;
     fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes>;
     fn snapshot(&self) -> io::Result<Vec<u8>>;
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
 }
 
 impl<M: Machine> ByteMachine for M {
+    fn may_start(&self, is_new: bool) -> io::Result<bool> {
+        Machine::may_start(self, is_new)
+    }
+
     fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes> {
         let command = decode(command).map_err(|error| {
             io::Error::other(format!(

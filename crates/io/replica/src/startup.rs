@@ -33,7 +33,7 @@ impl Node {
         let (store, _writer) =
             Store::open(parts.disk, self.config.voters.len(), self.failure.clone()).await?;
         let store = self.store.get_or_init(|| store);
-        self.pass_gate(store).await?;
+        self.pass_gate(store, &parts.machine).await?;
         let raft = self.start_raft(store, parts.machine, parts.owner).await?;
         let raft = self.raft.get_or_init(|| raft);
 
@@ -47,12 +47,12 @@ impl Node {
         }
     }
 
-    async fn pass_gate(&self, store: &Store) -> Result<(), Error> {
+    async fn pass_gate(&self, store: &Store, machine: &Arc<dyn ByteMachine>) -> Result<(), Error> {
         let waiting_for = |silent| {
             self.status
                 .send_if_modified(|now| std::mem::replace(&mut now.waiting_for, silent) != now.waiting_for);
         };
-        self.gate.pass(&self.link, store, waiting_for).await
+        self.gate.pass(&self.link, store, machine, waiting_for).await
     }
 
     async fn start_raft(

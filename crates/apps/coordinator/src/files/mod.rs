@@ -223,18 +223,33 @@ impl Files {
         self.0.turns.lock().get(&(hash, Work::Disk)).is_some_and(|lock| lock.strong_count() > 0)
     }
 
-    /// Removes all but `wanted` and the files of rounds that have not ended.
-    pub async fn sweep(&self, wanted: &BTreeSet<Digest>, cursors: &Cursors) {
-        self.0.index.lock().promised.retain(|&(_, round)| !cursors.has_ended(round));
-        for &hash in self.on_disk().difference(wanted) {
-            let _turn = self.turn(hash, Work::Disk).await;
-            if self.0.index.lock().strike_unless_promised(&hash) {
-                let disk = self.0.disk.clone();
-                if let Err(error) = blocking(move || disk.remove(&hash.to_string())).await {
-                    warn!("a file that is no longer needed stays: {error}");
-                }
-            }
+    /// All files but `wanted` and those of rounds that have not ended.
+    pub fn surplus(&self, wanted: &BTreeSet<Digest>, cursors: &Cursors) -> Vec<Digest> {
+        let Index { on_disk, promised } = &mut *self.0.index.lock();
+        promised.retain(|&(_, round)| !cursors.has_ended(round));
+        let is_promised = |hash: &Digest| promised.iter().any(|(promised, _)| promised == hash);
+        on_disk.difference(wanted).filter(|hash| !is_promised(hash)).copied().collect()
+    }
+
+    /// Removes a surplus file, unless a round has made it again meanwhile.
+    pub async fn remove(&self, hash: Digest) -> io::Result<()> {
+        let _turn = self.turn(hash, Work::Disk).await;
+        if !self.0.index.lock().strike_unless_promised(&hash) {
+            return Ok(());
         }
+        let disk = self.0.disk.clone();
+        blocking(move || disk.remove(&hash.to_string())).await
+    }
+
+    /// Like [`Self::remove`], but leaves the file on the disk under another name, for an operator to find.
+    pub async fn set_aside(&self, hash: Digest) -> io::Result<()> {
+        let _turn = self.turn(hash, Work::Disk).await;
+        if !self.0.index.lock().strike_unless_promised(&hash) {
+            return Ok(());
+        }
+        let (disk, name) = (self.0.disk.clone(), format!("set-aside-{hash}"));
+        warn!("the cluster has forgotten a saved model; it is kept as {}", disk.path().join(&name).display());
+        blocking(move || disk.rename(&hash.to_string(), &name).and_then(|()| disk.sync_dir())).await
     }
 
     async fn read(&self, hash: Digest) -> Option<Bytes> {

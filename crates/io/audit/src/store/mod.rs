@@ -4,6 +4,7 @@
 //! to [`Store::sync`] before each snapshot and to [`Store::rewind`] to that snapshot at the next start. Only
 //! the tree's right edge is kept in memory, and all that is read from disk is checked before it is served.
 
+mod aside;
 mod damaged;
 mod files;
 mod index;
@@ -17,6 +18,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use wardround_disk::Disk;
 use wardround_protocol::Line;
 
+pub use self::aside::Forgotten;
 pub use self::damaged::Damaged;
 use self::files::Files;
 use self::index::{Index, Position};
@@ -31,7 +33,9 @@ pub struct Store {
     tip: Mutex<Position>,
     /// Readers share this, and a rewind excludes them, since it takes lines away. Taken before `tip`.
     reading: RwLock<()>,
-    _folder_lock: Disk,
+    /// Held while the lines that were set aside are reviewed, since that removes files.
+    reviewing: Mutex<()>,
+    disk: Disk,
 }
 
 impl Store {
@@ -39,7 +43,7 @@ impl Store {
     pub fn open(disk: Disk) -> io::Result<Self> {
         let files = Files::open(&disk)?;
         let tip = files.sound_until(&Position::default(), u64::MAX)?;
-        Ok(Self { files, tip: Mutex::new(tip), reading: RwLock::new(()), _folder_lock: disk })
+        Ok(Self { files, tip: Mutex::new(tip), reading: RwLock::new(()), reviewing: Mutex::new(()), disk })
     }
 
     /// Adds lines, given without their newlines: all of them or, on an error, none. There is no fsync.

@@ -22,7 +22,8 @@ impl Store {
     /// the empty frontier if there is no snapshot, and on installing one. It may be repeated at any point.
     ///
     /// What follows a damaged line stays on disk and counts again once that line is fetched, so nodes that are
-    /// damaged in different places can mend each other.
+    /// damaged in different places can mend each other. Lines that are cut off are set aside: see
+    /// [`Self::review_set_aside`].
     pub fn rewind(&self, snapshot: &Frontier) -> io::Result<Rewound> {
         let _no_readers = self.reading.write();
         let mut tip = self.tip();
@@ -32,14 +33,14 @@ impl Store {
         if self.files.hash_lines(&tip, size)?.frontier == *snapshot {
             // Any disagreement was the index's fault, and that needs no peer.
             *tip = self.files.reindex(&tip, size)?;
-            self.files.cut(&tip)?;
+            self.cut(&tip)?;
             self.files.sync()?;
             return Ok(Rewound::Complete);
         }
         if tip.seq() == size {
             // Sound lines with the wrong root are another log's, from a point that nothing here can tell.
             *tip = Position::default();
-            self.files.cut(&tip)?;
+            self.cut(&tip)?;
         }
         Ok(Rewound::Fetch { from_seq: tip.seq() })
     }

@@ -1,5 +1,6 @@
 //! The store serves the ledger's lines or nothing, and always finds its way back to them.
 
+mod aside;
 mod power;
 
 use std::fs;
@@ -257,7 +258,8 @@ fn two_nodes_damaged_in_different_ring_indices_mend_each_other() {
 
 #[test]
 fn readers_see_only_true_prefixes_while_the_writer_appends_and_rewinds() {
-    let (store, lines) = (Node::with(&[]).store, log(300));
+    let node = Node::with(&[]);
+    let (store, lines) = (&node.store, log(300));
     let whole = text(&lines);
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| {

@@ -26,11 +26,16 @@ impl Waiting {
         };
         let answers = join_all(client.nodes().into_iter().map(ask)).await;
         let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
+        let mut mismatch = None;
         for answer in answers.into_iter().flatten().filter(|answer| !answer.waiting_for.is_empty()) {
+            if !answer.foreign.is_empty() {
+                mismatch.get_or_insert(advice_on_folders(answer.node, &BTreeSet::from_iter(answer.foreign)));
+            }
             restarted.insert(answer.node);
             silent.extend(answer.waiting_for);
         }
-        (!restarted.is_empty()).then(|| Self { advice: advice(&restarted, &silent), restarted, silent })
+        let advice = mismatch.unwrap_or_else(|| advice(&restarted, &silent));
+        (!restarted.is_empty()).then_some(Self { advice, restarted, silent })
     }
 }
 
@@ -41,6 +46,15 @@ fn advice(restarted: &BTreeSet<u64>, silent: &BTreeSet<u64>) -> String {
          Start or reconnect {silent}, and the cluster goes on by itself.\n\
          If you cannot, and a majority runs on disks that were neither wiped nor restored, start {restarted} once with --trust-disk.\n\
          Then replace {silent}. See NoLeader in docs/runbook.md."
+    )
+}
+
+fn advice_on_folders(node: u64, foreign: &BTreeSet<u64>) -> String {
+    format!(
+        "The cluster waits for an operator: node {node} has a data folder of another cluster than {}, as when one is from before a restore.\n\
+         Move the wrong folder away, and start its node with the right one or with an empty one. Do not use --trust-disk.\n\
+         See \"A node is on the wrong data folder\" in docs/runbook.md.",
+        names(foreign)
     )
 }
 

@@ -1,0 +1,208 @@
+//! The *cluster id*, which says whose data a folder holds, so that Raft never compares logs with no common beginning.
+//!
+//! Terms start afresh in each new or restored cluster, so another cluster's folder can look like the best log and replace
+//! all the others. Therefore each founding and each restore draws an id. It is in the folder and in every message between
+//! nodes, nodes with different ids do not talk, and Raft does not run on a folder that has none.
+//!
+//! An empty folder takes the id of a replica that is *running*, which means that it has passed its recovery gate. A node
+//! that is alone on a wrong folder never gets that far, so it cannot hand its id on.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use axum::http::{HeaderMap, HeaderName, HeaderValue};
+use parking_lot::Mutex;
+use tracing::error;
+use wardround_audit::Store;
+use wardround_disk::Disk;
+use wardround_identity::{Digest, Kit, codec};
+use wardround_ledger::NodeId;
+
+/// Holds the sender's id, if it has one. [`RUNNING`] follows if it is running.
+pub const HEADER: HeaderName = HeaderName::from_static("wardround-cluster");
+const RUNNING: &str = " running";
+/// The mark is an empty file's name, so it has no bytes to rot. The id follows this prefix.
+const MARK: &str = "cluster-";
+/// Takes the id's place in the mark until there is one. It tells a new folder from one of release 0.2.0.
+const UNDECIDED: &str = "undecided";
+const PAGE_BYTES: usize = 1 << 20;
+
+/// This node's cluster id, and what it has heard of its peers'. The default has no id, and is for tests.
+#[derive(Default)]
+pub struct ClusterId(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    own: Option<Claim>,
+    is_on_disk: bool,
+    /// What each replica said in its latest answer to Raft, if it has an id.
+    heard: BTreeMap<NodeId, Claim>,
+}
+
+#[derive(Clone, PartialEq)]
+struct Claim {
+    id: String,
+    is_running: bool,
+}
+
+impl ClusterId {
+    /// Reads the folder's id, and refuses a folder of another alliance. It writes only to a folder that holds no data.
+    /// Call it before the replicated log is opened.
+    pub fn open(disk: &Disk, kit: &Kit, audit: &Store) -> io::Result<Self> {
+        let marks = marks(disk)?;
+        let marked = marks.iter().find(|mark| *mark != UNDECIDED);
+        let has_log = !disk.sub("log")?.list()?.is_empty();
+        if !has_log && audit.is_empty() && disk.sub("models")?.list()?.is_empty() {
+            // A mark that outlived its data must not give a new cluster the id of an old one.
+            return mark(disk, UNDECIDED).map(|()| Self::default());
+        }
+        let id = match marked {
+            Some(id) if id.starts_with(&alliance(kit)) => id.clone(),
+            Some(_) => {
+                return Err(io::Error::other(format!(
+                    "{} is the data folder of another alliance, and is left as it is; start this node with its own \
+                     folder, or with an empty one",
+                    disk.path().display()
+                )));
+            }
+            None if audit.is_empty() && (!has_log || !marks.is_empty()) => return Ok(Self::default()),
+            None => id_from(kit, &origin(audit)?),
+        };
+        let own = Some(Claim { id, is_running: false });
+        Ok(Self(Mutex::new(State { own, is_on_disk: marked.is_some(), heard: BTreeMap::new() })))
+    }
+
+    /// Gives a folder that is being restored from a backup an id of its own.
+    pub fn draw_for(disk: &Disk, kit: &Kit) -> io::Result<()> {
+        mark(disk, &draw(kit))
+    }
+
+    /// Whether Raft may start, now that the recovery gate has heard enough replicas. It blocks.
+    ///
+    /// `founds` says that none of them has a log, and that this node is the one to draw a new cluster's id. After an id
+    /// is stored, the answer is no once more, since the gate may have counted the answers of another cluster's nodes.
+    pub fn settle(&self, disk: &Disk, kit: &Kit, founds: bool) -> io::Result<bool> {
+        let mut state = self.0.lock();
+        let State { own, is_on_disk, heard } = &mut *state;
+        let id = match own {
+            Some(own) if *is_on_disk => {
+                own.is_running = true;
+                return Ok(true);
+            }
+            Some(own) => own.id.clone(),
+            None if founds && heard.is_empty() => draw(kit),
+            None => return Ok(false),
+        };
+        *own = Some(Claim { id: id.clone(), is_running: false });
+        drop(state);
+        mark(disk, &id)?;
+        self.0.lock().is_on_disk = true;
+        Ok(false)
+    }
+
+    /// The value of [`HEADER`] in this node's requests and responses.
+    pub fn header(&self) -> Option<HeaderValue> {
+        let Claim { id, is_running } = self.0.lock().own.clone()?;
+        format!("{id}{}", if is_running { RUNNING } else { "" }).parse().ok()
+    }
+
+    /// Fails if these headers of a peer's request or response name another cluster.
+    pub fn check(&self, headers: &HeaderMap) -> io::Result<()> {
+        match (&self.0.lock().own, Claim::of(headers)) {
+            (Some(own), Some(theirs)) if own.id != theirs.id => Err(io::Error::other(format!(
+                "its data folder belongs to another cluster ({} is not {})",
+                theirs.id, own.id
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes note of the headers with which a replica has answered Raft. A request would not do, since any node's kit can
+    /// send one.
+    pub fn hear(&self, replica: NodeId, headers: &HeaderMap) {
+        let State { own, heard, .. } = &mut *self.0.lock();
+        let Some(theirs) = Claim::of(headers) else {
+            heard.remove(&replica);
+            return;
+        };
+        let is_news = heard.insert(replica, theirs.clone()).as_ref() != Some(&theirs);
+        match own {
+            None if theirs.is_running => *own = Some(Claim { is_running: false, ..theirs }),
+            Some(own) if own.id != theirs.id && is_news => error!("{}", complaint(own, replica, &theirs)),
+            _ => {}
+        }
+    }
+
+    /// The replicas whose latest answer named another cluster.
+    pub fn foreign_replicas(&self) -> Vec<NodeId> {
+        let State { own, heard, .. } = &*self.0.lock();
+        let is_foreign = |theirs: &Claim| own.as_ref().is_some_and(|own| own.id != theirs.id);
+        heard.iter().filter(|(_, theirs)| is_foreign(theirs)).map(|(&replica, _)| replica).collect()
+    }
+}
+
+impl Claim {
+    fn of(headers: &HeaderMap) -> Option<Self> {
+        let text = String::from_utf8_lossy(headers.get(HEADER)?.as_bytes());
+        let id = text.strip_suffix(RUNNING).unwrap_or(&text);
+        // The id may become a file's name.
+        let is_sound = id.len() <= 64 && id.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
+        is_sound.then(|| Self { id: id.to_owned(), is_running: id.len() < text.len() })
+    }
+}
+
+fn complaint(own: &Claim, peer: NodeId, theirs: &Claim) -> String {
+    let culprit = match (own.is_running, theirs.is_running) {
+        (false, true) => "this node".to_owned(),
+        (true, false) => format!("node {peer}"),
+        _ => format!("this node or node {peer}"),
+    };
+    format!(
+        "{culprit} is on the wrong data folder, such as one from before a `cluster restore`: this node's belongs to \
+         cluster {}, and that of node {peer} to cluster {}. The two take nothing from each other. Move the wrong \
+         folder away, and start its node with the right one or with an empty one",
+        own.id, theirs.id
+    )
+}
+
+/// What stands in for the draw in a folder of release 0.2.0: the first audit line, and the lines of each restore. They
+/// have the times of those events, so they are the same in all folders of one cluster, and differ between clusters.
+fn origin(audit: &Store) -> io::Result<Vec<u8>> {
+    let (mut origin, mut seq) = (Vec::new(), 0);
+    while seq < audit.len() {
+        for line in String::from_utf8_lossy(&audit.lines(seq, u64::MAX, PAGE_BYTES)?).lines() {
+            let restores = [r#""kind":"cluster_restored""#, r#""kind":"restored_cluster_formed""#];
+            if seq == 0 || restores.iter().any(|kind| line.contains(kind)) {
+                origin.extend(line.bytes());
+            }
+            seq += 1;
+        }
+    }
+    Ok(origin)
+}
+
+fn draw(kit: &Kit) -> String {
+    id_from(kit, &rand::random::<[u8; 32]>())
+}
+
+/// An id begins with the alliance's, so that a node knows another alliance's folder without asking anyone.
+fn id_from(kit: &Kit, origin: &[u8]) -> String {
+    format!("{}-{}", alliance(kit), &Digest::of(origin).to_string()[..24])
+}
+
+fn alliance(kit: &Kit) -> String {
+    Digest::of(&codec::encode(&kit.root)).to_string()[..16].to_owned()
+}
+
+fn marks(disk: &Disk) -> io::Result<Vec<String>> {
+    Ok(disk.list()?.iter().filter_map(|name| Some(name.strip_prefix(MARK)?.to_owned())).collect())
+}
+
+/// Durably makes this the folder's only mark.
+fn mark(disk: &Disk, id: &str) -> io::Result<()> {
+    disk.write_atomically(&format!("{MARK}{id}"), &[])?;
+    for other in marks(disk)?.iter().filter(|other| *other != id) {
+        disk.remove(&format!("{MARK}{other}"))?;
+    }
+    disk.sync_dir()
+}
