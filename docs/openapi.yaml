@@ -687,6 +687,11 @@ components:
         encoding: {$ref: "#/components/schemas/EncodingStatus"}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
+        search_wait:
+          description: Set while the study waits for an operator, because it cannot find the site that sends garbage. Only operators and auditors are told the suspects.
+          oneOf:
+            - {type: object, properties: {suspects: {type: array, items: {$ref: "#/components/schemas/Name"}}}}
+            - {type: "null"}
         metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
         sites_enrolled: {$ref: "#/components/schemas/Count"}
         sites_online: {$ref: "#/components/schemas/Count"}
@@ -920,7 +925,7 @@ components:
         withdrawn: {$ref: "#/components/schemas/Names"}
     Standing:
       description: Where a site stands in the study. `docs/policy.md` explains each word.
-      enum: [clear, benched_for_validation, benched_for_strikes, suspended, suspect, expired, convicted, revoked]
+      enum: [clear, benched_for_validation, benched_for_garbage, benched_for_strikes, suspended, suspect, expired, convicted, revoked]
     SiteStatus:
       type: object
       properties:

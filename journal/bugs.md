@@ -388,6 +388,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
   Test: `a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved`, which failed first.
 - **What remains.** The leader reads whether repair is allowed when it starts to unmask. If an earlier inquest convicts a site during that, one leader may still save a repaired step where another would abort.
   The replicas agree either way. Fixing the choice in the log, when the sum is opened, would remove the difference.
+- **This mend was not enough.** The world failed again, and [sums are now never scaled](bug-scaled-sums.md).
 
 ## The simulator had no old disk for a site that was enrolled later
 

@@ -717,3 +717,16 @@ It now makes the same assertions over twenty rounds. An independent check read t
 
 `readers_see_only_true_prefixes_while_the_writer_appends_and_rewinds` dropped its temporary folder in its first line, and worked on files that were already removed.
 A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test keeps the folder. Its steps and assertions are the same.
+## Tests that expected a scaled sum
+
+[Sums are no longer scaled](bug-scaled-sums.md), and these tests required that they were.
+
+| Test | Change |
+|---|---|
+| `a_lie_too_small_to_prove_costs_one_round_and_is_repaired_from_then_on` | Now `a_lie_within_the_bound_costs_one_round_and_its_sums_are_then_saved_exactly`. It requires the same lost round and inquests, and the true mean within 1% in place of the honest step within 50%. |
+| `a_small_lie_is_garbage_and_is_repaired_in_a_strict_round` | Now requires the exact mean within the bound, and garbage at twice the bound. |
+| `a_strict_round_aborts_on_noise_and_repairs_the_rest` | The same sums, which must now all be garbage. |
+| `a_sum_that_is_damaged_or_too_long_is_garbage_unless_a_strict_round_can_cut_it_down` | The same sums, which must now all be garbage. The encoding with noise no longer knows whether a round is strict. |
+| `a_site_that_is_silent_about_a_repaired_sum_is_not_excused` | It says "understated". It required a scaled step at its end, and now requires that the model has moved no further than the liar's updates explain. |
+| `the_round_after_a_repaired_one_has_all_its_sites_while_they_owe_their_answers` | Only the word has changed, to "understated". |
+| `a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved` | It runs on the small model again, as well as on the packed one to which commit 4587ef8a had moved it. |

@@ -158,6 +158,7 @@ fn documents() -> Samples {
         Recalibrated { round, cause },
         Aborted { round, reason },
         Strict { round },
+        Understated { round },
         SpotCheckRequested { by },
         InquestOpened { round, cause },
         Answered { round, site },

@@ -46,6 +46,7 @@ export function drawInquests({ history, sites, status }) {
     table(["Round", "Cause", "Answered", "Outcome"], newest.map(row), "None has been held."),
     ...list("Convicted", sites.filter((site) => site.standing === "convicted")),
     ...list("Suspended until they answer", sites.filter((site) => ["suspect", "suspended"].includes(site.standing))),
+    ...list("In every sum of garbage", sites.filter((site) => site.standing === "benched_for_garbage")),
     ...list("Benched after strikes", sites.filter((site) => site.standing === "benched_for_strikes")),
     ...list("In every rejected sum", sites.filter((site) => site.standing === "benched_for_validation")),
     ...(status.mode === "strict" ? [note("Rounds are strict, because one was lost and nobody has been convicted for it.")] : []),

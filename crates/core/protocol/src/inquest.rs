@@ -19,10 +19,12 @@ pub enum InquestCause {
     Garbage,
     /// The size histograms moved a bound far, or had the round repeated. Honest updates can do that, and so can forged size histograms.
     SizeChange,
-    /// The round was saved, with such a sum cut down to size.
+    /// What format 6 has in place of [`Self::Understated`]. Release 0.2.0 also scaled such a sum down.
     Repaired,
     /// The round was saved, and drawn by lot or asked for by an operator.
     SpotCheck,
+    /// The round was saved with a sum that is within the sites' bounds, but larger than their size reports allow.
+    Understated,
 }
 
 /// The inquests that concern one site, as of the site events that bring it.

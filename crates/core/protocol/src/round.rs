@@ -269,7 +269,7 @@ impl Context {
         Ok(match charter.privacy {
             Some(terms) => {
                 let layout = charter.tensors.averaged_layout(layout);
-                UploadFormat::Noised(layout.noised_encoding(terms, &charter.limits, &self.calibration)?)
+                UploadFormat::Noised(layout.noised_encoding(terms, &charter.limits)?)
             }
             None => UploadFormat::Learned(self.encoding(layout, charter)?),
         })

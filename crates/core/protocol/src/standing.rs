@@ -12,6 +12,8 @@ pub enum Standing {
     Clear,
     /// The site was in every sum that `--validate` rejected. It takes turns with other such sites to sit out.
     BenchedForValidation,
+    /// The site was in every sum of garbage that no inquest could explain. It takes turns with other such sites to sit out.
+    BenchedForGarbage,
     /// The site's proofs for two lost rounds rest on masks that no neighbour has confirmed. It sits out while the study
     /// has sites to spare.
     BenchedForStrikes,
@@ -35,7 +37,7 @@ pub enum Mode {
     #[default]
     Normal,
     /// A round was lost to garbage, and nobody has been convicted for it. Updates are encoded more coarsely, so that
-    /// garbage either convicts its sender or is small enough to repair.
+    /// garbage either convicts its sender or starts a search for it.
     Strict,
 }
 
@@ -48,6 +50,7 @@ impl Standing {
             Self::Revoked => Some(Refusal::Revoked),
             Self::Clear
             | Self::BenchedForValidation
+            | Self::BenchedForGarbage
             | Self::BenchedForStrikes
             | Self::Suspended
             | Self::Suspect => None,
@@ -70,6 +73,7 @@ impl Standing {
         match self {
             Self::Clear => "clear",
             Self::BenchedForValidation => "benched_for_validation",
+            Self::BenchedForGarbage => "benched_for_garbage",
             Self::BenchedForStrikes => "benched_for_strikes",
             Self::Suspended => "suspended",
             Self::Suspect => "suspect",

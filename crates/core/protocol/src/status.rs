@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
-use crate::{Aborts, Coverage, EncodingStatus, Mode, RetryWait, Stage, Standing};
+use crate::{Aborts, Coverage, EncodingStatus, Mode, RetryWait, SearchWait, Stage, Standing};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub struct Status {
     /// Whose records and training the saved versions hold, or `None` before the first version. It names sites, so only
     /// operators and auditors are told.
     pub coverage: Option<Coverage>,
+    /// Set while the study waits for an operator, because it cannot find the site that sends garbage.
+    pub search_wait: Option<SearchWait>,
     /// The sites' latest evaluation.
     pub metrics: Option<Metrics>,
     /// The study's sites that are in good standing, and those of them whose agent for this study is polling.

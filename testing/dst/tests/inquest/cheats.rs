@@ -5,7 +5,7 @@ use wardround_protocol::{Conviction, Event, InquestCause, Offence, RetryWait, Re
 use wardround_secagg::encoding::SMALL_MODEL;
 use wardround_site::machine::Input;
 
-use crate::alliance::Alliance;
+use crate::alliance::{Alliance, ELEMENTS};
 use crate::plot::{Defence, Garbage, Plot};
 use crate::{assert_clean, small, small_with};
 
@@ -45,18 +45,19 @@ fn a_corrupted_word_before_any_bound_is_learned_is_never_saved() {
     alliance.save(2);
     assert_eq!((alliance.convicted(), strict_rounds(&alliance)), (vec![3], 0));
     assert_eq!(
-        alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Repaired, .. })),
+        alliance
+            .count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Understated, .. })),
         0
     );
     assert_clean(&mut alliance);
 }
 
 #[test]
-fn the_round_after_a_repaired_one_has_all_its_sites_while_they_owe_their_answers() {
+fn the_round_after_an_understated_one_has_all_its_sites_while_they_owe_their_answers() {
     let mut alliance = small([3], Garbage::Understated, Defence::Bluff);
     alliance.plot.ignored_round = Some(3);
     alliance.save(2);
-    assert!(alliance.events.contains(&Event::InquestOpened { round: 3, cause: InquestCause::Repaired }));
+    assert!(alliance.events.contains(&Event::InquestOpened { round: 3, cause: InquestCause::Understated }));
     assert_eq!(alliance.count(|event| matches!(event, Event::Invited { sites, .. } if sites.len() < 20)), 0);
 }
 
@@ -111,18 +112,6 @@ fn neighbours_who_pool_their_bounds_get_away_once_and_then_cost_a_round_each() {
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![]));
     alliance.save(2);
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (5, vec![0, 1, 2, 3]));
-    assert_clean(&mut alliance);
-}
-
-#[test]
-fn a_lie_too_small_to_prove_costs_one_round_and_is_repaired_from_then_on() {
-    let mut alliance = small([3], Garbage::Understated, Defence::Bluff);
-    alliance.save(3);
-    assert_eq!((alliance.rounds_lost(), alliance.convicted(), strict_rounds(&alliance)), (1, vec![], 3));
-    assert_eq!(
-        alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Repaired, .. })),
-        3
-    );
     assert_clean(&mut alliance);
 }
 
@@ -252,18 +241,37 @@ fn a_site_that_hides_behind_neighbours_who_never_return_is_rested() {
     assert_clean(&mut alliance);
 }
 
-/// Round 1 has no learned bounds, so a packed model's words fill the ring and its inquest cannot show who boosted.
+/// Round 1 has no learned bounds, so its words fill the ring and its inquest cannot show who boosted.
 #[test]
 fn a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved() {
     let study = "invite = 24\nquorum = 19\nspot_check_rate = 0";
-    let mut alliance = Alliance::with_model(24, study, zeros(SMALL_MODEL + 1));
-    alliance.hospitals[4..12].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
-    alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
-    alliance.save(2);
-    assert_eq!(
-        alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Repaired, .. })),
-        0
-    );
-    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (2, vec![3]));
+    for (parameters, rounds_lost) in [(ELEMENTS, 1), (SMALL_MODEL + 1, 2)] {
+        let mut alliance = Alliance::with_model(24, study, zeros(parameters));
+        alliance.hospitals[4..12].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
+        alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
+        alliance.save(2);
+        assert_eq!(
+            alliance.count(|event| matches!(
+                event,
+                Event::InquestOpened { cause: InquestCause::Understated, .. }
+            )),
+            0
+        );
+        assert_eq!((alliance.rounds_lost(), alliance.convicted()), (rounds_lost, vec![3]));
+        assert_clean(&mut alliance);
+    }
+}
+
+/// The same for a model that is not packed, as in `wardround sim --any 41383`. Its first inquest has tight bounds, but
+/// they are only the charter's limits.
+#[test]
+fn a_boost_that_passes_an_inquest_before_any_bound_is_learned_is_never_saved() {
+    let mut alliance = Alliance::new(24, "invite = 24\nquorum = 16\ncolluders = 1\nspot_check_rate = 0");
+    alliance.hospitals[4..12].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(50)));
+    alliance.plot = Plot::new([3], Garbage::GrowingBoost, Defence::Bluff);
+    (alliance.plot.trusts_honest_proofs, alliance.counts_all) = (true, true);
+    alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::InquestClosed { .. })) == 1);
+    assert_eq!((alliance.version(), alliance.convicted()), (0, vec![]));
+    alliance.run_until(|alliance| alliance.version() >= 2 && alliance.convicted() == [3]);
     assert_clean(&mut alliance);
 }

@@ -8,6 +8,7 @@ use wardround_protocol::{Event, InquestCause, Steering};
 use crate::alliance::Alliance;
 use crate::cheats::{ALL_NEIGHBOURS, spoil_with_one_away};
 use crate::plot::{Defence, Garbage, Plot};
+use crate::searches::mean_weight;
 use crate::{assert_clean, small, small_with};
 
 const SILENT: usize = 3;
@@ -32,16 +33,19 @@ fn an_excused_liar_is_still_convicted_when_the_neighbour_that_it_hid_behind_retu
 }
 
 #[test]
-fn a_site_that_is_silent_about_a_repaired_sum_is_not_excused() {
+fn a_site_that_is_silent_about_an_understated_sum_is_not_excused() {
     let mut alliance = small([SILENT], Garbage::Understated, Defence::Bluff);
     alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::InquestClosed { .. })) == 1);
     alliance.plot.defence = Defence::Silence;
     make_it_needed(&mut alliance);
-    assert!(alliance.events.contains(&Event::InquestOpened { round: 3, cause: InquestCause::Repaired }));
+    assert!(alliance.events.contains(&Event::InquestOpened { round: 3, cause: InquestCause::Understated }));
 
     alliance.run_for(LONG);
     assert_eq!((excuses(&alliance), alliance.suspended()), (0, vec![SILENT]));
-    assert_clean(&mut alliance);
+    // The liar adds half of the bound, which is under 40 honest steps, to a sum of eight.
+    let most = 1.0 + 6.0 * (alliance.version() - 1) as f64;
+    assert!(mean_weight(&alliance) <= most, "{} honest steps", mean_weight(&alliance));
+    alliance.export();
 }
 
 #[test]

@@ -110,6 +110,7 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         | Event::Confirmed { .. }
         | Event::Opened { .. }
         | Event::Strict { .. }
+        | Event::Understated { .. }
         | Event::SpotCheckRequested { .. }
         | Event::Answered { .. }
         | Event::Suspended { .. }

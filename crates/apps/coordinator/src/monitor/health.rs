@@ -34,6 +34,7 @@ impl Monitor {
         let mut status = self.status(study);
         if !matches!(member.role, Role::Operator | Role::Auditor) {
             (status.retry_wait, status.coverage) = (None, None);
+            status.search_wait.iter_mut().for_each(|wait| wait.suspects.clear());
         }
         for study in self.log.ledger().studies().of_member(member) {
             status.studies.push(study.name().clone());
@@ -48,9 +49,8 @@ impl Monitor {
         let ledger = self.log.ledger();
         let study = study.and_then(|digest| ledger.studies().get(digest));
         let (round, cursor) = (study.and_then(Study::round), study.map(Study::cursor).unwrap_or_default());
-        let retry_wait = study.and_then(|study| {
-            study.retry_wait(ledger.roster(), self.log.now(), |site| online.get(site as usize) == Some(&true))
-        });
+        let is_online = |site: u32| online.get(site as usize) == Some(&true);
+        let retry_wait = study.and_then(|study| study.retry_wait(ledger.roster(), self.log.now(), is_online));
         let online_sites = (ledger.roster().in_good_standing(self.log.now()))
             .filter(|(_, site)| online.get(site.number as usize) == Some(&true))
             .map(|(name, _)| name);
@@ -85,6 +85,8 @@ impl Monitor {
             retry_blocked: retry_wait.is_some(),
             retry_wait,
             coverage: study.and_then(|study| study.coverage(online_sites, self.training_kept(study.digest))),
+            search_wait: study
+                .and_then(|study| study.search_wait(ledger.roster(), self.log.now(), is_online)),
             metrics: study.and_then(|study| study.metrics.clone()),
             sites_enrolled,
             sites_online,

@@ -16,7 +16,7 @@ const MANY_CLIPPED_VERSIONS: u32 = 3;
 impl Scene<'_> {
     pub(super) fn concerns(&self) -> Vec<Concern> {
         let stall = self.no_majority().or_else(|| self.retry_blocked()).or_else(|| self.too_few_sites());
-        let stall = stall.or_else(|| self.overdue());
+        let stall = stall.or_else(|| self.search_failed()).or_else(|| self.overdue());
         let others = [
             self.aborts(),
             self.left_out(),
@@ -39,6 +39,11 @@ impl Scene<'_> {
     fn retry_blocked(&self) -> Option<Concern> {
         let wait = self.look.status.retry_wait.as_ref()?;
         concern(true, Critical, "RetryBlocked", wait.to_string())
+    }
+
+    fn search_failed(&self) -> Option<Concern> {
+        let wait = self.look.status.search_wait.as_ref()?;
+        concern(true, Critical, "GarbageUnexplained", wait.to_string())
     }
 
     fn too_few_sites(&self) -> Option<Concern> {

@@ -23,6 +23,7 @@ impl Summary {
             Status { finished: true, .. } => (Level::Neutral, "finished"),
             Status { paused: true, .. } => (Level::Neutral, "paused"),
             Status { retry_blocked: true, .. } => (Level::Critical, "retry blocked"),
+            Status { search_wait: Some(_), .. } => (Level::Critical, "garbage unexplained"),
             _ if status.sites_online < status.quorum => (Level::Critical, "too few sites"),
             _ if keeps_aborting => (Level::Warning, "rounds abort"),
             _ => (Level::Healthy, "running"),

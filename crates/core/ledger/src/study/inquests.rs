@@ -102,6 +102,7 @@ impl Study {
             // Sites forget everything when their study ends.
             return self.inquests.open.clear();
         }
+        self.settle_search(roster);
         let mut open = mem::take(&mut self.inquests.open);
         open.retain(|&round, record| {
             record.settle(roster, audit);

@@ -31,7 +31,8 @@ impl Study {
     }
 
     fn resume(&mut self, by: &Name, audit: &mut Audit) {
-        if self.pause_at_version.take().is_some() {
+        // An operator who only ends a pause must not lose what a search has found.
+        if self.pause_at_version.take().is_some() || self.search_again() {
             audit.record(Event::Resumed { by: by.clone() });
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name, PublicKey};
-use wardround_protocol::{AbortReason, Event, Mode, Refusal, SiteMessage};
+use wardround_protocol::{AbortReason, Event, InquestCause, Mode, Refusal, SiteMessage};
 use wardround_secagg::encoding::Calibration;
 
 use super::{Shared, Study};
@@ -157,6 +157,9 @@ impl Study {
         let (graph, calibration) = (self.settings.graph, self.next_calibration());
         let Some(round) = &mut self.round else { return Outcome::NoOp };
         let outcome = round.form_cohort(graph, calibration, shared.authority, shared.audit);
+        if outcome == Outcome::Done && self.has_format_7 {
+            round.follows_failed_inquest = self.strict_mode.has_failed_inquest();
+        }
         if outcome == Outcome::Done && self.mode() == Mode::Strict {
             shared.audit.record(Event::Strict { round: self.last_round });
         }
@@ -181,6 +184,10 @@ impl Study {
         self.note_participation(&ended, &sites, shared);
         self.records_counted_thousandths = ended.records_counted_thousandths();
         let inquiry = new.inquiry.take();
+        // The inquest's own line would not do, since none follows the last version.
+        if inquiry.as_ref().is_some_and(|inquiry| inquiry.cause == InquestCause::Understated) {
+            shared.audit.record(Event::Understated { round: ended.number() });
+        }
         self.note_round_length(shared.audit.at.since(ended.began));
         self.add_version(ended.number(), sites, new, kept, shared.audit);
         self.after_round(ended, inquiry, shared)

@@ -1,6 +1,6 @@
 //! The one place that works out each site's [`Standing`] and the study's [`Mode`].
 //!
-//! Neither is stored. Both follow from the roster, the open inquests and the rejected sums, so they cannot fall out
+//! Neither is stored. Both follow from the roster, the open inquests and the sums that were not saved, so they cannot fall out
 //! of step with those.
 
 use std::collections::BTreeSet;
@@ -38,6 +38,7 @@ impl Study {
         let (suspended, strikes) = (self.suspended(), self.strikes());
         let asked_about_sabotage: BTreeSet<_> = self.inquests.suspects().collect();
         let implicated: BTreeSet<_> = self.implicated().collect();
+        let searched = self.search_suspects();
         let own = roster.standings(now).filter(|(name, ..)| self.charter.body.members.has_site(name));
         own.map(move |(name, site, on_roster)| {
             let standing = if on_roster != Standing::Clear {
@@ -48,6 +49,8 @@ impl Study {
                 Standing::Suspended
             } else if strikes.get(name).is_some_and(|&count| count >= STRIKES_TO_BENCH) {
                 Standing::BenchedForStrikes
+            } else if searched.contains(name) {
+                Standing::BenchedForGarbage
             } else if implicated.contains(name) {
                 Standing::BenchedForValidation
             } else {

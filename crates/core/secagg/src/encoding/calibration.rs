@@ -98,6 +98,11 @@ impl Calibration {
         Self { strict_mode: Some(colluders.next_power_of_two().ilog2().saturating_sub(1) as u8), ..self }
     }
 
+    /// Whether a bound on the whole update has been learned. Until then, only the charter's limits hold.
+    pub fn has_learned_bound(&self) -> bool {
+        self.bound < TOP_CLASS
+    }
+
     /// Why the study's latest repeated round was repeated, however long ago that was.
     pub fn last_repeat(&self) -> Option<RepeatCause> {
         self.last_repeat

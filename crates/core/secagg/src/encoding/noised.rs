@@ -16,24 +16,18 @@ use crate::inquest::{Bounds, HistogramRows, Shape};
 pub struct NoisedEncoding {
     terms: Privacy,
     tensors: Vec<Extent>,
-    is_strict: bool,
 }
 
 /// Words that one thread takes at a time. It is fixed, so that sums of floats keep their order.
 const CHUNK: usize = 1 << 16;
 
 impl NoisedEncoding {
-    /// Of the `calibration` it takes only whether the round is strict, which changes nothing that a site sends.
-    pub fn new(
-        terms: Privacy,
-        tensors: Vec<Extent>,
-        calibration: &Calibration,
-    ) -> Result<Self, EncodingError> {
+    pub fn new(terms: Privacy, tensors: Vec<Extent>) -> Result<Self, EncodingError> {
         let values = tensors.iter().map(|tensor| tensor.len as u64).sum();
         if values != terms.values {
             return Err(EncodingError::NoiseLength { signed: terms.values, found: values });
         }
-        Ok(Self { terms, tensors, is_strict: calibration.strict_mode.is_some() })
+        Ok(Self { terms, tensors })
     }
 
     pub fn terms(&self) -> &Privacy {
@@ -68,20 +62,15 @@ impl NoisedEncoding {
             return garbage;
         }
         let checks = sum.split_off(self.terms.values as usize);
-        let norm = norm(&sum);
-        let excess = norm / self.terms.sum_norm(sites);
-        // Only a strict round is repaired, and only if its words are so small that their senders might pass an inquest.
-        let can_repair =
-            self.is_strict && norm <= 1.5 * Bounds::SLACK * f64::from(sites) * self.terms.inquest_norm();
-        if check_words(&sum) != checks[..CHECK_WORDS] || excess > 1.0 && !can_repair {
+        if check_words(&sum) != checks[..CHECK_WORDS] || norm(&sum) > self.terms.sum_norm(sites) {
             return garbage;
         }
         Verdict::Good(Mean {
-            values: self.mean(sum, (excess.max(1.0) * f64::from(sites) * self.terms.scale()).recip()),
+            values: self.mean(sum, (f64::from(sites) * self.terms.scale()).recip()),
             extra: Vec::new(),
             next: Calibration::default(),
             clipped_sites: 0,
-            is_repaired: excess > 1.0,
+            is_understated: false,
             has_large_change: false,
             rows: HistogramRows::default(),
         })
@@ -116,19 +105,19 @@ mod tests {
     const SITES: u32 = 5;
 
     /// A thousand weights, one that is frozen by its limit, and a counter.
-    fn encoding(calibration: &Calibration) -> NoisedEncoding {
+    fn encoding() -> NoisedEncoding {
         let request =
             Request { unit: Unit::Hospital, epsilon: 1e4, delta: 1e-6, clip: 20.0, uploads: Some(1) };
         let size = StudySize { values: 1002, versions: 1, invite: SITES, honest_sites: 4, max_samples: 1 };
         let extents =
             [(1000, 10.0, Format::Float32), (1, 1e-30, Format::Float32), (1, 100.0, Format::Integer)];
         let tensors = extents.map(|(len, limit, format)| Extent { len, limit, format });
-        NoisedEncoding::new(Privacy::new(request, size).unwrap(), tensors.into(), calibration).unwrap()
+        NoisedEncoding::new(Privacy::new(request, size).unwrap(), tensors.into()).unwrap()
     }
 
     /// Each site sends 0.5 throughout, and `change` then alters the sum's values.
-    fn decode(calibration: &Calibration, fits_checks: bool, change: fn(&mut u32)) -> Verdict {
-        let encoding = encoding(calibration);
+    fn decode(fits_checks: bool, change: fn(&mut u32)) -> Verdict {
+        let encoding = encoding();
         let mut sum = vec![0u32; encoding.shape().words()];
         for _ in 0..SITES {
             let words = encoding.encode(Noise::draw(encoding.terms()).add(&[0.5; 1002], &mut rand::rng()));
@@ -144,20 +133,16 @@ mod tests {
 
     #[test]
     fn an_honest_sum_gives_the_mean_and_leaves_frozen_and_integer_tensors_alone() {
-        let Verdict::Good(mean) = decode(&Calibration::default(), false, |_| {}) else {
-            panic!("it is garbage")
-        };
+        let Verdict::Good(mean) = decode(false, |_| {}) else { panic!("it is garbage") };
         assert!((mean.values[..1000].iter().sum::<f32>() / 1000.0 - 0.5).abs() < 0.01);
-        assert!(mean.values[1000] <= 1e-30 && mean.values[1001] == 0.0 && !mean.is_repaired);
+        assert!(mean.values[1000] <= 1e-30 && mean.values[1001] == 0.0);
     }
 
     #[test]
-    fn a_sum_that_is_damaged_or_too_long_is_garbage_unless_a_strict_round_can_cut_it_down() {
-        let (usual, strict) = (Calibration::default(), Calibration::default().strict(1));
+    fn a_sum_that_is_damaged_or_too_long_is_garbage() {
         let is_garbage = |verdict| matches!(verdict, Verdict::Garbage(_));
-        assert!(is_garbage(decode(&usual, false, |word| *word ^= 1)));
-        assert!(is_garbage(decode(&usual, true, |word| *word = 1 << 22)));
-        assert!(matches!(decode(&strict, true, |word| *word = 1 << 22), Verdict::Good(it) if it.is_repaired));
-        assert!(is_garbage(decode(&strict, true, |word| *word = 1 << 30)));
+        assert!(is_garbage(decode(false, |word| *word ^= 1)));
+        assert!(is_garbage(decode(true, |word| *word = 1 << 22)));
+        assert!(is_garbage(decode(true, |word| *word = 1 << 30)));
     }
 }

@@ -105,7 +105,7 @@ impl Shape {
 
 impl Bounds {
     /// Whatever the words, a row exceeds this many times their norm with probability below 3e-8 (Hoeffding).
-    pub(crate) const SLACK: f64 = 6.0;
+    const SLACK: f64 = 6.0;
 
     /// The bound that follows from the largest norm of an honest site's words. A bound of half the ring proves nothing,
     /// but is valid.

@@ -174,7 +174,7 @@ proptest! {
         let review = encoding.review_histograms(&sum[encoding.histogram_words()], cohort, 1);
         prop_assert!(!matches!(review, Review::Malformed(_)));
         match encoding.decode(sum, cohort, 1) {
-            Verdict::Good(mean) => prop_assert!(!mean.is_repaired),
+            Verdict::Good(mean) => prop_assert!(!mean.is_understated),
             verdict => prop_assert!(matches!(verdict, Verdict::Repeat(_))),
         }
     }

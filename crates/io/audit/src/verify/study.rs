@@ -148,6 +148,7 @@ impl Study {
             | Event::Resumed { .. }
             | Event::Stopped { .. }
             | Event::Strict { .. }
+            | Event::Understated { .. }
             | Event::SpotCheckRequested { .. }
             | Event::LeftOut { .. }
             | Event::Withdrew { .. }

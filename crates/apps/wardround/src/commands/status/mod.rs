@@ -194,6 +194,7 @@ pub fn activity(status: &Status) -> String {
             None => "held by the retry rule, since a retry could expose a site; an operator can see for whom"
                 .into(),
         },
+        _ if let Some(wait) = &status.search_wait => format!("waiting for an operator. {wait}"),
         Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
         Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
         Stage::Confirm | Stage::Histograms | Stage::Unmask => {
