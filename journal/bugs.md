@@ -508,7 +508,7 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
   We also thought of holding the change open until all four have stored it. But one dead replica would then block every later change, its own removal included.
 - **Test.** `two_old_disks_from_before_the_fifth_voter_do_not_help_to_forget_a_command` runs real Raft. Before the fix, the three committed.
 - **What remains.** If one of three replicas misses both steps to five, and both others go back to copies from the time of three, those three are exactly the old cluster, and no gate can tell.
-  No seed has done that, and [the promises](../docs/promises.md#where-an-operator-ends-a-promise) now name the limit.
+  No seed has done that, but a review did. [The fifth replica now waits](bug-growth-splits-the-log.md).
 
 ## The deterministic simulation forgot to restart an agent
 

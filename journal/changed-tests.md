@@ -730,3 +730,10 @@ A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test kee
 | `a_site_that_is_silent_about_a_repaired_sum_is_not_excused` | It says "understated". It required a scaled step at its end, and now requires that the model has moved no further than the liar's updates explain. |
 | `the_round_after_a_repaired_one_has_all_its_sites_while_they_owe_their_answers` | Only the word has changed, to "understated". |
 | `a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved` | It runs on the small model again, as well as on the packed one to which commit 4587ef8a had moved it. |
+## Growth to five replicas
+
+| Test | Change, and why |
+|---|---|
+| `three_grow_to_five_past_a_frozen_leader_and_shrink_again` | It required the fifth replica to join while one of the four was frozen, which is [how the log was split](bug-growth-splits-the-log.md). The fourth still joins past a frozen leader. For the fifth, it now requires that the change waits and says why, that the study goes on, and that the change ends once the frozen node is back. The rest is as it was. |
+| The random seeds' changes of nodes | The simulated operator does not give an order to grow that the ledger would refuse, since it would repeat it for ever. That takes a replacement or a revocation and then two additions. The script `growth-after-a-replacement` has that case. |
+| `a_ledger_restored_before_every_entry_ends_the_same` | It takes its snapshots with `Ledger::to_snapshot`, as a node does. The plain encoding is not a snapshot of a ledger that has yet to reach format 7. |

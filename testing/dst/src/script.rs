@@ -39,6 +39,12 @@ pub enum Script {
     MissedReplacements,
     /// Of the two replicas that have a model, one is wiped and revoked, while the other is slow to answer its peers.
     RevokedWithoutItsModel,
+    /// Three replicas grow to five while one is down. Then the other two go back to copies from the time of three.
+    GrowthPastALaggard,
+    /// A dead replica is replaced, and the cluster grows as far as it may. Then that node runs again, beside old copies.
+    GrowthAfterAReplacement,
+    /// Every node is replaced, and then the removed nodes start on copies from the time when they were the cluster.
+    RemovedFounders,
     /// With a long time box, every node loses power just after an upload is accepted. Its site hears nothing of that.
     SilentPowerLoss,
     /// With a long time box, a site does not get the reply which says that the cohort is formed.
@@ -95,7 +101,10 @@ impl Script {
             Self::UploadsLostInCrashes => Plan { script: Some(self), ..Plan::draw(seed) },
             // Only after the storm must a site send a voided upload again in time.
             Self::LateVerdict => Plan { quorum: 4, storm: Storm { longest: 1_000, ..plan.storm }, ..plan },
-            Self::MissedReplacements => Plan { nodes: 3, quorum: 4, ..plan },
+            Self::MissedReplacements
+            | Self::GrowthPastALaggard
+            | Self::GrowthAfterAReplacement
+            | Self::RemovedFounders => Plan { nodes: 3, quorum: 4, ..plan },
             Self::RevokedWithoutItsModel | Self::UnknownNewcomer => Plan { nodes: 3, ..plan },
             Self::SilentPowerLoss | Self::LostReply => {
                 Plan { time_box: LONG_TIME_BOX, inclusion_hundredths: 100, versions: 2, ..plan }
@@ -123,6 +132,9 @@ impl Env {
             Some(Script::LateVerdict) => self.delay_a_verdict(aftermath),
             Some(Script::MissedReplacements) => self.replace_every_node(aftermath),
             Some(Script::RevokedWithoutItsModel) => self.revoke_a_wiped_replica(aftermath),
+            Some(Script::GrowthPastALaggard) => self.grow_past_a_laggard(aftermath),
+            Some(Script::GrowthAfterAReplacement) => self.grow_after_a_replacement(aftermath),
+            Some(Script::RemovedFounders) => self.restart_removed_founders(aftermath),
             Some(Script::SilentPowerLoss) => self.lose_power_silently(aftermath),
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::ForgedShares | Script::Garbage) => self.crash_when_a_lie_is_noticed(aftermath),

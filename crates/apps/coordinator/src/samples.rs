@@ -180,6 +180,7 @@ fn documents() -> Samples {
         NodesChanged { replicas, aggregators },
         NodeMoveOrdered { node, url, by },
         NodeMoved { node, url },
+        NodeDestroyed { node, by },
         BackedUp { by },
         ClusterRestored {},
         RestoredClusterFormed {},

@@ -183,6 +183,16 @@ impl Kit {
         }
     }
 
+    /// Whether the cluster has told this node that it was removed. It must then never vote again, on any data folder.
+    pub fn is_of_a_removed_node(&self) -> bool {
+        self.folder().is_some_and(|folder| folder.has(REMOVED))
+    }
+
+    pub fn note_removal(&self) -> Result<(), KitError> {
+        let text = "This node was removed from its cluster. Destroy this kit and the node's data.\n";
+        self.folder().map_or(Ok(()), |folder| folder.write(REMOVED, text))
+    }
+
     /// A node renews its own certificate, for the same lifetime, so that a cluster can start after any outage.
     pub fn renew_with_cluster_key(&self, now: Time) -> Result<(), KitError> {
         let (Some(cluster), true) = (self.cluster_key(), self.renewal_due(now)) else { return Ok(()) };
@@ -234,3 +244,4 @@ fn epoch_of(newest_key: &Option<Signed<Membership>>) -> u32 {
 pub(crate) const IDENTITY_KEY: &str = "identity.key";
 const CERTIFICATE: &str = "certificate.pem";
 const ROOT: &str = "root.pub";
+const REMOVED: &str = "removed.txt";

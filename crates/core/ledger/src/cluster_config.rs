@@ -65,7 +65,8 @@ impl Nodes {
         if cluster_config.change.as_ref() == Some(&change) || is_made(cluster_config, &change) {
             return Ok(());
         }
-        check(cluster_config, &change)?;
+        let next = check(cluster_config, &change)?;
+        self.former_replicas.check_growth(&cluster_config.replicas, &next)?;
         audit.record(AllianceEvent::NodeChangeOrdered { change: change.clone(), by: by.clone() });
         cluster_config.change = Some(change);
         cluster_config.revision += 1;
@@ -87,6 +88,21 @@ impl Nodes {
             add.into_iter().for_each(|newcomer| self.remove(newcomer.id));
             audit.record(AllianceEvent::NodeChangeCancelled { by: by.clone() });
         }
+        Ok(())
+    }
+
+    /// Takes the operator's word that a removed node will never run again.
+    pub(crate) fn confirm_destroyed(
+        &mut self,
+        node: NodeId,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        if !self.cluster_config.removed.contains(&node) {
+            return Err(Rejection::NotRemoved(node));
+        }
+        self.former_replicas.note_destroyed(node);
+        audit.record(AllianceEvent::NodeDestroyed { node, by: by.clone() });
         Ok(())
     }
 
@@ -205,7 +221,8 @@ fn is_made(cluster_config: &ClusterConfig, NodeChange { add, remove }: &NodeChan
     add.iter().all(is_in) && remove.iter().all(|node| cluster_config.removed.contains(node))
 }
 
-fn check(cluster_config: &ClusterConfig, change: &NodeChange) -> Result<(), Rejection> {
+/// Returns the replicas that the change would leave.
+fn check(cluster_config: &ClusterConfig, change: &NodeChange) -> Result<BTreeSet<NodeId>, Rejection> {
     if cluster_config.change.is_some() || !cluster_config.revoking.is_empty() {
         return Err(Rejection::AnotherChange);
     }
@@ -227,10 +244,10 @@ fn check(cluster_config: &ClusterConfig, change: &NodeChange) -> Result<(), Reje
         ClusterConfig { change: Some(change.clone()), ..cluster_config.clone() }.next_replicas(),
     );
     match next.len() {
-        _ if next == *now => Ok(()),
+        _ if next == *now => Ok(next),
         // An old copy of its disk would say that it needs nobody's vote.
         _ if now.len() == 1 => Err(Rejection::SoleReplica),
         left if left < LEAST_REPLICAS.min(now.len()) => Err(Rejection::TooFewReplicas),
-        _ => Ok(()),
+        _ => Ok(next),
     }
 }

@@ -1,5 +1,7 @@
 //! What an operator is told when the log turns an act down.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_protocol::InvalidStudy;
@@ -95,4 +97,17 @@ pub enum Rejection {
          rotation from that. If the export was this cluster's, give it to the auditor, since the log has been rewritten"
     )]
     RotationForAnotherLog,
+    #[error(
+        "a larger cluster may lose more disks, and old copies of two of them could form the old cluster again with \
+         node {0}, which was removed; destroy its kit, its data and every copy of them, and then run \
+         `wardround cluster confirm-destroyed {0}`"
+    )]
+    RemovedNodeMayReturn(u64),
+    #[error(
+        "a larger cluster may lose more disks, and old copies of those of the nodes {0:?} could form an earlier cluster \
+         again; first replace one of these nodes with `wardround cluster replace`"
+    )]
+    FormerClusterMayReturn(BTreeSet<u64>),
+    #[error("node {0} has not been removed from the cluster; remove or replace it first")]
+    NotRemoved(u64),
 }

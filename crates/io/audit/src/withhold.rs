@@ -84,6 +84,7 @@ impl SiteView {
             | AllianceEvent::NodesChanged { .. }
             | AllianceEvent::NodeMoveOrdered { .. }
             | AllianceEvent::NodeMoved { .. }
+            | AllianceEvent::NodeDestroyed { .. }
             | AllianceEvent::BackedUp { .. } => false,
         }
     }

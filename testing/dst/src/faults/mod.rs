@@ -2,6 +2,7 @@
 
 mod ambush;
 mod node_changes;
+mod old_clusters;
 mod partitions;
 mod sickness;
 

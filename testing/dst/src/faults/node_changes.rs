@@ -49,6 +49,11 @@ impl Env {
         self.order_change(Replace, id, aftermath);
     }
 
+    /// Says whether that was possible.
+    pub(super) fn add_replica(&mut self, aftermath: &mut Aftermath) -> bool {
+        self.order_change(AddReplica, 1, aftermath)
+    }
+
     /// Revokes this replica and adds another. Says whether that was possible.
     pub(crate) fn revoke_node(&mut self, id: NodeId, aftermath: &mut Aftermath) -> bool {
         self.order_change(RevokeAndAdd, id, aftermath)
@@ -65,7 +70,8 @@ impl Env {
         let is_allowed = !self.is_changing_nodes()
             && self.node_changes.count < MOST_CHANGES
             && self.members().contains(&id)
-            && (3..=5).contains(&next.len());
+            && (3..=5).contains(&next.len())
+            && self.log.ledger.check_growth(&next).is_ok();
         if !is_allowed {
             return false;
         }

@@ -1,6 +1,6 @@
 //! Proof that the checkers can fail: each planted bug breaks the promise that it should.
 
-use wardround_dst::Promise;
+use wardround_dst::{Promise, Runner, Script};
 use wardround_planted::Bug;
 
 use crate::{runner, threads};
@@ -98,6 +98,21 @@ fn a_node_that_skips_the_recovery_gate_forks_the_log() {
 }
 
 #[test]
+fn a_growth_that_does_not_wait_for_every_replica_forks_the_log() {
+    assert_script_forks_the_log(Script::GrowthPastALaggard, Bug::GrowthNotHeld);
+}
+
+#[test]
+fn a_growth_that_overlooks_a_removed_node_forks_the_log() {
+    assert_script_forks_the_log(Script::GrowthAfterAReplacement, Bug::FormerReplicasForgotten);
+}
+
+#[test]
+fn removed_nodes_that_vote_again_fork_the_log() {
+    assert_script_forks_the_log(Script::RemovedFounders, Bug::RemovedNodeVotes);
+}
+
+#[test]
 fn a_refusal_without_an_audit_line_is_missed() {
     assert_caught(Bug::RefusalNotLogged, Promise::Verdicts);
 }
@@ -173,6 +188,16 @@ fn a_model_served_before_it_is_saved_breaks_the_chain() {
 #[test]
 fn an_upload_without_masks_makes_honest_sites_look_hostile() {
     assert_caught(Bug::UploadNotMasked, Promise::Honesty);
+}
+
+/// These are the seeds that `scripted` runs without the bug.
+fn assert_script_forks_the_log(script: Script, bug: Bug) {
+    let summary = Runner { script: Some(script), ..runner(Some(bug)) }.sweep(0..4, threads());
+    let mut violations = summary.failures.values().flatten();
+    assert!(
+        violations.any(|it| it.promise == Promise::Agreement),
+        "{bug:?} never forked the log:\n{summary}"
+    );
 }
 
 fn assert_caught(bug: Bug, promise: Promise) {

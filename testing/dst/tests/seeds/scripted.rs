@@ -79,6 +79,21 @@ fn a_revoked_replica_is_voted_out_only_once_a_majority_of_the_others_have_every_
 }
 
 #[test]
+fn a_replica_that_was_away_during_a_growth_and_two_old_disks_do_not_bring_the_cluster_of_three_back() {
+    assert_finishes_by(Script::GrowthPastALaggard, "nodes: the founders came back on old disks");
+}
+
+#[test]
+fn a_replaced_replica_and_old_disks_do_not_bring_the_cluster_of_three_back() {
+    assert_finishes_by(Script::GrowthAfterAReplacement, "nodes: the founders came back on old disks");
+}
+
+#[test]
+fn removed_nodes_on_old_disks_form_no_second_cluster() {
+    assert_finishes_by(Script::RemovedFounders, "nodes: the founders came back on old disks");
+}
+
+#[test]
 fn a_holder_that_forges_its_shares_is_convicted_and_the_others_finish_the_study() {
     assert_finishes_by(Script::ForgedShares, "site: convicted");
 }

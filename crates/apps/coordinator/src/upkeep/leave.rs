@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use tracing::{debug, info, warn};
+use wardround_identity::Kit;
+use wardround_net::blocking;
 use wardround_replica::Replica;
 
 use crate::intake::replication::BatchReplication;
@@ -43,9 +45,17 @@ pub async fn gracefully(
 }
 
 /// Ends the service of a node that was removed. It still tells callers where the others are.
-pub async fn retire(log: &LogView, replica: &Replica<Machine>, lifecycle: &Lifecycle) {
+///
+/// The kit keeps the news, because the data folder may be emptied or put back to a time when the node had a vote.
+pub async fn retire(kit: &Kit, log: &LogView, replica: &Replica<Machine>, lifecycle: &Lifecycle) {
     lifecycle.set_leaving();
     replica.shutdown().await;
+    let kit = kit.clone();
+    if !kit.is_of_a_removed_node()
+        && let Err(error) = blocking(move || kit.note_removal()).await
+    {
+        warn!(%error, "the kit does not show that this node was removed; never start it again");
+    }
     warn!(
         "node {} was removed from the cluster, and only gives out the others' addresses; stop it once every site \
          has been online since, destroy its kit and its data, and rotate the cluster key",

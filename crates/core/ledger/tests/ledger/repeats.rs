@@ -85,11 +85,11 @@ fn a_late_batch_adds_no_line_to_the_one_with_which_its_node_refuses_each_request
 
 #[test]
 fn a_ledger_restored_before_every_entry_ends_the_same() {
-    let (rig, mut snapshot) = (eventful_study(), codec::encode(&Ledger::default()));
+    let (rig, mut snapshot) = (eventful_study(), Ledger::default().to_snapshot());
     for entry in &rig.entries {
         let mut ledger = Ledger::from_snapshot(&snapshot).unwrap();
         ledger.apply(&rig.authority, entry.clone());
-        snapshot = codec::encode(&ledger);
+        snapshot = ledger.to_snapshot();
     }
     assert!(snapshot == rig.snapshot());
 }

@@ -1,0 +1,88 @@
+//! Nodes that were removed or left behind must not bring an earlier cluster back. `testing/dst` has scripts that try it.
+
+use std::fs;
+use std::process::Command;
+
+use wardround_client::Client;
+
+use super::nodes;
+use super::nodes::{order, replace, until_the_change_waits_for};
+use crate::cluster::Cluster;
+use crate::office::eventually;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_replica_holds_up_the_fifth_until_it_is_replaced_and_confirmed_to_be_destroyed() {
+    let mut cluster = Cluster::start("1h").await;
+    cluster.kill(3).await;
+    let url = start_new_node(&mut cluster, 4).await;
+    cluster.run(&format!("cluster add 4 {url} --kit operator")).await;
+    let url = start_new_node(&mut cluster, 5).await;
+    let mut command = order(&cluster, &format!("add 5 {url}")).await;
+    until_the_change_waits_for(&cluster, 3).await;
+    cluster.run("cluster cancel --kit operator").await;
+    assert!(!command.wait().await.unwrap().success());
+
+    let url = start_new_node(&mut cluster, 6).await;
+    cluster.run(&format!("cluster replace 3 6 {url} --kit operator")).await;
+    let add = format!("cluster add 7 {} --kit operator", start_new_node(&mut cluster, 7).await);
+    cluster.office.fails(&add, "`wardround cluster confirm-destroyed 3`").await;
+    cluster.run("cluster confirm-destroyed 3 --kit operator").await;
+    cluster.run(&add).await;
+    assert_eq!(nodes(&cluster).await.cluster_config.replicas, [1, 2, 4, 6, 7].into());
+    assert_eq!(cluster.audit("--kind node_destroyed").await[0]["node"], 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removed_node_keeps_that_in_its_kit_and_says_so_when_it_is_started_on_an_empty_folder() {
+    let mut cluster = Cluster::start("1h").await;
+    replace(&mut cluster, 3, 4).await;
+    let is_marked = async || cluster.office.kit("node-3").is_of_a_removed_node().then_some(());
+    eventually("the kit shows the removal", is_marked).await;
+    for id in 1..=4 {
+        cluster.kill(id).await;
+    }
+    fs::remove_dir_all(cluster.office.path("data-3")).unwrap();
+    let log = fs::File::create(cluster.office.path("removed.log")).unwrap();
+    cluster.start_node_with(3, |command| command.env("WARDROUND_LOG", "warn").stderr(log));
+    let says_so = async || cluster.office.read("removed.log").contains("node 3 was removed").then_some(());
+    eventually("the node says that it was removed, with nobody to tell it", says_so).await;
+    cluster.stop(3).await;
+}
+
+/// The copies hold the same bytes, and hear the same messages, as the founders did after an ordinary power cut.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: copies-of-removed-nodes")]
+async fn copies_of_removed_nodes_with_their_kits_form_no_second_cluster() {
+    let mut cluster = Cluster::start("1h").await;
+    let founders = cluster.office.kit("reader");
+    let folders = ["node-1", "node-2", "node-3", "data-1", "data-2", "data-3"];
+    for id in 1..=3 {
+        cluster.kill(id).await;
+    }
+    for folder in folders {
+        let (from, to) = (cluster.office.path(folder), cluster.office.path(&format!("old-{folder}")));
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    }
+    (1..=3).for_each(|id| cluster.start_node(id));
+    for old in 1..=3 {
+        replace(&mut cluster, old, old + 3).await;
+    }
+    for id in 1..=6 {
+        cluster.kill(id).await;
+    }
+    for folder in folders {
+        fs::remove_dir_all(cluster.office.path(folder)).unwrap();
+        fs::rename(cluster.office.path(&format!("old-{folder}")), cluster.office.path(folder)).unwrap();
+    }
+    (1..=3).for_each(|id| cluster.start_node(id));
+    let client = Client::new(&founders);
+    let leads = async || client.nodes()[0].cluster().await.ok()?.leader;
+    let leader = eventually("the founders elect a leader, or the issue is gone", leads).await;
+    assert!(leader > 3, "known issue: copies-of-removed-nodes: node {leader} leads a second cluster");
+}
+
+async fn start_new_node(cluster: &mut Cluster, id: u64) -> String {
+    let url = cluster.issue_node(id).await;
+    cluster.start_node(id);
+    url
+}

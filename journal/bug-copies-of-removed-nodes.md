@@ -1,0 +1,18 @@
+# Old copies of a whole former cluster can run again
+
+## How it shows
+
+This is what remains of K22 after [removed nodes began to mark their kits](bug-removed-nodes-vote-again.md). If all replicas of an earlier cluster are started without any trace of what came after, they elect a leader and go on from their old log.
+That takes a removed node whose kit has no mark and whose data folder is old or empty, beside companions that have all lost their data or were removed unawares. Snapshots of whole machines do it. A single replica on an old disk is the smallest case.
+
+## Why it cannot be fixed
+
+In one world, three replicas lose power and start again. In another, they are copied at that moment, the originals are replaced by three new nodes, and later the copies are started while those are out of reach.
+The three hold the same bytes and hear the same messages in both worlds. They must go on in the first, so they do in the second.
+
+The real cluster loses nothing by this while a majority of its own replicas keep their disks, and [it does not grow](bug-growth-splits-the-log.md) to where two lost disks and one removed node would do.
+The remedy is to destroy a removed node's kit and data, or else to [rotate the cluster key](../docs/operations.md#rotate-the-cluster-key), after which parties that have met the new key refuse the old nodes.
+
+## The test
+
+`copies_of_removed_nodes_with_their_kits_form_no_second_cluster`, in `cargo test --workspace --test alliance former_nodes`, is expected to fail.
