@@ -737,3 +737,9 @@ A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test kee
 | `three_grow_to_five_past_a_frozen_leader_and_shrink_again` | It required the fifth replica to join while one of the four was frozen, which is [how the log was split](bug-growth-splits-the-log.md). The fourth still joins past a frozen leader. For the fifth, it now requires that the change waits and says why, that the study goes on, and that the change ends once the frozen node is back. The rest is as it was. |
 | The random seeds' changes of nodes | The simulated operator does not give an order to grow that the ledger would refuse, since it would repeat it for ever. That takes a replacement or a revocation and then two additions. The script `growth-after-a-replacement` has that case. |
 | `a_ledger_restored_before_every_entry_ends_the_same` | It takes its snapshots with `Ledger::to_snapshot`, as a node does. The plain encoding is not a snapshot of a ledger that has yet to reach format 7. |
+## Tests that carried out a thief's attacks
+
+| Test | Change, and why |
+|---|---|
+| The four tests in `operations/thief.rs` | They asserted that a spare node's kit could forge an upload, keys, a deal, a conviction and an operator's act. [That is fixed](bug-kits-without-a-vote.md), so new tests there and in `spare_kit.rs` assert the refusals. The old checks of who notices a forgery are kept, with a replica's kit, in the tests that are [expected to fail](bug-lying-replica.md). |
+| `addresses_go_to_no_stranger_and_to_a_revoked_kit_only_if_it_is_a_nodes_or_asks_a_removed_node` | It asserted that a node which never joined gets an answer from `/peer/addresses`. It now asserts that it gets none. |

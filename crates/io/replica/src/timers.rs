@@ -59,6 +59,11 @@ impl Timers {
         self.round_trip * 20
     }
 
+    /// How long a leader stays in office before a node without a vote can make it call an election.
+    pub(crate) fn tenure(self) -> Duration {
+        10 * self.election_timeout().end
+    }
+
     /// The timeout of a request that waits for the peer's disk.
     pub(crate) fn write_timeout(self) -> Duration {
         self.round_trip * 30

@@ -82,7 +82,7 @@ impl Files {
 
     /// What this node tells a peer that asks for its files. `may_vote` is read first, since the files come before the vote.
     pub fn list(&self, may_vote: bool) -> FileList {
-        FileList { is_complete: may_vote, files: self.on_disk() }
+        FileList { is_complete: may_vote, files: self.on_disk(), removed: self.0.peers.removed() }
     }
 
     /// Changes when a file has been written, or found damaged.

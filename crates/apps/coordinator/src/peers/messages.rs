@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, RoundTrip, Signature, Signed, Time};
-use wardround_ledger::BootId;
+use wardround_ledger::{BootId, NodeId};
 use wardround_protocol::{NodeStatus, RoundId, Upload};
 use wardround_secagg::Masks;
 
@@ -48,6 +48,8 @@ pub struct FileList {
     /// may be old or empty, so the list may lack files that the node once promised to keep.
     pub is_complete: bool,
     pub files: BTreeSet<Digest>,
+    /// The nodes that it knows to be removed. Whoever copies the files must not pass them on to these.
+    pub removed: BTreeSet<NodeId>,
 }
 
 /// Names a range of a batch.

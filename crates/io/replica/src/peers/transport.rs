@@ -13,6 +13,7 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 
+use super::distrust::plausible;
 use super::link::Link;
 use super::wire::{Reply, Request, mismatched};
 use crate::NodeId;
@@ -32,13 +33,15 @@ pub(crate) struct Transport {
 pub(crate) struct Peer {
     id: NodeId,
     transport: Transport,
+    /// When Raft began to call this peer, which a leader does once in each term.
+    since: Instant,
 }
 
 impl RaftNetworkFactory<Types> for Transport {
     type Network = Peer;
 
     async fn new_client(&mut self, id: NodeId, _: &EmptyNode) -> Peer {
-        Peer { id, transport: self.clone() }
+        Peer { id, transport: self.clone(), since: Instant::now() }
     }
 }
 
@@ -139,9 +142,12 @@ impl Peer {
     }
 
     async fn call(&self, request: Request, timeout: Duration) -> Result<Reply, Unreachable<Types>> {
-        let Transport { link, store, .. } = &self.transport;
+        let Transport { link, store, timers, .. } = &self.transport;
         let (_, reply) = link.call(self.id, &request, timeout + store.slack()).await.map_err(unreachable)?;
-        Ok(reply)
+        if !link.never_votes(self.id) {
+            return Ok(reply);
+        }
+        plausible(&request, reply, self.since.elapsed() > timers.tenure()).map_err(unreachable)
     }
 }
 

@@ -1,0 +1,146 @@
+//! What a node does for an aggregator, whose word it does not take. `docs/threat-model.md` says what that leaves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use wardround_identity::{Digest, Name};
+use wardround_ledger::{CohortShares, Command, Entry, NodeId};
+use wardround_net::blocking;
+use wardround_protocol::RoundId;
+use wardround_secagg::EncryptedShares;
+
+use super::failure::{Failure, Reply};
+use crate::intake::Intake;
+use crate::log::Log;
+use crate::peers::BatchLabel;
+use crate::refusals::AggregatorAllowance;
+use crate::shares::Shares;
+
+/// How many times over an aggregator may have the shares of every invited site stored. Sites deal again after trouble.
+const DEALS_PER_SITE: usize = 8;
+/// The most that a file takes for each holder beside the shares, and for each dealer.
+const OVERHEAD_BYTES: usize = 128;
+/// How many of one aggregator's batches a node keeps in a round. Each usually replaces the one before.
+const MOST_BATCHES: usize = 8;
+
+/// What each aggregator has had this node keep.
+#[derive(Default)]
+pub struct Quotas {
+    /// In the open round of each study.
+    used: Mutex<BTreeMap<(NodeId, Digest), Used>>,
+    refusals: Mutex<BTreeMap<NodeId, AggregatorAllowance>>,
+}
+
+#[derive(Default)]
+struct Used {
+    round: u64,
+    share_bytes: usize,
+    batches: BTreeSet<Digest>,
+}
+
+/// The entries as the leader logs them if this aggregator proposes them, or `None` if any must not be logged.
+pub async fn vet(
+    log: Arc<Log>,
+    shares: Arc<Shares>,
+    quotas: Arc<Quotas>,
+    node: NodeId,
+    entries: Vec<Entry>,
+) -> Option<Vec<Entry>> {
+    let mut commands = {
+        let log = log.clone();
+        blocking(move || {
+            let key_of = |site: &Name| Some(log.ledger().roster().get(site)?.membership.body.key);
+            let vetted = entries.into_iter().map(|entry| entry.command.heard_from_aggregator(node, key_of));
+            vetted.collect::<Option<Vec<_>>>()
+        })
+        .await?
+    };
+    for command in &mut commands {
+        if let Command::Refuse { refusals, .. } = command
+            && !quotas.refusals.lock().entry(node).or_default().admits(refusals.len())
+        {
+            return None;
+        }
+        if let Command::Site { message, shares: check, .. } = command
+            && CohortShares::are_needed_to_check(message)
+        {
+            *check = shares.prepare(message).await.ok()?;
+        }
+    }
+    let at = log.now();
+    Some(commands.into_iter().map(|command| Entry { at, command }).collect())
+}
+
+impl Quotas {
+    /// Whether to keep this file of encrypted shares. It is of no use once its round has ended.
+    pub fn admit_shares(&self, log: &Log, node: NodeId, round: RoundId, bytes: usize) -> Reply<bool> {
+        let Some(invited) = invited_to(log, round)? else { return Ok(false) };
+        let holders =
+            log.ledger().open_round(round).and_then(|round| Some(round.holders()?.committee.size()));
+        let each_deal = (holders.unwrap_or(0) as usize + 1) * (EncryptedShares::BYTES + OVERHEAD_BYTES);
+        self.spend(node, round, |used| {
+            // A small file takes a whole block of the disk, so it counts as a deal.
+            let total = used.share_bytes + bytes.max(each_deal);
+            let fits = total <= DEALS_PER_SITE * invited * each_deal;
+            if fits {
+                used.share_bytes = total;
+            }
+            fits
+        })
+    }
+
+    /// Whether to keep this batch. It is of no use once its round has ended.
+    pub async fn admit_batch(
+        &self,
+        log: &Log,
+        intake: &Intake,
+        node: NodeId,
+        label: &BatchLabel,
+    ) -> Reply<bool> {
+        let round = RoundId { study: label.study, number: label.round };
+        if invited_to(log, round)?.is_none() {
+            return Ok(false);
+        }
+        let is_its_own = log.ledger().boot_id_of(node).is_some_and(|boot| boot.nonce == label.maker_nonce);
+        let words = intake.shapes.of_round(round).await?.words();
+        if !is_its_own || label.words != words {
+            return Err(Failure::unavailable(format_args!(
+                "it keeps only this node's own batches, of {words} words"
+            )));
+        }
+        self.spend(node, round, |used| {
+            let is_held = |id: &Digest| intake.batches.get(id).is_some();
+            used.batches.retain(is_held);
+            // It must not replace the bytes of another node's batch.
+            let fits =
+                used.batches.contains(&label.id) || !is_held(&label.id) && used.batches.len() < MOST_BATCHES;
+            used.batches.extend(fits.then_some(label.id));
+            fits
+        })
+    }
+
+    fn spend(&self, node: NodeId, round: RoundId, fits: impl FnOnce(&mut Used) -> bool) -> Reply<bool> {
+        let mut quotas = self.used.lock();
+        let used = quotas.entry((node, round.study)).or_default();
+        if used.round < round.number {
+            *used = Used { round: round.number, ..Used::default() };
+        }
+        match fits(used) {
+            true => Ok(true),
+            false => {
+                Err(Failure::unavailable(format_args!("it keeps no more for node {node} in this round")))
+            }
+        }
+    }
+}
+
+/// How many sites the round has invited, or `None` if it has ended.
+fn invited_to(log: &Log, round: RoundId) -> Reply<Option<usize>> {
+    let ledger = log.ledger();
+    match ledger.open_round(round) {
+        Some(open) => Ok(Some(open.invited())),
+        None if ledger.studies().cursors().has_ended(round) => Ok(None),
+        None => Err(Failure::unavailable("it has not heard of that round yet")),
+    }
+}

@@ -1,0 +1,68 @@
+//! What the leader takes from an aggregator.
+//!
+//! The replicas trust each other not to lie, as Raft must. An aggregator has no vote, so nothing obliges them to take
+//! its word. It may speak of itself and of the requests that it refused, and pass on what a site has signed.
+
+use wardround_identity::{Name, PublicKey, Signed};
+use wardround_protocol::{SiteMessage, Upload};
+
+use crate::{Command, NodeId, ShareCheck, verified_key};
+
+impl Command {
+    /// This command as the leader logs it if the aggregator `node` proposes it, or `None` if it must not be logged.
+    /// `key_of` gives a site's present key.
+    ///
+    /// The caller must still compare a holder's message with the shares that were dealt.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn heard_from_aggregator(
+        mut self,
+        node: NodeId,
+        key_of: impl Fn(&Name) -> Option<PublicKey>,
+    ) -> Option<Self> {
+        let is_allowed = match &mut self {
+            Self::Join { boot_id, .. } | Self::Stored { storing_node: boot_id, .. } => boot_id.node == node,
+            Self::Site { sender, message, shares, verified_key, .. } => {
+                let key = key_of(sender)?;
+                *verified_key = verified_key.filter(|&claimed| claimed == key);
+                may_pass_through_aggregator(message, shares, key)
+            }
+            Self::Batch(batch) => {
+                let is_signed = |upload: &Signed<Upload>| {
+                    key_of(&upload.body.site).is_some_and(|key| upload.verify(&key).is_ok())
+                };
+                // Otherwise the ledger checks each signature, and says which upload it refuses.
+                batch.were_admitted &= batch.uploads.iter().all(is_signed);
+                batch.maker.node == node
+            }
+            // Nobody else saw the requests, so these cannot be checked. The caller limits how many there are.
+            Self::Refuse { .. } | Self::Checkpoint => true,
+            Self::StartStudy { .. }
+            | Self::Operate { .. }
+            | Self::Examined { .. }
+            | Self::Decide { .. }
+            | Self::Found { .. }
+            | Self::AdvanceChange { .. }
+            | Self::FinishMove { .. }
+            | Self::Archive { .. }
+            | Self::Recall { .. } => false,
+        };
+        is_allowed.then_some(self)
+    }
+}
+
+/// Whether the site with this key has signed all of the message, and the entry says nothing against that site.
+#[deny(clippy::wildcard_enum_match_arm)]
+pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, key: PublicKey) -> bool {
+    match message {
+        SiteMessage::Keys(_) => verified_key(message, key).is_some(),
+        SiteMessage::Deal(_) => {
+            matches!(shares, ShareCheck::Stored { .. }) && verified_key(message, key).is_some()
+        }
+        SiteMessage::Confirm(confirm) => {
+            confirm.confirmation.verify(&key).is_ok() && confirm.histogram_seeds.verify(&key).is_ok()
+        }
+        SiteMessage::Release(release) => release.verify(&key).is_ok(),
+        SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
+        SiteMessage::Withdraw(_) | SiteMessage::Prove(_) => false,
+    }
+}
