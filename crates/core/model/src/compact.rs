@@ -69,7 +69,8 @@ impl Model {
 }
 
 fn is_rounded(tensor: &Tensor) -> bool {
-    tensor.dtype == DType::F32 && tensor.is_trained() && tensor.elements() >= LEAST_ELEMENTS
+    let is_weights = tensor.is_trained() && !tensor.needs_exact_elements();
+    tensor.dtype == DType::F32 && is_weights && tensor.elements() >= LEAST_ELEMENTS
 }
 
 fn packed_len(tensor: &Tensor) -> usize {

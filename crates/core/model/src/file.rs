@@ -9,6 +9,7 @@ use bytes::Bytes;
 use safetensors::tensor::TensorView;
 use safetensors::{Dtype, SafeTensorError, SafeTensors};
 
+use crate::layout::{STATISTICS_KEY, Statistic};
 use crate::{DType, Layout, Tensor};
 
 /// A parsed safetensors file. It shares the file's bytes, so parsing and cloning copy no weights.
@@ -44,6 +45,11 @@ pub enum ModelError {
          model if it is a constant such as an attention mask"
     )]
     NotFinite { name: String },
+    #[error(
+        "`{STATISTICS_KEY}` in the file's metadata must be a JSON object that gives tensors' names the values \
+         \"mean\", \"variance\" or \"possible_variance\" ({0}); correct it or remove it"
+    )]
+    Statistics(serde_json::Error),
 }
 
 impl Model {
@@ -54,12 +60,16 @@ impl Model {
         let data_start = size_of::<u64>() + header_len;
         let mut entries: Vec<_> = metadata.tensors().into_iter().collect();
         entries.sort_by(|(a, _), (b, _)| a.cmp(b));
+        let notes = metadata.metadata().as_ref().and_then(|entries| entries.get(STATISTICS_KEY));
+        let notes: BTreeMap<String, Statistic> =
+            serde_json::from_str(notes.map_or("{}", String::as_str)).map_err(ModelError::Statistics)?;
         let (mut tensors, mut ranges) = (Vec::new(), Vec::new());
         for (name, info) in entries {
             let Some(&(dtype, _)) = TYPES.iter().find(|(_, theirs)| *theirs == info.dtype) else {
                 return Err(ModelError::UnsupportedType { name, dtype: info.dtype.to_string() });
             };
-            tensors.push(Tensor::new(name, info.shape.clone(), dtype));
+            let noted = notes.get(&name).copied();
+            tensors.push(Tensor { name, shape: info.shape.clone(), dtype, noted });
             ranges.push(data_start + info.data_offsets.0..data_start + info.data_offsets.1);
         }
         let layout = Layout::new(tensors);
@@ -138,10 +148,7 @@ impl Model {
 
     /// The same tensors and metadata, in a file that ends with the tensors that `is_last` picks.
     pub(crate) fn with_last(&self, is_last: impl Fn(&Tensor) -> bool) -> Self {
-        const PARSED: &str = "the header was parsed before";
-        let (length, rest) = self.bytes.split_first_chunk().expect(PARSED);
-        let mut header: BTreeMap<String, serde_json::Value> =
-            serde_json::from_slice(&rest[..u64::from_le_bytes(*length) as usize]).expect(PARSED);
+        let (mut header, _) = self.header_and_data();
         let mut tensors: Vec<_> = self.tensors().collect();
         // Within each part the widest types go first, as is usual, since that keeps them aligned.
         tensors.sort_by_key(|(tensor, _)| (is_last(tensor), Reverse(tensor.dtype.size())));
@@ -153,11 +160,36 @@ impl Model {
                 serde_json::json!({ "data_offsets": [start, end], "dtype": dtype, "shape": tensor.shape });
             header.insert(tensor.name.clone(), entry);
         }
-        let mut text = serde_json::to_vec(&header).expect("it is JSON");
+        Self::assemble(&header, tensors.iter().map(|&(_, values)| values))
+    }
+
+    pub(crate) fn has_metadata(&self, key: &str) -> bool {
+        self.header_and_data().0.get(METADATA).is_some_and(|entries| entries.get(key).is_some())
+    }
+
+    /// The same file with this entry in its metadata.
+    pub(crate) fn with_metadata(&self, key: &str, value: String) -> Self {
+        let (mut header, data) = self.header_and_data();
+        header.entry(METADATA.into()).or_default()[key] = value.into();
+        Self::assemble(&header, [data])
+    }
+
+    fn header_and_data(&self) -> (Header, &[u8]) {
+        const PARSED: &str = "the header was parsed before";
+        let (length, rest) = self.bytes.split_first_chunk().expect(PARSED);
+        let (header, data) = rest.split_at(u64::from_le_bytes(*length) as usize);
+        (serde_json::from_slice(header).expect(PARSED), data)
+    }
+
+    fn assemble<'a>(header: &Header, data: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let mut text = serde_json::to_vec(header).expect("it is JSON");
         text.resize(text.len().next_multiple_of(8), b' ');
         let length = (text.len() as u64).to_le_bytes();
-        let parts = [&length[..], &text].into_iter().chain(tensors.iter().map(|&(_, values)| values));
-        Self::parse(Vec::from_iter(parts).concat()).expect("only the order has changed")
+        let mut parts = vec![&length[..], &text];
+        for values in data {
+            parts.push(values);
+        }
+        Self::parse(parts.concat()).expect("the tensors are those of a file that was parsed before")
     }
 
     pub(crate) fn tensor_bytes(&self, index: usize) -> &[u8] {
@@ -192,6 +224,10 @@ impl fmt::Debug for Model {
         f.debug_struct("Model").field("layout", &self.layout).finish_non_exhaustive()
     }
 }
+
+type Header = BTreeMap<String, serde_json::Value>;
+
+const METADATA: &str = "__metadata__";
 
 const TYPES: [(DType, Dtype); 13] = [
     (DType::F32, Dtype::F32),

@@ -88,13 +88,16 @@ impl TensorTerms {
     }
 
     /// Makes a study's first model, whose file has the averaged tensors last, and sets [`Self::fixed_bytes`]. A site
-    /// that has any version then needs only the end of any other. If all or none are averaged, the file stays as it is.
+    /// that has any version then needs only the end of any other. If all or none are averaged, the order stays as it is.
+    ///
+    /// It also notes in the header which tensors are running statistics, where their names are not enough.
     pub fn arrange(&mut self, model: Model) -> Model {
+        let averaged = self.averaged_layout(model.layout());
+        let model = if averaged.parameters() > 0 { model.with_statistics_noted(&averaged) } else { model };
         if model.layout().tensors().iter().all(|tensor| self.is_averaged(tensor)) {
             return model;
         }
-        let changing: usize =
-            self.averaged_layout(model.layout()).tensors().iter().map(Tensor::byte_len).sum();
+        let changing: usize = averaged.tensors().iter().map(Tensor::byte_len).sum();
         let model = if changing > 0 { model.with_last(|tensor| self.is_averaged(tensor)) } else { model };
         self.fixed_bytes = (model.bytes().len() - changing) as u64;
         model

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::grid::Grid;
 use super::{Calibration, Encoding, NoisedEncoding, Review, Verdict, Weights, Width};
 use crate::inquest::{Bounds, Shape};
 
@@ -54,6 +55,16 @@ impl UploadFormat {
             Self::Learned(encoding) => encoding.clip(),
             Self::Noised(encoding) => Some(encoding.terms().clip),
         }
+    }
+
+    /// For each tensor, the most by which rounding can move one element of the `counted` sites' mean. It is empty in a
+    /// study with noise, whose mean has no such bound.
+    pub fn most_rounding(&self, counted: Weights) -> Vec<f64> {
+        let Self::Learned(encoding) = self else { return Vec::new() };
+        // Each site is off by less than one of the finest steps.
+        let steps = f64::from(counted.sites) / encoding.scales.cohort.share(counted.total);
+        let most = |grid: &Grid| if grid.is_fixed() { 0.0 } else { steps / grid.steps_per_unit() };
+        encoding.grids.iter().map(most).collect()
     }
 
     /// See [`Encoding::review_histograms`].

@@ -1,0 +1,133 @@
+//! Finds batch normalization's running statistics, and keeps the variances among them from going below zero.
+//!
+//! A negative variance makes a model predict only NaN. Names do not always say which tensors are variances, since Flower
+//! gives its tensors numbers. So they are looked for once, in the first model, and noted in its header. The charter
+//! signs that header, and every version keeps it, so all nodes and sites agree. See `journal/bug-negative-variance.md`.
+
+use std::collections::BTreeMap;
+
+use crate::layout::{STATISTICS_KEY, Statistic};
+use crate::{Layout, Model, Tensor};
+
+/// What keeps a run of one tensor's elements from going below zero.
+#[derive(Clone, Copy)]
+pub(crate) enum Floor {
+    /// Nothing may take an element below zero.
+    Always,
+    /// Only the sites may. A mean that is below zero by no more than this is the work of rounding, and not theirs.
+    BeyondRounding(f64),
+}
+
+impl Model {
+    /// Notes in the header of a study's first model what the tensors' names do not say. `averaged` is the layout of the
+    /// study's updates. If there is nothing to note, the file stays as it is.
+    pub(crate) fn with_statistics_noted(self, averaged: &Layout) -> Self {
+        let tensors = self.layout().tensors().iter();
+        let before: BTreeMap<_, _> = tensors.filter_map(|it| Some((it.name.clone(), it.noted?))).collect();
+        let mut notes = if self.has_metadata(STATISTICS_KEY) { before.clone() } else { find(&self) };
+        // Only a note takes a variance out of the packing. If its name did, the rounds of a study that an earlier
+        // release began would change their layout half way.
+        let variances = averaged.packable_tensors().filter(|tensor| tensor.is_variance());
+        notes.extend(variances.map(|tensor| (tensor.name.clone(), Statistic::Variance)));
+        if notes == before {
+            return self;
+        }
+        self.with_metadata(STATISTICS_KEY, serde_json::to_string(&notes).expect("the keys are text"))
+    }
+}
+
+impl Floor {
+    /// `rounding` is the most by which the encoding can have moved an element of this tensor's mean.
+    pub fn of(tensor: &Tensor, old: &[u8], rounding: f64) -> Option<Self> {
+        if tensor.is_variance() {
+            return Some(Self::Always);
+        }
+        (tensor.noted == Some(Statistic::PossibleVariance)).then(|| {
+            // An update, its noise and the mean are each rounded to float32.
+            let largest = tensor.dtype.values(old).into_iter().fold(0.0, f64::max);
+            Self::BeyondRounding(rounding + 4.0 * f64::from(f32::EPSILON) * largest)
+        })
+    }
+
+    /// The change to make in an element, given the sites' `mean` update and the optimizer's `change`.
+    pub fn hold(self, old: f64, mean: f64, change: f64) -> f64 {
+        let crosses_zero = old >= 0.0 && old + change < 0.0;
+        match self {
+            _ if !crosses_zero => change,
+            Self::BeyondRounding(rounding) if old + mean < -rounding => change,
+            Self::BeyondRounding(_) | Self::Always => mean.max(-old),
+        }
+    }
+}
+
+/// The statistics that a first model's shapes and values show, among the tensors whose names say nothing.
+fn find(model: &Model) -> BTreeMap<String, Statistic> {
+    let mut vectors_by_shape = BTreeMap::<_, usize>::new();
+    for tensor in model.layout().tensors().iter().filter(|tensor| is_vector(tensor)) {
+        *vectors_by_shape.entry(&tensor.shape).or_default() += 1;
+    }
+    let mut notes = BTreeMap::new();
+    for (tensor, bytes) in
+        model.tensors().filter(|(tensor, _)| is_vector(tensor) && !has_telling_name(tensor))
+    {
+        // Every running variance has a running mean of the same shape.
+        if vectors_by_shape[&tensor.shape] > 1 && could_be_variances(&tensor.dtype.values(bytes)) {
+            notes.insert(tensor.name.clone(), Statistic::PossibleVariance);
+        }
+    }
+    let possible: Vec<String> = notes.keys().cloned().collect();
+    for layer in possible.iter().filter_map(|name| numbered_layer(model, name)) {
+        notes.insert(layer.mean.name.clone(), Statistic::Mean);
+        notes.insert(layer.variance.name.clone(), Statistic::Variance);
+        layer.scale.map(|scale| notes.remove(&scale.name));
+    }
+    notes
+}
+
+/// A layer of batch normalization in a list of tensors.
+struct Layer<'a> {
+    scale: Option<&'a Tensor>,
+    mean: &'a Tensor,
+    variance: &'a Tensor,
+}
+
+/// The layer whose variance is the tensor with this name, such as `7` or `arr_7`, if its neighbours show one.
+///
+/// PyTorch and Keras list a layer's scale, shift, mean and variance in that order. PyTorch's counter of batches follows
+/// them. Without a counter, a layer is known only by its first values.
+fn numbered_layer<'a>(model: &'a Model, name: &str) -> Option<Layer<'a>> {
+    let prefix = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
+    let digits = &name[prefix.len()..];
+    let number: u64 = digits.parse().ok()?;
+    let neighbour = |offset| {
+        let (number, width) = (number.checked_add_signed(offset)?, digits.len());
+        model
+            .tensor(&format!("{prefix}{number}"))
+            .or_else(|| model.tensor(&format!("{prefix}{number:0width$}")))
+    };
+    let (variance, _) = model.tensor(name)?;
+    let vector = |offset| neighbour(offset).filter(|(it, _)| is_vector(it) && it.shape == variance.shape);
+    let is_all = |offset, first: f64| {
+        vector(offset).is_some_and(|(it, bytes)| it.dtype.values(bytes).iter().all(|&value| value == first))
+    };
+    let has_counter = neighbour(1).is_some_and(|(it, _)| !it.dtype.is_float() && it.elements() == 1);
+    let is_new = is_all(-3, 1.0) && is_all(-2, 0.0) && is_all(-1, 0.0) && is_all(0, 1.0);
+    let scale = vector(-2).and(vector(-3)).map(|(scale, _)| scale);
+    let (mean, _) = vector(-1)?;
+    (has_counter || is_new).then_some(Layer { scale, mean, variance })
+}
+
+/// Whether it has one real number for each channel, in a shape such as `[64]` or `[1, 64, 1, 1]`.
+fn is_vector(tensor: &Tensor) -> bool {
+    tensor.dtype.is_float() && tensor.shape.contains(&tensor.elements())
+}
+
+fn has_telling_name(tensor: &Tensor) -> bool {
+    const TRAINED: [&str; 6] = ["weight", "bias", "gamma", "beta", "scale", "kernel"];
+    let name = tensor.name.trim_end_matches(":0");
+    tensor.statistic().is_some() || TRAINED.iter().any(|ending| name.ends_with(ending))
+}
+
+fn could_be_variances(values: &[f64]) -> bool {
+    values.iter().all(|&value| value >= 0.0) && values.iter().any(|&value| value > 0.0)
+}
