@@ -20,6 +20,7 @@ from ._metrics import from_agent
 from ._patients import Privacy
 from ._steady import flush_subnormals
 from ._task import Task
+from ._turns import Turns
 
 
 def connect(*, samples: int) -> Iterator[Task]:
@@ -34,43 +35,43 @@ def connect(*, samples: int) -> Iterator[Task]:
     """
     if not isinstance(samples, numbers.Integral) or not 0 < samples < 2**64:
         raise ValueError(f"samples is {samples!r}; pass a whole number above 0, such as len(records)")
-    return _tasks(_link(), int(samples)) if has_agent() else tasks_alone(int(samples))
+    return _tasks(*_link(), int(samples)) if has_agent() else tasks_alone(int(samples))
 
 
-def _tasks(link: Link, samples: int) -> Iterator[Task]:
-    while task := _next_task(link, samples):
+def _tasks(link: Link, turns: Turns, samples: int) -> Iterator[Task]:
+    while task := _next_task(link, turns, samples):
         yield task
-        task._close()
+        task._free_model()
 
 
-def _next_task(link: Link, samples: int) -> Task | None:
-    link.send("ready", samples=samples)
-    # A cancellation can cross the answer to its task.
-    while (message := link.receive())["kind"] == "cancel":
-        pass
-    if message["kind"] == "finish":
-        return None
-    deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
-    model = dataclasses.replace(
-        parse(link.read(message["bytes"])), frozen=frozenset(message.get("frozen", ()))
-    )
+def _next_task(link: Link, turns: Turns, samples: int) -> Task | None:
+    with turns.asking(samples) as turn:
+        # A cancellation can cross the answer to its task.
+        while (message := link.receive())["kind"] == "cancel":
+            pass
+        if message["kind"] == "finish":
+            return None
+        deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
+        file = link.read(message["bytes"])
+    model = dataclasses.replace(parse(file), frozen=frozenset(message.get("frozen", ())))
     settings = json.loads(message["settings"] or "{}")
     privacy = Privacy(**message["privacy"]) if message.get("privacy") else None
     if privacy and privacy.unit == "patient":
         flush_subnormals()
     study, version, round = message["study"], message["version"], message["round"]
     metrics = from_agent(message.get("metrics", {}))
-    return Task(link, model, study, version, round, settings, deadline, privacy, metrics, samples)
+    return Task(turn, model, study, version, round, settings, deadline, privacy, metrics, samples)
 
 
 @functools.cache
-def _link() -> Link:
+def _link() -> tuple[Link, Turns]:
     link = Link.inherit()
-    _report_exceptions(link)
-    return link
+    turns = Turns(link)
+    _report_exceptions(turns)
+    return link, turns
 
 
-def _report_exceptions(link: Link) -> None:
+def _report_exceptions(turns: Turns) -> None:
     """An exception in a loop's body never reaches its iterator, so catch it on its way out of the script."""
     print_traceback, process = sys.excepthook, os.getpid()
 
@@ -82,6 +83,6 @@ def _report_exceptions(link: Link) -> None:
         print_traceback(kind, error, traceback)
         if os.getpid() == process:
             with contextlib.suppress(AgentError):
-                link.send("exception", message=f"{kind.__name__}: {error}"[:1000])
+                turns.send_exception(f"{kind.__name__}: {error}"[:1000])
 
     sys.excepthook = hook

@@ -34,7 +34,7 @@ def has_agent() -> bool:
 
 
 class Link:
-    """Blocking, and without threads or read-ahead, so that a script may fork as it likes."""
+    """Blocking, and without threads or read-ahead, so that a script may fork. `Turns` says who may write."""
 
     def __init__(self, agent: socket.socket) -> None:
         agent.setblocking(True)
@@ -88,6 +88,11 @@ class Link:
                 raise AgentError(_GONE)
             rest = rest[count:]
         return data
+
+    def hang_up(self) -> None:
+        """Closes the socket for every process that has it."""
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
 
     def has_news(self) -> bool:
         """Whether the agent has said something, or closed its end."""
