@@ -55,6 +55,16 @@ fn local_tensors_are_refused_where_they_would_carry_one_patient_into_the_others_
 }
 
 #[test]
+fn a_setting_that_would_reach_trainers_as_something_else_is_refused() {
+    for value in ["inf", "-inf", "nan", "2020-01-31", "07:30:00", "[1.0, { most = inf }]"] {
+        let error = define(&format!("{SMALLEST}[settings.data]\nlimit = {value}"), 0.0).unwrap_err();
+        assert!(error.to_string().contains("in [settings], `data.limit` holds"), "{value}: {error}");
+    }
+    let fine = define(&format!("{SMALLEST}settings = {{ a = ['inf', 1e308, -1, true] }}"), 0.0).unwrap();
+    assert!(fine.settings.trainer_settings.starts_with(r#"{"a":["inf",1e"#));
+}
+
+#[test]
 fn each_mistake_is_named() {
     for (right, wrong, advice) in [
         ("quorum = 8", "quorum = 13", "invite more sites"),

@@ -1,6 +1,6 @@
 //! The keys of `study.toml` that become the operator's [`Settings`].
 
-use super::{StudyFile, StudyFileError, TargetTable};
+use super::{StudyFile, StudyFileError, TargetTable, dotted_entries};
 use crate::{Settings, Target};
 
 /// An even trade of time for records, which counts the most records in an hour.
@@ -23,6 +23,9 @@ impl StudyFile {
         if !(0.0..=1000.0).contains(&inclusion) {
             return Err(StudyFileError::Inclusion);
         }
+        if let Some((name, _)) = dotted_entries(&self.settings).into_iter().find(|(_, it)| !fits_json(it)) {
+            return Err(StudyFileError::UnsendableSetting(name));
+        }
         let trainer_settings = serde_json::to_value(&self.settings).ok().map(|json| json.to_string());
         Ok(Settings {
             rounds: self.rounds,
@@ -39,6 +42,17 @@ impl StudyFile {
                 .filter(|json| json.len() <= MAX_TRAINER_SETTINGS_BYTES)
                 .ok_or(StudyFileError::SettingsTooLarge)?,
         })
+    }
+}
+
+/// Whether JSON, in which trainers get their settings, has this value.
+fn fits_json(value: &toml::Value) -> bool {
+    match value {
+        toml::Value::Float(number) => number.is_finite(),
+        toml::Value::Datetime(_) => false,
+        toml::Value::Array(items) => items.iter().all(fits_json),
+        toml::Value::Table(table) => table.values().all(fits_json),
+        toml::Value::String(_) | toml::Value::Integer(_) | toml::Value::Boolean(_) => true,
     }
 }
 
