@@ -30,7 +30,8 @@ pub enum Rejection {
     )]
     NameTaken(Name),
     #[error(
-        "the study has finished; amend it with more rounds if its charter allows them, or sign and start another"
+        "the study has finished; to have it go on, amend it with a file that changes some setting and leaves it \
+         rounds to do, or else sign and start another"
     )]
     Finished,
     #[error("version {0} is not one of this study's; choose one that is")]

@@ -43,6 +43,11 @@ async fn a_study_is_amended_restored_stopped_and_followed_by_another() {
     for agent in agents {
         timeout(GIVE_UP, agent).await.unwrap().unwrap().unwrap();
     }
+    cluster
+        .office
+        .fails("study amend longer.toml --kit operator --timeout 180s", "changes some setting")
+        .await;
+    assert!(cluster.run("study resume --kit operator").await.contains("finished"));
     start_with_another_model(&cluster).await;
     for agent in SITES.map(|name| run_site(&cluster, name)) {
         timeout(GIVE_UP, agent).await.unwrap().unwrap().unwrap();

@@ -53,7 +53,8 @@ impl Study {
 
     fn amend(&mut self, settings: Settings, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
         if *self.amendment.as_ref().unwrap_or(&self.settings) == settings {
-            return Ok(());
+            // This may be a late copy of an amendment from before a stop, so it must not start the study again.
+            return if self.finished { Err(Rejection::Finished) } else { Ok(()) };
         }
         // Any site can forge the evaluation that reaches a target, so that must not be the last word.
         if self.finished && self.newest().number >= settings.rounds {

@@ -117,6 +117,15 @@ fn a_later_study_has_its_spot_checks_too() {
 }
 
 #[test]
+fn an_amendment_that_leaves_a_stopped_study_finished_is_rejected() {
+    let mut rig = Rig::new();
+    let settings = rig.ledger.study().unwrap().settings.clone();
+    assert_eq!(rig.steer(Steering::Amend(settings.clone())), Outcome::Done);
+    rig.steer(Steering::Stop);
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Rejected(Rejection::Finished));
+}
+
+#[test]
 fn a_study_that_ended_early_goes_on_when_it_is_amended() {
     let mut rig = Rig::new();
     rig.steer(Steering::Stop);
