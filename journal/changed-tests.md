@@ -743,3 +743,11 @@ A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test kee
 |---|---|
 | The four tests in `operations/thief.rs` | They asserted that a spare node's kit could forge an upload, keys, a deal, a conviction and an operator's act. [That is fixed](bug-kits-without-a-vote.md), so new tests there and in `spare_kit.rs` assert the refusals. The old checks of who notices a forgery are kept, with a replica's kit, in the tests that are [expected to fail](bug-lying-replica.md). |
 | `addresses_go_to_no_stranger_and_to_a_revoked_kit_only_if_it_is_a_nodes_or_asks_a_removed_node` | It asserted that a node which never joined gets an answer from `/peer/addresses`. It now asserts that it gets none. |
+## Two tests that sent one figure twice
+
+A task now [takes each figure once](bug-second-report.md). Two tests sent several in one task only to look at each message, and keep all their assertions.
+
+| Test | Change |
+|---|---|
+| `test_an_evaluation_sends_scores_by_label_and_misuse_is_refused` | Its two evaluations are made in two tasks. |
+| `test_a_report_is_checked_against_the_studys_metrics` | Its three means have three names. |

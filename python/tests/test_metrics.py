@@ -258,13 +258,14 @@ def test_a_report_is_checked_against_the_studys_metrics(tmp_path):
             for wrong, advice in [({"x": 1}, "no `x`"), ({"h": [1]}, "shape"), ({"h": [1, 0.5]}, "whole")]:
                 with pytest.raises(ValueError, match=advice):
                     task.report(wrong)
-            task.report(m=float("inf"))
+            task.report(k=float("inf"))
             task.report(m=0.5)
-            task.report(m=[1, float("nan"), 2])
+            task.report(n=[1, float("nan"), 2])
             task.submit()
     """
     with Agent.running(body) as agent:
-        agent.give(tmp_path / "first.safetensors", metrics={"m": "mean", "h": {"histogram": {"shape": [2]}}})
+        metrics = {"k": "mean", "m": "mean", "n": "mean", "h": {"histogram": {"shape": [2]}}}
+        agent.give(tmp_path / "first.safetensors", metrics=metrics)
         assert agent.receive()["measurement"] == {"value": 0.5, "records": 7}
         assert agent.receive()["measurement"] == {"value": 1.5, "records": 2}
         assert not agent.update().any()

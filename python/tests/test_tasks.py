@@ -114,14 +114,19 @@ def test_an_evaluation_sends_scores_by_label_and_misuse_is_refused(model):
             pytest.raises(ValueError, task.evaluate, [0, 2], [0.5, 0.5]).match("With more classes")
             pytest.raises(ValueError, task.evaluate, [0, 1], [0.5])
             pytest.raises(ValueError, task.evaluate, loss=1.0)
-            task.evaluate([0, 1, 0], [0.25, 0.75, 0.5], 0.125)
-            task.evaluate(loss=float("nan"), records=9)
+            if task.settings["has_scores"]:
+                task.evaluate([0, 1, 0], [0.25, 0.75, 0.5], 0.125)
+            else:
+                task.evaluate(loss=float("nan"), records=9)
             task.submit(task.weights)
             pytest.raises(RuntimeError, task.submit, task.weights)
     """
     with Agent.running(script) as agent:
-        agent.give(model)
-        first, second = agent.receive(), agent.receive()
+        agent.give(model, {"has_scores": True})
+        first = agent.receive()
+        agent.update()
+        agent.give(model, {"has_scores": False})
+        second = agent.receive()
         assert (first["records"], first["loss"], first["positives"]) == (3, 0.125, 1)
         assert first["floats"].tolist() == [0.75, 0.25, 0.5]
         assert (second["records"], second["loss"]) == (9, None)

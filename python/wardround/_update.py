@@ -21,6 +21,8 @@ class WrongShapeError(Exception):
 
 def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float32]]:
     old = model.unfrozen()
+    if new is None:
+        raise WrongShapeError("they are None; have the function that trains return the new weights")
     if not isinstance(new, Mapping):
         raise WrongShapeError(f"they are a {type(new).__name__}, not a mapping from names to tensors")
     problems = []
@@ -37,6 +39,14 @@ def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float
     if problems:
         raise WrongShapeError(", and ".join(problems))
     return [_difference(name, old[name], new.get(name, old[name])) for name in sorted(old)]
+
+
+def no_update(model: Model, given: Mapping[str, Any]) -> list[NDArray[np.float32]]:
+    """The update of a script that passes no weights. It must not have trained those that it was `given`."""
+    for name, old in model.unfrozen().items():
+        if name in given and not np.array_equal(old, given[name]):
+            raise WrongShapeError(f"none were passed, but `{name}` has changed; submit task.weights")
+    return update(model, {}, partial=True)
 
 
 def _difference(name: str, old: NDArray[Any], value: object) -> NDArray[np.float32]:

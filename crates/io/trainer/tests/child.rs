@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, timeout};
-use wardround_model::{DType, Evaluation, Model, Tensor};
+use wardround_model::{DType, Evaluation, Measurement, MetricKind, Model, Tensor};
 use wardround_privacy::{Privacy, Request, StudySize, Unit};
 use wardround_trainer::{ChildTrainer, Failure, Task, Timeouts, Trained, Trainer};
 
@@ -68,6 +68,21 @@ async fn scores_become_histograms_and_a_bad_evaluation_costs_only_itself() {
     assert_eq!(train(&mut trainer).await.unwrap().evaluation, Some(expected));
     let second = train(&mut trainer).await.unwrap();
     assert_eq!((second.update, second.evaluation), (vec![2.0], None));
+}
+
+#[tokio::test]
+async fn a_figure_that_is_sent_twice_is_left_out_and_the_update_still_counts() {
+    let script = r#"
+        loss='{"kind":"evaluation","records":1,"loss":0.5,"positives":0,"negatives":0}\n'
+        metric() { say '{"kind":"metric","name":"'$1'","measurement":{"value":1}}\n'; }
+        next; say "$loss$loss"; metric once; metric thrice; metric thrice; metric thrice; submit $ONE; next"#;
+    let (mut trainer, _dir) = start(script, PATIENT);
+    let mut task = task();
+    task.metrics.named = ["once", "thrice"].map(|name| (name.into(), MetricKind::Sum)).into();
+    let mut expected = Evaluation::default();
+    expected.report(&task.metrics, "once".into(), Measurement { value: 1.0, ..Default::default() }).unwrap();
+    let trained = soon(trainer.train(task)).await.unwrap();
+    assert_eq!((trained.update, trained.evaluation), (vec![1.0], Some(expected)));
 }
 
 #[tokio::test]

@@ -1,0 +1,66 @@
+"""A trainer's mistake gets the right result or a clear error, and is never accepted in silence."""
+
+import pytest
+
+from agent import Agent
+
+METRICS = {"mean": "mean", "sum": "sum", "lists": "mean", "none": "mean", "feature": {"feature": {}}}
+
+
+@pytest.mark.parametrize(
+    ("call", "complaint"),
+    [
+        ("task.submit(None)", "they are None"),
+        ("task.submit(None, partial=True)", "they are None"),
+        ("task.submit([], partial=True)", "not a mapping"),
+        ("task.submit()", "`w` has changed"),
+        ("task.submit(task.weights | {'b': np.ma.masked_equal([0.5], 0.5)})", "masked array"),
+    ],
+)
+def test_weights_that_were_not_really_passed_are_no_update(model, call, complaint):
+    with Agent.running(f"for task in wardround.connect(samples=1): task.weights['w'] += 1; {call}") as agent:
+        agent.give(model)
+        message = agent.receive()
+        assert message["kind"] == "wrong_shape" and complaint in message["message"]
+        agent.finish()
+
+
+def test_the_values_that_a_masked_array_hides_are_missing(model):
+    script = """
+        values = np.ma.masked_equal([1, 3, -999], -999)
+        for task in wardround.connect(samples=1):
+            task.report(none=values[2:].mean())
+            task.report(mean=values, sum=values, lists=[values, values], feature=values)
+            labels = np.ma.masked_equal([1, 0, 0, -1], -1)
+            task.evaluate(labels, np.ma.masked_equal([0.75, 0.25, 1, 0.5], 1), loss=np.ma.masked)
+            task.submit({name: np.ma.masked_invalid(array) for name, array in task.weights.items()})
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, metrics=METRICS)
+        assert agent.receive()["measurement"] == {"value": 2, "records": 2}
+        assert agent.receive()["measurement"] == {"value": 4}
+        assert agent.receive()["measurement"] == {"value": 2, "records": 4}
+        assert agent.receive()["measurement"] == {"value": 2, "records": 2, "variance": 1}
+        evaluation = agent.receive()
+        assert (evaluation["records"], evaluation["loss"]) == (2, None)
+        assert evaluation["floats"].tolist() == [0.75, 0.25]
+        assert not agent.update().any()
+        agent.finish()
+
+
+@pytest.mark.parametrize("call", ["task.report(sum=0.25)", "task.evaluate(loss=0.5, records=3)"])
+def test_a_second_figure_does_not_replace_the_first(model, call):
+    script = f"""
+        import pytest
+        for task in wardround.connect(samples=1):
+            {call}
+            with pytest.raises(ValueError, match="before in this round"):
+                {call}
+            task.submit()
+    """
+    with Agent.running(script) as agent:
+        for _ in range(2):
+            agent.give(model, metrics=METRICS)
+            agent.receive()
+            agent.update()
+        agent.finish()
