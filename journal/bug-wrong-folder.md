@@ -37,10 +37,14 @@ It does not name optimizer states, so those are not kept.
 `cargo test --workspace --test alliance folders::` starts real nodes on a folder of another alliance, of another cluster under the same root, from before a restore, and without a mark.
 `models_and_audit_lines_that_the_cluster_has_forgotten_are_set_aside` puts all three logs back to an earlier state. Each of these failed before the fix.
 
+The reviews' four scripts that start one replica on a wrong folder showed nothing in ten runs each. A fifth restores a backup and leaves the survivor on its old folder.
+The restored cluster now waits for that node, since a new cluster needs all its replicas, and `wardround status` says why. Once the folder was moved away, all three served the restored log, in ten runs of ten.
+
 ## The cost
 
 - The protocol has a new header, of about 60 bytes in each message between nodes.
 - A new cluster, or a node with an empty folder, needs up to three more rounds of probes before it starts.
 - Each start writes and syncs one copy of the audit lines since the last snapshot.
+- A restored cluster does not form until every replica is off its old folder.
 - `cluster restore` must be run for one replica only, as the guide always said. Two runs now make two clusters.
 - A folder of 0.2.0 whose audit log is lost or damaged may work out another id than its peers, and must then be emptied. Two clusters of 0.2.0 under one root that have no audit line at all get the same id.
