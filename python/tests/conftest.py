@@ -8,6 +8,7 @@ import pytest
 import wardround
 from agent import ROOT
 from alliance import Alliance
+from mishaps import Mishaps
 
 # Many trainers share a few cores.
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -26,6 +27,12 @@ def model(tmp_path: Path) -> Path:
 def alliance(tmp_path: Path) -> Iterator[Alliance]:
     with Alliance(tmp_path) as alliance:
         yield alliance
+
+
+@pytest.fixture
+def mishaps(tmp_path: Path) -> Iterator[Mishaps]:
+    with Mishaps(tmp_path) as mishaps:
+        yield mishaps
 
 
 @pytest.fixture

@@ -34,8 +34,10 @@ def marked() -> set[str]:
 
 
 def listed() -> set[str]:
+    """Without the few bugs that the README says have no test."""
     section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
     assert section
+    section = re.sub(r"### Not yet shown by a test\n.*?(?=\n#|\Z)", "", section, flags=re.S)
     return set(re.findall(r"]\(journal/bug-([\w-]+)\.md[#)]", section))
 
 

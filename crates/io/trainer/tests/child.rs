@@ -234,6 +234,33 @@ async fn a_trainer_outlives_neither_the_study_nor_its_handle() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: slow-trainer-start")]
+async fn a_trainer_that_starts_more_slowly_than_before_is_given_the_time_in_the_end() {
+    let script = r#"
+        if first_life; then next; exit 1; fi
+        life=$(wc -l < starts); signal loading-$life; await loaded-$life
+        next; submit $ONE; next"#;
+    let began = Instant::now();
+    let (mut trainer, dir) = start(script, PATIENT);
+    assert_eq!(trainer.samples().await, Ok(7));
+    let slow_start = 10 * began.elapsed() + Duration::from_secs(65);
+    assert!(update(&mut trainer).await.is_err());
+    for life in 2..8 {
+        signalled(&dir, &format!("loading-{life}")).await;
+        tokio::time::pause();
+        sleep(slow_start).await;
+        tokio::time::resume();
+        std::fs::write(dir.path().join(format!("loaded-{life}")), "").unwrap();
+        let next_life = format!("loading-{}", life + 1);
+        tokio::select! {
+            _ = signalled(&dir, &next_life) => {}
+            Ok(_) = update(&mut trainer) => return,
+        }
+    }
+    panic!("known issue: slow-trainer-start: six starts in a row were ended");
+}
+
 fn start(script: &str, timeout: Timeouts) -> (ChildTrainer, TempDir) {
     let dir = TempDir::new().unwrap();
     let command = ["sh", "-c", &format!("{PRELUDE}{script}"), dir.path().to_str().unwrap()];

@@ -11,7 +11,7 @@ use crate::plot::{Defence, Garbage, Plot};
 use crate::searches::mean_weight;
 use crate::{assert_clean, small, small_with};
 
-const SILENT: usize = 3;
+pub const SILENT: usize = 3;
 /// Several times the leader's timeout.
 const LONG: Duration = Duration::from_secs(60);
 
@@ -63,7 +63,7 @@ fn a_pause_is_no_standstill_and_excuses_nobody() {
     assert_eq!(excuses(&alliance), 1);
 }
 
-fn excuses(alliance: &Alliance) -> usize {
+pub fn excuses(alliance: &Alliance) -> usize {
     alliance.count(|event| matches!(event, Event::Excused { .. }))
 }
 
@@ -75,7 +75,7 @@ fn ignore_a_spot_check(alliance: &mut Alliance) {
 }
 
 /// Once the silent site is suspended, so many others go away that it would just make up the quorum.
-fn make_it_needed(alliance: &mut Alliance) {
+pub fn make_it_needed(alliance: &mut Alliance) {
     let name = alliance.hospitals[SILENT].me.name.clone();
     let suspends_it = |event: &Event| matches!(event, Event::Suspended { site, .. } if *site == name);
     alliance.run_until(|alliance| alliance.count(suspends_it) > 0 && alliance.ledger.round().is_none());

@@ -5,6 +5,7 @@ mod credentials;
 mod failover;
 mod fake;
 mod keeping_up;
+mod open_bugs;
 #[path = "../../../../core/site-machine/tests/play/mod.rs"]
 mod play;
 mod privacy;

@@ -30,7 +30,7 @@ fn damage(rig: &Rig, copy: usize) {
     fs::write(rig.path("memory"), memory).unwrap();
 }
 
-async fn cut_in_mid_upload() -> Rig {
+pub async fn cut_in_mid_upload() -> Rig {
     let (mut rig, _) = Rig::running().await;
     let formed = rig.form_cohort().await;
     rig.until(|_| rig.script.borrow().begun == 1).await;

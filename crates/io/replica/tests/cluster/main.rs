@@ -3,6 +3,7 @@
 mod elections;
 mod figures;
 mod members;
+mod open_bugs;
 mod proposals;
 mod random_faults;
 mod recovery;

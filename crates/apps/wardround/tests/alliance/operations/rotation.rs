@@ -59,6 +59,22 @@ async fn a_stolen_kit_passes_for_a_node_until_the_rotation_and_not_after() {
     log_verifies(&cluster).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: thief-after-rotation")]
+async fn a_reader_that_has_reached_only_the_thief_since_the_rotation_refuses_the_thief() {
+    let mut cluster = Cluster::start("1h").await;
+    cluster.enrol("mercy").await;
+    cluster.run("cluster wait --kit operator").await;
+    cluster.run(&revoke_node(3)).await;
+    cluster.kill(3).await;
+    let stolen = cluster.office.kit("node-3");
+    let _thief = impersonate(&stolen);
+    rotate(&cluster, "1,2").await;
+    assert!(!is_fooled(cluster.office.kit("operator"), &stolen).await);
+    let trusts_it = is_fooled(cluster.office.kit("reader"), &stolen).await;
+    assert!(!trusts_it, "known issue: thief-after-rotation: the reader takes the thief for a node");
+}
+
 /// A site polls one node for as long as that answers, so a thief could keep it from ever meeting the new key.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sites_that_the_thief_keeps_waiting_find_the_new_key_by_themselves() {

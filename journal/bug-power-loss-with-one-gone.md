@@ -1,0 +1,13 @@
+# With one replica of three gone, another that loses power waits for an operator
+
+**This bug is open.**
+
+**How it shows.** An independent review found it (R5). Two replicas run on intact disks, and elect no leader until [an operator vouches for the disk](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator).
+
+**The cause.** A replica that starts must hear both others before it votes, in case its disk is an old copy.
+
+**Why no fix is possible.** Take two histories. In the first, A and B commit an entry while C is cut off. A dies, and B starts on a copy of its disk from before that entry. In the second, A dies before the entry, and B only loses power. B and C hold the same bytes and hear the same messages in both. They must not go on in the first, since that would lose the entry, so they cannot go on in the second. A loss of power leaves [no witness and no farewell](bug-restart-with-one-gone.md) to tell them apart.
+
+The argument rests on two choices. We do not require hardware that counts outside the disk, such as a TPM. And we do not vote a silent replica out by itself, since one that was only cut off could then not stand in for a second loss.
+
+**The test.** `two_replicas_of_three_elect_a_leader_after_one_of_them_has_lost_power` in [the replica's `open_bugs.rs`](../crates/io/replica/tests/cluster/open_bugs.rs).

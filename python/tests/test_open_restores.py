@@ -1,0 +1,190 @@
+"""Open bugs with `cluster restore`. `journal/bug-NAME.md` has the cause of each."""
+
+import json
+import re
+from types import SimpleNamespace
+
+import pytest
+
+from agent import ROOT
+from alliance import NODES, SITES, command
+from cluster import wait_for
+from known_issue import known_issue, promise
+from mishaps import Mishaps, hashes, within
+from watched import fetch
+
+# It is given each model and sends no update, so it has no receipt by which it could notice a restore.
+ONLOOKER = "d"
+
+
+def lose_versions(mishaps: Mishaps, **changes) -> None:
+    """Takes a backup, and goes on until the onlooker has been given a later version."""
+    mishaps.write(f"skip-{ONLOOKER}")
+    mishaps.begin([*SITES, ONLOOKER], expected_training_s=40, **changes)
+    mishaps.advance(1)
+    mishaps.operate("cluster backup backup")
+    while max(mishaps.given(ONLOOKER), default=0) <= 1:
+        mishaps.advance(1)
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory):
+    """A restored cluster that has overtaken the lost one while the onlooker was away."""
+    with Mishaps(tmp_path_factory.mktemp("restored")) as mishaps:
+        mishaps.write("report")
+        lose_versions(mishaps, metrics={"level": "mean"}, exact_metrics=True)
+        # The restore's own lines must not push every new version past the lines that the dashboard has read.
+        mishaps.advance(6)
+        for role in ("reader", "auditor"):
+            mishaps.run(f"alliance issue {role} {role} --root root --out {role}")
+        view = start_dashboard(mishaps)
+        wait_for(lambda: view().keys() == levels(mishaps).keys(), "the dashboard to show the study")
+        lost = SimpleNamespace(versions=mishaps.versions("reader"), saved=mishaps.audit("saved"))
+        mishaps.end(ONLOOKER)
+        mishaps.write("step", "0.2")
+        mishaps.restore()
+        mishaps.waive()
+        mishaps.advance_after_restore(len(lost.versions) + 1)
+        yield SimpleNamespace(mishaps=mishaps, lost=lost, view=view)
+
+
+def start_dashboard(mishaps: Mishaps):
+    """Returns a function that gives the metric as the dashboard shows it, by version."""
+    mishaps.start("dashboard", command("dashboard --kit auditor"))
+    address, token = wait_for(
+        lambda: re.search(r"(http://\S+)#(\S+)\n", mishaps.log("dashboard")), "it"
+    ).groups()
+    _, session = fetch(f"{address}api/sign-in", token.encode())
+
+    def view() -> dict[int, float]:
+        cluster = json.loads(fetch(f"{address}api/view", Authorization=f"Bearer {session}")[1])["cluster"]
+        return {it["version"]: it["named"]["level"] for it in cluster["history"]["curve"]} if cluster else {}
+
+    return view
+
+
+def levels(mishaps: Mishaps) -> dict[int, float]:
+    """The metric as the audit log has it, by the version that was measured."""
+    rows = mishaps.attempt("metrics --kit operator --json --timeout 300s", check=True).stdout.splitlines()
+    return {row["version"] - 1: row["level"] for row in map(json.loads, rows)}
+
+
+def renamed(before: dict[int, str], after: dict[int, str]) -> list[int]:
+    return [number for number in before if after.get(number, before[number]) != before[number]]
+
+
+@known_issue("restore-reuses-numbers")
+def test_a_versions_number_never_names_a_second_model(history):
+    numbers = renamed(history.lost.versions, history.mishaps.versions())
+    promise(not numbers, f"versions {numbers} now have other hashes")
+
+
+@known_issue("restore-unnoticed")
+def test_a_reader_that_saw_a_lost_version_is_told(history):
+    run = history.mishaps.attempt("--json model list --kit reader --timeout 300s")
+    if run.returncode == 0:
+        numbers = renamed(history.lost.versions, hashes(json.loads(run.stdout)))
+        promise(not numbers, f"it is given other hashes for versions {numbers}, and no warning")
+
+
+@known_issue("every-copy-lost")
+def test_every_saved_version_outlasts_the_loss_of_all_disks(history):
+    kept = history.mishaps.versions().values()
+    gone = [number for number, hash in history.lost.versions.items() if hash not in kept]
+    promise(not gone, f"versions {gone}, which no backup holds, are gone")
+
+
+@known_issue("false-figures")
+def test_a_dashboard_that_ran_through_a_restore_shows_the_figures_of_the_audit_log(history):
+    logged = levels(history.mishaps)
+    wait_for(lambda: max(logged) in history.view(), "the dashboard to show the newest version")
+    promise(within(5, lambda: history.view() == logged), f"it shows {history.view()}, and not {logged}")
+
+
+@known_issue("false-figures")
+def test_the_report_does_not_deny_updates_that_were_counted_in_lost_versions(history):
+    rounds = history.mishaps.run("report --kit a --timeout 300s")["studies"]["test"]["rounds"]
+    outcomes = {line["round"]: rounds[str(line["round"])]["outcome"] for line in history.lost.saved}
+    promise("not_accepted" not in outcomes.values(), f"the site was counted in each of {outcomes}")
+
+
+@known_issue("restore-unnoticed")
+def test_a_site_that_saw_a_lost_version_stops_although_it_returns_after_the_numbers_have_caught_up(history):
+    mishaps = history.mishaps
+    tasks = len(mishaps.given(ONLOOKER))
+    mishaps.start_agents(ONLOOKER)
+    mishaps.operate("study resume")
+    wait_for(lambda: mishaps.has_exited(ONLOOKER) or len(mishaps.given(ONLOOKER)) > tasks, "the site to act")
+    mishaps.operate("study pause")
+    promise(mishaps.has_exited(ONLOOKER), "it trains on the new history, without its hospital's consent")
+
+
+@known_issue("restore-unnoticed")
+def test_a_running_site_that_saw_a_lost_version_stops_although_no_round_can_start(mishaps):
+    lose_versions(mishaps)
+    mishaps.end(*SITES)
+    mishaps.restore()
+    wait_for(lambda: mishaps.has_exited(ONLOOKER) or mishaps.status()["sites_online"], "the site to return")
+    promise(within(10, lambda: mishaps.has_exited(ONLOOKER)), "it goes on polling the restored cluster")
+
+
+@known_issue("restore-reuses-numbers")
+def test_no_round_number_is_used_twice_although_one_backup_is_restored_twice(mishaps):
+    mishaps.begin()
+    mishaps.operate("cluster backup backup")
+    mishaps.restore()
+    mishaps.waive()
+    mishaps.advance_after_restore(1)
+    used = mishaps.audit("saved")[-1]["round"]
+    mishaps.restore()
+    last = mishaps.status()["round"]
+    promise(last >= used, f"round {used} has been played, and the next is {last + 1}")
+
+
+@known_issue("restore-understates-epsilon")
+def test_the_log_of_a_private_study_verifies_after_a_backup_from_the_middle_of_a_round_is_restored(mishaps):
+    mishaps.write("validate.sh", "while [ -e hold ]; do touch held; sleep 0.1; done")
+    mishaps.write("hold")
+    mishaps.node_options = "--validate 'sh validate.sh'"
+    privacy = {"unit": "hospital", "epsilon": 50, "delta": 1e-5, "clip": 1.0}
+    mishaps.begin(rounds=20, expected_training_s=2, privacy=privacy)
+    mishaps.allow(1)
+    wait_for((mishaps.folder / "held").exists, "a round to have all its uploads")
+    mishaps.operate("cluster backup backup")
+    mishaps.run("audit verify backup/audit.jsonl --kit operator")
+    mishaps.lose(*NODES)
+    (mishaps.folder / "hold").unlink()
+    mishaps.restore()
+    mishaps.waive()
+    mishaps.advance_after_restore(1)
+    mishaps.write(
+        "audit.jsonl", mishaps.attempt("audit export --kit operator --timeout 300s", check=True).stdout
+    )
+    verdict = mishaps.attempt("audit verify audit.jsonl --kit operator")
+    assert verdict.returncode == 0 or "privacy budget" in verdict.stderr, verdict.stderr
+    promise(verdict.returncode == 0, verdict.stderr)
+
+
+@known_issue("restore-rotation-fails")
+def test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_study(mishaps):
+    anchor = re.search(r"--checkpoint /backups/sepsis/([\w.]+)", (ROOT / "docs/operations.md").read_text())[1]
+    mishaps.begin(rounds=100_000)
+    mishaps.operate("study resume")
+
+    def runs_past_its_ledger() -> bool:
+        lines = mishaps.operate("cluster backup backup")["audit_lines"]
+        return len((mishaps.folder / "backup/audit.jsonl").read_text().splitlines()) > lines + 1
+
+    # One of the first few backups does so today.
+    within(120, runs_past_its_ledger)
+    mishaps.end(*SITES)
+    mishaps.lose(*NODES)
+    mishaps.run(
+        f"alliance rotate-key --root root --nodes 1,2,3 --checkpoint backup/{anchor} --out rotation.json"
+    )
+    for node in NODES:
+        mishaps.run(f"enrol accept-rotation rotation.json --kit node-{node}")
+    mishaps.restore()
+    step_6 = mishaps.attempt("cluster rotate-key rotation.json --kit operator --timeout 300s")
+    assert step_6.returncode == 0 or "checkpoint" in step_6.stderr, step_6.stderr
+    promise(step_6.returncode == 0, step_6.stderr)
