@@ -27,18 +27,28 @@ pub fn in_format<T>(format: Option<u32>, code: impl FnOnce() -> T) -> T {
 ///
 /// Format 6 does not store the field, so it must keep its default until the format is raised. This is only for state. A
 /// log entry does not say its format, so a type that is part of one gets a new variant instead.
+///
+/// The value is wrapped in a tuple of one. That adds no bytes, and lets the test of the samples see the value's type.
 pub(crate) mod since_format_7 {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use super::HAS_FIELDS_OF_FORMAT_7;
 
     pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
-        if HAS_FIELDS_OF_FORMAT_7.get() { value.serialize(serializer) } else { serializer.serialize_unit() }
+        if HAS_FIELDS_OF_FORMAT_7.get() {
+            (value,).serialize(serializer)
+        } else {
+            serializer.serialize_unit()
+        }
     }
 
     pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
         deserializer: D,
     ) -> Result<T, D::Error> {
-        if HAS_FIELDS_OF_FORMAT_7.get() { T::deserialize(deserializer) } else { Ok(T::default()) }
+        if HAS_FIELDS_OF_FORMAT_7.get() {
+            <(T,)>::deserialize(deserializer).map(|(value,)| value)
+        } else {
+            Ok(T::default())
+        }
     }
 }
