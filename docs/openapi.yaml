@@ -933,6 +933,12 @@ components:
         standing: {$ref: "#/components/schemas/Standing"}
         online: {type: boolean}
         participation: {$ref: "#/components/schemas/Participation"}
+        updates:
+          description: The last saved version that counts the site, and the version that the round under way will make if it has accepted the site's update.
+          type: object
+          properties:
+            last_saved: {oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]}
+            pending: {oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]}
     Membership:
       type: object
       properties:

@@ -751,3 +751,13 @@ A task now [takes each figure once](bug-second-report.md). Two tests sent severa
 |---|---|
 | `test_an_evaluation_sends_scores_by_label_and_misuse_is_refused` | Its two evaluations are made in two tasks. |
 | `test_a_report_is_checked_against_the_studys_metrics` | Its three means have three names. |
+
+## Tests that counted a site after it was shut out
+
+[Such a site is now taken out of an unopened sum](bug-revoked-site-counted.md).
+
+| Test | Change |
+|---|---|
+| `an_accepted_upload_counts_though_its_site_withdraws_or_is_revoked` | It keeps the withdrawal. The revocation was the bug, and `ledger/shut_out.rs` requires the opposite. |
+| `a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice`, `a_wrong_share_of_a_histogram_seed_convicts_its_holder_and_a_later_confirmation_makes_up_for_it`, `forbidden_is_a_confirmation_from_a_holder_with_a_new_key` | The assertions are the same, but the holder is one whose upload is not counted. With a counted one the round now ends, which `a_counted_holder_that_is_convicted_before_the_opening_is_in_no_sum` requires. |
+| `outsiders_lapsed_credentials_and_visible_garbage_are_refused_and_cost_no_round` | Its scenario revokes a site after its upload. It now allows one abort, only as `site_shut_out` and in the line after a revocation, since the revocation may come just after the seal. It has not been seen to. |

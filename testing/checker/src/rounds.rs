@@ -43,6 +43,26 @@ impl<'a> Round<'a> {
         self.voided.iter().any(|(seq, voided)| *voided == site && between.contains(seq))
     }
 
+    /// The sites that a line above `seq` revoked, convicted or gave a new key, after the round had accepted them.
+    pub fn shut_out<'l>(&self, log: &'l Log, seq: usize) -> BTreeSet<&'l str> {
+        let (mut keys, mut sites) = (BTreeMap::new(), BTreeSet::new());
+        for line in log.lines.iter().take(seq) {
+            let site = match &line.event {
+                Event::Revoked { site } | Event::Convicted { site } => site,
+                Event::Enrolled { site, membership }
+                    if keys.insert(site, &membership.body.key) != Some(&membership.body.key) =>
+                {
+                    site
+                }
+                _ => continue,
+            };
+            if self.standing(line.seq).any(|upload| upload.site == *site) {
+                sites.insert(site.as_str());
+            }
+        }
+        sites
+    }
+
     /// The acceptances above line `seq` that had not been voided by then.
     pub fn standing(&self, seq: usize) -> impl Iterator<Item = &'a Upload> {
         let stands =

@@ -43,6 +43,7 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::Recalibrate => "its encoding did not fit the updates",
         AbortReason::Garbage => "its sum was not one that honest sites could have made",
         AbortReason::RejectedByValidation => "the validation command rejected its model",
+        AbortReason::SiteShutOut => "one of its sites was revoked or convicted before its sum was opened",
         AbortReason::Operator => "an operator ordered that",
     }
 }

@@ -86,6 +86,8 @@ pub enum AbortReason {
     /// The operator's validation command rejected the model.
     RejectedByValidation,
     Operator,
+    /// A sealed site was revoked, convicted or given a new key before the sum was opened.
+    SiteShutOut,
 }
 
 /// The body of every error response, as `application/problem+json`.

@@ -1,4 +1,5 @@
-//! No update is accepted that is late, for the wrong round, or from a revoked or unauthorized site.
+//! No update is accepted that is late, for the wrong round, or from a revoked or unauthorized site. Nor is a
+//! sum opened with a site that was shut out after its acceptance.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,9 +39,27 @@ pub fn check(run: &Run, found: &mut Findings) {
                 authorized(&roster, study, line, acceptance, found);
                 timely(&rounds[&acceptance.upload.round], line.seq, acceptance, found);
             }
+            Event::Sealed { round, .. } | Event::Opened { round } => {
+                none_is_shut_out(run, &rounds[round], line.seq, found)
+            }
             _ => {}
         }
     }
+}
+
+fn none_is_shut_out(run: &Run, round: &Round, seq: usize, found: &mut Findings) {
+    let shut_out = round.shut_out(&run.log, seq);
+    let counted: Vec<_> = round
+        .standing(seq)
+        .map(|upload| upload.site.as_str())
+        .filter(|site| shut_out.contains(site))
+        .collect();
+    require!(
+        found,
+        "admission.still_member",
+        counted.is_empty(),
+        "line {seq} counts {counted:?}, which were shut out"
+    );
 }
 
 fn named_in_charter(run: &Run, line: &Line, acceptance: &Acceptance, found: &mut Findings) {

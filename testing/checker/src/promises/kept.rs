@@ -23,12 +23,17 @@ fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
     for line in &run.log.lines {
         let round = match &line.event {
             Event::LeftOut { round, sites } => {
-                // Only a retry may leave sites out, and only the batches that hold them may be voided for it.
+                // Only a retry may leave out sites in good standing, and only the batches that hold them may be voided for it.
                 let base = rounds.get(round).map(|round| round.base_version);
                 let mut earlier = rounds.range(..round).map(|(_, earlier)| earlier);
                 if earlier.any(|earlier| earlier.opened.is_some() && Some(earlier.base_version) == base) {
                     left_out.extend(sites.iter().map(|site| (round, site)));
                 }
+                let shut_out =
+                    rounds.get(round).map(|it| it.shut_out(&run.log, line.seq)).unwrap_or_default();
+                left_out.extend(
+                    sites.iter().filter(|site| shut_out.contains(site.as_str())).map(|site| (round, site)),
+                );
                 continue;
             }
             Event::Voided { round, sites } if sites.iter().any(|site| left_out.contains(&(round, site))) => {

@@ -66,6 +66,7 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
         standing,
         online: online.get(site.number as usize) == Some(&true),
         participation: study.map(|study| study.participation(name)).unwrap_or_default(),
+        updates: study.map(|study| study.counted_updates(name)).unwrap_or_default(),
     });
     Ok(Json(sites.collect()))
 }

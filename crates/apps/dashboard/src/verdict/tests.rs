@@ -32,6 +32,7 @@ fn healthy() -> Look {
         standing: Standing::Clear,
         online: true,
         participation: Default::default(),
+        updates: Default::default(),
     };
     Look {
         taken: Instant::now(),

@@ -1,8 +1,9 @@
 //! `wardround roster`: who may take part.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use wardround_identity::{Membership, Name, Role};
 use wardround_program::output::Output;
@@ -24,6 +25,8 @@ pub enum Command {
         admissions: Vec<PathBuf>,
     },
     /// Shut a member out, at once and for good; a site can return only with a new key
+    ///
+    /// A site's update is taken out of the round under way, unless that round's sum has been opened. The command says which versions have its last updates.
     ///
     /// A revoked replica is voted out of the cluster first, which takes a moment. That is refused if no majority of the replicas would be left.
     Revoke {
@@ -78,10 +81,7 @@ async fn revoke(session: &Session, name: Name, staff: Option<Staff>, output: Out
         }
     };
     let text = match role {
-        Role::Site => {
-            session.operate(Operation::Revoke(name.clone())).await?;
-            format!("Revoked the site {name}.")
-        }
+        Role::Site => return revoke_site(session, name, output).await,
         Role::Node { id } => {
             let replicas = cluster::revoke(session, id).await?.cluster_config.replicas;
             format!(
@@ -97,6 +97,53 @@ async fn revoke(session: &Session, name: Name, staff: Option<Staff>, output: Out
     output.print(json!({ "revoked": name, "role": role }), text)
 }
 
+async fn revoke_site(session: &Session, name: Name, output: Output) -> Result<()> {
+    session.operate(Operation::Revoke(name.clone())).await?;
+    let mut text = format!("Revoked the site {name}.");
+    let counted = match counted_in(session, &name).await {
+        Ok(counted) => counted,
+        // The revocation stands, so the command must not seem to have failed.
+        Err(error) => {
+            text += &format!("\nRun this command again to learn which versions have its updates: {error:#}");
+            return output.print(json!({ "revoked": name, "role": Role::Site, "updates": null }), text);
+        }
+    };
+    let mut updates = BTreeMap::new();
+    for (study, site) in counted {
+        if let Some(version) = site.updates.pending {
+            text += &format!(
+                "\nIt is too late to take its update out of the round under way in {study}. If that round is saved, \
+                 version {version} has the update."
+            );
+        }
+        match site.updates.last_saved {
+            Some(version) => {
+                text += &format!("\nVersion {version} of {study} is the last saved one that has its update.")
+            }
+            None if site.participation.counted > 0 => {
+                text += &format!(
+                    "\nThe audit log's `saved` lines say which versions of {study} have its updates."
+                );
+            }
+            None => {}
+        }
+        updates.insert(study, site.updates);
+    }
+    output.print(json!({ "revoked": name, "role": Role::Site, "updates": updates }), text)
+}
+
+/// The site's part in each study that it belongs to.
+async fn counted_in(session: &Session, name: &Name) -> Result<Vec<(Name, SiteStatus)>> {
+    let mut found = Vec::new();
+    for study in session.client()?.status().await?.studies {
+        let sites = session.client()?.about(&study).sites().await?;
+        let Some(site) = sites.into_iter().find(|site| site.membership.name == *name) else { continue };
+        ensure!(site.standing == Standing::Revoked, "the node that answered does not have it as revoked");
+        found.push((study, site));
+    }
+    Ok(found)
+}
+
 async fn list(session: &Session, output: Output) -> Result<()> {
     let sites = session.client()?.sites().await?;
     if output.json {
@@ -109,6 +156,7 @@ async fn list(session: &Session, output: Output) -> Result<()> {
         standing,
         online,
         participation,
+        ..
     } in &sites
     {
         let standing = match standing {

@@ -22,7 +22,8 @@ async fn a_study_outlives_every_certificate_a_revoked_site_and_its_leader() {
     let ends = ["node-1", "node-2", "node-3", "a", "reader"]
         .map(|name| cluster.office.kit(name).certificate().not_after());
     sleep_past(ends.into_iter().max().unwrap()).await;
-    cluster.run("roster revoke d --kit operator").await;
+    let revoked = cluster.run("roster revoke d --kit operator").await;
+    assert!(revoked.contains("Version 2 of ") && !revoked.contains("too late"), "{revoked}");
     assert!(timeout(GIVE_UP, doomed).await.unwrap().unwrap().unwrap_err().to_string().contains("revoked"));
     cluster.enrol("e").await;
     sites.push(run_site(&cluster, "e"));

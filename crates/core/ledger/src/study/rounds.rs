@@ -182,6 +182,9 @@ impl Study {
         let Some(kept) = shared.nodes.on_majority(&new.storing_nodes) else { return Outcome::NotKept };
         let Some(ended) = self.round.take() else { return Outcome::NoOp };
         self.note_participation(&ended, &sites, shared);
+        if self.has_format_7 {
+            self.participation.note_version(&sites, new.version.number);
+        }
         self.records_counted_thousandths = ended.records_counted_thousandths();
         let inquiry = new.inquiry.take();
         // The inquest's own line would not do, since none follows the last version.

@@ -97,11 +97,10 @@ fn a_batch_that_was_turned_down_stays_so_when_the_obstacle_is_gone() {
 }
 
 #[test]
-fn an_accepted_upload_counts_though_its_site_withdraws_or_is_revoked() {
+fn an_accepted_upload_counts_though_its_site_withdraws() {
     let mut rig = Rig::at(Stage::Upload);
     rig.accept(0..QUORUM);
-    rig.send_withdrawals(0..1).operate(Operation::Revoke(name(1)));
-    rig.seal();
+    rig.send_withdrawals(0..1).seal();
     assert_eq!(*rig.last_event(), Event::Sealed { round: 1, sites: (0..QUORUM).map(name).collect() });
 }
 

@@ -53,13 +53,13 @@ fn forbidden_is_a_confirmation_from_a_site_without_a_holder_index() {
 #[test]
 fn forbidden_is_a_confirmation_from_a_holder_with_a_new_key() {
     let mut rig = Rig::at(Stage::Confirm);
-    rig.operate(Operation::Enrol(vec![membership(1, &key(100))]));
-    let Confirm { confirmation, histogram_seeds } = rig.confirmation(1, |_| {});
+    rig.operate(Operation::Enrol(vec![membership(QUORUM, &key(100))]));
+    let Confirm { confirmation, histogram_seeds } = rig.confirmation(QUORUM, |_| {});
     let confirm = Confirm {
         confirmation: key(100).sign(confirmation.body),
         histogram_seeds: key(100).sign(histogram_seeds.body),
     };
-    rig.refuses(1, SiteMessage::Confirm(confirm), Refusal::Forbidden);
+    rig.refuses(QUORUM, SiteMessage::Confirm(confirm), Refusal::Forbidden);
 }
 
 #[test]

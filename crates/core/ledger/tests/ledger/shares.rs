@@ -14,6 +14,8 @@ use crate::rig::*;
 /// Never among the first quorum, so it is absent from the sum.
 const LIAR: usize = INVITED - 1;
 const SPARE_HOLDERS: usize = INVITED - THRESHOLD;
+/// A holder whose upload is not in the sum, so that the round goes on after its conviction.
+const UNCOUNTED: usize = INVITED - 1;
 
 #[test]
 fn a_wrong_share_convicts_its_holder_and_the_others_suffice() {
@@ -46,11 +48,22 @@ fn a_holder_cannot_answer_for_another_holder_index() {
 fn a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice() {
     let mut rig = Rig::at(Stage::Histograms);
     let absent = rig.placement(LIAR).own.ring_index;
+    let lie =
+        rig.release_of(Secret::MaskKey, UNCOUNTED, |it| it.shares[absent] = Some(Share::from_bytes([1; 32])));
+    rig.send(UNCOUNTED, SiteMessage::Release(lie));
+    assert!(matches!(rig.only_conviction(UNCOUNTED), Offence::WrongShare(_)));
+    assert!(!rig.send_mask_keys(0..THRESHOLD - 1).ledger.can_review_histograms());
+    assert!(matches!(rig.send_mask_keys(THRESHOLD - 1..UNCOUNTED).review_histograms(), Decision::Open(_)));
+}
+
+#[test]
+fn a_counted_holder_that_is_convicted_before_the_opening_is_in_no_sum() {
+    let mut rig = Rig::at(Stage::Histograms);
+    let absent = rig.placement(LIAR).own.ring_index;
     let lie = rig.release_of(Secret::MaskKey, 0, |it| it.shares[absent] = Some(Share::from_bytes([1; 32])));
     rig.send(0, SiteMessage::Release(lie));
     assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
-    assert!(!rig.send_mask_keys(1..THRESHOLD).ledger.can_review_histograms());
-    assert!(matches!(rig.send_mask_keys(THRESHOLD..INVITED).review_histograms(), Decision::Open(_)));
+    assert!(rig.events.contains(&Event::Aborted { round: 1, reason: AbortReason::SiteShutOut }));
 }
 
 #[test]
@@ -58,20 +71,26 @@ fn a_wrong_share_of_a_histogram_seed_convicts_its_holder_and_a_later_confirmatio
     let mut rig = Rig::at(Stage::Confirm);
     let counted = rig.placement(1).own.ring_index;
     // The share of another secret of the same site.
-    let other = rig.release(0, |_| {}).body.shares[counted].clone();
-    let histogram_seeds = rig.release_of(Secret::HistogramSeed, 0, |release| release.shares[counted] = other);
-    rig.send(0, SiteMessage::Confirm(Confirm { histogram_seeds, ..rig.confirmation(0, |_| {}) }));
-    assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
-    assert!(!rig.send_confirmations(1..THRESHOLD).send_mask_keys(1..INVITED).ledger.can_review_histograms());
+    let other = rig.release(UNCOUNTED, |_| {}).body.shares[counted].clone();
+    let histogram_seeds =
+        rig.release_of(Secret::HistogramSeed, UNCOUNTED, |release| release.shares[counted] = other);
+    rig.send(
+        UNCOUNTED,
+        SiteMessage::Confirm(Confirm { histogram_seeds, ..rig.confirmation(UNCOUNTED, |_| {}) }),
+    );
+    assert!(matches!(rig.only_conviction(UNCOUNTED), Offence::WrongShare(_)));
+    assert!(
+        !rig.send_confirmations(0..THRESHOLD - 1).send_mask_keys(0..UNCOUNTED).ledger.can_review_histograms()
+    );
     let is_wanted = |rig: &Rig, site| {
         rig.ledger.screen(&name(site), &SiteMessage::Confirm(rig.confirmation(site, |_| {})))
     };
-    assert_eq!(is_wanted(&rig, THRESHOLD), Ok(true));
+    assert_eq!(is_wanted(&rig, THRESHOLD - 1), Ok(true));
     assert!(matches!(
-        rig.send_confirmations(THRESHOLD..THRESHOLD + 1).review_histograms(),
+        rig.send_confirmations(THRESHOLD - 1..THRESHOLD).review_histograms(),
         Decision::Open(_)
     ));
-    assert_eq!(is_wanted(&rig, THRESHOLD + 1), Ok(false));
+    assert_eq!(is_wanted(&rig, THRESHOLD), Ok(false));
 }
 
 #[test]

@@ -98,6 +98,10 @@ pub enum Flaw {
     Framed(Name),
     #[error("{0} was convicted, and no operator had reinstated it")]
     StillConvicted(Name),
+    #[error(
+        "{0} is in the sum, although it was revoked, convicted or given a new key before that was opened"
+    )]
+    ShutOut(Name),
 
     // The study and its versions.
     #[error("the root did not sign this charter")]

@@ -16,6 +16,8 @@ pub(super) struct Round {
     standing: BTreeSet<Name>,
     /// Accepted sites that have lost their keys since, and so can answer no inquest.
     excused: BTreeSet<Name>,
+    /// Accepted sites that have been revoked, convicted or given a new key since.
+    shut_out: BTreeSet<Name>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,6 +43,7 @@ impl Round {
             phase: Phase::Forming,
             standing: BTreeSet::new(),
             excused: BTreeSet::new(),
+            shut_out: BTreeSet::new(),
         }
     }
 
@@ -50,6 +53,18 @@ impl Round {
 
     pub fn excuse(&mut self, site: &Name) {
         self.excused.extend(self.standing.get(site).cloned());
+    }
+
+    pub fn shut_out(&mut self, site: &Name) {
+        self.shut_out.extend(self.standing.get(site).cloned());
+    }
+
+    /// From format 7 on, a sum may be neither sealed nor opened with a site that was shut out.
+    pub fn check_none_is_shut_out(&self) -> Result<(), Flaw> {
+        self.standing
+            .intersection(&self.shut_out)
+            .next()
+            .map_or(Ok(()), |site| Err(Flaw::ShutOut(site.clone())))
     }
 
     /// The round's number and counted sites, if its size histograms or its whole sum were opened.
@@ -118,6 +133,7 @@ impl Round {
             | AbortReason::BadShares
             | AbortReason::BatchLost
             | AbortReason::SharesLost
+            | AbortReason::SiteShutOut
             | AbortReason::Operator => Ok(()),
         }
     }

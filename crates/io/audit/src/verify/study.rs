@@ -53,6 +53,7 @@ pub(super) struct Shared<'a> {
     pub root_key: &'a PublicKey,
     pub roster: &'a mut Roster,
     pub tally: &'a mut Tally,
+    pub has_format_7: bool,
     /// When a deadline begins that this line starts.
     pub deadline_start: Time,
 }
@@ -80,7 +81,10 @@ impl Study {
 
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn record(&mut self, line: Line, shared: Shared) -> Result<(), Flaw> {
-        let Shared { root_key, roster, tally, deadline_start } = shared;
+        let Shared { root_key, roster, tally, has_format_7, deadline_start } = shared;
+        if has_format_7 && let Event::Sealed { round, .. } | Event::Opened { round } = line.event {
+            self.round(round)?.check_none_is_shut_out()?;
+        }
         match line.event {
             Event::Convicted { site, conviction } => self.convict(site, &conviction, roster, root_key)?,
             Event::Amended { settings, .. } => self.amend(&settings)?,
@@ -253,6 +257,11 @@ impl Study {
     pub fn excuse(&mut self, site: &Name) {
         self.inquests.excuse(site);
         self.open.iter_mut().for_each(|round| round.excuse(site));
+    }
+
+    /// The site has been revoked, convicted or given a new key.
+    pub fn shut_out(&mut self, site: &Name) {
+        self.open.iter_mut().for_each(|round| round.shut_out(site));
     }
 
     fn extend_chain(&mut self, version: u64, hash: Digest, parent: Digest) -> Result<(), Flaw> {

@@ -249,3 +249,19 @@ fn rounds_run_only_during_the_study() {
         story.insert_before("4 invite", Event::StudyFinished { version: 2 })
     });
 }
+
+/// In format 6, as in the story itself, such a site stayed in the sum.
+#[test]
+fn from_format_7_on_no_sum_is_sealed_or_opened_with_a_revoked_site() {
+    let revoke_before = |label: &str, story: &mut Story| {
+        story.remove("revoke e");
+        story.insert_before("enrol a", AllianceEvent::Founded { format: 7 }.into());
+        story.insert_before(label, revoked("e"));
+    };
+    for label in ["3 seal", "3 open"] {
+        rejected(label, Flaw::ShutOut(name("e")), |story| revoke_before(label, story));
+    }
+    let mut story = Story::new();
+    revoke_before("3 save", &mut story);
+    assert!(story.verify(&text(&story.lines())).is_ok());
+}
