@@ -4,7 +4,7 @@ use serde::de::DeserializeOwned;
 use wardround_identity::{EnrolmentRequest, Membership, Name, Rotation, Signed, Statement};
 use wardround_ledger::{BootId, Decision, Entry, Ledger, Outcome, Rejection, in_format};
 use wardround_merkle::Hash;
-use wardround_model::Layout;
+use wardround_model::{Layout, Statistic};
 use wardround_protocol::release::{formats, protocols};
 use wardround_protocol::*;
 use wardround_samples::{Maker, Samples, assert_every_type_is_sampled, variants};
@@ -204,6 +204,8 @@ fn documents() -> Samples {
         .json::<Receipt>("Receipt")
         .json::<Signed<EnrolmentRequest>>("EnrolmentRequest")
         .json::<Signed<Restoration>>("Restoration")
+        // The header of a model's file has these.
+        .json::<Statistic>("Statistic")
         // A charter signs the digest of this.
         .binary::<Layout>("Layout");
     signed::<Charter>(&mut samples);
