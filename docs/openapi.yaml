@@ -222,6 +222,8 @@ paths:
       summary: Send anything but an upload
       tags: [site]
       x-roles: [site]
+      parameters:
+        - {name: signature, in: query, description: "For a withdrawal, the site's signature over it.", schema: {type: string}}
       requestBody: {description: "A `SiteMessage`.", content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -280,6 +282,17 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/origin:
+    get:
+      summary: What an operator's signed order must name, so that it holds in no other cluster and after no restore
+      tags: [operate]
+      x-roles: [operator]
+      responses:
+        "200":
+          description: A root hash of the audit log, or null while the cluster is in format 6 and takes acts unsigned.
+          content: {application/json: {schema: {type: [string, "null"]}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/operate:
     post:
       summary: Steer a study, change the roster or the nodes, or rotate the cluster key; acts with one id take effect once
@@ -287,6 +300,8 @@ paths:
       x-roles: [operator]
       parameters:
         - {name: id, in: query, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: origin, in: query, description: "From `/v1/origin`, unless that is null.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: signature, in: query, description: "The operator's, over the `Order` of this origin, id and act.", schema: {type: string}}
       requestBody: {description: "An `Operation`.", content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -300,6 +315,10 @@ paths:
       summary: Start a study
       tags: [operate]
       x-roles: [operator]
+      parameters:
+        - {name: id, in: query, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: origin, in: query, description: "From `/v1/origin`, unless that is null.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: signature, in: query, description: "The operator's, over the `Order` of this origin, id and act.", schema: {type: string}}
       requestBody: {description: "A `NewStudy`.", content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -315,6 +334,9 @@ paths:
       x-roles: [operator]
       parameters:
         - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: id, in: query, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: origin, in: query, description: "From `/v1/origin`, unless that is null.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: signature, in: query, description: "The operator's, over the `Order` of this origin, id and act.", schema: {type: string}}
       requestBody: {description: A version's number., content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -328,6 +350,10 @@ paths:
       summary: Begin a backup, and say so in the audit log
       tags: [operate]
       x-roles: [operator]
+      parameters:
+        - {name: id, in: query, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: origin, in: query, description: "From `/v1/origin`, unless that is null.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: signature, in: query, description: "The operator's, over the `Order` of this origin, id and act.", schema: {type: string}}
       responses:
         "200":
           description: The ledger without its secrets, and each study's optimizer state.

@@ -101,7 +101,8 @@ impl Env {
     }
 
     fn commit(&mut self, entry: Entry) -> Applied {
-        let (command, path) = (entry.command.clone(), self.path_if_done(&entry.command));
+        let (command, _) = entry.command.clone().opened();
+        let path = self.path_if_done(&command);
         let applied = self.log.ledger.apply(&self.cast.authority, entry);
         if let Command::Batch(batch) = &command {
             self.log.last_batch = Some((batch.id(), batch.maker.node));

@@ -94,7 +94,8 @@ fn client_json() -> Samples {
         .json::<VersionQuery>("VersionQuery")
         .json::<AuditQuery>("AuditQuery")
         .json::<ConsistencyQuery>("ConsistencyQuery")
-        .json::<OperateQuery>("OperateQuery");
+        .json::<OrderQuery>("OrderQuery")
+        .json::<MessageQuery>("MessageQuery");
     samples
 }
 
@@ -194,6 +195,8 @@ fn documents() -> Samples {
             seq: maker.make(),
             at: maker.make(),
             study: maker.make(),
+            aggregator: maker.make(),
+            proof: maker.make(),
             salt: maker.make(),
             event: event(maker),
         }

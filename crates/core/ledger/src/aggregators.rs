@@ -4,7 +4,7 @@
 //! its word. It may speak of itself and of the requests that it refused, and pass on what a site has signed.
 
 use wardround_identity::{Name, PublicKey, Signed};
-use wardround_protocol::{SiteMessage, Upload};
+use wardround_protocol::{Proof, SiteMessage, Upload};
 
 use crate::{Command, NodeId, ShareCheck, verified_key};
 
@@ -34,11 +34,22 @@ impl Command {
                 batch.were_admitted &= batch.uploads.iter().all(is_signed);
                 batch.maker.node == node
             }
-            // Nobody else saw the requests, so these cannot be checked. The caller limits how many there are.
-            Self::Refuse { .. } | Self::Checkpoint => true,
+            // Nobody else saw the requests, so these cannot be checked. The caller limits them, and marks them as its word.
+            Self::Refuse { .. } => true,
+            Self::Proved { .. } => {
+                let (Self::Site { sender, message, .. }, Some(Proof::Withdrawal(signature))) =
+                    self.clone().opened()
+                else {
+                    return None;
+                };
+                let SiteMessage::Withdraw(body) = message else { return None };
+                Signed { body, signature }.verify(&key_of(&sender)?).is_ok()
+            }
+            Self::Checkpoint => true,
             Self::StartStudy { .. }
             | Self::Operate { .. }
             | Self::Examined { .. }
+            | Self::RefuseAt { .. }
             | Self::Decide { .. }
             | Self::Found { .. }
             | Self::AdvanceChange { .. }
@@ -63,6 +74,7 @@ pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, k
         }
         SiteMessage::Release(release) => release.verify(&key).is_ok(),
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
+        // A withdrawal passes only with a proof around it.
         SiteMessage::Withdraw(_) | SiteMessage::Prove(_) => false,
     }
 }

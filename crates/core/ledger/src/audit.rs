@@ -4,9 +4,9 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, SigningKey, Time};
-use wardround_merkle::Frontier;
+use wardround_merkle::{Frontier, Hash};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line, Subject};
+use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line, Proof, Subject};
 
 /// What all nodes are given alike with an entry. The cluster key is that of [`Ledger::rotation`](crate::Ledger::rotation), or else the first.
 #[derive(Clone, Debug)]
@@ -30,6 +30,10 @@ pub(crate) struct Audit {
     pub at: Time,
     /// The study that is acting, which its lines name.
     study: Option<Name>,
+    /// The proof of who asked for what is recorded next. It goes on that one line.
+    pub proof: Option<Proof>,
+    /// The aggregator on whose word the next lines rest.
+    pub aggregator: Option<u64>,
     tail: Tail,
     /// Comes from the cluster key, so every node gives a line the same salt.
     salt_key: [u8; 32],
@@ -39,7 +43,7 @@ pub(crate) struct Audit {
 impl Audit {
     pub fn new(tail: Tail, at: Time, authority: &Authority) -> Self {
         let salt_key = *authority.cluster_key.derive_secret("wardround audit salt key v1");
-        Self { at, study: None, tail, salt_key, lines: Vec::new() }
+        Self { at, study: None, proof: None, aggregator: None, tail, salt_key, lines: Vec::new() }
     }
 
     /// Has the lines that `act` records name this study.
@@ -52,6 +56,10 @@ impl Audit {
 
     pub fn next_seq(&self) -> u64 {
         self.tail.frontier.size()
+    }
+
+    pub fn root(&self) -> Hash {
+        self.tail.frontier.root()
     }
 
     /// When a deadline begins that the next line starts: at that line's time or at that of the line above, whichever
@@ -97,8 +105,11 @@ impl Audit {
             }
             Subject::Request => self.study.clone(),
         };
-        let mut line = Line { seq, at: self.tail.last_at, study, event, salt: None };
+        let mut line =
+            Line { seq, at: self.tail.last_at, study, event, aggregator: None, proof: None, salt: None };
         if !matches!(line.event, Event::Alliance(AllianceEvent::Checkpoint { .. })) {
+            line.aggregator = self.aggregator;
+            line.proof = self.proof.take().map(Into::into);
             line.salt = Some(self.salt_for(&line));
         }
         let line = line.to_json();

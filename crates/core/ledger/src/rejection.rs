@@ -111,4 +111,10 @@ pub enum Rejection {
     FormerClusterMayReturn(BTreeSet<u64>),
     #[error("node {0} has not been removed from the cluster; remove or replace it first")]
     NotRemoved(u64),
+    #[error(
+        "the operator did not sign this act for this cluster; if its format was raised just now, try again"
+    )]
+    NotSigned,
+    #[error("this signed act was carried out before; to repeat it, run the command again")]
+    OrderSpent,
 }

@@ -42,7 +42,9 @@ pub mod route {
     pub const CONSISTENCY: &str = "/v1/audit/consistency";
     /// `POST` nothing, get a fresh `Certificate` for the caller's key.
     pub const RENEW: &str = "/v1/renew";
-    /// `POST` an `Operation` with an `OperateQuery`.
+    /// `GET` the origin that an operator's `Order` must name, or `null` before format 7.
+    pub const ORIGIN: &str = "/v1/origin";
+    /// `POST` an `Operation`. Like every act of an operator, it takes an `OrderQuery`.
     pub const OPERATE: &str = "/v1/operate";
     /// `GET` the `ClusterConfig`.
     pub const NODES: &str = "/v1/nodes";
@@ -141,10 +143,4 @@ pub struct AuditQuery {
 pub struct ConsistencyQuery {
     pub old_size: u64,
     pub new_size: u64,
-}
-
-/// Drawn at random, and kept when the operation is tried again, so that it takes effect once.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct OperateQuery {
-    pub id: Option<u64>,
 }

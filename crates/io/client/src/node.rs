@@ -10,16 +10,16 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
-use wardround_identity::{Certificate, Kit, Name, NodeAddress, Signed, codec};
+use wardround_identity::{Certificate, Kit, Name, NodeAddress, Signed, SigningKey, codec};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
 
 use crate::Error;
 use wardround_protocol::{
-    AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ListedVersion, ModelQuery, NewStudy,
-    Offer, Operation, PADDING_BYTES, PADDING_HEADER, Poll, Problem, Progress, Receipt, Recovery, SiteEvents,
-    SiteMessage, SiteStatus, SpeedTest, Status, StudyQuery, Timing, Upload, UploadQuery, Version,
-    VersionQuery, route,
+    Act, AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ListedVersion, MessageQuery,
+    ModelQuery, NewStudy, Offer, Operation, Order, OrderQuery, PADDING_BYTES, PADDING_HEADER, Poll, Problem,
+    Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus, SpeedTest, Status, StudyQuery, Timing,
+    Upload, UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
@@ -29,6 +29,8 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 pub struct Node {
     address: NodeAddress,
     http: wardround_net::Client,
+    /// Signs an operator's acts and a site's withdrawals.
+    key: Arc<SigningKey>,
     about: StudyQuery,
     timing: Timing,
     /// When a poll was last padded.
@@ -56,7 +58,14 @@ impl Node {
 
     fn new(kit: &Kit, address: &NodeAddress, http: wardround_net::Client) -> Self {
         let (timing, padded_at) = (Timing::of(kit), Arc::new(Mutex::new(Instant::now())));
-        Self { address: address.clone(), http, about: StudyQuery::default(), timing, padded_at }
+        Self {
+            address: address.clone(),
+            http,
+            key: kit.key.clone().into(),
+            about: StudyQuery::default(),
+            timing,
+            padded_at,
+        }
     }
 
     /// Has requests for models, versions, the status, the round, the sites and archiving name this study.
@@ -121,7 +130,12 @@ impl Node {
 
     /// Succeeds once the log has the message, or if it came too late to matter.
     pub async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
-        self.post(route::MESSAGE, message).await
+        let signature = match message {
+            SiteMessage::Withdraw(withdrawal) => Some(self.key.sign(withdrawal.clone()).signature),
+            _ => None,
+        };
+        let request = self.http.post(self.at(route::MESSAGE)).query(&MessageQuery { signature });
+        self.start(request.body(codec::encode(message))).await?.whole().await.map(drop)
     }
 
     pub async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
@@ -192,7 +206,15 @@ impl Node {
     }
 
     pub async fn operate(&self, id: u64, operation: &Operation) -> Result<(), Error> {
-        self.post(&format!("{}?id={id}", route::OPERATE), operation).await
+        let request = self.ordering(route::OPERATE, id, Act::of(operation)).await?;
+        self.start(request.body(codec::encode(operation))).await?.whole().await.map(drop)
+    }
+
+    /// Begins the request for an operator's act, with the signature that the cluster needs from format 7 on.
+    async fn ordering(&self, route: &str, id: u64, act: Act) -> Result<RequestBuilder, Error> {
+        let origin: Option<Hash> = self.get(route::ORIGIN, &()).await?;
+        let signature = origin.map(|origin| self.key.sign(Order { origin, id, act }).signature);
+        Ok(self.http.post(self.at(route)).query(&OrderQuery { id: Some(id), origin, signature }))
     }
 
     pub async fn cluster_config(&self) -> Result<ClusterConfig, Error> {
@@ -205,12 +227,21 @@ impl Node {
 
     /// Archives a few of the versions before this one, and returns the first that is not archived.
     pub async fn archive(&self, before: u64) -> Result<u64, Error> {
-        let request = self.http.post(self.at(route::ARCHIVE)).query(&self.about).body(codec::encode(&before));
+        let study = match &self.about.study {
+            Some(named) => named.clone(),
+            None => self
+                .status()
+                .await?
+                .study
+                .ok_or_else(|| Error::Rejected("the study has not been started".into()))?,
+        };
+        let request = self.ordering(route::ARCHIVE, rand::random(), Act::Archive { study, before }).await?;
+        let request = request.query(&self.about).body(codec::encode(&before));
         codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
     }
 
     pub async fn backup(&self) -> Result<Download, Error> {
-        self.start(self.http.post(self.at(route::BACKUP))).await
+        self.start(self.ordering(route::BACKUP, rand::random(), Act::of(&Operation::NoteBackup)).await?).await
     }
 
     /// See [`Client::start_study`](crate::Client::start_study).
@@ -225,7 +256,11 @@ impl Node {
             progress(sent as u64);
             Ok::<_, Infallible>(bytes.slice(sent..bytes.len().min(sent + PIECE_BYTES)))
         });
-        let request = self.http.post(self.at(route::STUDY)).body(Body::wrap_stream(stream::iter(pieces)));
+        let act = Act::StartStudy { charter: study.charter.body.digest(), settings: study.settings.clone() };
+        let request = self
+            .ordering(route::STUDY, rand::random(), act)
+            .await?
+            .body(Body::wrap_stream(stream::iter(pieces)));
         codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
     }
 

@@ -190,7 +190,8 @@ impl Story {
 
     fn apply(&mut self, command: Command) {
         let (entry, mut ledger) = (Entry { at: NOW, command }, self.ledger().clone());
-        self.lines.extend(ledger.apply(&self.authority, entry.clone()).lines);
+        let signed = wardround_fixtures::signed(&ledger, entry.clone());
+        self.lines.extend(ledger.apply(&self.authority, signed).lines);
         self.entries.push(entry);
         self.ledgers.push(ledger);
     }

@@ -1,11 +1,12 @@
 //! What a node does for an aggregator, whose word it does not take. `docs/threat-model.md` says what that leaves.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use wardround_identity::{Digest, Name};
-use wardround_ledger::{CohortShares, Command, Entry, NodeId};
+use wardround_identity::{Digest, Name, Time};
+use wardround_ledger::{CohortShares, Command, Entry, Ledger, NodeId};
 use wardround_net::blocking;
 use wardround_protocol::RoundId;
 use wardround_secagg::EncryptedShares;
@@ -57,10 +58,14 @@ pub async fn vet(
         .await?
     };
     for command in &mut commands {
-        if let Command::Refuse { refusals, .. } = command
-            && !quotas.refusals.lock().entry(node).or_default().admits(refusals.len())
-        {
+        let lines = refused_lines(&log.ledger(), command, log.now());
+        if lines > 0 && !quotas.refusals.lock().entry(node).or_default().admits(lines) {
             return None;
+        }
+        if let Command::Refuse { id, refusals } = command
+            && log.ledger().has_format_7()
+        {
+            *command = Command::RefuseAt { aggregator: node, id: *id, refusals: mem::take(refusals) };
         }
         if let Command::Site { message, shares: check, .. } = command
             && CohortShares::are_needed_to_check(message)
@@ -132,6 +137,18 @@ impl Quotas {
                 Err(Failure::unavailable(format_args!("it keeps no more for node {node} in this round")))
             }
         }
+    }
+}
+
+/// How many `refused` lines the command is expected to add. A revoked site's old message adds one each time it is passed on.
+fn refused_lines(ledger: &Ledger, command: &Command, now: Time) -> usize {
+    match command {
+        Command::Refuse { refusals, .. } => refusals.len(),
+        Command::Site { sender, message, .. } => (ledger.roster().authorize(sender, now).is_err()
+            || ledger.screen(sender, message).is_err())
+        .into(),
+        Command::Proved { .. } => refused_lines(ledger, &command.clone().opened().0, now),
+        _ => 0,
     }
 }
 

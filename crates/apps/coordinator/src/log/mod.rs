@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use tokio::time::{Instant, sleep, timeout_at};
 use wardround_identity::{Kit, Role};
 use wardround_ledger::{Command, Entry, Outcome};
-use wardround_protocol::Timing;
+use wardround_protocol::{Proof, Timing};
 use wardround_replica::{Timers, Unavailable};
 
 pub use self::view::LogView;
@@ -36,7 +36,13 @@ impl Log {
 
     /// Rides out an election. An error is no verdict: the command may yet take effect.
     pub async fn propose(&self, command: Command) -> Result<Outcome, Unavailable> {
+        self.propose_with(None, command).await
+    }
+
+    /// Proposes an operator's act or a site's withdrawal, which have a proof from format 7 on.
+    pub async fn propose_with(&self, proof: Option<Proof>, command: Command) -> Result<Outcome, Unavailable> {
         self.machine.before_proposing(&command).await;
+        let command = proof.map(|proof| command.with_proof(proof)).unwrap_or(command);
         self.through_election(|| self.replica.propose(Entry { at: self.now(), command: command.clone() }))
             .await
     }

@@ -54,6 +54,7 @@ impl Backup {
         let at = ledger.audit.last_at;
         let Applied { lines, .. } = ledger.audited(at, authority, |ledger, audit| {
             audit.record(AllianceEvent::ClusterRestored);
+            ledger.set_origin(audit);
             // The new cluster's terms start afresh.
             (ledger.nodes, ledger.term) = (ledger.nodes.of_a_new_cluster(), 0);
             ledger.in_each_study(authority, audit, |study, shared| {
@@ -77,6 +78,7 @@ impl Ledger {
         }
         if was_restored {
             audit.record(AllianceEvent::RestoredClusterFormed);
+            self.set_origin(audit);
         }
     }
 }

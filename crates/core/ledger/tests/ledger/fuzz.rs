@@ -58,7 +58,7 @@ proptest! {
             let noisy: Vec<_> = here.filter_map(|(_, noise)| noise.entry(honest, &ledger)).collect();
             for entry in noisy.into_iter().chain([honest.clone()]) {
                 screen(&ledger, &entry);
-                ledger.apply(&STUDY.authority, entry);
+                ledger.apply(&STUDY.authority, wardround_fixtures::signed(&ledger, entry));
                 leader.now += Duration::from_secs(1);
                 leader.look(&ledger, START);
                 read_everything(&ledger);

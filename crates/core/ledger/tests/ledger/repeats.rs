@@ -37,9 +37,9 @@ fn the_eventful_study_has_every_kind_of_command_decision_operation_and_message()
 fn every_command_is_idempotent() {
     let (rig, mut ledger) = (eventful_study(), Ledger::default());
     for entry in rig.entries {
-        ledger.apply(&rig.authority, entry.clone());
+        ledger.apply(&rig.authority, wardround_fixtures::signed(&ledger, entry.clone()));
         let before = codec::encode(&ledger);
-        ledger.apply(&rig.authority, entry.clone());
+        ledger.apply(&rig.authority, wardround_fixtures::signed(&ledger, entry.clone()));
         assert!(codec::encode(&ledger) == before, "changed again by {entry:?}");
     }
 }
@@ -51,10 +51,10 @@ fn no_entry_changes_the_round_or_the_study_when_it_comes_again_later() {
         codec::encode(&(ledger.round(), ledger.study(), ledger.roster(), ledger.boot_id_of(2)))
     };
     for (index, entry) in rig.entries.iter().enumerate() {
-        ledger.apply(&rig.authority, entry.clone());
+        ledger.apply(&rig.authority, wardround_fixtures::signed(&ledger, entry.clone()));
         let before = state(&ledger);
         for old in &rig.entries[..index] {
-            ledger.apply(&rig.authority, old.clone());
+            ledger.apply(&rig.authority, wardround_fixtures::signed(&ledger, old.clone()));
             assert!(state(&ledger) == before, "changed after entry {index} by {old:?}");
         }
     }
@@ -88,7 +88,7 @@ fn a_ledger_restored_before_every_entry_ends_the_same() {
     let (rig, mut snapshot) = (eventful_study(), Ledger::default().to_snapshot());
     for entry in &rig.entries {
         let mut ledger = Ledger::from_snapshot(&snapshot).unwrap();
-        ledger.apply(&rig.authority, entry.clone());
+        ledger.apply(&rig.authority, wardround_fixtures::signed(&ledger, entry.clone()));
         snapshot = ledger.to_snapshot();
     }
     assert!(snapshot == rig.snapshot());

@@ -103,6 +103,14 @@ pub enum Flaw {
     )]
     ShutOut(Name),
 
+    // Who asked for it.
+    #[error("{0} did not sign this act, or was no operator then")]
+    UnsignedAct(String),
+    #[error("the order of {0} was carried out before, or is for another cluster")]
+    ReplayedAct(Name),
+    #[error("{0} did not sign this withdrawal")]
+    UnsignedWithdrawal(Name),
+
     // The study and its versions.
     #[error("the root did not sign this charter")]
     ForgedCharter,

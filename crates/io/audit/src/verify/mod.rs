@@ -3,6 +3,7 @@
 //! One pass does it, remembering only the tree's right edge, its checkpoints, the roster, and each study's opened sets and open round.
 //! The signatures show that the coordinator wrote these lines; the rules show that what it wrote keeps its promises.
 
+mod authors;
 mod evidence;
 mod flaw;
 mod history;
@@ -19,6 +20,7 @@ use wardround_identity::{Anchor, FIRST_EPOCH, Membership, PublicKey, Rotation, S
 use wardround_merkle::Frontier;
 use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line};
 
+use self::authors::Authors;
 pub use self::evidence::Evidence;
 use self::evidence::Signer;
 use self::flaw::ensure;
@@ -47,6 +49,7 @@ pub fn verify(
         signer: Signer { epoch: FIRST_EPOCH, anchored: 0 },
         by_retired_keys: 0,
         history: History::default(),
+        authors: Authors::default(),
     };
     for_each_line(export, |text| verifier.check(text))?;
     let line = verifier.frontier.size().max(1);
@@ -82,6 +85,7 @@ struct Verifier<'a> {
     signer: Signer,
     by_retired_keys: u64,
     history: History,
+    authors: Authors,
 }
 
 impl Verifier<'_> {
@@ -102,6 +106,7 @@ impl Verifier<'_> {
         ensure(withheld.seq == expected, Flaw::OutOfSequence { expected, found: withheld.seq })?;
         self.evidence.check_withheld(withheld.seq)?;
         withheld.convicted.iter().for_each(|site| self.history.excuse_from_inquests(site));
+        self.authors.note_withheld_line();
         self.frontier.push_hash(withheld.leaf, |_| {});
         (self.at, self.withheld) = (None, self.withheld + 1);
         Ok(())
@@ -116,16 +121,17 @@ impl Verifier<'_> {
         if let Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) = &line.event {
             self.check_checkpoint(checkpoint, signer)?;
             // Nothing signs an export's last line, so neither its spelling nor any of its fields may be free.
-            ensure(line.salt.is_none() && line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
+            let is_bare = line.salt.is_none() && line.proof.is_none() && line.aggregator.is_none();
+            ensure(is_bare && line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
             ensure(self.at.is_none_or(|at| at == line.at), Flaw::CheckpointTime)?;
         }
         if let Event::Alliance(AllianceEvent::KeyRotated { rotation, .. }) = &line.event {
             self.check_rotation(rotation)?;
         }
         self.at = Some(line.at);
-        self.history.record(line, self.root_key)?;
         self.frontier.push(text);
-        Ok(())
+        let signed = self.authors.check(&line, self.root_key, || self.frontier.root());
+        self.history.record(line, self.root_key).and(signed)
     }
 
     fn check_checkpoint(

@@ -445,6 +445,7 @@ fn impersonate(stolen: &Kit) -> JoinHandle<std::io::Result<()>> {
         "cluster_config": wardround_protocol::ClusterConfig::default(), "leader": 3, "nodes": [], "archived_before": {},
     });
     let router = Router::new()
+        .route(route::ORIGIN, axum::routing::get(async || "null"))
         .route(route::OPERATE, post(async || ()))
         .route(route::CLUSTER, axum::routing::get(async move || axum::Json(status)));
     serve_as(stolen, router)

@@ -1,0 +1,50 @@
+//! Reads the signature that comes with an operator's act or a site's withdrawal. Before format 7 the log takes none.
+
+use wardround_identity::Signed;
+use wardround_ledger::Command;
+use wardround_protocol::{Act, MessageQuery, Order, OrderQuery, Proof, Refusal, SiteMessage};
+
+use super::{Call, answer};
+use crate::api::failure::{Failure, Reply};
+
+impl Call {
+    /// The act's id, and the proof that the caller ordered it.
+    pub async fn order(&self, act: Act) -> Reply<(u64, Option<Proof>)> {
+        let OrderQuery { id, origin, signature } = self.query().await?;
+        if origin != self.log.ledger().origin() {
+            self.log.barrier().await?;
+        }
+        // This is no verdict, since the format may have been raised after the caller asked.
+        if origin != self.log.ledger().origin() {
+            return Err(Failure::unavailable("the act is not signed for this cluster's present origin"));
+        }
+        let id = id.unwrap_or_else(rand::random);
+        let Some(origin) = origin else { return Ok((id, None)) };
+        let order = signature.map(|signature| Signed { body: Order { origin, id, act }, signature });
+        match (self.signed_membership(), order) {
+            (Some(operator), Some(order)) if order.verify(&operator.body.key).is_ok() => {
+                Ok((id, Some(Proof::Order { operator: operator.clone().into(), order: order.into() })))
+            }
+            _ => Err(self.refuse(Refusal::BadSignature).await),
+        }
+    }
+
+    /// The proof for this message of the caller's, if it is a withdrawal.
+    pub async fn proof_of(&self, message: &SiteMessage) -> Reply<Option<Proof>> {
+        let has_format_7 = self.log.ledger().has_format_7();
+        let (SiteMessage::Withdraw(withdrawal), true) = (message, has_format_7) else { return Ok(None) };
+        let MessageQuery { signature } = self.query().await?;
+        match (self.signed_membership(), signature) {
+            (Some(site), Some(signature))
+                if Signed { body: withdrawal.clone(), signature }.verify(&site.body.key).is_ok() =>
+            {
+                Ok(Some(Proof::Withdrawal(signature)))
+            }
+            _ => Err(self.refuse(Refusal::BadSignature).await),
+        }
+    }
+
+    pub async fn propose_with(&self, proof: Option<Proof>, command: Command) -> Reply<()> {
+        answer(self.log.propose_with(proof, command).await?)
+    }
+}
