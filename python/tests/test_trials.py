@@ -93,6 +93,33 @@ def test_dev_can_be_run_again_and_leaves_nothing_running(tmp_path):
     assert Path("trial/notes.txt").read_text() == "mine"
 
 
+def test_dev_deletes_no_file_that_it_did_not_record_whatever_its_name():
+    prepare()
+    run(command(DEV))
+    beside, inside = ["studies/next.toml", "site-7/records.csv"], ["site-0/records.csv", "state-1/notes"]
+    for name in beside + inside:
+        Path("trial", name).parent.mkdir(exist_ok=True)
+        Path("trial", name).write_text("mine")
+    run(command(DEV))
+    kept = [Path("trial", name) for name in beside] + [Path("trial/set-aside-1", name) for name in inside]
+    assert [path.read_text() for path in kept] == ["mine"] * 4
+    assert not Path("trial/set-aside-1/root").exists()
+    assert "site-7 was not made by" in run(command(DEV.replace("--sites 3", "--sites 8")), status=1).stderr
+    assert Path("trial/root").exists()
+
+
+def test_dev_overwrites_no_model_of_the_users_and_a_failed_run_keeps_the_last_runs_results():
+    prepare(name="first")
+    assert "first.safetensors was not made by" in run(command("dev --dir ."), status=1).stderr
+    prepare()
+    run(command(DEV))
+    results = [Path(f"trial/test.{kind}").read_bytes() for kind in ("safetensors", "history.jsonl")]
+    prepare(during="task.settings['typo']")
+    run(command(DEV), status=1)
+    earlier = [Path(f"trial/test.earlier.{kind}").read_bytes() for kind in ("safetensors", "history.jsonl")]
+    assert earlier == results and not Path("trial/test.safetensors").exists()
+
+
 def test_dev_starts_no_round_while_a_trainer_is_loading_even_if_the_others_are_a_quorum():
     prepare("if site == 3: time.sleep(5); open('loaded', 'w')", "assert os.path.exists('loaded')", invite=4)
     assert "failed" not in run(command(DEV.replace("--sites 3", "--sites 4"))).stdout

@@ -1,21 +1,43 @@
-//! The folder that `dev` works in. A new run replaces the cluster of the last one, and touches nothing else.
+//! The folder that `dev` works in. A new run replaces the cluster of the last one.
+//!
+//! The folder may hold the user's own files under any name, so `dev` deletes only the files that it has recorded as its
+//! own. Before a run it records the paths that it will use, and after the run each file that it left there.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
+use wardround_local::Plan;
+use wardround_program::files;
 
 /// A folder that holds no cluster yet. No other `dev` can claim it until this is dropped.
 pub struct Folder {
     path: PathBuf,
+    record: Record,
     _lock: File,
 }
 
-/// A file beside the root's key, which says that the alliance is only a trial. A real alliance is never removed.
-const MARK: &str = "root/made-by-dev";
+const RECORD: &str = "made-by-dev.json";
+
+/// All paths are relative to the folder.
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    /// The places of the last run's kits, nodes' data, sites' states and logs.
+    cluster: BTreeSet<PathBuf>,
+    /// The files in those places when that run ended, with the times of their last changes. A killed run lists none.
+    files: BTreeMap<PathBuf, SystemTime>,
+    /// The models and histories of all runs. They stay until a study of the same name replaces them.
+    results: BTreeSet<PathBuf>,
+}
 
 impl Folder {
-    pub fn claim(path: &Path) -> Result<Self> {
+    /// Makes room for a run of these studies. It changes nothing if a file of the user's is in the way.
+    pub fn claim(path: &Path, plan: &Plan, studies: &[&Name]) -> Result<Self> {
         let lock = fs::create_dir_all(path).and_then(|()| File::open(path));
         let lock = lock.with_context(|| format!("cannot use the folder {}", path.display()))?;
         if lock.try_lock().is_err() {
@@ -24,38 +46,125 @@ impl Folder {
                 path.display()
             );
         }
-        let mut earlier = Vec::new();
-        for entry in fs::read_dir(path)? {
-            earlier.extend(entry?.file_name().into_string().ok().filter(|name| belongs_to_cluster(name)));
-        }
-        // The root goes last, so that its mark stays if this is interrupted.
-        earlier.sort_by_key(|name| name == "root");
-        if let (Some(name), false) = (earlier.last(), path.join(MARK).exists()) {
+        let last = Record::read(&path.join(RECORD))?;
+        let cluster = places_of(plan, studies);
+        let results = studies.iter().flat_map(|study| [results_of(study, ""), results_of(study, EARLIER)]);
+        let results = Vec::from_iter(results.flatten());
+        let is_foreign = |name: &&PathBuf| {
+            let is_ours = last.cluster.contains(*name) || last.results.contains(*name);
+            !is_ours && path.join(name).symlink_metadata().is_ok()
+        };
+        if let Some(name) = cluster.iter().chain(&results).find(is_foreign) {
             bail!(
-                "{} was not made by `wardround dev`, and may be part of an earlier cluster; choose another --dir",
+                "{} was not made by `wardround dev`, and may be part of an earlier cluster; move it away, or choose \
+                 another --dir",
                 path.join(name).display()
             );
         }
-        for entry in earlier.iter().map(|name| path.join(name)) {
-            let removed = if entry.is_dir() { fs::remove_dir_all(&entry) } else { fs::remove_file(&entry) };
-            removed.with_context(|| format!("cannot remove {} of the last run", entry.display()))?;
-        }
-        Ok(Self { path: path.into(), _lock: lock })
+        last.clear_cluster(path).context("cannot remove the last run's cluster")?;
+        let results = last.results.into_iter().chain(results).collect();
+        let record = Record { cluster: cluster.into_iter().collect(), files: BTreeMap::new(), results };
+        files::write_json(&path.join(RECORD), &record)?;
+        Ok(Self { path: path.into(), record, _lock: lock })
     }
 
-    /// Lets the next run replace the alliance that has just been created here.
-    pub fn mark_as_trial(&self) -> Result<()> {
-        let note = "The next `wardround dev` in this folder deletes this alliance.\n";
-        fs::write(self.path.join(MARK), note).context("cannot write to the root's folder")
+    /// Records the files that this run leaves, so that the next may delete them. Call it when its processes have ended.
+    pub fn release(mut self) -> Result<()> {
+        for place in &self.record.cluster {
+            list_files(&self.path, place, &mut self.record.files)?;
+        }
+        files::write_json(&self.path.join(RECORD), &self.record)
     }
 }
 
-/// Whether `dev` gives this name to a kit, a node's data, a site's state or a log. Finished models are not among them.
-fn belongs_to_cluster(name: &str) -> bool {
-    const FIXED: [&str; 7] =
-        ["root", "operator", "auditor", "reader", "studies", "charter.json", "cluster.json"];
-    match name.strip_suffix(".log").unwrap_or(name).split_once('-') {
-        Some(("node" | "replica" | "site" | "state", number)) => number.parse::<u32>().is_ok(),
-        _ => FIXED.contains(&name),
+/// Returns the places for a study's last version and its history. Those of the last finished run get other names, so
+/// that a run which fails neither loses the old model nor leaves it beside the new history.
+pub fn make_room_for_results(folder: &Path, study: &Name) -> Result<[PathBuf; 2]> {
+    let [new, earlier] = ["", EARLIER].map(|kind| results_of(study, kind).map(|name| folder.join(name)));
+    if new[0].exists() {
+        for (from, to) in new.iter().zip(earlier).filter(|(from, _)| from.exists()) {
+            fs::rename(from, to).with_context(|| format!("cannot rename {}", from.display()))?;
+        }
+    }
+    Ok(new)
+}
+
+const EARLIER: &str = ".earlier";
+
+fn results_of(study: &Name, kind: &str) -> [PathBuf; 2] {
+    ["safetensors", "history.jsonl"].map(|extension| format!("{study}{kind}.{extension}").into())
+}
+
+/// All that a run makes apart from its results. That includes the state folders of sites that are started by hand.
+fn places_of(plan: &Plan, studies: &[&Name]) -> Vec<PathBuf> {
+    let fixed = ["root", "operator", "auditor", "reader", "charter.json", "cluster.json"].map(String::from);
+    let nodes = (1..=plan.replicas + plan.aggregators)
+        .flat_map(|id| [format!("node-{id}"), format!("replica-{id}"), format!("replica-{id}.log")]);
+    let sites = (0..plan.site_regions.len())
+        .flat_map(|site| [format!("site-{site}"), format!("site-{site}.log"), format!("state-{site}")]);
+    let later_studies = studies.iter().skip(1).map(|study| format!("studies/{study}"));
+    fixed.into_iter().chain(nodes).chain(sites).chain(later_studies).map(PathBuf::from).collect()
+}
+
+impl Record {
+    fn read(path: &Path) -> Result<Self> {
+        if path.exists() {
+            files::read_json(path, "a record that `wardround dev` made")
+        } else {
+            Ok(Self::default())
+        }
+    }
+
+    /// Deletes the recorded files. Whatever else has come to lie in the cluster's places is moved to a new folder.
+    fn clear_cluster(&self, folder: &Path) -> io::Result<()> {
+        let numbered = (1..).map(|number| folder.join(format!("set-aside-{number}")));
+        let aside = { numbered }.find(|path| !path.exists()).expect("the numbers do not end");
+        for place in &self.cluster {
+            if !self.delete_recorded(folder, place)? {
+                let to = aside.join(place);
+                fs::create_dir_all(to.parent().unwrap_or(&aside))?;
+                fs::rename(folder.join(place), to)?;
+            }
+        }
+        if aside.exists() {
+            eprintln!("Files that the last run did not record as its own are now in {}", aside.display());
+        }
+        Ok(())
+    }
+
+    /// Returns whether nothing is left at `name`. It follows no symbolic link.
+    fn delete_recorded(&self, folder: &Path, name: &Path) -> io::Result<bool> {
+        let path = folder.join(name);
+        let Some(metadata) = metadata_of(&path)? else { return Ok(true) };
+        if !metadata.is_dir() {
+            let is_recorded = self.files.get(name) == Some(&metadata.modified()?);
+            return if is_recorded { fs::remove_file(path).map(|()| true) } else { Ok(false) };
+        }
+        let mut is_empty = true;
+        for entry in fs::read_dir(&path)? {
+            is_empty &= self.delete_recorded(folder, &name.join(entry?.file_name()))?;
+        }
+        if is_empty { fs::remove_dir(path).map(|()| true) } else { Ok(false) }
+    }
+}
+
+fn list_files(folder: &Path, name: &Path, files: &mut BTreeMap<PathBuf, SystemTime>) -> io::Result<()> {
+    let path = folder.join(name);
+    match metadata_of(&path)? {
+        Some(metadata) if metadata.is_dir() => {
+            for entry in fs::read_dir(path)? {
+                list_files(folder, &name.join(entry?.file_name()), files)?;
+            }
+        }
+        Some(metadata) if name.to_str().is_some() => _ = files.insert(name.into(), metadata.modified()?),
+        _ => {}
+    }
+    Ok(())
+}
+
+fn metadata_of(path: &Path) -> io::Result<Option<fs::Metadata>> {
+    match path.symlink_metadata() {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+        found => found.map(Some),
     }
 }

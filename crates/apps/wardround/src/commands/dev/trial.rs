@@ -16,6 +16,7 @@ use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{AuditQuery, Event, Line, NewStudy, Timing};
 
+use super::folder::make_room_for_results;
 use super::sites::{Failure, Report, Sites};
 use crate::commands::metrics::Row;
 use crate::commands::status;
@@ -82,10 +83,9 @@ impl Trial {
 
     /// Follows the running study to its end. Its history and its last version go in `folder`, under its name.
     pub async fn finish(mut self, folder: &Path) -> Result<()> {
-        let history = folder.join(format!("{}.history.jsonl", self.study));
+        let [model, history] = make_room_for_results(folder, &self.study)?;
         let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
         let last = self.follow(file).await?;
-        let model = folder.join(format!("{}.safetensors", self.study));
         files::write(&model, &self.client.model(self.client.version(Some(last)).await?).await?)?;
         // A script may do more after its loop, such as writing a report.
         let _ = timeout(WIND_UP, self.wait_for_agents()).await;
