@@ -761,3 +761,13 @@ A task now [takes each figure once](bug-second-report.md). Two tests sent severa
 | `an_accepted_upload_counts_though_its_site_withdraws_or_is_revoked` | It keeps the withdrawal. The revocation was the bug, and `ledger/shut_out.rs` requires the opposite. |
 | `a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice`, `a_wrong_share_of_a_histogram_seed_convicts_its_holder_and_a_later_confirmation_makes_up_for_it`, `forbidden_is_a_confirmation_from_a_holder_with_a_new_key` | The assertions are the same, but the holder is one whose upload is not counted. With a counted one the round now ends, which `a_counted_holder_that_is_convicted_before_the_opening_is_in_no_sum` requires. |
 | `outsiders_lapsed_credentials_and_visible_garbage_are_refused_and_cost_no_round` | Its scenario revokes a site after its upload. It now allows one abort, only as `site_shut_out` and in the line after a revocation, since the revocation may come just after the seal. It has not been seen to. |
+## A site that reboots before masking now withdraws
+
+These tests asked for the behaviour behind [the reuse of masks](bug-restored-masks.md).
+
+| Test | Change, and why |
+|---|---|
+| `a_site_that_reboots_after_dealing_sends_the_same_keys_and_deal`, and `a_site_that_reboots_while_masking_trains_again_since_nothing_left` | They now require the same keys, a withdrawal, and no deal or upload. A new test requires that the site still confirms the seal. |
+| `a_site_that_is_restored_to_before_its_deal_can_be_made_to_bare_its_upload` | It asserted that the attack works. It now requires that every site but the restored one deals. |
+| `damage_to_one_copy_of_the_memory_is_mended_and_undoes_no_write_ahead` | It still requires the same keys at each boot, and now expects a withdrawal after them. |
+| `test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds` | The stored site that had not masked now withdraws. The test requires exactly that withdrawal, exactly one abort, and one more training at each site. The sealed round must still finish untouched. |

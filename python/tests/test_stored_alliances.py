@@ -65,10 +65,12 @@ def test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds(st
             assert stored.processes[f"{study}-{site}"].wait(TIMEOUT_S) == 0, stored.log(f"{study}-{site}")
 
     assert not list(folder.glob("data-*/log/*.damaged"))
-    assert [line for line in stored.audit("aborted") if line["reason"] != "recalibrate"] == []
-    # Only the site that had not finished trains for the third version again.
+    # Site c had not masked its update. It masks nothing with secrets from its disk, so its round is repeated.
+    assert [(line["study"], line["site"]) for line in stored.audit("withdrew")] == [("open", "c")]
+    aborted = [line for line in stored.audit("aborted") if line["reason"] != "recalibrate"]
+    assert [(line["study"], line["reason"]) for line in aborted] == [("open", "too_few_uploads")]
     tasks = (folder / "tasks.log").read_text().splitlines()
-    assert [task.split()[0] for task in tasks if "-2" in task] == ["open-c-2"]
+    assert sorted(task.split()[0] for task in tasks if "-2" in task) == [f"open-{site}-2" for site in SITES]
     assert f"open-a-3 {3 * plain_trainer.LOCAL_STEP}" in tasks, "the site's local tensor was lost"
     assert [line for line in stored.audit("voided") if line["study"] == "sealed"] == []
     releases.check_audit_logs(stored, folder / "export.jsonl")

@@ -177,9 +177,11 @@ async fn damage_to_one_copy_of_the_memory_is_mended_and_undoes_no_write_ahead() 
         rig.cut_power().await;
         damage(&rig, copy);
         rig.boot();
-        rig.until(|state| state.messages.len() == copy + 2).await;
+        rig.until(|state| state.messages.len() == 2 * copy + 3).await;
     }
-    assert!(rig.state().messages.windows(2).all(|keys| keys[0] == keys[1]));
+    // Each boot sends the keys again, and then withdraws.
+    let messages = rig.state().messages.clone();
+    assert!(messages[0] == messages[1] && messages[1..3] == messages[3..]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,8 +1,8 @@
 //! Phase 4, for a member of the cohort: train, mask once, and offer the same bytes until the round is sealed.
 //!
-//! Two updates under one set of masks would reveal their difference. So the signed upload is recorded before its
-//! first byte leaves, and a site that finds that write-ahead record after a reboot trains no more in that round. It
-//! sends the same bytes again, which its agent has kept on disk.
+//! Two updates under one set of masks would reveal their difference. So a site masks only with secrets that it has drawn
+//! since its last boot. The signed upload is recorded before its first byte leaves, and a site that finds that
+//! write-ahead record after a reboot sends the same bytes again, which its agent has kept on disk.
 
 use std::mem;
 

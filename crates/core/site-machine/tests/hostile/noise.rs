@@ -77,17 +77,16 @@ fn an_upload_from_another_study_neither_cancels_the_noise_nor_fills_a_quorum() {
     assert_eq!(liar.seal(HONEST_HOLDERS, &seal), all(HONEST_HOLDERS, lie));
 }
 
-/// This is a limit that `docs/privacy.md` states. The restored site deals the same secrets to a second committee, of other
-/// sites. One committee releases its self seed and the other its mask key, although the site has uploaded only once.
+/// If the restored site dealt the same secrets to a second committee, of other sites, then one committee would release its
+/// self seed and the other its mask key, although the site has uploaded only once.
 #[test]
-fn a_site_that_is_restored_to_before_its_deal_can_be_made_to_bare_its_upload() {
+fn a_site_that_is_restored_to_before_its_deal_deals_to_no_second_committee() {
     let mut liar = Coordinator::new(Play::private(8.0, 10));
     liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
     let backup = liar.play.stored[VICTIM].clone();
     let first = upload_all(&mut liar);
     liar.unmask(&liar.play.seal(&first, &[]));
     assert_eq!(liar.secrets_of_victim(&first), (true, false));
-    let mask_key = liar.play.sent.deals[&VICTIM].dealing.body.mask_key;
 
     let mut play = liar.play;
     for site in 0..VICTIM {
@@ -97,12 +96,12 @@ fn a_site_that_is_restored_to_before_its_deal_can_be_made_to_bare_its_upload() {
     }
     play.stored[VICTIM] = backup;
     play.reboot(VICTIM);
+    play.sent.deals.clear();
     let mut liar = Coordinator::new(play);
-    // The victim's second upload is not used, so it does not help that its budget's record would stop it.
-    let second = upload_all(&mut liar);
-    liar.unmask(&liar.seal_without_victim(&second));
-    assert_eq!(liar.secrets_of_victim(&second), (false, true));
-    assert_eq!(liar.play.sent.deals[&VICTIM].dealing.body.mask_key, mask_key);
+    liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
+    liar.deal();
+    let dealers = Vec::from_iter(liar.play.sent.deals.keys().copied());
+    assert_eq!(dealers, Vec::from_iter((0..SITES).filter(|&site| site != VICTIM)));
 }
 
 #[test]

@@ -16,25 +16,44 @@ fn a_rebooted_site_asks_for_its_open_round_again_and_for_no_earlier_one() {
 }
 
 #[test]
-fn a_site_that_reboots_after_dealing_sends_the_same_keys_and_deal() {
+fn a_site_that_reboots_after_dealing_sends_the_same_keys_and_deals_no_more() {
     let mut play = Play::dealt();
-    let before = (play.sent.keys[&0].clone(), play.sent.deals[&0].clone());
+    let before = play.sent.keys[&0].clone();
     play.reboot(0);
     let effects =
         play.tell(0, Stage::Deal, [play.invitation(), SiteEvent::Committee(play.committee().into())]);
-    assert_eq!(kinds(&effects), ["keys", "deal", "train"]);
-    assert_eq!((play.sent.keys[&0].clone(), play.sent.deals[&0].clone()), before);
+    assert_eq!(kinds(&effects), ["keys", "withdraw"]);
+    assert_eq!(play.sent.keys[&0], before);
 }
 
 #[test]
-fn a_site_that_reboots_while_masking_trains_again_since_nothing_left() {
+fn a_site_that_is_restored_to_before_its_upload_masks_no_second_update() {
     let mut play = Play::dealt();
     let formed = play.form();
     play.tell(0, Stage::Upload, play.story(&formed, 0));
-    assert_eq!(kinds(&play.step_only(0, play.trained(0.5))), ["mask"]);
+    let old_copy = play.stored[0].clone();
+    assert_eq!(kinds(&play.train(0, 0.5)), ["persist", "upload"]);
+    play.stored[0] = old_copy;
     play.reboot(0);
-    assert_eq!(kinds(&play.tell(0, Stage::Upload, play.story(&formed, 0))), ["train"]);
-    assert_eq!(kinds(&play.train(0, 0.6)), ["persist", "upload"]);
+    let effects = play.tell(0, Stage::Upload, play.story(&formed, 0));
+    assert_eq!(
+        (kinds(&effects), withdrawal(&effects)),
+        (vec!["withdraw"], Some(WithdrawalCause::UpdateLost))
+    );
+    assert_eq!(kinds(&play.train(0, 0.6)), NOTHING);
+}
+
+#[test]
+fn a_holder_that_reboots_before_its_upload_still_confirms_the_seal() {
+    let mut play = Play::dealt();
+    let (formed, old_copy) = (play.form(), play.stored[0].clone());
+    play.upload_all(&formed);
+    play.stored[0] = old_copy;
+    play.reboot(0);
+    play.tell(0, Stage::Upload, play.story(&formed, 0));
+    let missing = play.placement(&formed, 0).own.ring_index;
+    let sealed = SiteEvent::Sealed(play.seal(&formed, &[missing]).into());
+    assert!(kinds(&play.tell(0, Stage::Confirm, [sealed])).contains(&"confirm"));
 }
 
 #[test]
