@@ -771,3 +771,7 @@ These tests asked for the behaviour behind [the reuse of masks](bug-restored-mas
 | `a_site_that_is_restored_to_before_its_deal_can_be_made_to_bare_its_upload` | It asserted that the attack works. It now requires that every site but the restored one deals. |
 | `damage_to_one_copy_of_the_memory_is_mended_and_undoes_no_write_ahead` | It still requires the same keys at each boot, and now expects a withdrawal after them. |
 | `test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds` | The stored site that had not masked now withdraws. The test requires exactly that withdrawal, exactly one abort, and one more training at each site. The sealed round must still finish untouched. |
+
+## Each patient's time must be limited
+
+The scripts in `test_privacy.py` and `test_models.py` now pass `seconds_each`, which [is required](bug-patient-epsilon.md). `test_the_private_example_runs_for_either_unit` has no faults, and gives its rounds 3 s in place of 1 s, since an agent now stops if its patients might not fit.

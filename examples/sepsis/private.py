@@ -133,6 +133,10 @@ def time_needed(unit: str, sites: list[list[Path]]) -> float:
     # The agents exchange keys and shares meanwhile.
     agents = 3e-4 * len(sites) * min(len(sites), 128)
     needed = max(max(work), (sum(work) + agents / TIME_TO_SPARE) / len(os.sched_getaffinity(0)))
+    if unit == "patient":
+        # An agent stops unless all its patients would fit, even if each took its whole time limit.
+        at_the_limit = 1.5 * train_private.SECONDS_EACH * max(map(len, sites))
+        needed = max(needed, at_the_limit / TIME_TO_SPARE)
     return round(max(TIME_TO_SPARE * needed, 2), 1)
 
 

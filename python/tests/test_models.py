@@ -137,7 +137,8 @@ def test_a_frozen_tensor_may_not_change_and_its_gradient_does_not_use_up_the_cli
     loop = "import wardround, numpy as np\nfor task in wardround.connect(samples=1): "
     changes = "task.submit({name: array + 1 for name, array in task.weights.items()})"
     assert "the study freezes `base`, `own`" in run(sys.executable, "-c", loop + changes, status=1)
-    gradient = "task.submit_gradients([0], lambda _: {'w': np.full(4, 0.25), 'own': np.full(2, 1e3)})"
+    parts = "{'w': np.full(4, 0.25), 'own': np.full(2, 1e3)}"
+    gradient = f"task.submit_gradients([0], lambda _: {parts}, seconds_each=60)"
     assert "the largest step is 0.25, in `w`" in run(sys.executable, "-c", loop + gradient)
 
 

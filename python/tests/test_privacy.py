@@ -57,7 +57,7 @@ def gradient_step(script: str, model, clip=1.0, max_samples=10) -> np.ndarray:
         agent.give(model, privacy={"unit": "patient", "clip": clip, "max_samples": max_samples})
         message = agent.receive()
         agent.finish()
-    assert message["per_patient"]
+    assert message["per_patient"] and message["time_limited"]
     return message["floats"]
 
 
@@ -66,7 +66,7 @@ def test_each_patient_is_clipped_and_one_that_fails_changes_no_other(model):
         def gradient(value):
             return {"b": np.array([1 / value]), "w": np.zeros((2, 2))} if value != "shape" else {"b": [1, 2]}
         for task in wardround.connect(samples=6):
-            task.submit_gradients([4.0, 1e-9, float("nan"), 0, "shape", 1e-300], gradient)
+            task.submit_gradients([4.0, 1e-9, float("nan"), 0, "shape", 1e-300], gradient, seconds_each=60)
     """
     np.testing.assert_allclose(gradient_step(script, model), [-(0.25 + 1) / 10, 0, 0, 0, 0], rtol=1e-6)
     # The whole sum is held to max_samples clips.
@@ -76,7 +76,7 @@ def test_each_patient_is_clipped_and_one_that_fails_changes_no_other(model):
 def test_a_model_on_which_every_patient_fails_does_not_end_the_trainer(model):
     script = """
         for task in wardround.connect(samples=2):
-            task.submit_gradients([1, 2], lambda _: {"b": [float("nan")]})
+            task.submit_gradients([1, 2], lambda _: {"b": [float("nan")]}, seconds_each=60)
     """
     with Agent.running(script) as agent:
         agent.give(model, privacy={"unit": "patient", "clip": 1.0, "max_samples": 10})
@@ -94,7 +94,7 @@ def test_no_thread_of_a_patients_trainer_computes_with_subnormal_numbers(model, 
         assert subnormals() == 600 * 600
         for task in wardround.connect(samples=1):
             assert subnormals() == 0
-            task.submit_gradients([1], lambda _: dict(b=[1 + subnormals()]))
+            task.submit_gradients([1], lambda _: dict(b=[1 + subnormals()]), seconds_each=60)
     """
     np.testing.assert_allclose(gradient_step(script, model, clip=1e6), [-0.1, 0, 0, 0, 0], rtol=1e-6)
 
@@ -122,11 +122,12 @@ def test_pytorch_gives_the_same_step_as_numpy(model):
         for task in wardround.connect(samples=3):
             net.load_state_dict(task.state_dict())
             loss = lambda it: (net.w * torch.from_numpy(it[0])).square().sum() / 2 + it[1] * net.b.sum()
-            task.submit_gradients({patients}, wardround.gradient_of(net, loss))
+            task.submit_gradients({patients}, wardround.gradient_of(net, loss), seconds_each=60)
     """
     by_numpy = f"""
         for task in wardround.connect(samples=3):
-            task.submit_gradients({patients}, lambda it: dict(w=task.weights["w"] * it[0] ** 2, b=[it[1]]))
+            gradient = lambda it: dict(w=task.weights["w"] * it[0] ** 2, b=[it[1]])
+            task.submit_gradients({patients}, gradient, seconds_each=60)
     """
     step = gradient_step(by_numpy, model)
     assert 0.1 < np.linalg.norm(step) < 0.13
@@ -138,7 +139,7 @@ import numpy as np, wardround
 patients = np.array({listing}([0.1] * 20 + [50.0]))
 {preparation}
 for task in wardround.connect(samples=len(patients)):
-    task.submit_gradients(patients, lambda value: dict(w=np.full(4, value)))
+    task.submit_gradients(patients, lambda value: dict(w=np.full(4, value)), seconds_each=5)
 """
 
 
@@ -267,7 +268,8 @@ is_planted = np.random.default_rng(1).random({CANARIES}) < 0.5
 patients = np.flatnonzero(is_planted)[int(sys.argv[1]) :: 6]
 for task in wardround.connect(samples=len(patients)):
     # Each is the worst that a patient can be: far beyond the clip, in a direction that no other has.
-    task.submit_gradients(patients, lambda own: dict(w=-1e6 * (np.arange({CANARIES}) == own)))
+    gradient = lambda own: dict(w=-1e6 * (np.arange({CANARIES}) == own))
+    task.submit_gradients(patients, gradient, seconds_each=0.004)
 """
 
 
@@ -314,7 +316,7 @@ def test_the_private_example_runs_for_either_unit(tmp_path):
     example, stays = ROOT / "examples/sepsis", tmp_path / "stays"
     subprocess.run([sys.executable, example / "synthetic.py", stays, "--hospitals", "4"], check=True)
     for unit in ("patient", "hospital"):
-        options = ["--unit", unit, "--sites", "4", "--rounds", "1", "--training-s", "1"]
+        options = ["--unit", unit, "--sites", "4", "--rounds", "1", "--training-s", "3"]
         subprocess.run(
             [sys.executable, example / "private.py", stays, tmp_path / "out", *options], check=True
         )

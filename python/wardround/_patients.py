@@ -23,6 +23,14 @@ if TYPE_CHECKING:
 log = logging.getLogger("wardround")
 Patient = TypeVar("Patient")
 
+# What a patient may cost beyond its time limit: setting the timer, and the one NumPy call on the largest
+# tensor that may be under way when the limit passes. Each is several times what was measured.
+_SECONDS_PER_PATIENT, _SECONDS_PER_VALUE_OF_A_CALL = 2e-4, 1e-8
+# Reading the model, and making and sending the sum.
+_SECONDS_PER_VALUE = 1e-7
+# The rest of the least training time is left for the script's own work.
+_SHARE_FOR_PATIENTS = 0.8
+
 
 class NoGradientError(Exception):
     """No patient has a gradient, which is most likely a mistake in the script."""
@@ -38,6 +46,8 @@ class Privacy:
     """The largest L2 norm of the hospital's update, or of one patient's gradient."""
     max_samples: int
     """What the sum of the patients' gradients is divided by. It is 1 if the unit is the hospital."""
+    least_training_s: float = math.inf
+    """The time to which a coordinator can cut any round. All patients must fit into it."""
 
 
 def patients(loaded: Iterable[Patient]) -> list[Patient]:
@@ -68,6 +78,12 @@ def gradient_of(
     return gradient
 
 
+def least_time_needed(sizes: Sequence[int], patients: int, seconds_each: float) -> float:
+    """The `least_training_s` in which all patients are done, on any model whose tensors have these sizes."""
+    overrun = _SECONDS_PER_PATIENT + _SECONDS_PER_VALUE_OF_A_CALL * max(sizes, default=0)
+    return (patients * (seconds_each + overrun) + _SECONDS_PER_VALUE * sum(sizes)) / _SHARE_FOR_PATIENTS
+
+
 def descent(
     model: Model,
     privacy: Privacy,
@@ -89,14 +105,12 @@ def descent(
             break
         # A crafted model could make one patient fail, and that must not change the others' part.
         try:
+            # If time runs out amid the additions, the sum has a part of the gradient, which is no longer.
             with time_limit(seconds_each):
-                found = gradient(patients[index])
-            parts = _clipped(found, model, privacy.clip)
+                for name, part in _clipped(gradient(patients[index]), model, privacy.clip).items():
+                    total[name] += part
         except (Exception, TooSlow) as error:
             failures, first_error = failures + 1, first_error or error
-            continue
-        for name, part in parts.items():
-            total[name] += part
     if failures and failures == len(patients):
         message = f"every patient's gradient failed, the first with {first_error!r}"
         raise NoGradientError(message) from first_error

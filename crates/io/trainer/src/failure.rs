@@ -19,10 +19,15 @@ pub enum Failure {
     )]
     Skipped,
     #[error(
-        "this study protects single patients, and the trainer submitted new weights, which one patient could change \
-         without limit; call task.submit_gradients instead"
+        "this study protects single patients, and the trainer did not limit both each patient's gradient and each \
+         patient's time; call task.submit_gradients, with this release's Python package"
     )]
     NotPerPatient,
+    #[error(
+        "the study's epsilon would be untrue with this trainer, because one slow patient could leave others out: {0}. \
+         Lower seconds_each, or ask the alliance for a charter with a higher least_training_s"
+    )]
+    PatientsDoNotFit(String),
     #[error("this site's local tensors cannot be read or stored: {0}")]
     LocalTensors(String),
 }

@@ -6,9 +6,11 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
+use tokio_util::sync::CancellationToken;
 use tracing::info;
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Digest};
+use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::privacy::Privacy;
 
@@ -16,22 +18,40 @@ use super::stopped::Stopped;
 use crate::budget::{Account, Allowance, Budget, BudgetError, MasksUsedBefore};
 use crate::machine::Charge;
 
+/// Keeps an agent from spending its budget. See [`Agent::with_spending_held`](super::Agent::with_spending_held).
+#[derive(Clone)]
+pub struct SpendingHold(CancellationToken);
+
+impl SpendingHold {
+    pub(super) fn new() -> Self {
+        Self(CancellationToken::new())
+    }
+
+    pub fn release(self) {
+        self.0.cancel();
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Spending {
     kit: PathBuf,
     charter: Digest,
     state: Disk,
+    hold: Option<SpendingHold>,
 }
 
 impl Spending {
-    pub fn new(approval: &Approval, state: Disk) -> Self {
-        Self { kit: approval.kit().into(), charter: approval.charter, state }
+    pub fn new(approval: &Approval, state: Disk, hold: Option<SpendingHold>) -> Self {
+        Self { kit: approval.kit().into(), charter: approval.charter, state, hold }
     }
 
     /// What the next upload may hold. The kit is read anew, because other agents and the hospital change it too.
-    pub fn allowance(&self, terms: &Privacy) -> Result<Allowance, Stopped> {
-        let (_, account) = self.open()?;
-        Ok(account.allowance(self.charter, terms)?)
+    pub async fn allowance(&self, terms: Privacy) -> Result<Allowance, Stopped> {
+        if let Some(SpendingHold(released)) = &self.hold {
+            released.cancelled().await;
+        }
+        let spending = self.clone();
+        blocking(move || Ok(spending.open()?.1.allowance(spending.charter, &terms)?)).await
     }
 
     /// Returns once the charge would outlast a power cut.

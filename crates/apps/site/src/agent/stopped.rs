@@ -7,6 +7,7 @@ use wardround_client::failover::ShutOut;
 use wardround_identity::{Digest, KitError, Name, Role};
 use wardround_protocol::Refusal;
 use wardround_protocol::release::UnknownFormat;
+use wardround_trainer::Failure;
 
 use crate::budget::BudgetError;
 use crate::policy::AgainstPolicy;
@@ -35,6 +36,8 @@ pub enum Stopped {
     Budget(#[from] BudgetError),
     #[error(transparent)]
     Policy(#[from] AgainstPolicy),
+    #[error(transparent)]
+    UnfitTrainer(Failure),
     #[error("the coordinator has shut this site out: {0}")]
     ShutOut(Refusal),
     #[error("the site cannot keep its state, and may not go on without: {0}")]

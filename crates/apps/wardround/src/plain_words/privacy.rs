@@ -27,8 +27,8 @@ pub fn describe(charter: &Charter, terms: &Privacy) -> String {
              another hospital's records counts at both.\n\
              - It rests on this hospital's trainer, which must scale each patient's gradient down to a size (its L2 norm) of \
              {clip}, and finish in its time. `wardround doctor --study-file` tests both on the first model.\n\
-             - If the trainer runs out of time, the promise fails. A crafted model can slow it down or crash it, so it \
-             should limit each patient's time, as `seconds_each` in the Python package does. docs/privacy.md has the rules."
+             - If the trainer runs out of time, the promise fails. A crafted model can slow it down, so it must limit \
+             each patient's time, and the agent stops unless all patients fit. docs/privacy.md has the rules."
         ),
     };
     format!(

@@ -12,6 +12,7 @@ use wardround_protocol::privacy::{Noise, Noised, Privacy};
 use wardround_threads::{blocking, spawn_blocking};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
+use crate::agent::stopped::Stopped;
 use crate::budget::Allowance;
 
 /// Draws each round's noise while the trainer works, and keeps the trainer to times that do not depend on the records.
@@ -44,7 +45,7 @@ impl NoiseSource {
         mut task: Task,
         terms: Privacy,
         allowance: Allowance,
-    ) -> Noised {
+    ) -> Result<Noised, Stopped> {
         task.time_left = Some(task.time_left.unwrap_or_default().mul_f64(TRAINING_SHARE));
         let time = task.time_allowed(Duration::ZERO).unwrap_or_default();
         let margin = time.mul_f64(MARGIN_SHARE);
@@ -52,7 +53,7 @@ impl NoiseSource {
         self.time_to_exit = Some(task.least_time.min(LONGEST_EXIT));
         let drawing = self.drawing.get_or_insert_with(|| spawn_blocking(move || Noise::draw(&terms)));
         let update = match allowance {
-            Allowance::Update => Some(update_or_none(train, task, cut_off).await.unwrap_or_default()),
+            Allowance::Update => Some(update_or_none(train, task, cut_off).await?.unwrap_or_default()),
             Allowance::NoiseAlone => {
                 info!(
                     "this site has made all {} uploads that the study allows, and sends only noise",
@@ -71,7 +72,7 @@ impl NoiseSource {
             None => noise.alone(),
         });
         let (noised, ()) = tokio::join!(noised, sleep_until(release));
-        noised
+        Ok(noised)
     }
 
     /// Lets the trainer wind up. If it has had a model, that takes a fixed time, since the coordinator sees the agent leave.
@@ -95,14 +96,16 @@ async fn update_or_none<F: Future<Output = Result<Trained, Failure>>>(
     train: impl FnOnce(Task) -> F,
     task: Task,
     cut_off: Instant,
-) -> Option<Vec<f32>> {
+) -> Result<Option<Vec<f32>>, Stopped> {
     let (round, layout) = (task.round, task.model.layout().clone());
     let why = match timeout_at(cut_off, train(task)).await {
-        Ok(Ok(trained)) => return Some(layout.without_counters(trained.update)),
+        Ok(Ok(trained)) => return Ok(Some(layout.without_counters(trained.update))),
+        // This follows from the charter and the number of patients, so no model can bring it about.
+        Ok(Err(failure @ Failure::PatientsDoNotFit(_))) => return Err(Stopped::UnfitTrainer(failure)),
         Ok(Err(failure)) => failure.to_string(),
         Err(_) => "the trainer did not submit in time; stop training when task.should_stop says so".into(),
     };
     // `wardround dev` recognizes a failure by the field `cause`.
     warn!(round, cause = %"SentZeros", "sending zeros with the noise, which costs as much as an update: {why}");
-    None
+    Ok(None)
 }

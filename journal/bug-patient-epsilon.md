@@ -1,0 +1,16 @@
+# The epsilon for patients was false by default
+
+**How it showed** (findings V6 and K18). With no crafted model, one long stay used up a round's time, so other patients were left out. That moved the site's sum from 100 clips to 66, where epsilon allows for a change of 1.
+
+**The causes.** The limit on each patient's time, `seconds_each`, was optional, and our own example did not set it. It did not cover the clipping, which took 8 ms for 2 million values. And the package only warned if the patients did not fit,
+and compared them with this round's time, although a coordinator can cut any round to the charter's `least_training_s`.
+
+**The fix.** `seconds_each` is required, and covers the gradient, its clipping and its addition to the sum. The agent tells the trainer the least training time. If all patients at their limits do not fit into four fifths of it, with an allowance for the package's own calls,
+the agent stops before its first upload and says how much time they need. That depends on no model. An update counts only if the trainer says that it limited each patient's time, so an older package's update is replaced by zeros. The example sets a limit of 5 ms.
+
+**The tests.** The first five in `make pytest/true_epsilon`.
+
+**The cost.** Scripts must pass `seconds_each`, and trainers in other languages must send `time_limited`. That breaks the promise that older trainers go on working, for these studies alone. Rounds must be long enough for the worst case:
+the example's test needs 3 s for its largest hospital, where it had 1 s. A patient whose process is paused by a busy machine counts as zero in that round.
+
+**What remains** is [one long call into native code](bug-long-native-calls.md).

@@ -1,0 +1,14 @@
+# A restored kit got its privacy budget back
+
+**How it showed** (finding K24). A hospital's kit was put back to an old copy, between two studies or together with its state folder. The agent then spent the same budget again.
+
+**The cause.** Only the kit and the current study's state folder counted the uploads.
+
+**The fix.** An agent whose study has a budget reads the audit log at each start, and pays for no upload until it has. It counts the site's accepted uploads in every study with noise, and raises the kit's counts to those.
+A line counts only if it has the site's own signature, under a key that the root certified, so a coordinator cannot use a budget up with false lines. A study that the kit has never heard of is charged to its only data set. If it has several, the agent stops and asks which.
+
+**The test.** `test_a_restored_kit_takes_its_spending_from_the_audit_log`, in `make pytest/true_epsilon`.
+
+**The cost.** Each start of such an agent downloads the site's view of the whole audit log, and may miss a round meanwhile.
+
+**What remains.** The log lacks uploads that were never accepted, and a coordinator that lies can hide lines. Nothing of the site's own survives to tell it.

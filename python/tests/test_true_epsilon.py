@@ -1,0 +1,120 @@
+"""Epsilon stays true when patients are slow, and when a hospital's kit is restored from an old copy."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from agent import Agent
+from alliance import SITES, Alliance
+from cluster import TIMEOUT_S, wait_for
+from known_issue import known_issue, promise
+from test_privacy import HOSPITAL, PATIENT, SHORT_ROUNDS, gradient_step
+
+TERMS = {"unit": "patient", "clip": 1.0, "max_samples": 10}
+
+
+def test_a_trainer_cannot_leave_out_the_limit_on_each_patients_time(model):
+    script = """
+        for task in wardround.connect(samples=1):
+            task.submit_gradients([1], lambda _: {"b": [1.0]})
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, privacy=TERMS)
+        assert "seconds_each" in agent.receive()["message"]
+
+
+@pytest.mark.parametrize(("least_training_s", "answer"), [(100, "patients_do_not_fit"), (130, "update")])
+def test_all_patients_must_fit_in_the_least_time_however_long_this_round_is(model, least_training_s, answer):
+    script = """
+        for task in wardround.connect(samples=100):
+            task.submit_gradients([1] * 100, lambda _: {"b": [1.0]}, seconds_each=1)
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, time_left=600, privacy=TERMS | {"least_training_s": least_training_s})
+        assert agent.receive()["kind"] == answer
+
+
+def test_clipping_counts_towards_a_patients_time(model):
+    script = """
+        import time
+        class SlowToRead(dict):
+            def __getitem__(self, name):
+                time.sleep(30)
+                return super().__getitem__(name)
+        for task in wardround.connect(samples=2):
+            task.submit_gradients([dict(b=[0.5]), SlowToRead(b=[0.25])], lambda it: it, seconds_each=3)
+    """
+    np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
+
+
+def run_patients(alliance: Alliance, body: str) -> None:
+    alliance.start_nodes()
+    alliance.enrol()
+    (alliance.folder / "train.py").write_text(
+        f"import numpy as np, wardround\nfor task in wardround.connect(samples=100):\n    {body}\n"
+    )
+    alliance.start_study(4, privacy=PATIENT, **SHORT_ROUNDS)
+    alliance.start_sites()
+
+
+def test_an_agent_whose_patients_do_not_fit_stops_before_it_uploads(alliance):
+    run_patients(alliance, "task.submit_gradients([0] * 100, lambda _: {}, seconds_each=0.05)")
+    for site in SITES:
+        assert alliance.processes[site].wait(TIMEOUT_S) == 1
+        assert "need a least_training_s of 6.3" in alliance.log(site)
+    assert not alliance.audit("accepted")
+
+
+def test_an_update_from_a_trainer_that_limits_no_patients_time_is_not_sent(alliance):
+    """The package of release 0.2.0 sent this."""
+    run_patients(alliance, "task._link.send('update', np.ones(4, np.float32), values=4, per_patient=True)")
+    wait_for(lambda: "did not limit both" in alliance.log("a"), "the agent to send zeros")
+
+
+@known_issue("long-native-calls")
+def test_a_patient_in_one_long_native_call_leaves_no_other_patient_out(model):
+    """Python runs no signal handler during `sum`, as during any call into NumPy or PyTorch."""
+    script = """
+        import itertools, random, time
+        # The patients are taken in a random order. This one puts the slow patient first.
+        random.sample = lambda indices, _: list(indices)
+        def gradient(patient):
+            if patient == "slow":
+                sum(itertools.takewhile(deadline.__gt__, iter(time.monotonic, None)))
+            return {"b": [0.1]}
+        for task in wardround.connect(samples=51):
+            deadline = time.monotonic() + task.time_left + 0.1
+            task.submit_gradients(["slow"] + ["other"] * 50, gradient, seconds_each=0.05)
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, time_left=4, privacy=TERMS | {"least_training_s": 4})
+        clips = -agent.update()[0] * TERMS["max_samples"]
+    promise(clips >= 50 * 0.1 - 1, f"one patient moved the sum from 5 clips to {clips:.1f}")
+
+
+@pytest.mark.parametrize("copied_when", ["before the approval", "after the approval"])
+def test_a_restored_kit_takes_its_spending_from_the_audit_log(alliance, copied_when):
+    kit, old_copy = alliance.folder / "a", alliance.folder / "old-copy"
+    alliance.start_nodes()
+    alliance.enrol()
+    alliance.run("budget --kit a --epsilon 8 --unit hospital")
+    alliance.start_study(4, privacy=HOSPITAL | {"uploads": 2}, **SHORT_ROUNDS)
+    if copied_when == "after the approval":
+        alliance.run("approve charter.json --kit a")
+    shutil.copytree(kit, old_copy)
+    alliance.start_sites()
+    assert [alliance.processes[site].wait(TIMEOUT_S) for site in SITES] == [0, 0, 0]
+
+    shutil.rmtree(kit)
+    old_copy.rename(kit)
+    for site in SITES:
+        shutil.rmtree(alliance.folder / f"{site}.state")
+    alliance.run("budget --kit b --epsilon 100")
+    alliance.run("budget --kit c --epsilon 100")
+    alliance.start_study(8, name="second", privacy=HOSPITAL, **SHORT_ROUNDS)
+    alliance.start_sites("--study second")
+    assert alliance.processes["a"].wait(TIMEOUT_S) == 1
+    assert "would exceed this hospital's limit" in alliance.log("a")
+    [account] = alliance.run("budget --kit a")
+    assert {study["study"]: study["uploads"] for study in account["studies"]} == {"test": 2, "second": 0}
