@@ -770,6 +770,7 @@ These tests asked for the behaviour behind [the reuse of masks](bug-restored-mas
 | `a_site_that_reboots_after_dealing_sends_the_same_keys_and_deal`, and `a_site_that_reboots_while_masking_trains_again_since_nothing_left` | They now require the same keys, a withdrawal, and no deal or upload. A new test requires that the site still confirms the seal. |
 | `a_site_that_is_restored_to_before_its_deal_can_be_made_to_bare_its_upload` | It asserted that the attack works. It now requires that every site but the restored one deals. |
 | `damage_to_one_copy_of_the_memory_is_mended_and_undoes_no_write_ahead` | It still requires the same keys at each boot, and now expects a withdrawal after them. |
+| `a_write_ahead_that_is_not_stored_masks_two_updates_alike` | The test is unchanged. Its planted bug now switches the new safeguard off too, since the lost record alone no longer leads to a second masking. |
 | `test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds` | The stored site that had not masked now withdraws. The test requires exactly that withdrawal, exactly one abort, and one more training at each site. The sealed round must still finish untouched. |
 
 ## Each patient's time must be limited
