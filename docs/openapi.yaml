@@ -825,15 +825,16 @@ components:
             - {type: object, properties: {fixed: {type: number}}}
             - {type: object, properties: {median: {type: object, properties: {floor: {type: number}, ceiling: {type: number}}}}}
     RetryWait:
-      description: Why the retry rule holds the study up. Only operators and auditors are told. The last four come only with `sites`.
+      description: Why the retry rule holds the study up. Only operators and auditors are told. The last five come only with `sites`.
       type: object
       properties:
         for: {enum: [sites, waiver_after_backup]}
         restored_at: {$ref: "#/components/schemas/Count"}
         missing: {type: array, items: {$ref: "#/components/schemas/Name"}}
         failing: {type: array, items: {$ref: "#/components/schemas/Name"}}
-        deadline: {$ref: "#/components/schemas/MaybeCount"}
-        exposed: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        exposed: {description: The sites that a waiver must name, type: array, items: {$ref: "#/components/schemas/Name"}}
+        version: {$ref: "#/components/schemas/Count"}
+        repeats_a_saved_step: {type: boolean}
     Metrics:
       description: An evaluation pooled over three sites or more.
       type: object

@@ -776,3 +776,16 @@ These tests asked for the behaviour behind [the reuse of masks](bug-restored-mas
 ## Each patient's time must be limited
 
 The scripts in `test_privacy.py` and `test_models.py` now pass `seconds_each`, which [is required](bug-patient-epsilon.md). `test_the_private_example_runs_for_either_unit` has no faults, and gives its rounds 3 s in place of 1 s, since an agent now stops if its patients might not fit.
+## Tests that expected the retry rule to expose a site
+
+These asserted the behaviour that [the exemptions](bug-retry-exemptions.md) and [the repeated step](bug-repeated-step-shows-records.md) describe as bugs.
+
+| Test | Change, and why |
+|---|---|
+| `ledger`: `a_site_that_is_offline_or_revoked_blocks_a_retry_only_until_the_deadline`, `a_site_that_declines_every_retry_is_named_and_blocks_it_only_until_the_deadline`, `the_deadline_exempts_nobody_while_the_rule_allows_a_retry` | They now require that the deadline changes nothing, and that the same retry succeeds after a waiver for the named site. The old entry's checks are kept in a test of format 6. |
+| `ledger`: `an_exemption_by_a_clock_that_was_ahead_...`, `the_deadline_never_exposes_a_site_in_two_saved_sums` | They are unchanged, but run in format 6, which alone has such entries. |
+| `ledger`: the three tests that save a step again after a restore. `alliance`: the tests of steering, of the archive and of a restored study | The same sites repeat a saved step, so the root now signs a waiver first. |
+| `ledger`: `among_seven_sites_the_retry_rule_may_protect_...` | Its waiver named only the culprit, and the next sum then isolated a pair of other sites. The root now signs the waiver that `status` asks for. |
+| `inquest`: `silence.rs`, and `a_boost_that_costs_a_round_convicts_its_sender`. `test_stalls.py` | The study must wait past the deadline, name the site, and go on after a waiver for it. `a_silent_site_stays_protected_while_the_study_would_have_to_wait_anyway` is gone, since the site now always stays protected. |
+| `seeds`: the script `revoked-after-opening`, and `a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site` | An exposure now fails its seed, so there is nothing to report apart. The script must reach the root's waiver. The check that the deadline exempts few sites went with the deadline. |
+| `doctored`: the three tests of the deadline and of convictions | The checker must now catch a retry that isolates a site after either. `retry.exempts_few` went with the deadline. |

@@ -1,7 +1,9 @@
-"""One site cannot stall a small study for good by declining every retry. An independent review once did."""
+"""A site that declines every retry of a small study is named, and a waiver lets the study go on."""
 
 import contextlib
 import json
+import os
+import subprocess
 import sys
 import time
 
@@ -71,7 +73,7 @@ def test_one_site_cannot_stall_a_study_for_good_by_a_recalibration(tmp_path):
         run_to(cluster, 6)
 
 
-def test_a_site_that_declines_the_retry_of_an_opened_sum_is_named_and_then_done_without(tmp_path):
+def test_a_site_that_declines_the_retry_of_an_opened_sum_is_named_and_done_without_only_by_a_waiver(tmp_path):
     """The nodes reject one model, which aborts its round after the sum of all twelve sites was opened."""
     veto, validate = tmp_path / "veto", tmp_path / "validate.sh"
     validate.write_text(f"! rm {veto}\n")
@@ -80,9 +82,16 @@ def test_a_site_that_declines_the_retry_of_an_opened_sum_is_named_and_then_done_
         veto.touch()
         cluster.ask("study", "pause", "--at-version", "3")
         wait = wait_for(lambda: cluster.status()["retry_wait"], "the retry rule to hold the study")
-        assert wait["failing"] == wait["exposed"] == ["site-0"] and wait["deadline"]
+        assert wait["failing"] == wait["exposed"] == ["site-0"]
         assert "needs site-0" in cluster.ask("status")
+        # Release 0.2.0 went on by itself once a few retries and the charter's deadline had passed.
+        wait_for(lambda: len(cluster.audit("aborted")) >= 6, "more retries to fail")
+        assert cluster.status()["version"] == 2 and not cluster.audit("retry_deadline_passed")
+        alliance, waiver = tmp_path / "cluster", tmp_path / "waiver.json"
+        sign = ["study", "sign-waiver", alliance / "charter.json", "--at-version", "2", "--site", "site-0"]
+        program = os.environ.get("WARDROUND", "wardround")
+        subprocess.run([program, *sign, "--root", alliance / "root", "--out", waiver], check=True)
+        cluster.ask("study", "allow-retry", str(waiver))
         run_to(cluster, 3)
-        assert [line["sites"] for line in cluster.audit("retry_deadline_passed")] == [["site-0"]]
         (tmp_path / "audit.jsonl").write_text(cluster.ask("audit", "export"))
         cluster.ask("audit", "verify", str(tmp_path / "audit.jsonl"))

@@ -90,10 +90,10 @@ pub enum Event {
     RetryAllowed {
         waiver: Signed<RetryWaiver>,
     },
-    RetryDeadlinePassed {
-        sites: Vec<String>,
+    Restored {
+        version: u64,
+        from_version: u64,
     },
-    RetryDeadlineRestarted,
     LeftOut {
         round: u64,
         sites: Vec<String>,

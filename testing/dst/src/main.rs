@@ -69,7 +69,6 @@ fn main() -> ExitCode {
 fn print(plan: &Plan, run: &Run) {
     println!("{plan:#?}");
     run.story.iter().for_each(|line| println!("{line}"));
-    run.exposure.iter().for_each(|exposure| println!("After the retry's deadline, {exposure}"));
     run.violations.iter().for_each(|violation| println!("{violation}"));
 }
 

@@ -1,4 +1,5 @@
-//! The operator starts the study, meddles during the storm, and ends its own pauses. It never helps the study on.
+//! The operator starts the study, meddles during the storm, and ends its own pauses. Its only help to the study is to
+//! apply the waivers that the root has signed.
 //!
 //! It also reads from the nodes, for the checkers. All of it goes through the real client.
 
@@ -21,7 +22,10 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 pub async fn run() {
     start_studies().await.expect("a new cluster takes its studies");
     env::with(|env| env.phase = Phase::Storm { until: env.now + env.plan.storm.longest });
-    tokio::join!(end_own_pauses(), join_all(env::with(|env| env.studies()).map(ask_for_unsaved_versions)));
+    tokio::join!(
+        end_pauses_and_waits(),
+        join_all(env::with(|env| env.studies()).map(ask_for_unsaved_versions))
+    );
 }
 
 /// The operation may make no sense by the time it arrives, or never arrive.
@@ -74,11 +78,16 @@ async fn start_studies() -> Result<(), Error> {
     Ok(())
 }
 
-async fn end_own_pauses() {
+async fn end_pauses_and_waits() {
     loop {
         sleep(LOOKS_FOR_A_PAUSE).await;
         if env::with(|env| env.log.study().is_some_and(|study| study.paused())) {
             operate(env::with(|env| env.cast.steer(Steering::Resume))).await;
+        }
+        for study in env::with(|env| env.studies()) {
+            if let Some(waiver) = about(study, |env| env.needed_waiver()) {
+                operate(waiver).await;
+            }
         }
     }
 }

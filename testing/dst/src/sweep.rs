@@ -32,8 +32,6 @@ pub struct Summary {
     pub virtual_ms: Ms,
     /// By seed.
     pub failures: BTreeMap<u64, Vec<Violation>>,
-    /// The seeds that broke no rule, but in which the retry's deadline exposed a site or a pair of sites.
-    pub exposures: BTreeMap<u64, String>,
 }
 
 const SEEDS_SHOWN: usize = 20;
@@ -113,8 +111,6 @@ impl Summary {
         self.coverage.add(run.coverage);
         if !run.violations.is_empty() {
             self.failures.insert(seed, run.violations);
-        } else if let Some(exposure) = run.exposure {
-            self.exposures.insert(seed, exposure);
         }
     }
 }
@@ -122,19 +118,15 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.coverage)?;
-        for (seed, exposure) in self.exposures.iter().take(SEEDS_SHOWN) {
-            writeln!(f, "--replay {seed}: after the retry's deadline, {exposure}")?;
-        }
         for (seed, violations) in self.failures.iter().take(SEEDS_SHOWN) {
             violations.iter().try_for_each(|violation| writeln!(f, "--replay {seed}: {violation}"))?;
         }
-        let (failed, exposed) = (self.failures.len() as u64, self.exposures.len() as u64);
+        let failed = self.failures.len() as u64;
         write!(
             f,
-            "{failed} of {} seeds failed, {exposed} exposed a site after the retry's deadline, and {} kept every \
-             promise, over {} s of virtual time",
+            "{failed} of {} seeds failed, and {} kept every promise, over {} s of virtual time",
             self.seeds,
-            self.seeds - failed - exposed,
+            self.seeds - failed,
             self.virtual_ms / 1_000
         )
     }

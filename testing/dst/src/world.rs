@@ -16,8 +16,6 @@ use crate::{Coverage, Plan, Promise, Violation, intruder, node, operator, site};
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     pub violations: Vec<Violation>,
-    /// What the sums opened on one model isolate, because the retry's deadline exempted a site. The rules allow it.
-    pub exposure: Option<String>,
     pub coverage: Coverage,
     /// Of every entry of the log, and of how many random numbers the simulation and the programs drew.
     pub fingerprint: Digest,
@@ -254,7 +252,6 @@ impl Env {
         }
         Run {
             violations,
-            exposure: self.studies().find_map(|study| self.about(study, |env| check::exposure(env))),
             coverage: std::mem::take(&mut self.coverage),
             fingerprint: Digest::of_value(
                 "wardround simulated log",

@@ -70,7 +70,7 @@ fn client_messages() -> Samples {
 
 fn client_json() -> Samples {
     let mut samples = Samples::new("client-json", protocols().range());
-    let waits = variants!(RetryWait: Sites { missing, failing, deadline, exposed }, WaiverAfterBackup { restored_at });
+    let waits = variants!(RetryWait: Sites { missing, failing, exposed, version, repeats_a_saved_step }, WaiverAfterBackup { restored_at });
     samples
         .json_from("RetryWait", waits)
         .leave_out::<RetryWait>()

@@ -12,8 +12,8 @@ pub struct RetryWaiver {
     pub study: Digest,
     /// The waiver can be used only while this version is the newest.
     pub version: u64,
-    /// The sites to exempt. They lose the rule's protection on this version's model. If that was restored, they also
-    /// lose it on the way back to where the study had got before.
+    /// The sites to exempt. They lose the rule's protection until the next version is saved. If this one was
+    /// restored, they also lose it on the way back to where the study had got before.
     pub sites: Vec<Name>,
     /// The cluster was restored from a backup, and may go on without knowing which sums were opened after that.
     /// The time at which the restored cluster formed names that restore, so the waiver is no good for another.
@@ -31,11 +31,12 @@ pub enum RetryWait {
         missing: Vec<Name>,
         /// These are online and needed, but have let retries down again and again.
         failing: Vec<Name>,
-        /// From this time the study goes on by itself, and exposes the sites below. There is none if a sum was saved on
-        /// this model before a restore.
-        deadline: Option<Time>,
-        /// The sites that must lose the rule's protection, by the deadline or by a waiver, for the study to go on now.
+        /// The sites that the root's waiver must name for the study to go on now.
         exposed: Vec<Name>,
+        /// The newest version, which that waiver must name too.
+        version: u64,
+        /// A version was saved on this model before a restore, so the sites of that sum cannot simply send theirs again.
+        repeats_a_saved_step: bool,
     },
     /// The cluster was restored from a backup, so its record of opened sums may be incomplete.
     WaiverAfterBackup { restored_at: Time },
@@ -47,8 +48,10 @@ impl Statement for RetryWaiver {
 
 impl fmt::Display for RetryWait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (missing, failing, deadline, exposed) = match self {
-            Self::Sites { missing, failing, deadline, exposed } => (missing, failing, deadline, exposed),
+        let (missing, failing, exposed, version, repeats_a_saved_step) = match self {
+            Self::Sites { missing, failing, exposed, version, repeats_a_saved_step } => {
+                (missing, failing, exposed, version, *repeats_a_saved_step)
+            }
             Self::WaiverAfterBackup { restored_at: Time(millis) } => {
                 return write!(
                     f,
@@ -58,18 +61,25 @@ impl fmt::Display for RetryWait {
             }
         };
         let list = |sites: &[Name]| Vec::from_iter(sites.iter().map(Name::as_str)).join(", ");
+        if repeats_a_saved_step {
+            f.write_str(
+                "This step was saved before a restore, so its sum must now differ from that one in three sites. ",
+            )?;
+        }
         if !failing.is_empty() {
             write!(f, "A safe retry needs {}, whose updates keep failing to arrive. ", list(failing))?;
         }
         if !missing.is_empty() {
             write!(f, "The study waits for {}, and will then go on by itself. ", list(missing))?;
         } else if failing.is_empty() {
-            f.write_str("A site that a safe retry needs has left the study. ")?;
+            f.write_str("The study has too few sites left for a safe retry. ")?;
         }
-        write!(f, "A retry now could expose {}, so it needs the root's waiver", list(exposed))?;
-        match deadline {
-            Some(time) => write!(f, " until {time}. From then on the charter allows it."),
-            None => f.write_str("."),
-        }
+        let sites = String::from_iter(exposed.iter().map(|site| format!(" --site {site}")));
+        write!(
+            f,
+            "A retry now could expose {}, so it needs the root's waiver, by \
+             `wardround study sign-waiver --at-version {version}{sites}` and then `wardround study allow-retry`.",
+            list(exposed)
+        )
     }
 }

@@ -124,8 +124,39 @@ fn the_exemptions_that_the_rule_asks_for_are_enough() {
         let rule = Rule::new(opened, random_set(&mut rng, 12, 0.05));
         let online = Vec::from_iter(random_set(&mut rng, 12, 0.85));
         let quorum = online.len() - rng.random_range(0..=1);
-        let needed = rule.exemptions_needed(&online, quorum);
+        let needed = rule.exemptions_needed(&online, quorum, 12);
         assert!(rule.exempting(needed).allowed_subsets(online, quorum, 12).next().is_some());
+    }
+}
+
+#[test]
+fn a_waiver_for_most_sites_of_a_sum_does_not_expose_the_rest() {
+    let rule = Rule::new([set(0..5)], set(0..4));
+    assert!(!rule.allows(0..4));
+    assert!(rule.allows(0..5) && rule.exempting([4]).allows(0..4));
+}
+
+#[test]
+fn a_repeated_step_opens_no_combination_of_the_sets_from_before_the_restore() {
+    let opened = [set(0..3), set(3..6), set(3..12)];
+    let rule = Rule::new(opened, set([])).after_saving(2);
+    for sites in [0..3, 3..6, 0..6, 0..12, 6..12] {
+        assert!(!rule.allows(sites.clone()), "{sites:?}");
+    }
+    assert!(rule.allows(3..12) && rule.allows(3..9));
+}
+
+#[test]
+fn the_exemptions_that_a_repeated_step_asks_for_are_enough() {
+    let mut rng = StdRng::seed_from_u64(5);
+    for _ in 0..300 {
+        let opened: Vec<_> = (0..rng.random_range(1..=3)).map(|_| random_set(&mut rng, 8, 0.85)).collect();
+        let outdated = rng.random_range(1..=opened.len());
+        let rule = Rule::new(opened, random_set(&mut rng, 8, 0.05)).after_saving(outdated);
+        let online = Vec::from_iter(random_set(&mut rng, 8, 0.85));
+        let quorum = online.len() - rng.random_range(0..=1);
+        let needed = rule.exemptions_needed(&online, quorum, quorum);
+        assert!(rule.exempting(needed).allowed_subsets(online, quorum, quorum).next().is_some());
     }
 }
 

@@ -1,5 +1,5 @@
-//! No retry lets the sums opened on one model be combined so as to isolate one or two sites, unless
-//! they were convicted or the log names them as exempt.
+//! No retry lets the sums opened on one model be combined so as to isolate one or two sites, unless the root's waiver
+//! names them. And no step that is repeated after a restore shows only how the sites' records have changed.
 //!
 //! The algebra is modulo a prime of 61 bits. It differs from the rationals only if that prime divides a determinant
 //! of zeros and ones, which takes more than thirty sets.
@@ -19,51 +19,54 @@ type Vector<'a> = BTreeMap<&'a str, u128>;
 #[derive(Clone, Default)]
 struct Span<'a>(BTreeMap<&'a str, Vector<'a>>);
 
+/// The sums on the models that lie the same number of saved rounds from the first.
+#[derive(Default)]
+struct Era<'a> {
+    opened: Vec<&'a [String]>,
+    /// How many of them had been opened when a version was last saved.
+    outdated: usize,
+    waived: BTreeSet<&'a str>,
+}
+
 pub fn check<'a>(run: &'a Run, found: &mut Findings) {
     let rounds = rounds::of(&run.log);
-    let mut opened: BTreeMap<u64, Vec<&[String]>> = BTreeMap::new();
-    let (mut enrolled, mut last_opened) = (BTreeSet::new(), None);
-    // The sites that the rule does not protect: by a conviction, by the root's waiver, and by the deadline.
-    let (mut convicted, mut waived, mut overdue) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let mut eras: BTreeMap<u64, Era<'a>> = BTreeMap::new();
+    let (mut era, mut era_of_version) = (0, BTreeMap::new());
     for line in &run.log.lines {
-        let is_protected =
-            |site: &&String| [&convicted, &waived, &overdue].iter().all(|sites| !sites.contains(site));
         match &line.event {
-            Event::Enrolled { site, .. } => _ = enrolled.insert(site),
-            Event::RetryAllowed { waiver } => waived.extend(&waiver.body.sites),
-            Event::RetryDeadlinePassed { sites } => {
-                let may_need =
-                    |last| can_need(sites, last, is_protected, enrolled.len(), run.alliance.quorum);
-                require!(
-                    found,
-                    "retry.exempts_few",
-                    last_opened.is_some_and(may_need),
-                    "line {} exempts {sites:?}, which is more than a retry can need",
-                    line.seq
-                );
-                overdue.extend(sites);
+            Event::RetryAllowed { waiver } => {
+                for (_, era) in eras.range_mut(era..).filter(|(_, era)| !era.opened.is_empty()) {
+                    era.waived.extend(waiver.body.sites.iter().map(String::as_str));
+                }
             }
-            Event::RetryDeadlineRestarted => overdue.clear(),
-            Event::Saved(_) => (waived, overdue, last_opened) = Default::default(),
-            Event::Convicted { site } => _ = convicted.insert(site),
-            Event::Reinstated { site } => _ = convicted.remove(site),
-            Event::Sealed { round: number, sites } => {
-                let round = &rounds[number];
-                let earlier = opened.entry(round.base_version).or_default();
-                let innocent = |set: &'a [String]| set.iter().filter(is_protected);
-                let before = earlier.iter().fold(Span::default(), |span, set| span.with(innocent(set)));
-                let after = before.with(innocent(sites));
-                let isolated = if before.0.is_empty() { None } else { after.isolates_anew(&before) };
+            Event::Saved(saved) => {
+                let ended = eras.entry(era).or_default();
+                (ended.outdated, ended.waived) = (ended.opened.len(), BTreeSet::new());
+                era += 1;
+                era_of_version.insert(saved.version, era);
+            }
+            Event::Restored { version, from_version } => {
+                era = era_of_version.get(from_version).copied().unwrap_or(0);
+                era_of_version.insert(*version, era);
+            }
+            Event::Sealed { round, sites } => {
+                let era = eras.entry(era).or_default();
+                let isolated = era.isolated_by(sites);
                 require!(
                     found,
                     "retry.isolates_nobody",
                     isolated.is_none(),
-                    "round {number}'s seal isolates {:?}",
+                    "round {round}'s seal isolates {:?}",
                     isolated.unwrap_or_default()
                 );
-                if round.opened.is_some() {
-                    earlier.push(sites);
-                    last_opened = Some(&sites[..]);
+                require!(
+                    found,
+                    "retry.hides_changes",
+                    !era.shows_only_changes(sites),
+                    "round {round}'s seal repeats sums from before a restore"
+                );
+                if rounds[round].opened.is_some() {
+                    era.opened.push(sites);
                 }
             }
             _ => {}
@@ -71,18 +74,32 @@ pub fn check<'a>(run: &'a Run, found: &mut Findings) {
     }
 }
 
-/// The deadline may exempt only the absent sites of the `last` opened set, and the stand-ins that the quorum then lacks.
-/// It applies only while a quorum is online, which limits how many can be absent.
-fn can_need(
-    named: &[String],
-    last: &[String],
-    is_protected: impl Fn(&&String) -> bool,
-    enrolled: usize,
-    quorum: usize,
-) -> bool {
-    let (absent, stand_ins): (Vec<_>, Vec<_>) = named.iter().partition(|site| last.contains(site));
-    let staying = last.iter().filter(is_protected).filter(|site| !named.contains(site)).count();
-    absent.len() + quorum <= enrolled && stand_ins.len() <= quorum.saturating_sub(staying)
+impl<'a> Era<'a> {
+    /// A waived site hides nobody, and the waiver must not lay bare a site that it does not name.
+    fn isolated_by(&self, sites: &'a [String]) -> Option<BTreeSet<&'a str>> {
+        if self.opened.is_empty() {
+            return None;
+        }
+        let before = self.span(&self.opened);
+        let among_the_protected = before.with(self.protected(sites)).isolates_anew(&before, &self.waived);
+        among_the_protected.or_else(|| {
+            let before = self.opened.iter().fold(Span::default(), |span, set| span.with(*set));
+            before.with(sites).isolates_anew(&before, &self.waived)
+        })
+    }
+
+    fn shows_only_changes(&self, sites: &'a [String]) -> bool {
+        let adds_nothing = |span: Span<'a>| span.with(self.protected(sites)).0.len() == span.0.len();
+        adds_nothing(self.span(&self.opened)) && !adds_nothing(self.span(&self.opened[self.outdated..]))
+    }
+
+    fn span(&self, sets: &[&'a [String]]) -> Span<'a> {
+        sets.iter().fold(Span::default(), |span, set| span.with(self.protected(set)))
+    }
+
+    fn protected(&self, sites: &'a [String]) -> Vec<&'a String> {
+        sites.iter().filter(|site| !self.waived.contains(site.as_str())).collect()
+    }
 }
 
 impl<'a> Span<'a> {
@@ -98,14 +115,20 @@ impl<'a> Span<'a> {
 
     /// A combination lies on two sites exactly if their unit vectors are dependent modulo the span, and any such
     /// combination touches a pivot.
-    fn isolates_anew(&self, before: &Self) -> Option<BTreeSet<&'a str>> {
+    fn isolates_anew(&self, before: &Self, waived: &BTreeSet<&str>) -> Option<BTreeSet<&'a str>> {
         let sites: BTreeSet<_> = self.0.values().flat_map(|row| row.keys().copied()).collect();
         let residues = |span: &Self| -> BTreeMap<_, _> {
             sites.iter().map(|site| (*site, span.residue([(*site, 1)].into()))).collect()
         };
         let (old, new) = (residues(before), residues(self));
-        let mut pairs = self.0.keys().flat_map(|a| sites.iter().map(move |b| [*a, *b]));
-        pairs.find(|[a, b]| rank(&new[a], &new[b]) < rank(&old[a], &old[b])).map(BTreeSet::from)
+        let pairs = self.0.keys().flat_map(|a| sites.iter().map(move |b| [*a, *b]));
+        // What a pair shows of its waived site alone does no harm.
+        let harm = |residues: &BTreeMap<&str, Vector>, [a, b]: [&str; 2]| {
+            let is_shown_freely = |site: &&str| waived.contains(site) && residues[site].is_empty();
+            2 - rank(&residues[a], &residues[b]) - [a, b].into_iter().filter(is_shown_freely).count()
+        };
+        let mut protected = pairs.filter(|pair| pair.iter().any(|site| !waived.contains(site)));
+        protected.find(|&pair| harm(&new, pair) > harm(&old, pair)).map(BTreeSet::from)
     }
 
     /// What is left of a vector modulo the span, scaled to begin with 1.
@@ -147,7 +170,7 @@ mod tests {
         let sets: Vec<Vec<String>> = sets.iter().map(|set| set.chars().map(String::from).collect()).collect();
         let (last, earlier) = sets.split_last().unwrap();
         let before = earlier.iter().fold(Span::default(), |span, set| span.with(set));
-        before.with(last).isolates_anew(&before).is_some()
+        before.with(last).isolates_anew(&before, &BTreeSet::new()).is_some()
     }
 
     #[test]

@@ -140,60 +140,35 @@ fn a_retry_may_isolate_only_the_sites_that_a_waiver_names() {
 }
 
 #[test]
-fn a_restart_of_the_deadline_ends_its_exemptions_but_no_waiver() {
-    let passed = json!({"kind": "retry_deadline_passed", "sites": ["e"]});
-    let waived = json!({"kind": "retry_allowed", "waiver": {"body": {"sites": ["e"]}, "signature": ""}});
-    let restarted = json!({"kind": "retry_deadline_restarted"});
-    let isolates_after = |lines: &[&Value]| {
-        let broken = broken_by(|story| {
+fn neither_a_deadline_nor_a_conviction_lets_a_retry_isolate_a_site() {
+    for line in
+        [json!({"kind": "retry_deadline_passed", "sites": ["e"]}), json!({"kind": "convicted", "site": "e"})]
+    {
+        breaks("retry.isolates_nobody", |story| {
             retry_without_one_site(story);
-            for &line in lines {
-                story.insert_above(json!({"kind": "invited", "round": 3}), line.clone());
-            }
+            story.insert_above(json!({"kind": "invited", "round": 3}), line.clone());
         });
-        broken.contains(&"retry.isolates_nobody")
-    };
-    assert!(!isolates_after(&[&passed]));
-    assert!(isolates_after(&[&passed, &restarted]));
-    assert!(!isolates_after(&[&passed, &restarted, &passed]));
-    assert!(!isolates_after(&[&waived, &restarted]));
-}
-
-/// Ten sites are enrolled, and round 2 opens `a` to `e`. Each letter is a site.
-#[test]
-fn a_deadline_that_exempts_more_sites_than_a_retry_can_need_is_caught() {
-    let is_caught = |before_round: u64, quorum: usize, sites: &str| {
-        let broken = broken_by(|story| {
-            story.entry(json!({"fact": "founded"}))["quorum"] = quorum.into();
-            let sites: Vec<_> = sites.chars().collect();
-            let line = json!({"kind": "retry_deadline_passed", "sites": sites});
-            story.insert_above(json!({"kind": "invited", "round": before_round}), line);
-        });
-        broken.contains(&"retry.exempts_few")
-    };
-    // A stand-in is needed only where the quorum would be missed without it.
-    assert_eq!(["e", "ef", "def", "defg"].map(|sites| is_caught(3, 4, sites)), [false, true, false, true]);
-    // With a quorum of eight online, no more than two sites are absent.
-    assert_eq!(["de", "cde"].map(|sites| is_caught(3, 8, sites)), [false, true]);
-    // Before round 2, the only opened sum was saved.
-    assert!(is_caught(2, 4, "e"));
+    }
 }
 
 #[test]
-fn a_retry_may_isolate_a_convicted_site_but_no_other_and_not_once_it_is_reinstated() {
-    let isolates_after = |lines: &[(&str, &str)]| {
-        let broken = broken_by(|story| {
-            retry_without_one_site(story);
-            for (kind, site) in lines {
-                story.insert_above(
-                    json!({"kind": "invited", "round": 3}),
-                    json!({"kind": kind, "site": site}),
-                );
-            }
-        });
-        broken.contains(&"retry.isolates_nobody")
-    };
-    assert!(!isolates_after(&[("convicted", "e")]));
-    assert!(isolates_after(&[("convicted", "d")]));
-    assert!(isolates_after(&[("convicted", "e"), ("reinstated", "e")]));
+fn a_waiver_for_the_rest_of_a_sum_does_not_let_a_retry_isolate_a_site() {
+    breaks("retry.isolates_nobody", |story| {
+        retry_without_one_site(story);
+        let waiver = json!({"body": {"sites": ["a", "b", "c", "d"]}, "signature": ""});
+        story.insert_above(
+            json!({"kind": "invited", "round": 3}),
+            json!({"kind": "retry_allowed", "waiver": waiver}),
+        );
+    });
+}
+
+#[test]
+fn a_saved_set_that_is_sealed_again_after_a_restore_is_caught() {
+    breaks("retry.hides_changes", |story| {
+        let first = story.line(json!({"kind": "sealed", "round": 1}))["sites"].clone();
+        story.line(json!({"kind": "sealed", "round": 3}))["sites"] = first;
+        let restored = json!({"kind": "restored", "version": 2, "from_version": 0});
+        story.insert_above(json!({"kind": "invited", "round": 3}), restored);
+    });
 }

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::boots::Boots;
 pub(crate) use self::leftovers::leftovers;
-pub(crate) use self::retry::exposure;
+pub(crate) use self::retry::has_a_safe_set;
 pub(crate) use self::verdicts::judge_entry;
 use crate::env::Env;
 
@@ -68,11 +68,11 @@ pub enum Promise {
     WriteAheadRecord,
     /// A site pays for each noised upload before it signs it, and keeps to the charter's and its hospital's limits.
     Budget,
-    /// No combination of the sums opened on one model isolates one or two sites.
+    /// No combination of the sums opened on one model isolates one or two sites, unless the root's waiver names them.
     RetryRule,
     /// Honest parties are never taken for liars.
     Honesty,
-    /// Once the storm is over, the study finishes without long waits or help, unless the retry rule allows no set at all.
+    /// Once the storm is over, the study finishes without long waits or help. The root signs a waiver only if no set is safe.
     Progress,
     /// Nothing panics, and no node stops while its disk works.
     NoPanic,

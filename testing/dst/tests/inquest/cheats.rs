@@ -1,7 +1,7 @@
 //! Each kind of garbage, and each way of denying it.
 
 use wardround_fixtures::{CurrentStudy, admit, root, zeros};
-use wardround_protocol::{Conviction, Event, InquestCause, Offence, RetryWait, RetryWaiver, Steering};
+use wardround_protocol::{Conviction, Event, InquestCause, Offence, Steering};
 use wardround_secagg::encoding::SMALL_MODEL;
 use wardround_site::machine::Input;
 
@@ -190,19 +190,9 @@ fn a_boost_that_costs_a_round_convicts_its_sender() {
     alliance.run_until(|alliance| !alliance.convicted().is_empty() && alliance.ledger.round().is_none());
     assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Garbage }));
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![3]));
-    // The next quorum is every honest site, which is one more than the opened sum had.
-    let Some(RetryWait::Sites { exposed: sites, .. }) = alliance.ledger.retry_wait(alliance.now, |_| true)
-    else {
-        panic!("the study does not wait")
-    };
-    assert_eq!(sites.len(), 1);
-    let study = alliance.ledger.study().unwrap().charter.body.digest();
-    alliance.steer(Steering::AllowRetry(root().sign(RetryWaiver {
-        study,
-        version: 1,
-        sites,
-        after_backup: None,
-    })));
+    // The next quorum is every honest site, so the two sums differ by the convicted site and the one that replaces it.
+    let named = alliance.waive_as_asked();
+    assert!(named.len() == 2 && named.contains(&3), "{named:?}");
     alliance.save(2);
     assert_eq!((alliance.convicted(), strict_rounds(&alliance)), (vec![3], 0));
     assert_eq!(alliance.count(|event| matches!(event, Event::InquestOpened { .. })), 1);

@@ -22,8 +22,8 @@ fn a_round_whose_encrypted_shares_are_on_no_disk_is_aborted_and_the_study_goes_o
 }
 
 #[test]
-fn a_revoked_site_of_an_opened_sum_is_exempted_at_the_deadline_and_the_study_goes_on() {
-    assert_finishes_by(Script::RevokedAfterOpening, "study: retry deadline passed");
+fn a_revoked_site_of_an_opened_sum_is_exposed_only_once_the_root_has_waived_its_protection() {
+    assert_finishes_by(Script::RevokedAfterOpening, "study: the root waived the retry rule");
 }
 
 #[test]
@@ -102,15 +102,6 @@ fn a_holder_that_forges_its_shares_is_convicted_and_the_others_finish_the_study(
 #[test]
 fn no_garbage_is_saved_and_the_others_finish_the_study_without_the_site_that_sent_it() {
     assert_finishes_by(Script::Garbage, "aborted: Garbage");
-}
-
-/// The retry counts the same sites but the revoked one, so in some seeds the two sums differ by just that site.
-#[test]
-fn a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site() {
-    let summary =
-        Runner { script: Some(Script::RevokedAfterOpening), ..runner(None) }.sweep(0..SEEDS, threads());
-    assert!(summary.exposures.values().any(|it| it.ends_with("the update of site-0")), "{summary}");
-    assert!(summary.to_string().contains(&format!("{} exposed a site", summary.exposures.len())));
 }
 
 #[track_caller]

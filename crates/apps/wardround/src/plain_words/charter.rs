@@ -28,7 +28,8 @@ pub fn describe(charter: &Charter) -> String {
         max_rounds,
         least_training_ms,
         hyperparameters: Hyperparameters { optimizer, trainer_settings, amendable },
-        answer_deadline_s,
+        // It has had no effect since release 0.3.0.
+        answer_deadline_s: _,
         members,
         series,
         privacy,
@@ -37,7 +38,6 @@ pub fn describe(charter: &Charter) -> String {
     let (members, series) =
         (describe_members(members), series.as_ref().map(describe_series).unwrap_or_default());
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
-    let answer_deadline = humantime::format_duration(Duration::from_secs(*answer_deadline_s));
     let clipping = describe_clipping(*clip_norm, *colluders);
     let by_name = by_name.iter().map(|(pattern, limit)| format!("{} by {limit}", pattern.escape_debug()));
     let exceptions = match Vec::from_iter(by_name).join("; ") {
@@ -73,10 +73,8 @@ pub fn describe(charter: &Charter) -> String {
                  - Even if nobody lies, the sums of many rounds together reveal much about each hospital's updates, and can show whether a given patient was there. No noise is added to limit that.\n\
                  - The study saves at most {max_rounds} versions of the model. That does not limit how many sums a coordinator that lies can open.\n\
                  - If a round fails after its sum was opened, it is repeated only with hospitals among which none stands out. \
-                 If that has not succeeded after {answer_deadline}, it is repeated without those that are then offline, revoked, \
-                 still owing a proof, or failing to deliver. The coordinator's nodes could then work out that round's update of \
-                 such a hospital, or of one that takes its place. Only the nodes see the failed sum.\n\
-                 - The root can allow such a repeat at any time, or let the study go back to an earlier version. After that, or if the model moves slowly, \
+                 Otherwise the study waits. The nodes have seen the failed sum, and so has any program with which the operator checks new models.\n\
+                 - Only the root can allow a repeat that may expose the hospitals that it names. It can also let the study go back to an earlier version. After that, or if the model moves slowly, \
                  an operator could work out one hospital's update by comparing versions.\n\
                  - If another study has trained on this study's first model, such as a pilot, the two first steps can be subtracted. \
                  That gives anyone who reads both studies the update of a hospital that took part in only one of them. Ask the alliance whether this model is new.\n\

@@ -27,6 +27,16 @@ async fn a_restored_study_waits_for_a_missing_site_and_needs_the_root_to_do_with
     sites_online(&cluster, 4).await;
     cluster.restore(0).await;
     run_until(&cluster, 4).await;
+    // Even with d the sum would show how the records have changed, so the root must first allow that.
+    waits_for(&cluster, &[]).await;
+    let told = cluster.run("status --kit operator").await;
+    assert!(
+        told.contains("saved before a restore") && told.contains("could expose a, b, c, d, e,"),
+        "{told}"
+    );
+    let sign = "study sign-waiver charter.json --at-version 3 --site a --site b --site c --site d";
+    cluster.office.run(&format!("{sign} --root root --out first.json")).await;
+    cluster.run("study allow-retry first.json --kit operator").await;
     waits_for(&cluster, &["d"]).await;
     assert!(cluster.run("status --kit operator").await.contains("The study waits for d,"));
     let for_a_reader = cluster.run("status --kit reader").await;
@@ -38,8 +48,8 @@ async fn a_restored_study_waits_for_a_missing_site_and_needs_the_root_to_do_with
     cluster.run("roster revoke d --kit operator").await;
     run_until(&cluster, 6).await;
     waits_for(&cluster, &[]).await;
-    assert!(cluster.run("status --kit operator").await.contains("could expose d, e,"));
-    let sign = "study sign-waiver charter.json --site d --site e --root root --out waiver.json";
+    assert!(cluster.run("status --kit operator").await.contains("could expose e,"));
+    let sign = "study sign-waiver charter.json --site e --root root --out waiver.json";
     cluster.office.run(&format!("{sign} --at-version 3")).await;
     let stale = cluster.office.attempt("study allow-retry waiver.json --kit operator").await;
     assert!(stale.unwrap_err().contains("not for version 4"));
@@ -47,7 +57,7 @@ async fn a_restored_study_waits_for_a_missing_site_and_needs_the_root_to_do_with
     cluster.run("study allow-retry waiver.json --kit operator").await;
     reach(&cluster, 6).await;
 
-    assert_eq!(cluster.audit("--kind retry_allowed").await[0]["waiver"]["body"]["sites"][1], "e");
+    assert_eq!(cluster.audit("--kind retry_allowed").await[1]["waiver"]["body"]["sites"][0], "e");
     cluster.office.write("audit.jsonl", &cluster.run("audit export --kit auditor").await);
     cluster.office.run("audit verify audit.jsonl --kit auditor").await;
 }

@@ -1,8 +1,8 @@
 //! How the leader keeps to the retry rule without losing rounds to it. It all follows from one question: which sets
 //! of these sites does the rule allow?
 //!
-//! - A round starts only if its online sites contain an allowed set. Otherwise the study waits, at most until the
-//!   charter's deadline.
+//! - A round starts only if its online sites contain an allowed set. Otherwise the study waits until they do, or
+//!   until the root signs a waiver.
 //! - The cohort is formed only once it contains one.
 //! - If the accepted uploads are not an allowed set but contain one, the others are left out.
 //! - The round is given up as soon as the sites that can still upload contain none.

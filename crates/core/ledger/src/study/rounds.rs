@@ -169,7 +169,8 @@ impl Study {
     /// Asks the holders for the shares that open the sum of the updates. From this entry on, it counts as opened.
     fn open(&mut self, held: Calibration, shared: &mut Shared) -> Outcome {
         let Some(sites) = self.round.as_mut().and_then(Round::open) else { return Outcome::NoOp };
-        self.opened_sums.note_opened(&sites, held.clipping(), shared.roster, shared.audit.deadline_start());
+        self.start_deadline(shared.audit);
+        self.opened_sums.note_opened(&sites, held.clipping(), shared.roster);
         self.calibration = held;
         shared.audit.record(Event::Opened { round: self.last_round });
         Outcome::Done

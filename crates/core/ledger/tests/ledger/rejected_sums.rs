@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{Decision, NewVersion};
-use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Version};
+use wardround_protocol::{
+    AbortReason, Operation, RetryWait, RetryWaiver, Settings, Stage, Steering, Version,
+};
 use wardround_secagg::encoding::Width;
 
 use crate::rig::*;
@@ -34,7 +36,15 @@ fn among_seven_sites_the_retry_rule_may_protect_the_last_implicated_one_until_th
         let is_rejected = |sites: &[usize], _| sites.contains(&culprit);
         if !study.try_to_save(7, is_rejected) {
             assert_eq!(study.implicated(), [name(culprit)]);
-            study.rig.steer(Steering::AllowRetry(study.rig.waiver(&[culprit])));
+            // Once that site's update is known, the earlier sums isolate others too. So the waiver must name them.
+            let wait =
+                study.rig.ledger.retry_wait(study.rig.now, |site| site < 7 && site as usize != culprit);
+            let Some(RetryWait::Sites { exposed: sites, .. }) = wait else {
+                panic!("no waiver is asked for")
+            };
+            study.rig.steer(Steering::AllowRetry(
+                root().sign(RetryWaiver { sites, ..study.rig.waiver(&[]).body }),
+            ));
             assert!(study.try_to_save(1, is_rejected));
             (waivers, study.rejected) = (waivers + 1, 0);
         }

@@ -2,6 +2,10 @@
 //!
 //! A site that trains again from the same model sends nearly the same update, whatever its keys. So the sums of
 //! two sets that differ by one site give away that site's update, and longer combinations can do the same.
+//!
+//! A step that is repeated after a restore may come weeks later, when some site's records have changed. Two sums over
+//! the same set then differ by just that change, which can be one patient's record. So a set that was opened before the
+//! step was saved may not be opened again.
 
 mod site_set;
 mod span;
@@ -10,27 +14,52 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::site_set::SiteSet;
 pub use self::span::is_safe;
+use self::span::{is_safe_for, is_spanned};
 
 /// The most sets that one search tries, apart from the opened ones. It covers every subset of nine sites. Larger
 /// studies have few opened sets, and so few ways of choosing, or else have an allowed set among the first that are tried.
 const MOST_TRIED: usize = 512;
 
 /// The rule as it stands for one model.
+#[derive(Clone)]
 pub struct Rule<T> {
-    /// The sets of sites whose sums were opened, without the exempt sites.
+    /// The sets of sites whose sums were opened.
+    whole: Vec<BTreeSet<T>>,
+    /// The same sets without the exempt sites.
     opened: Vec<BTreeSet<T>>,
     exempt: BTreeSet<T>,
+    /// How many of the sets had been opened when a version was last saved on this model.
+    outdated: usize,
 }
 
 impl<T: Ord + Copy> Rule<T> {
     /// The `exempt` sites are not protected, and hide nobody else: the rule treats them as if they were in no set.
     pub fn new(opened: impl IntoIterator<Item = BTreeSet<T>>, exempt: BTreeSet<T>) -> Self {
-        Self { opened: opened.into_iter().map(|set| &set - &exempt).collect(), exempt }
+        let whole = Vec::from_iter(opened);
+        Self { opened: whole.iter().map(|set| set - &exempt).collect(), whole, exempt, outdated: 0 }
+    }
+
+    /// The rule by which entries of format 6 are applied. It knows nothing of the sets' exempt sites, so it misses that
+    /// exempting all but one or two sites of a set exposes the rest too.
+    pub fn of_format_6(opened: impl IntoIterator<Item = BTreeSet<T>>, exempt: BTreeSet<T>) -> Self {
+        Self { whole: Vec::new(), ..Self::new(opened, exempt) }
+    }
+
+    /// The same rule for a step that was saved once the first `outdated` sets had been opened, and is now repeated.
+    pub fn after_saving(self, outdated: usize) -> Self {
+        Self { outdated, ..self }
     }
 
     /// The same rule with more exempt sites.
-    pub fn exempting(self, sites: impl IntoIterator<Item = T>) -> Self {
-        Self::new(self.opened, self.exempt.into_iter().chain(sites).collect())
+    pub fn exempting(mut self, sites: impl IntoIterator<Item = T>) -> Self {
+        self.exempt.extend(sites);
+        self.opened.iter_mut().for_each(|set| set.retain(|site| !self.exempt.contains(site)));
+        self
+    }
+
+    /// Whether a version was saved on this model already.
+    pub fn repeats_a_saved_step(&self) -> bool {
+        self.outdated > 0
     }
 
     /// Whether any sum was opened. If none was, the rule allows every set.
@@ -44,15 +73,23 @@ impl<T: Ord + Copy> Rule<T> {
     }
 
     pub fn allows(&self, sites: impl IntoIterator<Item = T>) -> bool {
-        !self.applies()
-            || is_safe(&self.opened, &sites.into_iter().filter(|site| !self.exempt.contains(site)).collect())
+        if !self.applies() {
+            return true;
+        }
+        let whole = BTreeSet::from_iter(sites);
+        let protected = &whole - &self.exempt;
+        // With the exempt sites taken out, a set may be so small that its other sites look exposed already.
+        let exposes_only_the_exempt = || is_safe_for(&self.whole, &whole, |site| !self.exempt.contains(site));
+        is_safe(&self.opened, &protected)
+            && !self.shows_changed_records(&protected)
+            && (self.exempt.is_empty() || exposes_only_the_exempt())
     }
 
     /// Subsets of `sites` that the rule allows, of `least` to `most` sites, the largest first.
     ///
     /// The rule cannot tell apart sites that are in the same opened sets. So it is enough to try how many to take from
     /// each such group, and a group's sites are taken in the order given. The opened sets come last, whatever `most`
-    /// is: one of those can always be opened again, even if the search had to stop early.
+    /// is: one of those can usually be opened again, even if the search had to stop early.
     pub fn allowed_subsets(
         &self,
         sites: Vec<T>,
@@ -71,23 +108,44 @@ impl<T: Ord + Copy> Rule<T> {
         let exempt = &at_hand & &self.exempt;
         let repeatable = self.opened.iter().rev().filter(move |opened| opened.is_subset(&at_hand));
         let repeated = repeatable.map(move |opened| opened | &exempt).filter(move |set| set.len() >= least);
-        tried.filter(|set| self.allows(set.iter().copied())).chain(repeated)
+        tried.chain(repeated).filter(|set| self.allows(set.iter().copied()))
     }
 
-    /// Sites whose exemption lets `quorum` of `sites` be opened: the members of the last opened set that are not among
-    /// them, and as many others as must take their places.
-    pub fn exemptions_needed(&self, sites: &[T], quorum: usize) -> BTreeSet<T> {
+    /// Sites whose exemption lets `least` to `most` of `sites` be opened. As a rule they are the members of the last opened
+    /// set that are not among `sites`, and as many others as must take their places. If that is not enough, as when a
+    /// saved step is repeated, they are all the sites concerned.
+    pub fn exemptions_needed(&self, sites: &[T], least: usize, most: usize) -> BTreeSet<T> {
         let Some(last) = self.opened.last() else { return BTreeSet::new() };
         let (free, newcomers): (BTreeSet<T>, BTreeSet<T>) =
             sites.iter().partition(|site| last.contains(site) || self.exempt.contains(site));
-        let stand_ins = newcomers.into_iter().take(quorum.saturating_sub(free.len()));
-        last.difference(&free).copied().chain(stand_ins).collect()
+        let stand_ins = newcomers.into_iter().take(least.saturating_sub(free.len()));
+        let few: BTreeSet<T> = last.difference(&free).copied().chain(stand_ins).collect();
+        let eased = self.clone().exempting(few.iter().copied());
+        if eased.allowed_subsets(sites.to_vec(), least, most).next().is_some() {
+            return few;
+        }
+        self.opened
+            .iter()
+            .flatten()
+            .chain(sites)
+            .copied()
+            .filter(|site| !self.exempt.contains(site))
+            .collect()
+    }
+
+    /// Whether every update cancels in some combination of this set with sums from before the restore, so that only the
+    /// changes since then are left. A set that has been opened since the restore shows nothing new.
+    fn shows_changed_records(&self, set: &BTreeSet<T>) -> bool {
+        self.repeats_a_saved_step()
+            && is_spanned(&self.opened, set)
+            && !is_spanned(&self.opened[self.outdated..], set)
     }
 
     fn groups(&self, sites: &[T]) -> Vec<Vec<T>> {
         let mut groups: BTreeMap<_, Vec<T>> = BTreeMap::new();
         for site in sites {
-            let memberships: Vec<bool> = self.opened.iter().map(|set| set.contains(site)).collect();
+            let memberships: Vec<bool> =
+                self.opened.iter().chain(&self.whole).map(|set| set.contains(site)).collect();
             groups.entry((memberships, self.exempt.contains(site))).or_default().push(*site);
         }
         groups.into_values().collect()

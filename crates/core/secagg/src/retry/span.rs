@@ -8,19 +8,31 @@ use num_bigint::{BigInt, Sign};
 ///
 /// It may not if some rational combination of the sets' indicator vectors is non-zero on just one or two sites,
 /// and cannot be made from `opened` alone. So a set may be opened again, and sets that already expose a site, as
-/// they may after a conviction, do not block every later one.
+/// they may after a waiver, do not block every later one.
 /// The first set is always safe: its size is the quorum's business.
 pub fn is_safe<T: Ord>(opened: &[BTreeSet<T>], candidate: &BTreeSet<T>) -> bool {
+    is_safe_for(opened, candidate, |_| true)
+}
+
+/// The same as [`is_safe`], but a combination does no harm unless it holds a protected site.
+pub(super) fn is_safe_for<T: Ord>(
+    opened: &[BTreeSet<T>],
+    candidate: &BTreeSet<T>,
+    is_protected: impl Fn(&T) -> bool,
+) -> bool {
     if opened.is_empty() {
         return true;
     }
     let sites: BTreeSet<_> = opened.iter().chain([candidate]).flatten().collect();
-    let mut basis = Basis { rows: Vec::new(), scale: 1.into() };
-    for set in opened {
-        basis.insert(Combination::of(set, &sites, 0));
-    }
+    let mut basis = Basis::of(opened, &sites);
     basis.insert(Combination::of(candidate, &sites, 1));
-    !basis.exposes_a_site()
+    !basis.exposes_a_site(&Vec::from_iter(sites.into_iter().map(is_protected)))
+}
+
+/// Whether `candidate` is a rational combination of the `opened` sets.
+pub(super) fn is_spanned<T: Ord>(opened: &[BTreeSet<T>], candidate: &BTreeSet<T>) -> bool {
+    let sites: BTreeSet<_> = opened.iter().chain([candidate]).flatten().collect();
+    Basis::of(opened, &sites).reduce(&Combination::of(candidate, &sites, 1)).support().next().is_none()
 }
 
 /// A combination of the sets: its weight on each site, and how many times it takes the candidate.
@@ -39,8 +51,10 @@ impl Combination {
         self.weights.iter().enumerate().filter(|(_, weight)| !is_zero(weight)).map(|(site, _)| site)
     }
 
-    fn exposes_a_site(&self) -> bool {
-        !is_zero(&self.candidate) && self.support().nth(2).is_none()
+    fn exposes_a_site(&self, protected: &[bool]) -> bool {
+        !is_zero(&self.candidate)
+            && self.support().nth(2).is_none()
+            && self.support().any(|site| protected[site])
     }
 
     /// The combination of `self` and `other` that is zero at `site`, divided by a known common factor.
@@ -61,6 +75,14 @@ struct Basis {
 }
 
 impl Basis {
+    fn of<T: Ord>(opened: &[BTreeSet<T>], sites: &BTreeSet<&T>) -> Self {
+        let mut basis = Self { rows: Vec::new(), scale: 1.into() };
+        for set in opened {
+            basis.insert(Combination::of(set, sites, 0));
+        }
+        basis
+    }
+
     /// Leaves out a set that the earlier ones already span.
     fn insert(&mut self, set: Combination) {
         let new = self.reduce(&set);
@@ -85,13 +107,13 @@ impl Basis {
 
     /// A combination is non-zero on the pivot of each row that it uses. To touch at most two sites it is therefore
     /// one row, or two rows that cancel everywhere but at their pivots.
-    fn exposes_a_site(&self) -> bool {
+    fn exposes_a_site(&self, protected: &[bool]) -> bool {
         self.rows.iter().enumerate().any(|(index, (pivot, row))| {
             let cancels = |site| {
                 let mut others = self.rows[..index].iter();
-                others.any(|(_, other)| row.eliminate(other, site, &self.scale).exposes_a_site())
+                others.any(|(_, other)| row.eliminate(other, site, &self.scale).exposes_a_site(protected))
             };
-            row.exposes_a_site() || row.support().find(|site| site != pivot).is_some_and(cancels)
+            row.exposes_a_site(protected) || row.support().find(|site| site != pivot).is_some_and(cancels)
         })
     }
 }

@@ -164,7 +164,9 @@ pub enum Flaw {
     BelowQuorum { sites: usize, quorum: u32 },
 
     // The retry rule.
-    #[error("with the sums opened earlier on its model, the sum of round {0} would isolate one or two sites")]
+    #[error(
+        "with the sums opened earlier on its model, the sum of round {0} would isolate one or two sites, or the changes in their records"
+    )]
     UnsafeRetry(u64),
     #[error("the root did not sign this waiver for this study and version")]
     ForgedWaiver,
@@ -173,7 +175,7 @@ pub enum Flaw {
     #[error("sites lose the retry rule's protection before the charter's deadline for the retry has passed")]
     BeforeDeadline,
     #[error(
-        "sites lose the retry rule's protection by a deadline, but none applies: no sum was aborted on this model, or one was saved"
+        "sites lose the retry rule's protection by a deadline, but none applies: only format 6 had one, for a model on which a sum was aborted and none saved"
     )]
     NoDeadline,
 

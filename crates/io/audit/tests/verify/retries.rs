@@ -166,6 +166,61 @@ fn one_misdated_line_does_not_make_the_deadline_pass() {
     assert_eq!(flaw_with_later(&story, |line| line.seq != exemption, two_days), early);
 }
 
+#[test]
+fn in_format_7_no_deadline_exempts_a_site_and_those_of_format_6_end() {
+    let mut story = retry("a b c d e", |_| vec![overdue("d")]);
+    story.start_under(Charter { answer_deadline_s: 0, ..charter() });
+    assert_eq!(flaw(&story), None);
+    assert_eq!(flaw(&in_format_7(story.clone())), Some(Flaw::NoDeadline));
+    story.insert_before(
+        "3 invite",
+        Event::Alliance(AllianceEvent::FormatRaised { format: 7, by: name("operator") }),
+    );
+    assert_eq!(flaw(&story), Some(Flaw::UnsafeRetry(3)));
+}
+
+#[test]
+fn in_format_7_a_saved_set_is_sealed_again_only_if_a_waiver_names_all_its_sites() {
+    let flaw_after_waiving = |sites: &str| {
+        let mut story = Story::new();
+        story.insert_before("1 accept d", accepted(1, "c"));
+        *story.event("1 accept d") = accepted(1, "e");
+        *story.event("1 seal") = Event::Sealed { round: 1, sites: names("a b c e") };
+        *story.event("1 save") = saved(1, 1, "a b c e");
+        story.insert_before("3 invite", restored(story.root.sign(restoration())));
+        story.insert_before("3 invite", allowed(&story, RetryWaiver { version: 2, ..waiver(sites) }));
+        *story.event("3 invite") = invited(3, 2, 3);
+        story.events.truncate(story.position("3 seal") + 1);
+        story.events.push(("end".into(), Step::Sign));
+        [flaw(&story), flaw(&in_format_7(story))]
+    };
+    assert_eq!(flaw_after_waiving("a"), [None, Some(Flaw::UnsafeRetry(3))]);
+    assert_eq!(flaw_after_waiving("a b c e"), [None, None]);
+}
+
+/// The first round opens a, b and c, and aborts. Its retry saves a, d and e, and a restore leads back to that step.
+#[test]
+fn in_format_7_an_aborted_sum_still_binds_after_its_retry_was_saved() {
+    let mut story = Story::new();
+    story.events.truncate(story.position("start") + 1);
+    let mut add = |event| story.events.push(("new".into(), Step::Record(Box::new(event))));
+    for (round, base, sites) in [(1, 0, "a b c"), (2, 0, "a d e"), (3, 2, "a b c d")] {
+        add(invited(round, base, 3));
+        add(Story::new().event(&format!("{round} cohort")).clone());
+        sites.split(' ').for_each(|site| add(accepted(round, site)));
+        add(Event::Sealed { round, sites: names(sites) });
+        [Event::Confirmed { round }, Event::Opened { round }].into_iter().for_each(&mut add);
+        if round == 2 {
+            add(saved(2, 1, sites));
+            add(restored(story.root.sign(restoration())));
+        } else {
+            add(Event::Aborted { round, reason: AbortReason::Garbage });
+        }
+    }
+    story.events.push(("end".into(), Step::Sign));
+    assert_eq!([flaw(&story), flaw(&in_format_7(story))], [None, Some(Flaw::UnsafeRetry(3))]);
+}
+
 /// Round 3 saves the sites of round 2 without d.
 #[test]
 fn leaving_out_the_lines_that_open_a_sum_does_not_hide_an_unsafe_retry() {
@@ -184,6 +239,12 @@ fn leaving_out_the_lines_that_open_a_sum_does_not_hide_an_unsafe_retry() {
     let mut story = Story::new();
     story.remove("1 open");
     assert_eq!(flaw(&story), Some(Flaw::OutOfPhase("confirmed")));
+}
+
+/// A story has no line that names its format, so it is of format 6.
+fn in_format_7(mut story: Story) -> Story {
+    story.insert_before("enrol a", Event::Alliance(AllianceEvent::Founded { format: 7 }));
+    story
 }
 
 fn overdue(sites: &str) -> Event {

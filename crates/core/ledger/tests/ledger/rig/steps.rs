@@ -5,8 +5,8 @@ use std::ops::Range;
 use wardround_fixtures::{CurrentStudy, UnmaskAtOnce};
 use wardround_identity::{Digest, Signed};
 use wardround_ledger::{Batch, BootId, Command, Decision, Inquiry, NewVersion, Outcome, Unmasked, Verdict};
-use wardround_protocol::{InquestCause, Refusal, SiteMessage, Stage, Upload};
-use wardround_secagg::encoding::RepeatCause;
+use wardround_protocol::{InquestCause, Refusal, SiteMessage, Stage, Upload, Version};
+use wardround_secagg::encoding::{RepeatCause, Width};
 use wardround_secagg::inquest::{Scope, Shape};
 use wardround_secagg::{Pass, Secret};
 
@@ -164,6 +164,23 @@ impl Rig {
 
     pub fn new_version(&self, storing_nodes: &[u64]) -> NewVersion {
         NewVersion { storing_nodes: boot_ids(storing_nodes), ..self.unmask(&self.masked_sum()).unwrap().new }
+    }
+
+    /// The ledger does not look into a model, so this one has only a number, and suits any set of sites.
+    pub fn numbered_version(&self) -> NewVersion {
+        let number = self.version() + 1;
+        NewVersion {
+            version: Version { number, hash: Digest::of(&number.to_le_bytes()), bytes: 1 },
+            optimizer_state: None,
+            compact_step: None,
+            calibration: Default::default(),
+            clipped_sites: 0,
+            clip_norm: None,
+            width: Width { words: 0, parameters: 0, doubled: None },
+            metrics: None,
+            inquiry: None,
+            storing_nodes: boot_ids(&[0, 1]),
+        }
     }
 
     fn send_each(&mut self, sites: Range<usize>, message: impl Fn(&Self, usize) -> SiteMessage) -> &mut Self {

@@ -1,0 +1,82 @@
+//! The retry rule after a restore, when a step that was saved is made again.
+
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::Decision;
+use wardround_protocol::{Operation, RetryWait, Settings, Stage, Steering};
+
+use crate::retries::{names, open_and_abort, restore, save_a_version, seals, wait};
+use crate::rig::*;
+
+#[test]
+fn an_aborted_sum_is_not_forgotten_when_its_retry_is_saved() {
+    for (mut rig, is_allowed) in [(Rig::sized(12, 4), false), (Rig::in_format_6(12, 4), true)] {
+        open_and_abort(&mut rig, 0..8);
+        save_a_version(&mut rig);
+        restore(&mut rig, 0);
+        assert_eq!(seals(&mut rig, 0..9), is_allowed);
+    }
+}
+
+/// The two sums would differ by just the records that have changed meanwhile.
+#[test]
+fn a_saved_set_is_not_opened_again() {
+    for (sites, is_allowed) in [(0..QUORUM, false), (0..QUORUM + 3, true)] {
+        assert_eq!(seals(&mut restored(Rig::new()), sites), is_allowed);
+    }
+    assert!(seals(&mut restored(Rig::in_format_6(INVITED, QUORUM)), 0..QUORUM));
+}
+
+#[test]
+fn a_set_that_was_saved_in_format_6_is_not_opened_again_once_the_format_is_raised() {
+    let mut rig = restored(Rig::in_format_6(INVITED, QUORUM));
+    rig.operate(Operation::RaiseFormat(7));
+    assert!(!seals(&mut rig, 0..QUORUM));
+}
+
+#[test]
+fn a_repeated_step_that_is_aborted_may_be_retried_with_the_same_set() {
+    let mut rig = restored(Rig::new());
+    open_and_abort(&mut rig, 0..QUORUM + 3);
+    assert!(seals(&mut rig, 0..QUORUM + 3));
+}
+
+#[test]
+fn a_study_without_spare_sites_asks_for_a_waiver_that_names_them_all_and_serves_once() {
+    let mut rig = restored(Rig::sized(QUORUM, QUORUM));
+    for version in [2, 4] {
+        assert!(Leader::new(0..QUORUM).never_decides(&rig));
+        let (missing, failing, exposed) = (vec![], vec![], names(&[0, 1, 2, 3]));
+        let expected = RetryWait::Sites { missing, failing, exposed, version, repeats_a_saved_step: true };
+        assert_eq!(wait(&rig, 0..4), Some(expected));
+        rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3])));
+        rig.order(Leader::new(0..QUORUM).next(&rig).1);
+        rig.play_until(Stage::Ended);
+        restore(&mut rig, 0);
+    }
+}
+
+#[test]
+fn a_study_with_three_sites_to_spare_repeats_a_step_with_no_waiver() {
+    let mut rig = Rig::sized(12, 9);
+    rig.steer(Steering::Amend(Settings { rounds: 10, ..rig.ledger.study().unwrap().settings.clone() }));
+    assert!(seals(&mut rig, 0..12));
+    rig.play_until(Stage::Unmask);
+    let version = rig.send_releases(0..12).numbered_version();
+    rig.order(Decision::Save(version));
+    restore(&mut rig, 0);
+    let mut leader = Leader::new(0..12);
+    rig.order(leader.next(&rig).1);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..9);
+    rig.accept(9..12);
+    rig.order(leader.next(&rig).1);
+    assert_eq!(leader.next(&rig).1, Decision::Close);
+    rig.seal();
+}
+
+/// The first quorum saves a version, and the study goes back to its first model.
+fn restored(mut rig: Rig) -> Rig {
+    save_a_version(&mut rig);
+    restore(&mut rig, 0);
+    rig
+}

@@ -1,0 +1,17 @@
+# A step that was repeated after a restore showed a new patient's record
+
+**How it showed** (V1). The same six sites made a step again after `study restore`, and one of them had admitted one more patient. Another hospital subtracted the two steps, and got that patient's 2,000 features with a cosine of 0.99999.
+
+**The cause.** The retry rule let an opened set be opened again, because it assumed that no update had changed. That is nearly true of a retry minutes later. It is not true weeks later, and then both sums are published.
+
+**The fix.** Each era remembers how many sums had been opened when its step was saved. A set is refused if it is a combination of the opened sets, unless the sets that were opened since then make it too.
+So a repeated step differs from the first time in three whole updates, and can still be retried if it is aborted. Comparing the sites' weights would not do, since the cap on weights hides changes, and a record can be replaced.
+
+A waiver must name all the sites of such a set, since the change can be at any of them. A site that is left out hides nothing from itself: it could subtract its own update. A waiver also ends when the step is saved, so that a second restore needs another.
+
+The retry of an aborted sum may still count the same sites. Forbidding that would stop every study whose quorum is all its sites at its first aborted sum. Only the nodes and the operator see the aborted sum,
+and what they learn from it is what [two consecutive versions](../docs/threat-model.md#what-sums-reveal) show to every reader when a record changes between them.
+
+**The tests.** `repeated_steps` in `--test ledger`, first of all `a_saved_set_is_not_opened_again`. In `--test verify`, `in_format_7_a_saved_set_is_sealed_again_only_if_a_waiver_names_all_its_sites`.
+
+**The cost.** After a restore, a study with fewer than three sites to spare waits for a waiver. A larger one that invites all its sites does without three of them in each repeated step. It needs format 7.

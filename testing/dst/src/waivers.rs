@@ -1,0 +1,32 @@
+//! The root, which signs the waiver that a study asks for only if it can see for itself that there is no other way.
+//!
+//! So a study that waits although a safe set of sites is there gets no help, and fails the check of progress.
+
+use wardround_identity::Name;
+use wardround_protocol::{Operation, RetryWait};
+
+use crate::check::has_a_safe_set;
+use crate::env::{Env, Ms, Phase};
+
+/// How long after the storm the root leaves the sites to come back by themselves. It is longer than the charter's
+/// `answer_deadline_s`, after which release 0.2.0 went on without them, and shorter than the check of progress allows.
+const PATIENCE: Ms = 70_000;
+
+impl Env {
+    /// The waiver that the study in view truly needs, if it needs one.
+    pub(crate) fn needed_waiver(&self) -> Option<Operation> {
+        if !matches!(self.phase, Phase::Calm { settled_at } if settled_at + PATIENCE <= self.now) {
+            return None;
+        }
+        let (ledger, study, now) = (&self.log.ledger, self.log.study()?, self.true_time());
+        let RetryWait::Sites { exposed, version, .. } = study.retry_wait(ledger.roster(), now, |_| true)?
+        else {
+            return None;
+        };
+        let usable: Vec<Name> = (ledger.standings(Some(study), now).into_iter())
+            .filter(|(site, _, standing)| standing.may_be_invited() && !self.is_liar(site))
+            .map(|(site, ..)| site.clone())
+            .collect();
+        (!has_a_safe_set(&usable, self)).then(|| self.cast.waive(version, exposed))
+    }
+}
