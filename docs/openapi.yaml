@@ -754,6 +754,10 @@ components:
           description: How many sites withdrew from the last of those rounds, for each cause.
           type: object
           additionalProperties: {$ref: "#/components/schemas/Count"}
+        failing:
+          description: The sites that have let two or more of those rounds down, the worst first. Only operators and auditors are told.
+          type: array
+          items: {$ref: "#/components/schemas/Name"}
     Sickness:
       description: Why a node has stepped aside. Meanwhile it answers members with 503, but for their polls and for the routes that tell of its state.
       type: object

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
 
 use crate::{AbortReason, WithdrawalCause};
 
@@ -14,7 +15,13 @@ pub struct Aborts {
     pub last_reason: AbortReason,
     /// How many sites withdrew from the last of those rounds, for each cause.
     pub withdrawals: BTreeMap<WithdrawalCause, u32>,
+    /// The sites that have let two or more of those rounds down, the worst first. Only operators and auditors are told.
+    #[serde(default)]
+    pub failing: Vec<Name>,
 }
+
+/// An outage can make hundreds of sites fail, and the JSON has them all.
+const MOST_NAMED: usize = 10;
 
 impl fmt::Display for Aborts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -26,7 +33,16 @@ impl fmt::Display for Aborts {
         self.withdrawals.iter().try_for_each(|(&cause, &sites)| {
             let plural = if sites == 1 { "" } else { "s" };
             write!(f, " {sites} site{plural} withdrew from it {}.", why_withdrawn(cause))
-        })
+        })?;
+        if self.failing.is_empty() {
+            return Ok(());
+        }
+        let named = Vec::from_iter(self.failing.iter().take(MOST_NAMED).map(Name::as_str)).join(", ");
+        let others = if self.failing.len() > MOST_NAMED { " and others" } else { "" };
+        write!(
+            f,
+            " Rounds keep failing for want of {named}{others}; have those hospitals read their agents' logs."
+        )
     }
 }
 

@@ -67,7 +67,11 @@ impl fmt::Display for RetryWait {
             )?;
         }
         if !failing.is_empty() {
-            write!(f, "A safe retry needs {}, whose updates keep failing to arrive. ", list(failing))?;
+            write!(
+                f,
+                "A safe retry needs {}, whose updates or shares keep failing to arrive. ",
+                list(failing)
+            )?;
         }
         if !missing.is_empty() {
             write!(f, "The study waits for {}, and will then go on by itself. ", list(missing))?;

@@ -34,6 +34,7 @@ impl Monitor {
         let mut status = self.status(study);
         if !matches!(member.role, Role::Operator | Role::Auditor) {
             (status.retry_wait, status.coverage) = (None, None);
+            status.aborts.iter_mut().for_each(|aborts| aborts.failing.clear());
             status.search_wait.iter_mut().for_each(|wait| wait.suspects.clear());
         }
         for study in self.log.ledger().studies().of_member(member) {

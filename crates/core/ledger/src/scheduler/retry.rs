@@ -4,7 +4,8 @@
 //! - A round starts only if its online sites contain an allowed set. Otherwise the study waits until they do, or
 //!   until the root signs a waiver.
 //! - The cohort is formed only once it contains one.
-//! - If the accepted uploads are not an allowed set but contain one, the others are left out.
+//! - The round waits as any other does, for as long as the sites at work could make a larger allowed set.
+//! - If the accepted uploads are then not an allowed set but contain one, the others are left out.
 //! - The round is given up as soon as the sites that can still upload contain none.
 
 use std::collections::BTreeSet;
@@ -28,11 +29,14 @@ impl<'a> SchedulerContext<'a> {
         self.rule.applies() && !self.contains_allowed_set(round, may_deliver)
     }
 
-    /// Whether the rule would allow the set that the round has once all its online sites have uploaded.
-    pub(super) fn allows_all_uploads(&self, round: &Round, intake: &Intake) -> bool {
-        let is_expected =
-            |site: &&Name| intake.accepted.contains_key(*site) || self.presence(round, site) == Some(true);
-        self.rule.allows(intake.dealt.ring_indices.keys().filter(is_expected))
+    /// Whether the rule would let the round count more sites than now, once all its online sites have uploaded.
+    pub(super) fn may_count_more(&self, round: &Round, intake: &Intake) -> bool {
+        let is_accepted = |site: &Name| intake.accepted.contains_key(site);
+        let is_expected = |site: &Name| round.has_dealt(site) && self.presence(round, site) == Some(true);
+        let most_counted = |sites| self.allowed_set(sites).map(|set| set.len());
+        !self.rule.applies()
+            || most_counted(self.named(|site| is_accepted(site) || is_expected(site)))
+                > most_counted(self.named(is_accepted))
     }
 
     /// Leaves sites out of a round that has its quorum, but in a set that the retry rule forbids.

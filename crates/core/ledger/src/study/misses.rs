@@ -1,0 +1,61 @@
+//! Which sites have let the rounds on the newest version down. Each such round is a *miss* for the site.
+//!
+//! Misses are no accusation, and end with the next version. They tell the leader whom a retry should do without, and
+//! the operator whom to ask.
+
+use std::cmp::Reverse;
+
+use wardround_identity::Name;
+use wardround_protocol::AbortReason;
+
+use super::Study;
+use crate::Round;
+
+/// One failure may be chance.
+pub(crate) const MISSES_OF_A_FAILING_SITE: u32 = 2;
+
+impl Study {
+    pub(crate) fn misses(&self, site: &Name) -> u32 {
+        self.attempts.misses.get(site).copied().unwrap_or(0)
+    }
+
+    /// Those of these sites that keep failing, the worst first.
+    pub(super) fn failing<'a>(&self, sites: impl IntoIterator<Item = &'a Name>) -> Vec<&'a Name> {
+        let mut failing = Vec::from_iter(sites);
+        failing.retain(|site| self.misses(site) >= MISSES_OF_A_FAILING_SITE);
+        failing.sort_by_key(|site| Reverse(self.misses(site)));
+        failing
+    }
+
+    /// A round that fails for want of sites must give some site a miss, or its retry could fail in the same way for ever.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub(super) fn note_misses(&mut self, ended: &Round, reason: AbortReason) {
+        let has_format_7 = self.has_format_7();
+        let culprits: Vec<_> = match reason {
+            AbortReason::WindowRule | AbortReason::TooFewConfirmations | AbortReason::TooFewShares
+                if !has_format_7 =>
+            {
+                Vec::new()
+            }
+            // Such a round is given up at once, before the other sites have had their time.
+            AbortReason::RetryRule | AbortReason::WindowRule if !ended.withdrawn.is_empty() => {
+                ended.withdrawn.iter().collect()
+            }
+            AbortReason::TooFewKeys
+            | AbortReason::TooFewDeals
+            | AbortReason::TooFewUploads
+            | AbortReason::RetryRule
+            | AbortReason::WindowRule => ended.defaulters(has_format_7).collect(),
+            AbortReason::TooFewConfirmations | AbortReason::TooFewShares => ended.failed_holders(),
+            AbortReason::BadShares
+            | AbortReason::BatchLost
+            | AbortReason::SharesLost
+            | AbortReason::Recalibrate
+            | AbortReason::Garbage
+            | AbortReason::RejectedByValidation
+            | AbortReason::SiteShutOut
+            | AbortReason::Operator => Vec::new(),
+        };
+        culprits.into_iter().for_each(|site| *self.attempts.misses.entry(site.clone()).or_default() += 1);
+    }
+}
