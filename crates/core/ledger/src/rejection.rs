@@ -117,4 +117,6 @@ pub enum Rejection {
     NotSigned,
     #[error("this signed act was carried out before; to repeat it, run the command again")]
     OrderSpent,
+    #[error("{0}")]
+    BeyondLimits(String),
 }

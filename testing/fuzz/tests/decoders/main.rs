@@ -1,5 +1,6 @@
 //! Every decoder, on mutations of what a real round sends and stores.
 
+mod commands;
 mod files;
 mod story;
 mod wire;

@@ -50,12 +50,14 @@ impl Record {
 }
 
 impl Examination<'_> {
-    /// The entry to propose.
+    /// The entry to propose. A false answer that is too long to be logged as evidence is refused, and counts as silence.
     pub fn run(self) -> Result<Command, Refusal> {
-        match self.0 {
-            Matter::Answer { answer, signer } => judge_answer(answer, *signer),
-            Matter::Opening { sides, disclosure } => judge_opening(*sides, disclosure),
-        }
+        let finding = match self.0 {
+            Matter::Answer { answer, signer } => judge_answer(answer, *signer)?,
+            Matter::Opening { sides, disclosure } => judge_opening(*sides, disclosure)?,
+        };
+        finding.check_limits().map_err(|_| Refusal::WrongSize)?;
+        Ok(finding)
     }
 }
 

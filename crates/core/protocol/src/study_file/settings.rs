@@ -6,12 +6,13 @@ use crate::{Settings, Target};
 /// An even trade of time for records, which counts the most records in an hour.
 pub const DEFAULT_INCLUSION: f64 = 1.0;
 const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;
+const WEEK_S: f64 = 7.0 * 24.0 * 3600.0;
+const MAX_INCLUSION: f64 = 1000.0;
 const MAX_TRAINER_SETTINGS_BYTES: usize = 64 << 10;
 
 impl StudyFile {
     /// The settings that this file asks for. [`Settings::check`] says whether a charter allows them.
     pub fn operator_settings(&self) -> Result<Settings, StudyFileError> {
-        const WEEK_S: f64 = 7.0 * 24.0 * 3600.0;
         if !(0.0..=WEEK_S).contains(&self.expected_training_s) {
             return Err(StudyFileError::TrainingTime);
         }
@@ -20,7 +21,7 @@ impl StudyFile {
             return Err(StudyFileError::SpotCheckRate);
         }
         let inclusion = self.inclusion.unwrap_or(DEFAULT_INCLUSION);
-        if !(0.0..=1000.0).contains(&inclusion) {
+        if !(0.0..=MAX_INCLUSION).contains(&inclusion) {
             return Err(StudyFileError::Inclusion);
         }
         if let Some((name, _)) = dotted_entries(&self.settings).into_iter().find(|(_, it)| !fits_json(it)) {
@@ -53,6 +54,20 @@ fn fits_json(value: &toml::Value) -> bool {
         toml::Value::Array(items) => items.iter().all(fits_json),
         toml::Value::Table(table) => table.values().all(fits_json),
         toml::Value::String(_) | toml::Value::Integer(_) | toml::Value::Boolean(_) => true,
+    }
+}
+
+impl Settings {
+    /// Whether a study file could have given these values. An operator's client need not have read one, and the leader's
+    /// arithmetic holds only within these ranges.
+    pub fn check_ranges(&self) -> Result<(), StudyFileError> {
+        let rules = [
+            (self.expected_training_ms as f64 <= WEEK_S * 1e3, StudyFileError::TrainingTime),
+            (self.spot_check_millionths <= 1_000_000, StudyFileError::SpotCheckRate),
+            (f64::from(self.inclusion_hundredths) <= MAX_INCLUSION * 100.0, StudyFileError::Inclusion),
+            (self.trainer_settings.len() <= MAX_TRAINER_SETTINGS_BYTES, StudyFileError::SettingsTooLarge),
+        ];
+        rules.into_iter().try_for_each(|(holds, otherwise)| if holds { Ok(()) } else { Err(otherwise) })
     }
 }
 

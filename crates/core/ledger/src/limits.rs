@@ -1,0 +1,91 @@
+//! The limits that a command must keep to before it may be proposed.
+//!
+//! A committed entry cannot be skipped. If applying it fails, it stops every node, and again at each restart. These
+//! limits depend on the command alone, so they still hold however the ledger changes before the entry is applied. They are
+//! no part of applying it, so the entries that earlier releases logged keep their effect.
+
+use std::io::{self, Write};
+
+use wardround_identity::NodeAddress;
+use wardround_protocol::release::formats;
+use wardround_protocol::{Line, NodeChange, Operation, Steering};
+
+use crate::{Command, Decision, Rejection};
+
+/// Every node and site stores each address. This is four times the longest host name.
+const MAX_URL_BYTES: usize = 1024;
+/// An audit line copies parts of its command, and adds far less than this: its number, time, study, salt and some hashes.
+const LINE_FRAME_BYTES: usize = 64 << 10;
+
+impl Command {
+    /// Rejects a command that could stop the nodes which apply it.
+    pub fn check_limits(&self) -> Result<(), Rejection> {
+        self.check_values().and_then(|()| self.check_length()).map_err(Rejection::BeyondLimits)
+    }
+
+    fn check_values(&self) -> Result<(), String> {
+        match self {
+            Self::Found { format, .. } => check_format(*format),
+            Self::StartStudy { settings, .. } => settings.check_ranges().map_err(|error| error.to_string()),
+            Self::Operate { operation, .. } => check_operation(operation),
+            _ => Ok(()),
+        }
+    }
+
+    /// Audit lines are JSON, which can be many times longer than the command's own encoding.
+    fn check_length(&self) -> Result<(), String> {
+        // These can be long or are frequent, but each of their lines holds only one site's name and what it signed.
+        if matches!(
+            self,
+            Self::Site { .. }
+                | Self::Batch(_)
+                | Self::Stored { .. }
+                | Self::Decide { decision: Decision::BlameDealers(_), .. }
+        ) {
+            return Ok(());
+        }
+        match serde_json::to_writer(Room(Line::MAX_BYTES - LINE_FRAME_BYTES), self) {
+            // Any other error means that a part has no JSON, and such a part is in no line.
+            Err(error) if error.is_io() => {
+                Err("the request is too long for the audit log; split it up".into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn check_operation(operation: &Operation) -> Result<(), String> {
+    match operation {
+        Operation::MoveNode { node: id, url }
+        | Operation::ChangeNodes(NodeChange { add: Some(NodeAddress { id, url, .. }), .. })
+            if url.len() > MAX_URL_BYTES || url.contains(char::is_control) =>
+        {
+            Err(format!(
+                "the url of node {id} has over {MAX_URL_BYTES} bytes or a control character; give https://HOST:PORT"
+            ))
+        }
+        Operation::RaiseFormat(format) => check_format(*format),
+        Operation::Steer { act: Steering::Amend(settings), .. } => {
+            settings.check_ranges().map_err(|error| error.to_string())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_format(format: u32) -> Result<(), String> {
+    formats().check(format).map_err(|unknown| format!("the data of such a cluster {unknown}"))
+}
+
+/// Discards what is written, and fails once that is more than this many bytes.
+struct Room(usize);
+
+impl Write for Room {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 = self.0.checked_sub(bytes.len()).ok_or(io::ErrorKind::FileTooLarge)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
