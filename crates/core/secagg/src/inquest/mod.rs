@@ -9,6 +9,7 @@
 mod edge;
 mod probe;
 mod projection;
+mod proof_list;
 mod sketch;
 mod smallness;
 #[cfg(test)]

@@ -229,7 +229,8 @@ fn a_damaged_proof_fails_without_a_panic() {
     let proof = witness.prove().unwrap();
     for turn in 0..150 {
         let mut damaged = proof.clone();
-        let bytes = &mut damaged.ranges[turn % 12];
+        let mut ranges = Vec::from_iter(proof.ranges.iter().map(<[u8]>::to_vec));
+        let bytes = &mut ranges[turn % 12];
         let (len, at) = (bytes.len(), rng.random_range(0..bytes.len()));
         match turn % 5 {
             0 => bytes[at] ^= 1 << rng.random_range(0..8),
@@ -238,6 +239,7 @@ fn a_damaged_proof_fails_without_a_panic() {
             3 => bytes[1 + (at - 1) / 32 * 32..][..32].fill(0),
             _ => (0..=at % 80).for_each(|_| bytes.extend_from_within(len - 64..len)),
         }
+        damaged.ranges = ranges.into_iter().collect();
         assert!(!witness.is_shown_by(&damaged), "turn {turn}");
     }
 }
