@@ -7,9 +7,9 @@ could do the same with a padded answer to an inquest, since its conviction holds
 **The cause.** A request was limited by its own encoding, and its audit line is JSON, which can be six times as long. The store refused the line only after the entry was
 committed, and a committed entry cannot be skipped.
 
-**The fix.** `Command::check_limits` is asked in `Log::propose`, through which every command passes. It rejects:
+**The fix.** `Command::check_limits` is asked in `Log::propose`, through which every command passes, and by the leader for what an aggregator proposes. It rejects:
 
-- any command whose JSON would not fit in an audit line. This is the default, so it covers new kinds of command too;
+- any command whose JSON, with its signed order, would not fit in an audit line. This is the default, so it covers new kinds of command too;
 - an address of over 1,024 bytes, or with a control character;
 - a format that this release cannot read;
 - settings that no study file could have given, such as a time box of over a week. Only the command line had checked those.

@@ -6,7 +6,7 @@
 
 use std::io::{self, Write};
 
-use wardround_identity::NodeAddress;
+use wardround_identity::{NodeAddress, codec};
 use wardround_protocol::release::formats;
 use wardround_protocol::{Line, NodeChange, Operation, Steering};
 
@@ -20,7 +20,17 @@ const LINE_FRAME_BYTES: usize = 64 << 10;
 impl Command {
     /// Rejects a command that could stop the nodes which apply it.
     pub fn check_limits(&self) -> Result<(), Rejection> {
-        self.check_values().and_then(|()| self.check_length()).map_err(Rejection::BeyondLimits)
+        let room = Line::MAX_BYTES - LINE_FRAME_BYTES;
+        let check = |command: &Self, room| command.check_values().and_then(|()| command.check_length(room));
+        let checked = match self {
+            // The line also holds the proof, in hexadecimal.
+            Self::Proved { proof, command } => match codec::decode(command) {
+                Ok(command) => check(&command, room.saturating_sub(2 * codec::encode(proof).len())),
+                Err(malformed) => Err(malformed.to_string()),
+            },
+            plain => check(plain, room),
+        };
+        checked.map_err(Rejection::BeyondLimits)
     }
 
     fn check_values(&self) -> Result<(), String> {
@@ -33,7 +43,7 @@ impl Command {
     }
 
     /// Audit lines are JSON, which can be many times longer than the command's own encoding.
-    fn check_length(&self) -> Result<(), String> {
+    fn check_length(&self, room: usize) -> Result<(), String> {
         // These can be long or are frequent, but each of their lines holds only one site's name and what it signed.
         if matches!(
             self,
@@ -44,7 +54,7 @@ impl Command {
         ) {
             return Ok(());
         }
-        match serde_json::to_writer(Room(Line::MAX_BYTES - LINE_FRAME_BYTES), self) {
+        match serde_json::to_writer(Room(room), self) {
             // Any other error means that a part has no JSON, and such a part is in no line.
             Err(error) if error.is_io() => {
                 Err("the request is too long for the audit log; split it up".into())

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use wardround_audit::Store;
 use wardround_disk::Disk;
-use wardround_fixtures::{CurrentStudy, operator, root};
+use wardround_fixtures::{CurrentStudy, operator, root, signed};
 use wardround_identity::codec;
 use wardround_ledger::{Command, Decision, Entry, Inquiry, Ledger, Outcome};
 use wardround_protocol::release::formats;
@@ -20,7 +20,7 @@ use wardround_samples::Maker;
 use crate::story::{NOW, STORY};
 
 /// More than it takes for every variant of every enum in a command to occur.
-const COMMANDS_MADE: usize = 200;
+const COMMANDS_MADE: usize = 300;
 const WIDEST_LIST_ENTRY_BYTES: usize = 300;
 
 /// A command, and a ledger in which it has the most effect.
@@ -51,7 +51,7 @@ static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     let case = |bytes: Vec<u8>| {
         let command = authorized(codec::decode(&bytes).ok()?);
         let effect = |ledger: &&Ledger| {
-            let entry = Entry { at: NOW, command: command.clone() };
+            let entry = entry_for(ledger, command.clone());
             let applied = Ledger::clone(ledger).apply(&STORY.authority, entry);
             (applied.outcome == Outcome::Done, applied.lines.len())
         };
@@ -69,7 +69,7 @@ fn no_command_with_a_number_at_its_extreme_stops_a_node() {
             let changed = [&bytes[..at], &codec::encode(&extreme), &bytes[at + last + 1..]].concat();
             // The entries of a long list are all alike, and some were changed at an earlier byte.
             let is_new = at < 400 && (at == 0 || bytes[at - 1] < 128);
-            if let Some(command) = is_new.then(|| proposable(&changed)).flatten() {
+            if let Some(command) = is_new.then(|| proposable(ledger, &changed)).flatten() {
                 let what = format!("{command:?}");
                 apply(ledger, command, None).unwrap_or_else(|error| panic!("{error}, after {what}"));
                 tried += 1;
@@ -98,12 +98,12 @@ fn no_command_at_its_largest_stops_a_node() {
                 && let Some(longest) = with_more(most)
             {
                 largest = Some(longest.clone());
-                if longest.check_limits().is_err() {
+                if !may_be_proposed(ledger, &longest) {
                     would_stop_a_node.extend(apply(ledger, longest, Some(&store)).is_err().then_some(kind));
-                    largest = with_more(most_that_pass(&list, most));
+                    largest = with_more(most_that_pass(ledger, &list, most));
                 }
             }
-            if let Some(largest) = largest.filter(|largest| largest.check_limits().is_ok()) {
+            if let Some(largest) = largest.filter(|largest| may_be_proposed(ledger, largest)) {
                 let applied = apply(ledger, largest, Some(&store));
                 applied.unwrap_or_else(|error| panic!("{error}, with a longer {command:?}"));
             }
@@ -118,7 +118,7 @@ fn no_command_at_its_largest_stops_a_node() {
 /// If a hundred more entries make a line longer: its kind, and whether each entry adds six bytes or more.
 fn growth_of_lines(ledger: &Ledger, long: Command, longer: Command) -> Option<(String, bool)> {
     let longest_line = |command| {
-        let lines = ledger.clone().apply(&STORY.authority, Entry { at: NOW, command }).lines;
+        let lines = ledger.clone().apply(&STORY.authority, entry_for(ledger, command)).lines;
         lines.into_iter().max_by_key(String::len)
     };
     let (short, line) = (longest_line(long)?, longest_line(longer)?);
@@ -129,7 +129,7 @@ fn growth_of_lines(ledger: &Ledger, long: Command, longer: Command) -> Option<(S
 /// Does what a node does with an entry. Without a store, it then plays the story on, in case the entry has left a trap.
 fn apply(ledger: &Ledger, command: Command, store: Option<&Store>) -> io::Result<()> {
     let mut ledger = ledger.clone();
-    let applied = ledger.apply(&STORY.authority, Entry { at: NOW, command });
+    let applied = ledger.apply(&STORY.authority, entry_for(&ledger, command));
     store.map_or(Ok(()), |store| store.append(&applied.lines))?;
     codec::decode::<Outcome>(&codec::encode(&applied.outcome)).map_err(io::Error::other)?;
     if let Some(Err(unknown)) = ledger.format().map(|format| formats().check(format)) {
@@ -137,14 +137,23 @@ fn apply(ledger: &Ledger, command: Command, store: Option<&Store>) -> io::Result
     }
     if applied.outcome == Outcome::Done && store.is_none() {
         for entry in STORY.entries.iter().filter(|entry| !matches!(entry.command, Command::Operate { .. })) {
-            ledger.apply(&STORY.authority, entry.clone());
+            ledger.apply(&STORY.authority, signed(&ledger, entry.clone()));
         }
     }
     Ledger::from_snapshot(&ledger.to_snapshot()).map(drop).map_err(io::Error::other)
 }
 
-fn proposable(bytes: &[u8]) -> Option<Command> {
-    codec::decode(bytes).ok().map(authorized).filter(|command| command.check_limits().is_ok())
+fn proposable(ledger: &Ledger, bytes: &[u8]) -> Option<Command> {
+    codec::decode(bytes).ok().map(authorized).filter(|command| may_be_proposed(ledger, command))
+}
+
+fn may_be_proposed(ledger: &Ledger, command: &Command) -> bool {
+    entry_for(ledger, command.clone()).command.check_limits().is_ok()
+}
+
+/// With its author's signature, if it needs one.
+fn entry_for(ledger: &Ledger, command: Command) -> Entry {
+    signed(ledger, Entry { at: NOW, command })
 }
 
 /// Has the real operator ask for it, and the root sign what it must.
@@ -227,12 +236,11 @@ fn lists_in(bytes: &[u8]) -> impl Iterator<Item = List<'_>> {
 }
 
 /// The most entries that may be added, to within 1/256 of `too_many`.
-fn most_that_pass(list: &List, mut too_many: usize) -> usize {
+fn most_that_pass(ledger: &Ledger, list: &List, mut too_many: usize) -> usize {
     let mut enough = 0;
     for _ in 0..8 {
         let middle = usize::midpoint(enough, too_many);
-        let passes =
-            codec::decode::<Command>(&list.with_more(middle)).is_ok_and(|it| it.check_limits().is_ok());
+        let passes = proposable(ledger, &list.with_more(middle)).is_some();
         *(if passes { &mut enough } else { &mut too_many }) = middle;
     }
     enough

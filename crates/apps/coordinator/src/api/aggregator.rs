@@ -58,6 +58,7 @@ pub async fn vet(
         .await?
     };
     for command in &mut commands {
+        command.check_limits().ok()?;
         let lines = refused_lines(&log.ledger(), command, log.now());
         if lines > 0 && !quotas.refusals.lock().entry(node).or_default().admits(lines) {
             return None;

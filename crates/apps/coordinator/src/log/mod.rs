@@ -35,19 +35,19 @@ impl Log {
     }
 
     /// Rides out an election. An error is no verdict: the command may yet take effect.
-    ///
-    /// Every command passes here, so this is where one that could stop the nodes is rejected.
     pub async fn propose(&self, command: Command) -> Result<Outcome, Unavailable> {
         self.propose_with(None, command).await
     }
 
     /// Proposes an operator's act or a site's withdrawal, which have a proof from format 7 on.
+    ///
+    /// Every command passes here, so this is where one that could stop the nodes is rejected.
     pub async fn propose_with(&self, proof: Option<Proof>, command: Command) -> Result<Outcome, Unavailable> {
+        self.machine.before_proposing(&command).await;
+        let command = proof.map(|proof| command.with_proof(proof)).unwrap_or(command);
         if let Err(rejection) = command.check_limits() {
             return Ok(Outcome::Rejected(rejection));
         }
-        self.machine.before_proposing(&command).await;
-        let command = proof.map(|proof| command.with_proof(proof)).unwrap_or(command);
         self.through_election(|| self.replica.propose(Entry { at: self.now(), command: command.clone() }))
             .await
     }
