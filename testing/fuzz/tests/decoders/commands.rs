@@ -10,10 +10,10 @@ use std::sync::LazyLock;
 use wardround_audit::Store;
 use wardround_disk::Disk;
 use wardround_fixtures::{CurrentStudy, operator, root, signed};
-use wardround_identity::codec;
+use wardround_identity::{NodeAddress, codec};
 use wardround_ledger::{Command, Decision, Entry, Inquiry, Ledger, Outcome};
 use wardround_protocol::release::formats;
-use wardround_protocol::{Operation, Stage, Steering};
+use wardround_protocol::{NodeChange, Operation, Stage, Steering};
 use wardround_replica::MAX_COMMAND_BYTES;
 use wardround_samples::Maker;
 
@@ -48,6 +48,10 @@ static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     let mut maker = Maker::default();
     let made = (0..COMMANDS_MADE).flat_map(|_| about_the_story(&codec::encode(&authorized(maker.make()))));
     let told = STORY.entries.iter().map(|entry| codec::encode(&entry.command));
+    // The maker's change also removes a node, which the story's one replica does not allow.
+    let add = Some(NodeAddress { id: 2, url: "https://a".into(), voter: false });
+    let operation = Operation::ChangeNodes(NodeChange { add, remove: None });
+    let told = told.chain([codec::encode(&Command::Operate { id: 1, by: operator(), operation })]);
     let case = |bytes: Vec<u8>| {
         let command = authorized(codec::decode(&bytes).ok()?);
         let effect = |ledger: &&Ledger| {
@@ -110,7 +114,7 @@ fn no_command_at_its_largest_stops_a_node() {
         }
     }
     // These show that the cases reach the store, and that they would fail without the limits.
-    for kind in ["node_move_ordered", "archived", "convicted"] {
+    for kind in ["node_move_ordered", "node_change_ordered", "archived", "convicted"] {
         assert!(would_stop_a_node.contains(kind), "no {kind} in {would_stop_a_node:?}, of {tried:?}");
     }
 }
