@@ -732,6 +732,10 @@ components:
         in_touch: {type: boolean}
         term: {$ref: "#/components/schemas/Count"}
         sick_nodes: {type: array, items: {$ref: "#/components/schemas/Sickness"}}
+        cannot_validate:
+          description: The replicas that lack a required `--validate` command, or whose command does not work. While the leader is one, the round waits in `unmask`.
+          type: array
+          items: {type: object, properties: {node: {$ref: "#/components/schemas/Count"}, reason: {type: string}}}
     Coverage:
       description: Whose records the versions rest on. Only operators and auditors are told.
       type: object

@@ -55,6 +55,7 @@ impl Command {
             | Self::AdvanceChange { .. }
             | Self::FinishMove { .. }
             | Self::Archive { .. }
+            | Self::RequireValidation
             | Self::Recall { .. } => false,
         };
         is_allowed.then_some(self)

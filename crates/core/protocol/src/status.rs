@@ -68,6 +68,9 @@ pub struct Status {
     pub term: u64,
     /// The nodes that have stepped aside, as far as this one has heard.
     pub sick_nodes: Vec<crate::Sickness>,
+    /// The replicas that could not judge this study's next model. One of them leads only while no other can either.
+    #[serde(default)]
+    pub cannot_validate: Vec<crate::CannotValidate>,
 }
 
 /// One of a study's versions, as `model list` shows it.

@@ -10,8 +10,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use wardround_identity::Digest;
 use wardround_ledger::NodeId;
-use wardround_protocol::{Sickness, Timing};
+use wardround_protocol::{CannotValidate, Sickness, Timing};
 
 /// A wait, and how it compares with what such a wait may take in a healthy cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -35,6 +36,8 @@ pub struct Condition {
     /// The lag of its calls to each peer.
     pub calls: BTreeMap<NodeId, Lag>,
     pub applied_entries: u64,
+    /// The studies whose models it could not judge now, each with the reason.
+    pub cannot_validate: BTreeMap<Digest, String>,
 }
 
 /// The kinds of call that are made all the time, and so can show whether a link works.
@@ -101,6 +104,16 @@ impl Vitals {
         let mut sick: Vec<_> = all.filter_map(|condition| condition.sickness).collect();
         sick.sort_by_key(|sickness| sickness.node);
         sick
+    }
+
+    /// The replicas that cannot validate this study's models, this node included, by id.
+    pub fn unable_to_validate(&self, study: Digest) -> Vec<CannotValidate> {
+        let unable = |mut condition: Condition| {
+            Some(CannotValidate { node: condition.node, reason: condition.cannot_validate.remove(&study)? })
+        };
+        let mut all = Vec::from_iter(self.of_peers().into_iter().chain([self.own()]).filter_map(unable));
+        all.sort_by_key(|unable| unable.node);
+        all
     }
 
     /// Makes a call to a peer, and notes how long it takes.

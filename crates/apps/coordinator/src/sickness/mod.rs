@@ -93,10 +93,16 @@ impl Watchdog {
                     .map(|peer| (peer.id, self.gossip.vitals.calls_to(peer.id)))
                     .collect(),
                 applied_entries: self.replica.applied_entries(),
+                cannot_validate: self.validator.obstacles(),
             };
             own.majority_lag = rule::majority_lag(&replicas, peers.iter().chain([&own]));
+            let better_validators = rule::better_validators(&own, &peers);
             self.gossip.vitals.set_own(own);
             self.act(before, sickness).await;
+            if !better_validators.is_empty() {
+                let is_better = |id| better_validators.contains(&id);
+                leave::hand_over_to(&self.log, &self.replica, &self.gossip, is_better).await;
+            }
             sleep(timing.report_interval()).await;
         }
     }

@@ -45,6 +45,16 @@ pub fn majority_lag<'a>(
     lags.get(replicas.len() / 2).copied()
 }
 
+/// The peers that can validate more studies than this node, and so should lead in its place.
+///
+/// That is no sickness, since such a node does all its other work. And if no peer is better it keeps the lead, so the log,
+/// operators and the other studies go on.
+pub fn better_validators(own: &Condition, peers: &[Condition]) -> BTreeSet<NodeId> {
+    let is_better =
+        |peer: &&Condition| peer.is_working && peer.cannot_validate.len() < own.cannot_validate.len();
+    peers.iter().filter(is_better).map(|peer| peer.node).collect()
+}
+
 impl Comparison {
     /// A node that hears too few peers to judge for itself takes the word of those that it hears.
     pub fn of(own_lag: f32, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Self {

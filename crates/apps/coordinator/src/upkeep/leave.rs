@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use tracing::{debug, info, warn};
 use wardround_identity::Kit;
+use wardround_ledger::NodeId;
 use wardround_net::blocking;
 use wardround_replica::Replica;
 
@@ -65,11 +66,22 @@ pub async fn retire(kit: &Kit, log: &LogView, replica: &Replica<Machine>, lifecy
 
 /// If this node leads, has a ready replica take over. Returns whether it tried.
 pub async fn hand_over(log: &LogView, replica: &Replica<Machine>, gossip: &Gossip) -> bool {
+    hand_over_to(log, replica, gossip, |_| true).await
+}
+
+/// Like [`hand_over`], but only to a replica that is `fit`.
+pub async fn hand_over_to(
+    log: &LogView,
+    replica: &Replica<Machine>,
+    gossip: &Gossip,
+    fit: impl Fn(NodeId) -> bool,
+) -> bool {
     let mut status = log.raft_status();
     if status.borrow().leader != Some(log.boot_id.node) {
         return false;
     }
-    let heirs = gossip.statuses().iter().filter(|peer| peer.ready).map(|peer| peer.id).collect();
+    let heirs =
+        gossip.statuses().iter().filter(|peer| peer.ready && fit(peer.id)).map(|peer| peer.id).collect();
     if let Err(trouble) = replica.hand_over(&heirs).await {
         debug!("cannot hand over: {trouble}");
         return false;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_identity::{RENEWAL_NOTICE, Time};
-use wardround_protocol::{InquestCause, RECENT_VERSIONS, Standing};
+use wardround_protocol::{CannotValidate, InquestCause, RECENT_VERSIONS, Standing};
 
 use super::Level::{Critical, Warning};
 use super::{Concern, Level, Scene, names, some};
@@ -23,6 +23,7 @@ impl Scene<'_> {
             self.clipping(),
             self.nodes_down(),
             self.nodes_sick(),
+            self.cannot_validate(),
             self.disks(),
             self.inquests(),
             self.convictions(),
@@ -86,6 +87,18 @@ impl Scene<'_> {
         let sentences =
             sick.iter().map(|sick| format!("Node {} has stepped aside, because {}.", sick.node, sick.detail));
         concern(!sick.is_empty(), Warning, "NodeSick", Vec::from_iter(sentences).join(" "))
+    }
+
+    fn cannot_validate(&self) -> Option<Concern> {
+        let status = &self.look.status;
+        let sentence = |unable: &CannotValidate| {
+            format!("Node {} cannot validate, because {}.", unable.node, unable.reason)
+        };
+        let text = Vec::from_iter(status.cannot_validate.iter().map(sentence)).join(" ");
+        match status.validation_wait() {
+            Some(_) => concern(true, Critical, "StudyStalled", text),
+            None => concern(!text.is_empty(), Warning, "NodeSick", text),
+        }
     }
 
     fn left_out(&self) -> Option<Concern> {

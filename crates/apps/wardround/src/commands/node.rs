@@ -30,7 +30,8 @@ pub struct Args {
     /// for good. If that is untrue, a saved model can be lost. Never leave it in a service file
     #[arg(long)]
     trust_disk: bool,
-    /// A shell command that must succeed before a model is saved; the model's file is its last argument
+    /// A shell command that must succeed before a model is saved; the model's file is its last argument. It must
+    /// also pass the newest saved version. Once one replica has had it, a node without it saves nothing
     #[arg(long, value_name = "CMD")]
     validate: Option<String>,
     /// How long the certificates last that this node renews for others

@@ -89,6 +89,7 @@ impl Ledger {
             }
             Command::Site { .. }
             | Command::Join { .. }
+            | Command::RequireValidation
             | Command::Batch(_)
             | Command::Stored { .. }
             | Command::Examined { .. }

@@ -197,9 +197,9 @@ pub fn activity(status: &Status) -> String {
         _ if let Some(wait) = &status.search_wait => format!("waiting for an operator. {wait}"),
         Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
         Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
-        Stage::Confirm | Stage::Histograms | Stage::Unmask => {
-            format!("round {round}: unmasking the sum of {accepted} updates")
-        }
+        Stage::Confirm | Stage::Histograms | Stage::Unmask => status
+            .validation_wait()
+            .unwrap_or_else(|| format!("round {round}: unmasking the sum of {accepted} updates")),
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
         Stage::Ended if status.sites_online >= *quorum => "between rounds".into(),
         Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),
@@ -262,5 +262,7 @@ fn cluster(status: &Status) -> String {
         Some(leader) if status.in_touch => format!("node {leader} leads"),
         _ => format!("node {} hears from no majority, so this may be out of date", status.node),
     };
-    status.sick_nodes.iter().fold(lead, |text, sickness| format!("{text}\n         {sickness}"))
+    let sick = status.sick_nodes.iter().map(ToString::to_string);
+    let troubles = sick.chain(status.cannot_validate.iter().map(ToString::to_string));
+    troubles.fold(lead, |text, trouble| format!("{text}\n         {trouble}"))
 }

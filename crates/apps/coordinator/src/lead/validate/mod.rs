@@ -1,0 +1,152 @@
+//! The operator's own check on a model before it is saved.
+//!
+//! Only the leader runs the command, and a command can be broken on one machine alone. A rejection costs a second sum, so
+//! **a failure is a verdict only if the same command then passes the newest saved version.** Otherwise this node cannot
+//! validate. It keeps the round waiting, hands the lead to a replica that can, and tests its command until that works again.
+
+mod runner;
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tracing::{info, warn};
+use wardround_identity::{Digest, Name};
+use wardround_ledger::Command;
+use wardround_protocol::Version;
+
+pub use self::runner::Runner;
+use self::runner::Trouble;
+use crate::files::Files;
+use crate::lifecycle::Lifecycle;
+use crate::log::Log;
+use crate::peers::vitals::Lag;
+
+pub struct Validator {
+    log: Arc<Log>,
+    files: Files,
+    lifecycle: Arc<Lifecycle>,
+    /// `None` if the node was started without `--validate`.
+    runner: Option<Runner>,
+    /// The studies for which the command does not work, each with the reason.
+    broken: watch::Sender<BTreeMap<Digest, String>>,
+}
+
+impl Validator {
+    pub fn new(log: Arc<Log>, files: Files, lifecycle: Arc<Lifecycle>, runner: Option<Runner>) -> Self {
+        Self { log, files, lifecycle, runner, broken: watch::Sender::default() }
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        if self.runner.is_none() {
+            return pending().await;
+        }
+        self.lifecycle.until_caught_up().await;
+        let retests = self.log.signals().for_each_study(|signals| self.clone().retest(signals.study));
+        tokio::join!(self.require(), retests);
+    }
+
+    /// Waits for as long as this node cannot tell, so drop it when the round is over or the lead is lost.
+    pub async fn passes(&self, study: Digest, version: u64, model: &Bytes) -> bool {
+        let Some(runner) = &self.runner else {
+            let is_required = self.log.ledger().requires_validation();
+            return if is_required { pending().await } else { true };
+        };
+        let (name, _) = self.newest_of(study);
+        loop {
+            _ = self.broken.subscribe().wait_for(|broken| !broken.contains_key(&study)).await;
+            let reason = match runner.run(&name, version, model.clone()).await {
+                Ok(()) => return true,
+                Err(Trouble::NotRun(why)) => {
+                    format!("its --validate command could not run to its end ({why})")
+                }
+                Err(Trouble::Failed(objection)) => match self.test_command(runner, study).await {
+                    // The signal that stops this node may have reached the command too.
+                    Ok(()) if self.lifecycle.is_leaving() => "it is being stopped".into(),
+                    Ok(()) => {
+                        warn!("version {version} of {name} is rejected by --validate: {objection}");
+                        return false;
+                    }
+                    Err(reason) => reason,
+                },
+            };
+            warn!("this node cannot validate {name}, because {reason}; see docs/runbook.md");
+            self.broken.send_modify(|broken| _ = broken.insert(study, reason));
+        }
+    }
+
+    /// The running studies whose models this node could not judge now, each with the reason.
+    pub fn obstacles(&self) -> BTreeMap<Digest, String> {
+        let ledger = self.log.ledger();
+        let may_lead = ledger.cluster_config().replicas.contains(&self.log.boot_id.node);
+        let running = ledger.studies().iter().filter(|study| may_lead && !study.finished);
+        let obstacle = |study: Digest, name: &Name| match &self.runner {
+            None => ledger.requires_validation().then(|| "it was started without --validate".to_owned()),
+            Some(runner) if runner.hangs_on(name) => Some("its --validate command hangs".to_owned()),
+            Some(_) => self.broken.borrow().get(&study).cloned(),
+        };
+        running.filter_map(|study| Some((study.digest, obstacle(study.digest, study.name())?))).collect()
+    }
+
+    /// The worst lag of the command's runs that are under way.
+    pub fn lag(&self) -> Lag {
+        self.runner.as_ref().map(Runner::lag).unwrap_or_default()
+    }
+
+    /// Has the ledger record that models are validated, so that a replica without the command saves none.
+    async fn require(&self) {
+        let mut entries = self.log.changes();
+        while !self.log.ledger().requires_validation() {
+            let may_ask = {
+                let ledger = self.log.ledger();
+                ledger.has_format_7() && ledger.cluster_config().replicas.contains(&self.log.boot_id.node)
+            };
+            if may_ask {
+                self.log.insist(Command::RequireValidation).await;
+            }
+            _ = entries.changed().await;
+        }
+    }
+
+    /// Tests a broken command until it works, whether this node leads or not. It rests for at least as long as it works.
+    async fn retest(self: Arc<Self>, study: Digest) {
+        let Some(runner) = &self.runner else { return pending().await };
+        let (mut broken, mut rest) = (self.broken.subscribe(), self.log.timing.failover());
+        loop {
+            _ = broken.wait_for(|broken| broken.contains_key(&study)).await;
+            sleep(rest).await;
+            if self.log.ledger().studies().get(study).is_some_and(|study| study.finished) {
+                continue;
+            }
+            let began = Instant::now();
+            match self.test_command(runner, study).await {
+                Ok(()) => {
+                    info!("this node can validate {} again", self.newest_of(study).0);
+                    self.broken.send_modify(|broken| _ = broken.remove(&study));
+                }
+                Err(reason) => self.broken.send_modify(|broken| _ = broken.insert(study, reason)),
+            }
+            rest = began.elapsed().max(self.log.timing.failover());
+        }
+    }
+
+    /// Runs the command on the newest saved version, which a command that works must pass.
+    async fn test_command(&self, runner: &Runner, study: Digest) -> Result<(), String> {
+        let (name, Version { number, hash, .. }) = self.newest_of(study);
+        let model = self.files.load(study, hash).await;
+        let model =
+            model.map_err(|_| format!("it cannot read version {number} to test its --validate command"))?;
+        runner.run(&name, number, model).await.map_err(|(Trouble::NotRun(why) | Trouble::Failed(why))| {
+            format!("its --validate command fails even on version {number}, which is saved ({why})")
+        })
+    }
+
+    fn newest_of(&self, study: Digest) -> (Name, Version) {
+        let ledger = self.log.ledger();
+        let study = ledger.studies().get(study).expect("no study is ever removed");
+        (study.name().clone(), study.newest())
+    }
+}

@@ -1,0 +1,159 @@
+//! Runs the `--validate` command on one model, and times it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::process::Command;
+use tokio::time::{Instant, timeout};
+use wardround_disk::Disk;
+use wardround_identity::Name;
+use wardround_net::blocking;
+use wardround_protocol::Timing;
+
+use crate::peers::vitals::Lag;
+
+const TIME_LIMIT: Duration = Duration::from_secs(3600);
+/// A run is late once it has taken this many times as long as the study's longest on this node.
+const ALLOWANCE_PER_LONGEST: u32 = 10;
+/// The exit codes with which a shell says that a program cannot be executed or was not found, or that it was ended from
+/// outside by SIGHUP, SIGINT, SIGKILL or SIGTERM. A service manager sends those, and so does a kernel that lacks memory.
+const NOT_RUN: [i32; 6] = [126, 127, 129, 130, 137, 143];
+
+pub struct Runner {
+    program: String,
+    arguments: Vec<String>,
+    /// A folder for the file that the command is given.
+    scratch: Disk,
+    timing: Timing,
+    studies: Mutex<BTreeMap<Name, Times>>,
+}
+
+/// Why a model did not pass.
+pub enum Trouble {
+    /// The command did not start, or was ended from outside. That says nothing about the model.
+    NotRun(String),
+    /// The command failed or never ended, which may be the model's fault or its own.
+    Failed(String),
+}
+
+/// How long one study's runs take on this node.
+#[derive(Default)]
+struct Times {
+    under_way_since: Option<Instant>,
+    /// `None` until the command has been tried. One that was broken off counts too, so a command that has become slow on
+    /// every node gets ten times as long with each leader's turn, and finishes in the end.
+    longest: Option<Duration>,
+}
+
+/// Times one run, until it is dropped.
+struct Stopwatch<'a>(&'a Runner, &'a Name);
+
+impl Runner {
+    /// `None` if the command is empty.
+    pub fn new(command: &[String], scratch: Disk, timing: Timing) -> Option<Self> {
+        let (program, arguments) = command.split_first()?;
+        Some(Self {
+            program: program.clone(),
+            arguments: arguments.to_vec(),
+            scratch,
+            timing,
+            studies: Mutex::default(),
+        })
+    }
+
+    pub(super) async fn run(&self, study: &Name, version: u64, model: Bytes) -> Result<(), Trouble> {
+        let stopwatch = Stopwatch::start(self, study);
+        let Ok(status) = timeout(TIME_LIMIT, self.status(study, version, model)).await else {
+            stopwatch.discard();
+            return Err(Trouble::Failed(format!("it has not ended in {TIME_LIMIT:?}")));
+        };
+        let status = status.map_err(|error| Trouble::NotRun(error.to_string()))?;
+        match status.code().or(status.signal().map(|signal| 128 + signal)) {
+            Some(0) => Ok(()),
+            Some(code) if NOT_RUN.contains(&code) => Err(Trouble::NotRun(status.to_string())),
+            _ => Err(Trouble::Failed(status.to_string())),
+        }
+    }
+
+    /// The worst lag of the runs under way. A study's first on this node has none.
+    pub(super) fn lag(&self) -> Lag {
+        self.studies.lock().values().filter_map(|times| self.lag_of(times)).fold(Lag::default(), Lag::max)
+    }
+
+    /// Whether a run has been late for so long that this node would have stepped aside, unless the others need it.
+    pub(super) fn hangs_on(&self, study: &Name) -> bool {
+        let lag = self.studies.lock().get(study).and_then(|times| self.lag_of(times));
+        lag.is_some_and(|lag| lag.ratio > 1.0 && lag.waited > 2 * self.timing.failover())
+    }
+
+    fn lag_of(&self, times: &Times) -> Option<Lag> {
+        let allowance = (times.longest? * ALLOWANCE_PER_LONGEST).max(self.timing.suspicion());
+        Some(Lag::new(times.under_way_since?.elapsed(), allowance))
+    }
+
+    async fn status(&self, study: &Name, version: u64, model: Bytes) -> io::Result<ExitStatus> {
+        let path = self.scratch.path().join(format!("{study}-{version}.safetensors"));
+        let path = tempfile::TempPath::try_from_path(path)?;
+        let scratch = self.scratch.clone();
+        let path =
+            blocking(move || scratch.timed(model.len(), || std::fs::write(&path, &model)).map(|()| path))
+                .await?;
+        Command::new(&self.program)
+            .args(&self.arguments)
+            .arg(&path)
+            .env("WARDROUND_STUDY", study.as_str())
+            .env("WARDROUND_VERSION", version.to_string())
+            .stdin(Stdio::null())
+            .kill_on_drop(true)
+            .status()
+            .await
+    }
+}
+
+impl<'a> Stopwatch<'a> {
+    fn start(runner: &'a Runner, study: &'a Name) -> Self {
+        runner.studies.lock().entry(study.clone()).or_default().under_way_since = Some(Instant::now());
+        Self(runner, study)
+    }
+
+    /// Leaves this run out of the longest. One that hung for its full time must not excuse the next.
+    fn discard(self) {
+        self.0.studies.lock().entry(self.1.clone()).or_default().under_way_since = None;
+    }
+}
+
+impl Drop for Stopwatch<'_> {
+    fn drop(&mut self) {
+        if let Some(times) = self.0.studies.lock().get_mut(self.1) {
+            times.longest = times.longest.max(times.under_way_since.take().map(|since| since.elapsed()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_validation_is_late_after_ten_times_its_studys_longest_and_one_that_was_broken_off_counts() {
+        let folder = tempfile::tempdir().unwrap();
+        let runner =
+            Runner::new(&["true".into()], Disk::open(folder.path()).unwrap(), Timing::default()).unwrap();
+        let mut are_late = Vec::new();
+        for (study, seconds) in [("a", 2), ("a", 1), ("a", 21), ("a", 200), ("b", 3000)] {
+            let study = study.parse().unwrap();
+            let _stopwatch = Stopwatch::start(&runner, &study);
+            sleep(Duration::from_secs(seconds)).await;
+            are_late.push(runner.lag().ratio > 1.0);
+        }
+        assert_eq!(are_late, [false, false, true, false, false]);
+        assert_eq!(runner.lag(), Lag::default());
+    }
+}
