@@ -11,4 +11,6 @@ sites cannot hold up a backup. A member has at most eight readings under way, wh
 **The tests.** `a_sites_exports_of_the_audit_log_do_not_get_a_thread_each` counts a real node's threads, which went from 146 to 389 without the fix.
 `a_site_has_few_exports_at_once_and_all_sites_share_a_thread_that_is_not_the_staffs` checks the turns themselves.
 
+We ran the review's flood again with a debug build, a log of 1 MB and a busy machine. The study saved 284 versions in 20 s before it, 165 during it, and 165 after it.
+
 **The cost.** Exports that sites ask of one node at the same time now come one after the other. A flood still takes one core of each node.
