@@ -4,8 +4,9 @@
 //! shares in a [`ShareFile`], stores that on enough disks, and logs only each signed dealing with the file's hash.
 //!
 //! Applying an entry must not depend on a file that a node may still be fetching. So whatever a site's message needs
-//! from the shares is looked up by the node that proposes it, and goes into the entry as a [`ShareCheck`]. Nodes are
-//! trusted not to lie to each other, and `audit verify` checks the evidence of every conviction again.
+//! from the shares is looked up by the node that proposes it, and goes into the entry as a [`ShareCheck`]. Replicas are
+//! trusted not to lie to each other, the leader looks again for an aggregator, and `audit verify` checks the evidence of
+//! every conviction.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

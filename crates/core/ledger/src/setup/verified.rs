@@ -1,8 +1,8 @@
 //! The slow checks of a site's keys and deal, which the node that receives the message makes for all replicas.
 //!
 //! Entries are applied one at a time, under the ledger's lock. With thousands of sites, checking signatures there took
-//! most of that time, on every replica. Nodes are trusted not to lie to each other, and sites check these signatures
-//! for themselves.
+//! most of that time, on every replica. Replicas are trusted not to lie to each other. The leader repeats an
+//! aggregator's checks, and sites check these signatures for themselves.
 
 use wardround_identity::{PublicKey, Signed, Statement};
 use wardround_protocol::{Refusal, SiteMessage};
