@@ -73,6 +73,20 @@ pub struct Status {
     pub cannot_validate: Vec<crate::CannotValidate>,
 }
 
+impl Status {
+    /// What to tell the operator, if the round's model waits for a leader that can validate it.
+    pub fn validation_wait(&self) -> Option<String> {
+        let leader_cannot = self.cannot_validate.iter().any(|unable| Some(unable.node) == self.leader);
+        (self.stage == Stage::Unmask && leader_cannot).then(|| {
+            format!(
+                "round {} waits for a replica that can validate its model. It goes on by itself once one has a \
+                 --validate command that passes version {}",
+                self.round, self.version
+            )
+        })
+    }
+}
+
 /// One of a study's versions, as `model list` shows it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ListedVersion {
