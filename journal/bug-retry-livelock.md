@@ -11,6 +11,6 @@ Such a round is saved, or gives a miss to a site that it relied on, so a safe se
 If no such set exists, `status` names the sites: in `retry_wait` if the retry rule needs them, and in `aborts.failing` in any case.
 
 **The tests.** In `--test ledger`, `liveness` plays random histories with six kinds of fault. It tries every set of the healthy sites, and requires a version whenever one is safe. Otherwise the study must say what it waits for, and the waiver that it asks for must help.
-It plays 60 histories, and 3,000 with `-- --ignored`. `failing_sites` has a test for each kind of site that was not named.
+It plays 60 histories, and 3,000 with `-- --ignored`. `failing_sites` has the case that showed the bug, and a test for each kind of site that was not named.
 
 **The cost.** A study can lose four rounds on a version before it does without a failing site, and misses are forgotten at each version. The new misses need format 7. `status --json` has the new field `aborts.failing`, for operators and auditors.

@@ -7,8 +7,29 @@ use wardround_identity::Name;
 use wardround_ledger::Decision;
 use wardround_protocol::{AbortReason, RetryWait, Settings, Stage, Steering};
 
-use crate::retries::{names, open_and_abort, opened_and_aborted, wait};
+use crate::retries::{names, open_and_abort, opened_and_aborted, seals, wait};
 use crate::rig::*;
+
+/// The rejected sum had five of the seven sites. Two of those are benched, which makes room for the two that fail.
+#[test]
+fn a_retry_goes_back_to_the_opened_set_when_the_sites_outside_it_keep_failing() {
+    let mut rig = Rig::sized(7, 5);
+    assert!(seals(&mut rig, 0..5));
+    rig.play_until(Stage::Unmask);
+    rig.send_releases(0..7).order(Decision::Abort(AbortReason::RejectedByValidation));
+    for _ in 0..6 {
+        let (_, Decision::Invite(sites)) = Leader::new(0..7).next(&rig) else { panic!("no invitation") };
+        if names(&[0, 1, 2, 3, 4]).iter().all(|site| sites.contains(site)) {
+            return;
+        }
+        rig.order(Decision::Invite(sites.clone()));
+        for site in (5..7).filter(|&site| sites.contains(&name(site))) {
+            rig.send_withdrawals(site..site + 1);
+        }
+        rig.order(Decision::Abort(AbortReason::RetryRule));
+    }
+    panic!("every retry needs a site that keeps failing");
+}
 
 #[test]
 fn a_site_that_sends_keys_and_never_deals_is_named() {
