@@ -8,4 +8,4 @@
 
 **The planned fix.** Start that queue in the agent too.
 
-**The test.** `test_an_agent_goes_on_while_nobody_reads_its_log` in [`test_open_deployment.py`](../python/tests/test_open_deployment.py).
+**The test.** `test_an_agent_goes_on_while_nobody_reads_its_log` in [`test_open_deployment.py`](../python/tests/test_open_deployment.py). It passes with a trial of the fix.

@@ -15,4 +15,4 @@
 
 **The planned fix.** Use the study that the state folder already serves. Give a new file its folder's owner. Add `ReadWritePaths` to the unit, and `init-addr libc,none` and `resolvers` to the proxy. Keep a check that starts the real units.
 
-**The test.** [`test_open_deployment.py`](../python/tests/test_open_deployment.py) has one for each. That of O8 only reads the unit, and that of O7 runs only as root.
+**The test.** [`test_open_deployment.py`](../python/tests/test_open_deployment.py) has one for each. That of O8 only reads the unit, and that of O7 runs only as root. They pass with a trial of the fixes.

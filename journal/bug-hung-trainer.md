@@ -8,4 +8,4 @@
 
 **The planned fix.** Abort after ten boxes if the round has its quorum, or if sites that were not invited could replace the late ones. Double the wait only if it ran out. Do not go on awaiting a site that was awaited in vain.
 
-**The test.** [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs) has one for each of the four cases.
+**The test.** [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs) has one for each of the four cases. That of the doubled wait passes with a trial of its fix.

@@ -8,4 +8,4 @@
 
 **The planned fix.** Let it go by the files that its peers have, as a restarting replica does.
 
-**The test.** `test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_the_others` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py).
+**The test.** `test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_the_others` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py). It passes with a trial of the fix.

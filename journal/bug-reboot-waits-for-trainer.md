@@ -8,4 +8,4 @@
 
 **The planned fix.** Wait for the trainer only before joining a new round.
 
-**The test.** `after_a_reboot_the_kept_upload_is_sent_although_the_trainer_cannot_start` in [the agent's `open_bugs.rs`](../crates/apps/site/tests/agent/open_bugs.rs).
+**The test.** `after_a_reboot_the_kept_upload_is_sent_although_the_trainer_cannot_start` in [the agent's `open_bugs.rs`](../crates/apps/site/tests/agent/open_bugs.rs). It passes with a trial of the fix.

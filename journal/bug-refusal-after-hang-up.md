@@ -8,4 +8,4 @@
 
 **The planned fix.** Judge each request in a task that outlives it, and record a refusal whenever a whole upload is closed without being accepted.
 
-**The test.** `test_a_refused_upload_has_an_audit_line_although_its_sender_has_hung_up` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py). It shows the cancelled handler, with a revoked site. The staged upload has no test of its own.
+**The test.** `test_a_refused_upload_has_an_audit_line_although_its_sender_has_hung_up` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py). It shows the cancelled handler, with a revoked site. The staged upload has no test of its own. It passes with a trial of the fix.

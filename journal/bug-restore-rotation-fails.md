@@ -8,4 +8,4 @@
 
 **The planned fix.** Have the backup name the checkpoint that it restores, and anchor the rotation there. Until then, pause the studies while you take a backup.
 
-**The test.** `test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_study` in [`test_open_restores.py`](../python/tests/test_open_restores.py). It takes the file's name from the documented command.
+**The test.** `test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_study` in [`test_open_restores.py`](../python/tests/test_open_restores.py). It takes the file's name from the documented command. It passes with a trial of the fix.

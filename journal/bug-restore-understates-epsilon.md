@@ -8,4 +8,4 @@
 
 **The planned fix.** Count them there. That works for existing backups too. Until then, pause a private study and let its round end before you take a backup.
 
-**The test.** `test_the_log_of_a_private_study_verifies_after_a_backup_from_the_middle_of_a_round_is_restored` in [`test_open_restores.py`](../python/tests/test_open_restores.py).
+**The test.** `test_the_log_of_a_private_study_verifies_after_a_backup_from_the_middle_of_a_round_is_restored` in [`test_open_restores.py`](../python/tests/test_open_restores.py). It passes with a trial of the fix.

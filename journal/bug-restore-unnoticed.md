@@ -10,4 +10,4 @@ C4 is also why the test of restoring in `alliance` fails now and then. [The earl
 
 **The planned fix.** When the round number jumps, the agent asks whether its last receipt's line and its last version's hash are still there. A reader's kit remembers the hash too, and compares it.
 
-**The test.** [`test_open_restores.py`](../python/tests/test_open_restores.py) has one for each case. Their site is given models and never uploads, so that no check of a receipt can stop it by chance.
+**The test.** [`test_open_restores.py`](../python/tests/test_open_restores.py) has one for each case. Their site is given models and never uploads, so that no check of a receipt can stop it by chance. They pass with a trial of the fixes.

@@ -16,4 +16,4 @@
 
 **The planned fix.** Refuse `--trust-disk` on an empty folder. Require the operator's word when a majority report lost logs, or when an empty log answers a recovering node. Write the mark after the sync. Have the runbook try a surviving disk before a backup.
 
-**The test.** [`test_open_disks.py`](../python/tests/test_open_disks.py) has one for each case. That of the runbook only reads its text, so the fix should also run the new steps as they are printed.
+**The test.** [`test_open_disks.py`](../python/tests/test_open_disks.py) has one for each case. That of the runbook only reads its text, so the fix should also run the new steps as they are printed. Those of the empty folder and of the last record pass with a trial of their fixes.

@@ -8,4 +8,4 @@
 
 **The planned fix.** Allow only a few requests to the archive at once, each keeping its place until it really ends. Limit the time without progress, and not the whole transfer.
 
-**The test.** `test_a_study_goes_on_while_readers_keep_asking_an_archive_that_hangs` and `test_a_study_can_go_back_to_a_version_that_the_archive_is_slow_to_give` in [`test_open_archive.py`](../python/tests/test_open_archive.py). The limit of 30 s has no test.
+**The test.** `test_a_study_goes_on_while_readers_keep_asking_an_archive_that_hangs` and `test_a_study_can_go_back_to_a_version_that_the_archive_is_slow_to_give` in [`test_open_archive.py`](../python/tests/test_open_archive.py). The limit of 30 s has no test. They pass with a trial of the fixes.

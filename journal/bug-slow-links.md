@@ -8,4 +8,4 @@
 
 **The planned fix.** Limit the time without progress instead.
 
-**The test.** `test_a_first_model_gets_through_a_slow_link_that_keeps_moving` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py), for the operator's link and for those between nodes.
+**The test.** `test_a_first_model_gets_through_a_slow_link_that_keeps_moving` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py), for the operator's link and for those between nodes. It passes with a trial of the fix.

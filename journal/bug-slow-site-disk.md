@@ -8,4 +8,4 @@
 
 **The planned fix.** Keep sending probes during such a wait.
 
-**The test.** `a_site_stays_online_while_its_disk_is_slow_to_store_the_upload` in [the agent's `open_bugs.rs`](../crates/apps/site/tests/agent/open_bugs.rs).
+**The test.** `a_site_stays_online_while_its_disk_is_slow_to_store_the_upload` in [the agent's `open_bugs.rs`](../crates/apps/site/tests/agent/open_bugs.rs). It passes with a trial of the fix.

@@ -8,4 +8,4 @@
 
 **The planned fix.** Double the limit after each start that ran out of time.
 
-**The test.** `a_trainer_that_starts_more_slowly_than_before_is_given_the_time_in_the_end` in [`child.rs`](../crates/io/trainer/tests/child.rs).
+**The test.** `a_trainer_that_starts_more_slowly_than_before_is_given_the_time_in_the_end` in [`child.rs`](../crates/io/trainer/tests/child.rs). It passes with a trial of the fix.

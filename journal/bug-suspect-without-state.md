@@ -6,6 +6,6 @@
 
 **The cause.** Such a site looks like a saboteur that keeps silent, and those are never excused.
 
-**The planned fix.** Excuse a suspect after `answer_deadline_s`, if no quorum exists without it. A silent saboteur then costs one round for each deadline.
+**The planned fix.** Excuse a suspect after `answer_deadline_s`, if no quorum exists without it. That key has no effect at present. A silent saboteur then costs one round for each deadline.
 
 **The test.** `a_suspect_that_the_quorum_needs_is_excused_once_the_deadline_for_its_answer_has_passed` in [the inquest's `open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs).

@@ -8,4 +8,4 @@
 
 **The planned fix.** A process that hears of a later start of itself confirms nothing more, and goes through the gate again. A trial that stopped the process, and ordered the starts by the clock, stopped a node needlessly in seed 1578 of the deterministic simulation. Until then, stop the old process before you start the new one.
 
-**The test.** `test_a_node_that_is_started_on_its_new_machine_before_the_old_one_stops_loses_no_version` in [`test_open_disks.py`](../python/tests/test_open_disks.py). The stall has the same cause, and no test of its own.
+**The test.** `test_a_node_that_is_started_on_its_new_machine_before_the_old_one_stops_loses_no_version` in [`test_open_disks.py`](../python/tests/test_open_disks.py). The stall has the same cause, and no test of its own. It passes with a trial of the fix.

@@ -177,6 +177,9 @@ class Relay(contextlib.AbstractContextManager):
         self._open: set[socket.socket] = set()
         self._lock = threading.Lock()
         self._listener = socket.create_server(("127.0.0.1", port))
+        # Loopback's own buffers would swallow megabytes, and hide from a sender that its bytes still move.
+        self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
         threading.Thread(target=self._serve, daemon=True).start()
 
     def __exit__(self, *_) -> None:
