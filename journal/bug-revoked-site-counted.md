@@ -24,6 +24,8 @@ The entry that revokes or convicts a site, or gives it a new key, now takes its 
 `cargo test --workspace --test ledger shut_out` has each case. `from_format_7_on_no_sum_is_sealed_or_opened_with_a_revoked_site` tests the verifier, and
 `a_site_that_is_shut_out_before_the_opening_and_is_counted_is_caught` the checker.
 
+The review's case, with four sites and a quorum of four, now ends in an abort for too few uploads.
+
 ## Cost
 
 - A revocation can cost a batch's sites a second upload, or a round if it comes just after the seal or leaves too few sites.

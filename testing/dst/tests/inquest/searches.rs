@@ -58,6 +58,10 @@ fn a_site_beyond_its_bound_that_passes_every_inquest_is_found_and_none_of_its_su
             lost <= 2 + sites / 2 && alliance.convicted().is_empty(),
             "{lost} rounds lost among {sites} sites"
         );
+        let liar = &alliance.hospitals[liar].me.name;
+        let has_liar =
+            |event: &Event| matches!(event, Event::Saved { version: 2.., sites, .. } if sites.contains(liar));
+        assert_eq!(alliance.count(has_liar), 0);
         assert_clean(&mut alliance);
     }
 }
