@@ -4,9 +4,9 @@ use axum::body::Body;
 use axum::extract::Query;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wardround_identity::{Name, Role, codec};
+use wardround_identity::{Name, Role, Signed, codec};
 use wardround_net::{BodyError, Pace, PacedBody};
-use wardround_protocol::{Refusal, RoundId};
+use wardround_protocol::{Charter, MAX_MODEL_BYTES, NewStudy, Refusal, RoundId, Settings};
 
 use super::Call;
 use crate::api::failure::{Failure, Reply};
@@ -24,6 +24,17 @@ impl Call {
 
     pub async fn read<T: Serialize + DeserializeOwned>(&self, body: Body, max_bytes: usize) -> Reply<T> {
         self.or_refuse(decode(body, max_bytes).await).await
+    }
+
+    /// Reads a study to start. Only its model may be long: the lists in its terms grow 24-fold when they are decoded.
+    pub async fn read_new_study(&self, body: Body, max_terms_bytes: usize) -> Reply<NewStudy> {
+        let bytes = wardround_net::read_body(body, MAX_MODEL_BYTES, Pace::default()).await;
+        let study = bytes.map_err(Some).and_then(|bytes| {
+            let start = &bytes[..bytes.len().min(max_terms_bytes)];
+            codec::decode_start::<(Signed<Charter>, Settings)>(start).map_err(|_| None)?;
+            codec::decode(&bytes).map_err(|_| None)
+        });
+        self.or_refuse(study).await
     }
 
     /// A site and its message. The message is read first, so that a refusal of the site names the right round.

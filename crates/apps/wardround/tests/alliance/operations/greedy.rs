@@ -4,7 +4,7 @@ use std::fs;
 
 use futures::future::join_all;
 use wardround_client::Node;
-use wardround_identity::{Signed, codec};
+use wardround_identity::{Digest, Signed, Time, codec};
 use wardround_protocol::{Answer, AuditQuery, InquestProof, SiteMessage, route};
 
 use super::{pause, running_study};
@@ -51,6 +51,19 @@ async fn a_sites_exports_of_the_audit_log_do_not_get_a_thread_each() {
     // A thread that has had work stays for ten seconds.
     let after = cluster.figure_of(node.id(), "Threads");
     assert!(after < before + 16, "the node went from {before} threads to {after}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_cannot_fill_a_node_with_a_charter_that_grows_when_it_is_read() {
+    let cluster = Cluster::start("1h").await;
+    let node = &Node::all(&cluster.office.kit("operator"))[0];
+    // The start of a charter, up to its list of trainable tensors, whose names are all empty.
+    let body = codec::encode(&("sepsis", Time(0), Digest::default(), 0u64, vec![0u8; 40 << 20]));
+    let before = cluster.figure_of(node.id(), PEAK_MEMORY_KB);
+    let request = node.connections().post(format!("{}{}", node.url(), route::STUDY));
+    assert!(node.start(request.body(body)).await.is_err());
+    let taken = (cluster.figure_of(node.id(), PEAK_MEMORY_KB) - before) / 1024;
+    assert!(taken < 500, "the operator took {taken} MB");
 }
 
 /// An empty range proof is one byte on the wire.
