@@ -23,7 +23,7 @@ use wardround_disk::Disk;
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{BootId, CohortShares, Decision, Ledger, Round, ShareCheck, ShareFiles};
 use wardround_net::blocking;
-use wardround_protocol::{AbortReason, RoundId, SiteEvents, SiteMessage};
+use wardround_protocol::{AbortReason, RoundId, SiteEvents, SiteMessage, Stage};
 
 use self::deposit::Deposits;
 pub use self::store::Store;
@@ -65,6 +65,10 @@ impl Shares {
         }
         if !CohortShares::are_needed_to_check(message) {
             return Ok(ShareCheck::Unchecked);
+        }
+        // A new leader may not have applied the cohort yet. The log would take an unchecked message for a malformed one.
+        if !self.log.ledger().studies().cursors().is_past(round, Stage::Deal) {
+            return Err(io::Error::other("this node does not know the round's cohort yet"));
         }
         Ok(self.of_cohort(round).await?.map(|shares| shares.check(message)).unwrap_or_default())
     }
