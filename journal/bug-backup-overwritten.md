@@ -21,6 +21,10 @@ The check goes by history and not by the cluster id. A cluster that was restored
 
 `a_backup_is_not_replaced_by_that_of_a_cluster_which_lacks_its_history`, in `cargo test --workspace --test alliance folders::`, failed before the fix.
 
+## The independent attack
+
+The review's script showed nothing in ten runs. A folder that release 0.2.0 had filled was still continued after a restore from it, after the upgrade, and after `cluster finish-upgrade`. The attack found no way round the check.
+
 ## The cost
 
 Each backup reads its audit log twice more.

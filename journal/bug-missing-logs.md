@@ -17,6 +17,10 @@ Replicas with empty folders do not found a cluster without it, because they have
 
 `replicas_whose_logs_are_all_missing_keep_their_audit_logs_and_found_no_cluster`, in `cargo test --workspace --test alliance folders::`, failed before the fix.
 
+## The independent attack
+
+In ten runs of the review's case, no audit line or model was lost and no cluster formed. The attack found no way round the check.
+
 ## The cost
 
 Such a cluster now waits for an operator. The first replica to notice stops, and the others may wait for it until it is started again.

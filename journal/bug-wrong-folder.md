@@ -13,13 +13,13 @@ Each node then cut its audit log back to the new ledger, and removed the models 
 
 ## The fix
 
-**A cluster id** (`coordinator::cluster_id`). It is the name of an empty file in the data folder, and a header in every request and response between nodes. Nodes with different ids do not talk, and Raft does not run without an id.
+**A cluster id** (`coordinator::cluster_id`). It is the name of an empty file in the data folder and in its `log`, and a header in every request and response between nodes. Nodes with different ids do not talk, and Raft does not run without an id.
 
 | Folder | Its id |
 |---|---|
 | Of a new cluster | The replica with the lowest number draws it, once the recovery gate has heard that no replica has a log or an id. A new cluster needs all its replicas anyway. |
 | Restored | `cluster restore` draws it. |
-| Empty | That of a replica which has passed its gate, taken from its answer to a probe. A node that is alone on a wrong folder never passes, so it cannot hand its id on. Requests do not count, since any node's kit can send one. |
+| Empty | That of a replica which has passed its gate, borrowed from its answer to a probe until this node has passed too. A node that is alone on a wrong folder never passes, so it cannot hand its id on. Requests do not count, since any node's kit can send one. |
 | Of release 0.2.0 | A hash of the first audit line and the lines of each restore. All folders of one cluster have the same, and they hold times, so other clusters have others. It is written only once the gate has been passed. |
 
 The id begins with a hash of the root's key, so another alliance's folder is refused without asking anyone. Any other node on a wrong folder keeps running and says what is wrong.
@@ -39,6 +39,14 @@ It does not name optimizer states, so those are not kept.
 
 The reviews' four scripts that start one replica on a wrong folder showed nothing in ten runs each. A fifth restores a backup and leaves the survivor on its old folder.
 The restored cluster now waits for that node, since a new cluster needs all its replicas, and `wardround status` says why. Once the folder was moved away, all three served the restored log, in ten runs of ten.
+
+## The independent attack
+
+It found two holes, which are mended: [an empty node kept a survivor's id](bug-empty-node-keeps-a-survivors-id.md), and [a part of another cluster's folder got in](bug-folder-of-two-clusters.md).
+After that, the reviews' four scripts showed nothing in ten runs each. New and restored clusters of one, three and five replicas formed in each of some 140 runs in which nodes were started, killed, frozen and emptied in a random order.
+A cluster that release 0.2.0 had restored kept its earlier folder out, and took its own old ones back, both in format 6 and after `cluster finish-upgrade`.
+
+The attack also judged the wait for a survivor, and found it needed. The same three folders appear when the restored one is the stray, one disk is lost, and the survivor alone has the newest versions. Going on would then withdraw them.
 
 ## The cost
 

@@ -716,7 +716,9 @@ It now makes the same assertions over twenty rounds. An independent check read t
 ## A test whose folder was gone
 
 `readers_see_only_true_prefixes_while_the_writer_appends_and_rewinds` dropped its temporary folder in its first line, and worked on files that were already removed.
-A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test keeps the folder. Its steps and assertions are the same.
+A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test keeps the folder. Its steps and assertions are the same. An independent check found it as strict.
+
+`folders_without_a_mark_know_each_other_and_keep_out_one_from_before_their_restore` removes the marks to imitate release 0.2.0. It now also removes [the one in `log`](bug-folder-of-two-clusters.md), and is otherwise the same.
 ## Tests that expected a scaled sum
 
 [Sums are no longer scaled](bug-scaled-sums.md), and these tests required that they were.
@@ -737,6 +739,9 @@ A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test kee
 | `three_grow_to_five_past_a_frozen_leader_and_shrink_again` | It required the fifth replica to join while one of the four was frozen, which is [how the log was split](bug-growth-splits-the-log.md). The fourth still joins past a frozen leader. For the fifth, it now requires that the change waits and says why, that the study goes on, and that the change ends once the frozen node is back. The rest is as it was. |
 | The random seeds' changes of nodes | The simulated operator does not give an order to grow that the ledger would refuse, since it would repeat it for ever. That takes a replacement or a revocation and then two additions. The script `growth-after-a-replacement` has that case. |
 | `a_ledger_restored_before_every_entry_ends_the_same` | It takes its snapshots with `Ledger::to_snapshot`, as a node does. The plain encoding is not a snapshot of a ledger that has yet to reach format 7. |
+
+An independent check found the first and the third as strict. The first demanded the very behaviour that split the log, and keeps all its other assertions. The third still compares the same bytes at its end.
+The seeds skip only orders that the ledger now refuses, and no check of theirs has changed.
 ## Tests that carried out a thief's attacks
 
 | Test | Change, and why |

@@ -5,13 +5,14 @@
 //! nodes, nodes with different ids do not talk, and Raft does not run on a folder that has none.
 //!
 //! An empty folder takes the id of a replica that is *running*, which means that it has passed its recovery gate. A node
-//! that is alone on a wrong folder never gets that far, so it cannot hand its id on.
+//! that is alone on a wrong folder never gets that far, so it cannot hand its id on. The id is only *borrowed* until the
+//! gate has heard enough replicas under it, since the lender may be a survivor of a cluster that is being replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tracing::error;
 use wardround_audit::Store;
 use wardround_disk::Disk;
@@ -22,6 +23,7 @@ use wardround_ledger::NodeId;
 pub const HEADER: HeaderName = HeaderName::from_static("wardround-cluster");
 const RUNNING: &str = " running";
 /// The mark is an empty file's name, so it has no bytes to rot. The id follows this prefix.
+/// The folder `log` has a mark too, since it may be a volume of its own.
 const MARK: &str = "cluster-";
 /// Takes the id's place in the mark until there is one. It tells a new folder from one of release 0.2.0.
 const UNDECIDED: &str = "undecided";
@@ -34,9 +36,21 @@ pub struct ClusterId(Mutex<State>);
 #[derive(Default)]
 struct State {
     own: Option<Claim>,
-    is_on_disk: bool,
+    hold: Hold,
     /// What each replica said in its latest answer to Raft, if it has an id.
     heard: BTreeMap<NodeId, Claim>,
+}
+
+/// How firmly a node holds its id.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Hold {
+    /// The gate's present round of probes may have begun without it, and may have counted another cluster's answers.
+    #[default]
+    JustBorrowed,
+    Borrowed,
+    /// It belongs to the folder's data, but a mark is missing.
+    Unmarked,
+    Marked,
 }
 
 #[derive(Clone, PartialEq)]
@@ -46,17 +60,25 @@ struct Claim {
 }
 
 impl ClusterId {
-    /// Reads the folder's id, and refuses a folder of another alliance. It writes only to a folder that holds no data.
-    /// Call it before the replicated log is opened.
+    /// Reads the folder's id, and refuses a folder of another alliance or of two clusters. It writes only to a folder
+    /// that holds no data. Call it before the replicated log is opened.
     pub fn open(disk: &Disk, kit: &Kit, audit: &Store) -> io::Result<Self> {
-        let marks = marks(disk)?;
-        let marked = marks.iter().find(|mark| *mark != UNDECIDED);
-        let has_log = !disk.sub("log")?.list()?.is_empty();
+        let log = disk.sub("log")?;
+        let has_log = log.list()?.iter().any(|name| !name.starts_with(MARK));
         if !has_log && audit.is_empty() && disk.sub("models")?.list()?.is_empty() {
             // A mark that outlived its data must not give a new cluster the id of an old one.
             return mark(disk, UNDECIDED).map(|()| Self::default());
         }
-        let id = match marked {
+        let (outer, inner) = (marks(disk)?, marks(&log)?);
+        let mut ids = outer.union(&inner).filter(|mark| *mark != UNDECIDED);
+        let id = match ids.next() {
+            Some(_) if ids.next().is_some() => {
+                return Err(io::Error::other(format!(
+                    "{} holds the data of two clusters, and is left as it is; start this node with its own folder, or \
+                     with an empty one",
+                    disk.path().display()
+                )));
+            }
             Some(id) if id.starts_with(&alliance(kit)) => id.clone(),
             Some(_) => {
                 return Err(io::Error::other(format!(
@@ -65,11 +87,12 @@ impl ClusterId {
                     disk.path().display()
                 )));
             }
-            None if audit.is_empty() && (!has_log || !marks.is_empty()) => return Ok(Self::default()),
+            None if audit.is_empty() && (!has_log || !outer.is_empty()) => return Ok(Self::default()),
             None => id_from(kit, &origin(audit)?),
         };
+        let hold = if outer.contains(&id) && inner.contains(&id) { Hold::Marked } else { Hold::Unmarked };
         let own = Some(Claim { id, is_running: false });
-        Ok(Self(Mutex::new(State { own, is_on_disk: marked.is_some(), heard: BTreeMap::new() })))
+        Ok(Self(Mutex::new(State { own, hold, heard: BTreeMap::new() })))
     }
 
     /// Gives a folder that is being restored from a backup an id of its own.
@@ -79,25 +102,27 @@ impl ClusterId {
 
     /// Whether Raft may start, now that the recovery gate has heard enough replicas. It blocks.
     ///
-    /// `founds` says that none of them has a log, and that this node is the one to draw a new cluster's id. After an id
-    /// is stored, the answer is no once more, since the gate may have counted the answers of another cluster's nodes.
+    /// `founds` says that none of them has a log, and that this node is the one to draw a new cluster's id. A node that
+    /// has only just got its id is told no, since the gate may have counted the answers of another cluster's nodes.
     pub fn settle(&self, disk: &Disk, kit: &Kit, founds: bool) -> io::Result<bool> {
         let mut state = self.0.lock();
-        let State { own, is_on_disk, heard } = &mut *state;
-        let id = match own {
-            Some(own) if *is_on_disk => {
-                own.is_running = true;
-                return Ok(true);
+        let State { own, hold, heard } = &mut *state;
+        let Some(Claim { id, .. }) = own.clone() else {
+            if founds && heard.is_empty() {
+                (*own, *hold) = (Some(Claim { id: draw(kit), is_running: false }), Hold::Unmarked);
             }
-            Some(own) => own.id.clone(),
-            None if founds && heard.is_empty() => draw(kit),
-            None => return Ok(false),
+            return Ok(false);
         };
-        *own = Some(Claim { id: id.clone(), is_running: false });
-        drop(state);
-        mark(disk, &id)?;
-        self.0.lock().is_on_disk = true;
-        Ok(false)
+        if *hold == Hold::JustBorrowed {
+            *hold = Hold::Borrowed;
+            return Ok(false);
+        }
+        if *hold != Hold::Marked {
+            *hold = Hold::Unmarked;
+            MutexGuard::unlocked(&mut state, || mark(disk, &id))?;
+        }
+        (state.own, state.hold) = (Some(Claim { id, is_running: true }), Hold::Marked);
+        Ok(true)
     }
 
     /// The value of [`HEADER`] in this node's requests and responses.
@@ -120,16 +145,21 @@ impl ClusterId {
     /// Takes note of the headers with which a replica has answered Raft. A request would not do, since any node's kit can
     /// send one.
     pub fn hear(&self, replica: NodeId, headers: &HeaderMap) {
-        let State { own, heard, .. } = &mut *self.0.lock();
-        let Some(theirs) = Claim::of(headers) else {
-            heard.remove(&replica);
-            return;
-        };
-        let is_news = heard.insert(replica, theirs.clone()).as_ref() != Some(&theirs);
-        match own {
-            None if theirs.is_running => *own = Some(Claim { is_running: false, ..theirs }),
-            Some(own) if own.id != theirs.id && is_news => error!("{}", complaint(own, replica, &theirs)),
-            _ => {}
+        let State { own, hold, heard } = &mut *self.0.lock();
+        let before = (own.clone(), heard.remove(&replica));
+        heard.extend(Claim::of(headers).map(|theirs| (replica, theirs)));
+        let mut lent = heard.values().filter(|theirs| theirs.is_running).map(|theirs| &theirs.id);
+        if matches!(hold, Hold::JustBorrowed | Hold::Borrowed)
+            && !own.as_ref().is_some_and(|own| lent.clone().any(|id| *id == own.id))
+        {
+            *own = lent.next().map(|id| Claim { id: id.clone(), is_running: false });
+            *hold = Hold::JustBorrowed;
+        }
+        let Some(now) = own else { return };
+        for (&peer, theirs) in heard.iter().filter(|(_, theirs)| theirs.id != now.id) {
+            if before.0.as_ref() != Some(now) || (peer == replica && before.1.as_ref() != Some(theirs)) {
+                error!("{}", complaint(now, *hold, peer, theirs));
+            }
         }
     }
 
@@ -151,7 +181,14 @@ impl Claim {
     }
 }
 
-fn complaint(own: &Claim, peer: NodeId, theirs: &Claim) -> String {
+fn complaint(own: &Claim, hold: Hold, peer: NodeId, theirs: &Claim) -> String {
+    if matches!(hold, Hold::JustBorrowed | Hold::Borrowed) {
+        return format!(
+            "one of the other replicas is on the wrong data folder, such as one from before a `cluster restore`: that \
+             of node {peer} belongs to cluster {}, and another to cluster {}. This node's is empty, and may stay",
+            theirs.id, own.id
+        );
+    }
     let culprit = match (own.is_running, theirs.is_running) {
         (false, true) => "this node".to_owned(),
         (true, false) => format!("node {peer}"),
@@ -194,12 +231,17 @@ fn alliance(kit: &Kit) -> String {
     Digest::of(&codec::encode(&kit.root)).to_string()[..16].to_owned()
 }
 
-fn marks(disk: &Disk) -> io::Result<Vec<String>> {
+fn marks(disk: &Disk) -> io::Result<BTreeSet<String>> {
     Ok(disk.list()?.iter().filter_map(|name| Some(name.strip_prefix(MARK)?.to_owned())).collect())
 }
 
-/// Durably makes this the folder's only mark.
+/// Durably makes this the only mark of the data folder and of its log.
 fn mark(disk: &Disk, id: &str) -> io::Result<()> {
+    mark_folder(disk, id)?;
+    mark_folder(&disk.sub("log")?, id)
+}
+
+fn mark_folder(disk: &Disk, id: &str) -> io::Result<()> {
     disk.write_atomically(&format!("{MARK}{id}"), &[])?;
     for other in marks(disk)?.iter().filter(|other| *other != id) {
         disk.remove(&format!("{MARK}{other}"))?;

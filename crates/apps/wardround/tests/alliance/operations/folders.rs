@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use super::{files_on, goes_on, pause, running_study, saved_hashes};
 use crate::cluster::Cluster;
@@ -47,9 +48,9 @@ async fn folders_without_a_mark_know_each_other_and_keep_out_one_from_before_the
     start_all(&mut cluster).await;
     kill_all(&mut cluster).await;
     for folder in ["data-1", "data-2", "data-3", "old-3"] {
-        for entry in fs::read_dir(cluster.office.path(folder)).unwrap().map(Result::unwrap) {
-            if entry.file_name().to_string_lossy().starts_with("cluster-") {
-                fs::remove_file(entry.path()).unwrap();
+        for path in contents(&cluster.office.path(folder)).into_keys() {
+            if path.file_name().unwrap().to_string_lossy().starts_with("cluster-") {
+                fs::remove_file(path).unwrap();
             }
         }
     }
@@ -77,6 +78,49 @@ async fn a_restored_cluster_waits_while_a_survivor_has_its_old_folder_and_status
     cluster.leader().await;
     for id in 1..=3 {
         assert_eq!(cluster.audit(&format!("--kind cluster_restored --replica {id}")).await.len(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_cluster_forms_once_a_survivor_that_was_left_running_is_emptied() {
+    let mut cluster = cluster_with_a_backup().await;
+    for id in 1..=2 {
+        cluster.kill(id).await;
+        fs::remove_dir_all(data(&cluster, id)).unwrap();
+    }
+    cluster.office.run("cluster restore backup --kit node-1 --data data-1").await;
+    cluster.start_node(1);
+    start_and_record(&mut cluster, 2);
+    let says_so =
+        async || cluster.office.read("said-2").contains("is on the wrong data folder").then_some(());
+    eventually("the empty node has heard both clusters", says_so).await;
+
+    cluster.kill(3).await;
+    fs::remove_dir_all(data(&cluster, 3)).unwrap();
+    cluster.start_node(3);
+    cluster.leader().await;
+    for id in 1..=3 {
+        assert_eq!(cluster.audit(&format!("--kind cluster_restored --replica {id}")).await.len(), 1);
+    }
+}
+
+/// The folder `log` may be a volume of its own, and a copy that is unpacked over a folder removes nothing from it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_with_a_part_of_another_clusters_is_refused_and_left_as_it_is() {
+    let mut cluster = cluster_with_a_backup().await;
+    retire_folders(&mut cluster).await;
+    start_all(&mut cluster).await;
+    kill_all(&mut cluster).await;
+    fs::remove_dir_all(data(&cluster, 2).join("log")).unwrap();
+    fs::rename(cluster.office.path("old-2/log"), data(&cluster, 2).join("log")).unwrap();
+    let (from, to) = (cluster.office.path("old-3/."), data(&cluster, 3));
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    for id in 2..=3 {
+        let before = contents(&data(&cluster, id));
+        start_and_record(&mut cluster, id);
+        eventually("the node stops", async || cluster.has_stopped(id)).await;
+        assert!(cluster.office.read(&format!("said-{id}")).contains("holds the data of two clusters"));
+        assert!(contents(&data(&cluster, id)) == before);
     }
 }
 
