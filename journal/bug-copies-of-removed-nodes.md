@@ -10,9 +10,13 @@ That takes a removed node whose kit has no mark and whose data folder is old or 
 In one world, three replicas lose power and start again. In another, they are copied at that moment, the originals are replaced by three new nodes, and later the copies are started while those are out of reach.
 The three hold the same bytes and hear the same messages in both worlds. They must go on in the first, so they do in the second.
 
-The real cluster loses nothing by this while a majority of its own replicas keep their disks, and [it does not grow](bug-growth-splits-the-log.md) to where two lost disks and one removed node would do.
+A cluster [does not grow](bug-growth-splits-the-log.md) while two lost disks and a node that was removed earlier would do. But a founder can be replaced after the growth to five, and no refusal would help then, since its disk is lost already.
+If it is started again on an empty folder while the other two founders go back to the time of three, kits included, those three go on from their old log. The other three replicas then stop serving, so saved versions are withdrawn. An independent attack showed this.
+
+The replaced node's own kit may still list five replicas, and the recovery gate could make use of that. This is not built. A kit from before a cluster shrank looks the same, so one lost disk could then leave a sound cluster waiting for nodes that are gone.
+
 The remedy is to destroy a removed node's kit and data, or else to [rotate the cluster key](../docs/operations.md#rotate-the-cluster-key), after which parties that have met the new key refuse the old nodes.
 
 ## The test
 
-`copies_of_removed_nodes_with_their_kits_form_no_second_cluster`, in `cargo test --workspace --test alliance former_nodes`, is expected to fail.
+`copies_of_removed_nodes_with_their_kits_form_no_second_cluster` and `a_founder_that_was_replaced_after_a_growth_and_copies_of_two_others_form_no_second_cluster`, in `cargo test --workspace --test alliance former_nodes`, are expected to fail.

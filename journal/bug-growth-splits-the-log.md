@@ -37,6 +37,11 @@ Format 6 keeps no former sets. There the leader waits for every replica, but ref
 - `cargo test --workspace --test ledger growth` has the rule, with the sets of two and of five.
 - `a_dead_replica_holds_up_the_fifth_until_it_is_replaced_and_confirmed_to_be_destroyed` takes an operator's way out, on real processes.
 
+## The independent attack
+
+The review's cases ran ten times each, and the fifth replica was held or refused every time. The attack then changed the order: it grew to five, lost node 3's disk, replaced that node, and put nodes 1 and 2 back to the time of three.
+With their present kits they formed nothing, since those no longer list node 3. With their old kits, and node 3 started on an empty folder, the three founders went on from their old log. [That stays open](bug-copies-of-removed-nodes.md).
+
 ## The cost
 
 - A fifth replica joins only while all four others run. The study goes on meanwhile.

@@ -21,6 +21,10 @@ A node that never hears of its removal, or whose kit is read-only or is put back
 The script `removed-founders` forks the log with the planted bug `removed-node-votes`, and keeps every promise without it: `cargo test --workspace --test seeds removed_nodes`.
 `a_removed_node_keeps_that_in_its_kit_and_says_so_when_it_is_started_on_an_empty_folder` runs real processes.
 
+## The independent attack
+
+It found [a further case](bug-copies-of-removed-nodes.md) of a node that never hears of its removal. It also found that the steps of a restore still offered such a kit for use, and mended them.
+
 ## The cost
 
 One small file is written once. The kit of a removed node cannot serve again, even in a cluster that is restored from a backup of the time before its removal.

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use wardround_client::Client;
+use wardround_identity::Kit;
 
 use super::nodes;
 use super::nodes::{order, replace, until_the_change_waits_for};
@@ -56,6 +57,46 @@ async fn copies_of_removed_nodes_with_their_kits_form_no_second_cluster() {
     let mut cluster = Cluster::start("1h").await;
     let founders = cluster.office.kit("reader");
     let folders = ["node-1", "node-2", "node-3", "data-1", "data-2", "data-3"];
+    copy_while_stopped(&mut cluster, &folders).await;
+    for old in 1..=3 {
+        replace(&mut cluster, old, old + 3).await;
+    }
+    for id in 1..=6 {
+        cluster.kill(id).await;
+    }
+    put_back(&cluster, &folders);
+    (1..=3).for_each(|id| cluster.start_node(id));
+    let leader = leader_of(&founders).await;
+    assert!(leader > 3, "known issue: copies-of-removed-nodes: node {leader} leads a second cluster");
+}
+
+/// The founders hold the same bytes as they would if node 3 had lost its disk before the growth.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: copies-of-removed-nodes")]
+async fn a_founder_that_was_replaced_after_a_growth_and_copies_of_two_others_form_no_second_cluster() {
+    let mut cluster = Cluster::start("1h").await;
+    let founders = cluster.office.kit("reader");
+    let folders = ["node-1", "node-2", "node-3", "data-1", "data-2"];
+    copy_while_stopped(&mut cluster, &folders).await;
+    for id in 4..=5 {
+        let url = start_new_node(&mut cluster, id).await;
+        cluster.run(&format!("cluster add {id} {url} --kit operator")).await;
+    }
+    cluster.kill(3).await;
+    fs::remove_dir_all(cluster.office.path("data-3")).unwrap();
+    let url = start_new_node(&mut cluster, 6).await;
+    cluster.run(&format!("cluster replace 3 6 {url} --kit operator")).await;
+    for id in [1, 2, 4, 5, 6] {
+        cluster.kill(id).await;
+    }
+    put_back(&cluster, &folders);
+    (1..=3).for_each(|id| cluster.start_node(id));
+    let leader = leader_of(&founders).await;
+    assert!(leader > 3, "known issue: copies-of-removed-nodes: node {leader} leads a second cluster");
+}
+
+/// Copies each of these folders of the founders to `old-FOLDER`.
+async fn copy_while_stopped(cluster: &mut Cluster, folders: &[&str]) {
     for id in 1..=3 {
         cluster.kill(id).await;
     }
@@ -64,21 +105,19 @@ async fn copies_of_removed_nodes_with_their_kits_form_no_second_cluster() {
         assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
     }
     (1..=3).for_each(|id| cluster.start_node(id));
-    for old in 1..=3 {
-        replace(&mut cluster, old, old + 3).await;
-    }
-    for id in 1..=6 {
-        cluster.kill(id).await;
-    }
+}
+
+fn put_back(cluster: &Cluster, folders: &[&str]) {
     for folder in folders {
         fs::remove_dir_all(cluster.office.path(folder)).unwrap();
         fs::rename(cluster.office.path(&format!("old-{folder}")), cluster.office.path(folder)).unwrap();
     }
-    (1..=3).for_each(|id| cluster.start_node(id));
-    let client = Client::new(&founders);
+}
+
+async fn leader_of(founders: &Kit) -> u64 {
+    let client = Client::new(founders);
     let leads = async || client.nodes()[0].cluster().await.ok()?.leader;
-    let leader = eventually("the founders elect a leader, or the issue is gone", leads).await;
-    assert!(leader > 3, "known issue: copies-of-removed-nodes: node {leader} leads a second cluster");
+    eventually("the founders elect a leader, or the issue is gone", leads).await
 }
 
 async fn start_new_node(cluster: &mut Cluster, id: u64) -> String {
