@@ -170,6 +170,7 @@ fn one_misdated_line_does_not_make_the_deadline_pass() {
 fn in_format_7_no_deadline_exempts_a_site_and_those_of_format_6_end() {
     let mut story = retry("a b c d e", |_| vec![overdue("d")]);
     story.start_under(Charter { answer_deadline_s: 0, ..charter() });
+    story.remove("revoke e");
     assert_eq!(flaw(&story), None);
     assert_eq!(flaw(&in_format_7(story.clone())), Some(Flaw::NoDeadline));
     story.insert_before(
@@ -183,6 +184,7 @@ fn in_format_7_no_deadline_exempts_a_site_and_those_of_format_6_end() {
 fn in_format_7_a_saved_set_is_sealed_again_only_if_a_waiver_names_all_its_sites() {
     let flaw_after_waiving = |sites: &str| {
         let mut story = Story::new();
+        story.remove("revoke e");
         story.insert_before("1 accept d", accepted(1, "c"));
         *story.event("1 accept d") = accepted(1, "e");
         *story.event("1 seal") = Event::Sealed { round: 1, sites: names("a b c e") };
