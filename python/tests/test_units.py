@@ -41,6 +41,6 @@ def test_a_units_command_line_is_one_that_wardround_takes(unit):
 
 
 def test_the_nodes_unit_does_not_break_its_validation_command():
-    """PyTorch compiles code as it runs, and a command that gets the node's SIGTERM may seem to have failed."""
+    """PyTorch compiles code as it runs, and a command that gets the node's SIGTERM may seem to fail."""
     settings = (ROOT / "deploy/systemd/wardround-node.service").read_text().splitlines()
     assert "MemoryDenyWriteExecute=yes" not in settings and "KillMode=mixed" in settings
