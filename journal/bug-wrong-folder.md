@@ -43,7 +43,7 @@ The restored cluster now waits for that node, since a new cluster needs all its 
 ## The independent attack
 
 It found two holes, which are mended: [an empty node kept a survivor's id](bug-empty-node-keeps-a-survivors-id.md), and [a part of another cluster's folder got in](bug-folder-of-two-clusters.md).
-After that, the reviews' four scripts showed nothing in ten runs each. New and restored clusters of one, three and five replicas formed in each of some 140 runs in which nodes were started, killed, frozen and emptied in a random order.
+After that, the reviews' four scripts and the episode `restore-and-an-old-disk` showed nothing in ten runs each. New and restored clusters of one, three and five replicas formed in each of some 140 runs in which nodes were started, killed, frozen and emptied in a random order.
 A cluster that release 0.2.0 had restored kept its earlier folder out, and took its own old ones back, both in format 6 and after `cluster finish-upgrade`.
 
 The attack also judged the wait for a survivor, and found it needed. The same three folders appear when the restored one is the stray, one disk is lost, and the survivor alone has the newest versions. Going on would then withdraw them.
