@@ -1,5 +1,6 @@
 """The rules for the audit log: one signed log, lawful rounds, and every verdict that a site heard."""
 
+from collections import defaultdict
 from functools import cache
 from hashlib import sha256
 
@@ -9,6 +10,19 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from history import Findings, History, Round, site_numbers
 from record import Row
 from workload import REVOKED_SITE, STUDIES
+
+#: Words by which an agent's log tells the reason of a refusal.
+HEARD_REASONS = {
+    "was revoked": "revoked",
+    "not invited": "not_invited",
+    "did not deal": "not_in_cohort",
+    "no round of that number": "wrong_round",
+    "had closed": "late",
+    "masked for another": "wrong_context",
+    "something else in its place": "duplicate",
+    "has withdrawn": "withdrawn",
+    "does without this update": "left_out",
+}
 
 
 def check_one_log(history: History, found: Findings) -> None:
@@ -99,6 +113,7 @@ def _follow(current: Round, line: Row, revoked: set[int], saved: list[Row], foun
         found.require("quorum.sealed_as_accepted", not is_sealed and set(sites) <= current.counted, seq)
         current.counted -= set(sites)
     elif kind == "sealed":
+        found.require("admission.still_member", not current.counted & revoked, seq)
         found.require("quorum.sealed_as_accepted", not is_sealed and sites == sorted(current.counted), seq)
         found.require("quorum.reached", len(sites) >= current.study.quorum, seq)
     elif kind == "saved":
@@ -112,11 +127,13 @@ def _follow(current: Round, line: Row, revoked: set[int], saved: list[Row], foun
 
 def check_verdicts(history: History, found: Findings) -> None:
     refused = {
-        (line.get("study"), line["round"], line["site"])
+        (line.get("study"), line["round"], line["site"], line["reason"])
         for line in history.lines
         if line["kind"] == "refused"
     }
     outages = _outages(history)
+    check_reasons(history.lines, found)
+    _check_exact_outages(history, found)
     for study, site, at_s, row in history.heard():
         is_acceptance = row["message"] == "the update was accepted"
         if not is_acceptance and not row["message"].startswith("the update was refused"):
@@ -125,18 +142,82 @@ def check_verdicts(history: History, found: Findings) -> None:
         current = history.rounds[study.name, row["round"]]
         if is_acceptance:
             found.require("verdicts.acceptance_logged", site in current.uploads, *case)
-        elif site != REVOKED_SITE:
-            found.require("verdicts.refusal_logged", (study.name, row["round"], f"s{site}") in refused, *case)
-            found.require("verdicts.refusal_true", site not in current.counted, *case)
+        else:
+            reason = next((code for words, code in HEARD_REASONS.items() if words in row["message"]), None)
+            # A revoked site is refused before its request is read, so that line may name no round.
+            places = [(study.name, row["round"]), *[(None, None)] * (reason == "revoked")]
+            is_logged = any((*place, f"s{site}", reason) in refused for place in places)
+            found.require("verdicts.refusal_logged", is_logged, *case)
+            # Its update stays in a sum that had been opened before the revocation.
+            found.require("verdicts.refusal_true", site not in current.counted or reason == "revoked", *case)
         # An agent that was frozen or restarted may only now get to a verdict from before the outage.
         for first_s, last_s in outages:
             if first_s < at_s < last_s and not history.is_site_struck(study.name, site, first_s - 1, at_s):
                 found.require("majority.nothing_decided", False, at_s, *case)
     for first_s, last_s in outages:
-        saved = [
-            each for each in history.rounds.values() if first_s < each.times.get("saved", -1) < last_s - 2
-        ]
-        found.require("majority.nothing_decided", not saved, first_s)
+        # On separate machines, a line's time can be 2 s off.
+        last_s -= 2 * history.plan.is_separate
+        saved = [each for each in history.rounds.values() if first_s < each.times.get("saved", -1) < last_s]
+        if first_s < last_s:
+            found.require("majority.nothing_decided", not saved, first_s)
+
+
+def check_reasons(lines: list[Row], found: Findings) -> None:
+    """Holds the reason of each refusal of a site against what the log had said until then."""
+    revoked, enrolled = set(), set()
+    #: By study and round, the lines so far.
+    rounds = defaultdict[tuple[str, int], list[Row]](list)
+    for line in lines:
+        kind, site, place = line["kind"], line.get("site"), (line.get("study"), line.get("round"))
+        if kind in ("enrolled", "revoked"):
+            (enrolled if kind == "enrolled" else revoked).add(site)
+        elif kind != "refused":
+            rounds[place].append(line)
+        elif site in enrolled:
+            is_true = _is_true(line["reason"], site, rounds[place], site in revoked)
+            found.require("verdicts.reason_true", is_true, line)
+
+
+def _is_true(reason: str, site: str, round_lines: list[Row], is_revoked: bool) -> bool:
+    """The reasons that are not listed here rest on bytes that the record lacks."""
+    kinds = {line["kind"] for line in round_lines}
+
+    def is_named(kind: str) -> bool:
+        own = [line for line in round_lines if line["kind"] == kind]
+        return any(site in (line.get("site"), *line.get("sites", [])) for line in own)
+
+    return {
+        "revoked": is_revoked,
+        "not_enrolled": False,
+        "late": bool(kinds & {"sealed", "aborted"}),
+        "wrong_round": bool(kinds & {"saved", "aborted"}) or "cohort_formed" not in kinds,
+        "not_invited": not is_named("invited"),
+        "not_in_cohort": "cohort_formed" in kinds and not is_named("accepted"),
+        "withdrawn": is_named("withdrew"),
+        "left_out": is_named("left_out"),
+    }.get(reason, True)
+
+
+def _check_exact_outages(history: History, found: Findings) -> None:
+    """Nothing that began while a majority was down may be confirmed to a client before it is back."""
+    struck: dict[float, list[Row]] = {}
+    for row in history.record.rows("downtimes-*"):
+        struck.setdefault(row["at_s"], []).append(row)
+    submitted = {(it["study"], it["round"], it["site"]): it["t"] for it in history.record.rows("submissions")}
+    confirmed = [
+        (submitted.get((study.name, row["round"], site), 0), history.start + at_s)
+        for study, site, at_s, row in history.heard()
+        if row["message"] == "the update was accepted"
+    ]
+    for read in history.record.rows("reads"):
+        if 0 < (read["version"] or 0) <= len(history.versions[read["study"]]):
+            confirmed.append((history.versions[read["study"]][read["version"] - 1]["at"] / 1000, read["t1"]))
+    # This needs clocks that agree.
+    for rows in struck.values() if not history.plan.is_separate else []:
+        if 2 * len(rows) > len(history.plan.hosts):
+            first, last = max(row["t0"] for row in rows), min(row["t1"] for row in rows)
+            early = [pair for pair in confirmed if first < pair[0] < pair[1] < last]
+            found.require("majority.nothing_confirmed", not early, rows[0]["at_s"], early[:3])
 
 
 def _outages(history: History) -> list[tuple[float, float]]:

@@ -31,10 +31,11 @@ class Clients:
         self.is_done = threading.Event()
 
     def run(self) -> None:
-        self._begin()
+        self._enrol()
         for study in self.plan.studies:
             for site in range(study.sites):
                 self._start_agent(study.name, site)
+        self._begin()
         machines = range(len(self.plan.hosts))
         watchers = [in_background(self._read, machine) for machine in [*machines, None]]
         watchers += [in_background(self._watch_readiness, machine) for machine in machines]
@@ -83,14 +84,21 @@ class Clients:
                 return reply.stdout
             time.sleep(0.5)
 
+    def _enrol(self) -> None:
+        for site in range(self.plan.sites) if not self.record.rows("start") else []:
+            self._operate("roster", "add", f"s{site}.admission")
+
     def _begin(self) -> None:
         if self.record.rows("start"):
             last_sign = (self.record.folder / "reads.jsonl").stat().st_mtime
             self.record.add("agent-faults", action="reboot", t0=last_sign - 1, t1=now() + 15)
             return
         self.plan.save(self.record.folder)
-        for site in range(self.plan.sites):
-            self._operate("roster", "add", f"s{site}.admission")
+        # Only a site that is ready by then must be counted in the first round.
+        logs = list(self.record.folder.glob("agent-*.log"))
+        while now() < self.start + 8 and not all("is ready" in log.read_text() for log in logs):
+            time.sleep(0.1)
+        time.sleep(1)
         for study in self.plan.studies:
             self._operate("study", "start", f"{study.name}.toml", "--charter", f"{study.name}.json")
         self.record.add("start", t=self.start)

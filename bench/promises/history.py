@@ -93,6 +93,12 @@ class History:
             for row in self.node_faults
         ]
         self.unready = self._unready()
+        #: When each agent's trainer was ready for the first time.
+        self.first_ready = {
+            (study.name, site): at_s
+            for study, site, at_s, row in reversed(self.heard())
+            if "is ready" in row["message"]
+        }
 
     def span_of(self, row: Row, aftermath_s: float = 0) -> tuple[float, float]:
         return row["t0"] - self.start - 0.2, row["t1"] - self.start + aftermath_s

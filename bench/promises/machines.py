@@ -178,14 +178,20 @@ class Machine:
         elif fault.action == "freeze":
             with self.lock:
                 self._signal(signal.SIGSTOP)
-                sleep_until(end)
+                self._stay_down(fault, end)
                 self._signal(signal.SIGCONT)
         else:
             with self.lock:
                 self._end_processes(fault.action)
                 self._harm_disk(disk, random.Random(fault.draw + self.index))
-                sleep_until(end)
+                self._stay_down(fault, end)
                 self._start_nodes()
+
+    def _stay_down(self, fault: Fault, end: float) -> None:
+        """Notes the time in which this machine's nodes surely did not run."""
+        began = now()
+        sleep_until(end)
+        self._note("downtimes", at_s=fault.at_s, t0=began, t1=now())
 
     def _block(self, verb: str, action: str) -> None:
         ports = f"{self.plan.port + 1}-{self.plan.port + 99}"

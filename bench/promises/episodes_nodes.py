@@ -1,0 +1,247 @@
+"""Episodes in which a node has the wrong folder, a wrong clock, a broken command or another release."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+from blake3 import blake3
+from episodes import ADAM, back_up, episode, storm
+from record import now
+from stage import GaveUp, Stage
+from trials import Trial
+
+
+def contents(files: Iterable[Path]) -> set[str]:
+    """The hash of each file, or of each line if it holds audit lines."""
+    hashes = set()
+    for file in (file for file in files if file.is_file()):
+        parts = file.read_bytes().splitlines() if ".jsonl" in file.name else [file.read_bytes()]
+        hashes |= {blake3(part).hexdigest() for part in parts}
+    return hashes
+
+
+def note_files(stage: Stage, what: str, before: set[str], folder: Path) -> None:
+    missing = before - contents(folder.rglob("*"))
+    stage.record.add("files", what=what, before=len(before), missing=len(missing))
+
+
+def restart(stage: Stage, *nodes: int) -> None:
+    stage.kill(*nodes)
+    stage.start(*nodes)
+
+
+def fail_over(stage: Stage) -> None:
+    """The leader stays down until another node has been elected."""
+    stage.settle()
+    stage.kill(old := stage.leader())
+    stage.until("another node leads", lambda: stage.leader() != old)
+    stage.start(old)
+
+
+@episode
+def wrong_folder(stage: Stage) -> None:
+    """One replica starts on its folder of an earlier cluster under the same root, with more elections."""
+
+    def run_an_earlier_cluster() -> None:
+        for _ in range(8):
+            nodes = [
+                subprocess.Popen(
+                    [stage.program, "node", f"--kit=node-{node}", f"--data=foreign-{node}"],
+                    stderr=subprocess.DEVNULL,
+                )
+                for node in stage.nodes
+            ]
+            try:
+                stage.run("cluster", "wait", "--kit", "operator")
+            finally:
+                for process in nodes:
+                    process.kill()
+                    process.wait()
+
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)], before_start=run_an_earlier_cluster)
+    for choose in (lambda: stage.followers()[0], stage.leader):
+        stage.settle()
+        node = choose()
+        stage.kill(node)
+        Path(f"data-{node}").rename("own")
+        Path(f"foreign-{node}").rename(f"data-{node}")
+        stage.note("old disk", node)
+        stage.start(node)
+        time.sleep(5)
+        stage.expect_progress("with one replica on the wrong folder")
+        restart(stage, *stage.nodes)
+        time.sleep(8)
+        stage.kill(node)
+        Path(f"data-{node}").rename(f"foreign-{node}")
+        Path("own").rename(f"data-{node}")
+        stage.start(node)
+        stage.expect_progress("with the right folder again")
+
+
+@episode
+def backup_of_an_empty_cluster(stage: Stage) -> None:
+    """No data folder is mounted, so the nodes form a new cluster. The nightly backup runs as usual."""
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    stage.pause("adam")
+    back_up(stage, "backup")
+    before = contents(Path("backup").rglob("*"))
+    stage.kill_sites(*range(stage.sites))
+    stage.kill(*stage.nodes)
+    stage.is_elsewhere = True
+    for node in stage.nodes:
+        Path(f"data-{node}").rename(f"unmounted-{node}")
+    stage.start(*stage.nodes)
+    shutil.copytree("operator", "nightly", ignore=shutil.ignore_patterns("seen-version-*"))
+    stage.run("cluster", "wait", "--kit", "nightly")
+    stage.call("cluster", "backup", "backup", "--kit", "nightly")
+    note_files(stage, "the backup", before, Path("backup"))
+    stage.kill(*stage.nodes)
+    for node in stage.nodes:
+        shutil.rmtree(f"data-{node}")
+        Path(f"unmounted-{node}").rename(f"data-{node}")
+    time.sleep(3)
+    stage.is_elsewhere = False
+    stage.start(*stage.nodes)
+    stage.start_sites(*range(stage.sites))
+    stage.steer("adam", "resume", kind="resumed")
+    stage.expect_progress("with the folders mounted again")
+    back_up(stage, "backup")
+
+
+@episode
+def missing_logs(stage: Stage) -> None:
+    """Every replica starts without its folder `log`. The operator then finds those, and puts them back."""
+    stage.begin(3, [Trial("mean", 5, 4)])
+    stage.pause("mean")
+    stage.kill(*stage.nodes)
+    folders, before = [Path(f"data-{node}") for node in stage.nodes], {}
+    for folder in folders:
+        before[folder] = contents([folder / "audit/audit.jsonl", *folder.glob("models/*")])
+        (folder / "log").rename(f"log-of-{folder}")
+    began = now()
+    stage.start(*stage.nodes)
+    time.sleep(10)
+    with stage.lock:
+        stage.kill(*stage.nodes)
+        stage.record.add("stops", site=None, t0=began, t1=now())
+    for folder in folders:
+        note_files(stage, f"the audit lines and models in {folder}", before[folder], folder)
+        shutil.rmtree(folder / "log", ignore_errors=True)
+        Path(f"log-of-{folder}").rename(folder / "log")
+    stage.start(*stage.nodes)
+    stage.steer("mean", "resume", kind="resumed")
+    stage.expect_progress("with the logs put back")
+
+
+@episode
+def broken_validation(stage: Stage) -> None:
+    """`--validate` fails on the leader alone, whatever the model. Later it rejects one model for a reason."""
+    stage.begin(3, [Trial("mean", 5, 4)])
+    for _ in range(2):
+        stage.settle()
+        broken = Path(f"broken-{stage.leader()}")
+        broken.touch()
+        stage.expect_progress("while the leader's command is broken")
+        broken.unlink()
+        stage.expect_progress("after the command was mended")
+    with stage.gate("mean") as held:
+        stage.veto("mean", held)
+    stage.expect_progress("after a rejection")
+
+
+@episode
+def missing_validation(stage: Stage) -> None:
+    """One replica is restarted without `--validate`. Leaders die, so that it may get the lead."""
+    Path("validated").mkdir()
+    stage.begin(3, [Trial("mean", 5, 4)])
+    began, node = now(), stage.followers()[0]
+    stage.unvalidated.add(node)
+    restart(stage, node)
+    for _ in range(10):
+        fail_over(stage)
+        stage.expect_progress("with one replica that cannot validate")
+    ended = now()
+    stage.record.add("validations", hashes=sorted(contents(Path("validated").iterdir())), t0=began, t1=ended)
+
+
+@episode
+def half_working_node(stage: Stage) -> None:
+    """The links of one replica to the others become very slow, first a follower's and then the leader's."""
+    stage.switched = {"n1", "n2", "n3"}
+    stage.begin(3, [Trial("mean", 5, 4)])
+
+    def aside() -> list[int]:
+        nodes = json.loads(stage.run("cluster", "list", "--json", "--kit", "operator"))["nodes"]
+        return sorted(node["id"] for node in nodes if node["sickness"])
+
+    for choose in (lambda: stage.followers()[0], stage.leader):
+        stage.settle()
+        node = choose()
+        for other in set(stage.nodes) - {node}:
+            stage.switch.delays |= {
+                (f"n{node}", stage.port + other): 0.2,
+                (f"n{other}", stage.port + node): 0.2,
+            }
+        stage.note("slow", node)
+        found: list[int] = []
+        with contextlib.suppress(GaveUp):
+            found = stage.until("a node steps aside", aside, limit_s=30)
+        stage.record.add("sicknesses", struck=[node], aside=found)
+        stage.expect_progress("with one slow replica")
+        stage.switch.delays.clear()
+
+
+@episode
+def wrong_clocks(stage: Stage) -> None:
+    """One replica's clock is a day ahead, and later a day behind, while leaders die. It needs libfaketime."""
+    [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    node = stage.leader()
+    for shift in ("+1d", "-1d"):
+        stage.settle()
+        stage.environments[node] = {"LD_PRELOAD": str(library), "FAKETIME": shift}
+        stage.environments[node] |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+        restart(stage, node)
+        for _ in range(4):
+            fail_over(stage)
+            stage.expect_progress("with one wrong clock")
+    stage.settle()
+    stage.environments.clear()
+    restart(stage, node)
+    stage.expect_progress("with the clock put right")
+
+
+@episode
+def rolling_restart(stage: Stage) -> None:
+    """Each replica is stopped and started in turn, twice over, as the guide says."""
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM), Trial("parts", 5, 4, has_other_tensors=True)])
+    for node in stage.nodes * 2:
+        stage.settle()
+        stage.stop(node)
+        stage.start(node)
+    stage.expect_progress("after the restarts")
+
+
+@episode
+def upgrade(stage: Stage) -> None:
+    """A study begins under release 0.2.0. It is upgraded in mid-round, as `docs/upgrading.md` says."""
+    new_program, stage.program = stage.program, str(stage.old_program)
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    back_up(stage, "backup")
+    with stage.gate("adam"):
+        stage.kill(*stage.nodes)
+        stage.kill_sites(*range(stage.sites))
+    stage.program = new_program
+    stage.start(*stage.nodes)
+    stage.start_sites(*range(stage.sites))
+    stage.expect_progress("under the new release, in the old format")
+    storm(stage, 2)
+    stage.settle()
+    stage.operate("cluster", "finish-upgrade", logs={"kind": "format_raised"})
+    stage.expect_progress("in the new format")
+    back_up(stage, "backup")
+    storm(stage, 4)

@@ -1,0 +1,165 @@
+"""Episodes in which a site is revoked, restored, failing, hung, late or cut off."""
+
+import contextlib
+import shutil
+import time
+from dataclasses import replace
+from pathlib import Path
+
+from blake3 import blake3
+from episodes import episode, while_the_leader_dies
+from record import now
+from stage import GaveUp, Stage
+from trials import Trial
+
+
+def revoke(stage: Stage, site: int) -> None:
+    stage.operate("roster", "revoke", f"s{site}", logs={"kind": "revoked", "site": f"s{site}"})
+
+
+@episode
+def revoked_after_acceptance(stage: Stage) -> None:
+    """Sites are revoked after their acceptance: with no fault, as the leader dies, and once opened."""
+    stage.begin(3, [Trial("mean", 7, 4, box_s=40)])
+    stage.hold_round_open("mean", 0)
+    revoke(stage, 6)
+    stage.release("mean", 0)
+    stage.expect_progress("after a revocation")
+    stage.hold_round_open("mean", 0)
+    while_the_leader_dies(stage, lambda: revoke(stage, 5))
+    stage.release("mean", 0)
+    stage.expect_progress("after a revocation and a failover")
+    with stage.gate("mean"):
+        revoke(stage, 4)
+    stage.expect_progress("after a revocation that came after the opening")
+
+
+@episode
+def restored_site(stage: Stage) -> None:
+    """A site's state folder goes back to before its upload, and its trainer then makes another update."""
+    stage.begin(3, [Trial("mean", 6, 4, box_s=40)])
+    number, state, hashes = stage.hold_round_open("mean", 0, 5), Path("state-mean-5"), set()
+
+    def note_upload() -> None:
+        if words := (state / "masked-upload").read_bytes():
+            hashes.add(blake3(words).hexdigest())
+
+    shutil.copytree(state, "old-state")
+    (stage.record.folder / "hold-5").unlink()
+    stage.until("its upload is accepted", lambda: stage.lines("accepted", site="s5", round=number))
+    note_upload()
+    stage.kill_sites(5)
+    shutil.rmtree(state)
+    Path("old-state").rename(state)
+    stage.hold("mean", 5, how="other")
+    stage.start_sites(5)
+    for _ in range(40):
+        time.sleep(0.25)
+        with contextlib.suppress(OSError):
+            note_upload()
+    stage.record.add("masked", site=5, round=number, hashes=sorted(hashes))
+    stage.release("mean", 5, how="other")
+    stage.release("mean", 0)
+    stage.expect_progress("after the site was restored")
+
+
+@episode
+def failing_site(stage: Stage) -> None:
+    """The model of five sites of seven is rejected. A trainer outside it, or in it, keeps failing."""
+    stage.begin(3, [Trial("small", 7, 5, invite=5, repeats_itself=True)])
+    for how, is_in_the_sum in [("skip", False), ("fail", False), ("fail", True)]:
+        with stage.gate("small") as held:
+            counted = stage.lines("sealed", round=held)[0]["sites"]
+            site = stage.draws.choice([it for it in range(7) if (f"s{it}" in counted) == is_in_the_sum])
+            stage.hold("small", site, how=how)
+            stage.veto("small", held)
+        stage.expect_progress("with one failing site, and six healthy ones")
+        stage.release("small", site, how=how)
+        stage.expect_progress("after its trainer was mended")
+
+
+@episode
+def retry_with_a_waiver(stage: Stage) -> None:
+    """A site is revoked as its opened round is aborted. The study has no site to spare, so the root signs."""
+    stage.begin(3, [Trial("small", 6, 4, deadline_s=5, repeats_itself=True)])
+    with stage.gate("small") as held:
+        revoke(stage, 5)
+        stage.steer("small", "abort-round", held, kind="aborted", round=held)
+    time.sleep(15)
+    if wait := stage.note_wait("small"):
+        stage.waive("small", wait)
+    stage.expect_progress("after the waiver")
+
+
+@episode
+def late_answer(stage: Stage) -> None:
+    """A trainer's child process answers one round's task while the next round is under way."""
+    stage.begin(3, [Trial("mean", 6, 4)])
+    for site in (1, 4):
+        stage.hold("mean", site, how="late")
+        stage.expect_progress("with a late answer")
+        stage.expect_progress("after a late answer")
+        stage.release("mean", site, how="late")
+
+
+@episode
+def unapproved_site(stage: Stage) -> None:
+    """One hospital has approved another charter of the same name. Later it approves the true one."""
+    stage.begin(3, [Trial("parts", 6, 4, has_other_tensors=True)], absent=[5], unapproved=[5])
+    Path("other.toml").write_text(replace(stage.trials["parts"], quorum=5).text())
+    stage.offline("study", "sign", "other.toml", "--out", "other.json")
+    stage.run("approve", "other.json", "--kit", "s5")
+    began = now()
+    stage.note("hold", ("parts", 5))
+    stage.start_sites(5)
+    for _ in range(3):
+        stage.expect_progress("without the site that has not approved")
+    stage.kill_sites(5)
+    stage.record.add("stops", site=5, t0=began, t1=now())
+    stage.record.add("unapproved", site=5, until=now())
+    stage.run("approve", "parts.json", "--kit", "s5")
+    stage.start_sites(5)
+    stage.until("it is counted", lambda: "s5" in stage.lines("saved")[-1]["sites"])
+    stage.note("release", ("parts", 5))
+
+
+@episode
+def hung_trainer(stage: Stage) -> None:
+    """A site with a third of the records hangs, first with a quorum beside it and then without."""
+    stage.begin(3, [Trial("mean", 4, 3, box_s=3)])
+
+    def wait_out(why: str, number: int) -> None:
+        stage.record.add("hangs", study="mean", round=number, why=why)
+        with contextlib.suppress(GaveUp):
+            stage.until("the round ends", lambda: stage.lines("sealed", "aborted", round=number), limit_s=45)
+
+    wait_out("with a quorum", stage.hold_round_open("mean", 3))
+    number = stage.hold_round_open("mean", 3)
+    time.sleep(15)
+    while_the_leader_dies(stage, lambda: None)
+    wait_out("with a quorum and a new leader", number)
+    stage.release("mean", 3)
+    stage.expect_progress("after the trainer has gone on")
+    number = stage.hold_round_open("mean", 2, 3)
+    stage.kill_sites(2)
+    wait_out("with a quorum that needs it", number)
+    stage.release("mean", 2, 3)
+    stage.start_sites(2)
+    stage.expect_progress("after the trainer has gone on")
+
+
+@episode
+def outage_of_sites(stage: Stage) -> None:
+    """Half of the sites lose their links in mid-round, for five time boxes."""
+    away = [3, 4, 5]
+    stage.switched = {f"s{site}" for site in away}
+    stage.begin(3, [Trial("mean", 6, 4, box_s=8)])
+    number = stage.hold_round_open("mean", *away)
+    stage.switch.cuts |= {(name, stage.port + node) for name in stage.switched for node in stage.nodes}
+    for site in away:
+        (stage.record.folder / f"hold-{site}").unlink()
+    time.sleep(40)
+    stage.switch.cuts.clear()
+    stage.record.add("outages", study="mean", round=number)
+    stage.expect_progress("after the links have returned")
+    stage.release("mean", *away)
