@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use super::{files_on, goes_on, pause, running_study, saved_hashes};
 use crate::cluster::Cluster;
 use crate::office::eventually;
@@ -143,6 +145,27 @@ async fn replicas_whose_logs_are_all_missing_keep_their_audit_logs_and_found_no_
     let said = cluster.office.read(&format!("said-{stopped}"));
     assert!(said.contains("its replicated log is missing") && said.contains("restore a backup"), "{said}");
     assert!(audit_logs(&cluster) == before);
+}
+
+/// A node that was frozen catches up by a snapshot. While a study runs, its peers' audit logs are ahead of that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_catches_up_by_a_snapshot_sets_no_audit_lines_aside() {
+    let (cluster, _agents) = running_study().await;
+    let follower = cluster.leader().await % 3 + 1;
+    for _ in 0..3 {
+        cluster.signal(follower, Signal::STOP);
+        // The leader drops the entries that a silent follower lacks only after a while.
+        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        let version = goes_on(&cluster).await;
+        cluster.signal(follower, Signal::CONT);
+        eventually("the node catches up", async || {
+            (cluster.status(&format!("--replica {follower}")).await.version > version).then_some(())
+        })
+        .await;
+    }
+    let files = fs::read_dir(data(&cluster, follower).join("audit")).unwrap();
+    let names = Vec::from_iter(files.map(|file| file.unwrap().file_name().into_string().unwrap()));
+    assert!(!names.iter().any(|name| name.starts_with("set-aside")), "{names:?}");
 }
 
 /// No cluster id can prevent this, since every log is put back to an earlier state of the same cluster.
