@@ -118,3 +118,86 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Fault tests that were changed](changed-tests.md)
 - [Three independent checks of the promises, on real processes](promise-check.md)
 - [Bugs](bugs.md)
+
+## Bugs of release 0.2.0 that are fixed
+
+Independent reviews of commit `e623c12` found most of these, and the ids in the entries, such as R1, are theirs.
+
+- [A broken `--validate` command counted as a rejection, and stopped the study](bug-broken-validation-rejects.md)
+- [A late update from a thread or a child process was counted in the next round](bug-late-answer.md)
+- [A leader that lacked `--validate` saved unchecked versions](bug-leader-without-validation.md)
+- [A new leader refused an honest holder's shares as malformed](bug-new-leader-blames-a-holder.md)
+- [A node could act in an operator's name or withdraw a site, and the audit log still verified](bug-unsigned-acts.md)
+- [A node that caught up by a snapshot raised a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md)
+- [A restarting replica gave a revoked node new models](bug-revoked-node-after-restart.md)
+- [A restored kit got its privacy budget back](bug-restored-kit.md)
+- [A restored state folder used its masks again](bug-restored-masks.md)
+- [A retry threw punctual sites out needlessly](bug-retry-leaves-out-punctual-sites.md)
+- [A revoked site could take 2.5 GB of a node's memory](bug-member-fills-memory.md)
+- [A revoked site's update was counted, and could make the quorum](bug-revoked-site-counted.md)
+- [A routine backup overwrote the only backup with an empty cluster](bug-backup-overwritten.md)
+- [A second `report` or `evaluate` replaced the first in silence](bug-second-report.md)
+- [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
+- [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
+- [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
+- [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
+- [One failing site made a small study retry for ever, and `status` named nobody](bug-retry-livelock.md)
+- [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
+- [One replica on the wrong data folder erased saved versions on all replicas](bug-wrong-folder.md)
+- [One request could stop every replica, again at each restart](bug-command-stops-replicas.md)
+- [One site could nearly stop a study by exporting the audit log](bug-exports-stall-study.md)
+- [Removed nodes could form a second cluster](bug-removed-nodes-vote-again.md)
+- [Replicas whose logs were missing erased their audit logs and reported ready](bug-missing-logs.md)
+- [Saved models predicted only NaN, because a running variance was negative](bug-negative-variance.md)
+- [The epsilon for patients was false by default](bug-patient-epsilon.md)
+- [The hidden values of a masked array were counted](bug-masked-arrays.md)
+- [The kit of a spare node or an aggregator could delete versions and stop every replica](bug-kits-without-a-vote.md)
+- [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
+- [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
+- [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
+- [`study amend` claimed success, and left a stopped study finished](bug-amend-stopped.md)
+- [`task.submit(None)` counted as an update of zeros](bug-submit-none.md)
+- [`wardround dev` deleted the user's own folders](bug-dev-deletes-files.md)
+
+## Bugs that are open
+
+[The README](../README.md#known-issues) sorts these by the harm that they do.
+
+- [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
+- [A node's memory grows with every version](bug-memory-grows.md)
+- [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
+- [A replica cannot vote while it installs a snapshot](bug-snapshot-blocks-vote.md)
+- [A replica that lies can destroy the log](bug-lying-replica.md)
+- [A series stalls unless its runs are started in order](bug-series-stalls.md)
+- [A slow disk gets a punctual site left out](bug-slow-site-disk.md)
+- [A slow link stops a transfer for good](bug-slow-links.md)
+- [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
+- [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
+- [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
+- [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
+- [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
+- [An agent hangs when nobody reads its log](bug-agent-blocks-on-its-log.md)
+- [An aggregator that lies can record refusals that never happened](bug-false-refusals.md)
+- [An aggregator that lies can spoil or poison a round's sum](bug-spoiled-sum.md)
+- [An archive that hangs stops all studies, and a slow one cannot be restored from](bug-slow-archive.md)
+- [An upload whose sender hung up gets no audit line](bug-refusal-after-hang-up.md)
+- [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
+- [Each new leader starts a round's deadlines again](bug-deadlines-restart.md)
+- [Four steps of the documented deployment fail](bug-deployment-fails.md)
+- [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
+- [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
+- [One flipped bit in the archive loses a version](bug-archive-has-one-copy.md)
+- [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)
+- [One long call into native code outlasts a patient's time limit](bug-long-native-calls.md)
+- [One lost old version blocks every replacement of a replica](bug-lost-version-blocks-replacement.md)
+- [Sites and readers may not be told that a restore changed history](bug-restore-unnoticed.md)
+- [The dashboard and `report` can show false figures](bug-false-figures.md)
+- [The documented key rotation fails after a restore](bug-restore-rotation-fails.md)
+- [Two processes with one node id can lose saved versions](bug-two-processes-one-id.md)
+- [Updates that were accepted can be lost](bug-accepted-updates-lost.md)
+- [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
+- [With one replica gone, a restart of another stops all studies](bug-restart-with-one-gone.md)
+- [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
+- [`--trust-disk` and the runbook's steps can lose versions that could be kept](bug-runbook-loses-versions.md)
+- [`study restore` can leave a study waiting for a waiver](bug-going-back-needs-a-waiver.md)
+- [`wardround dev` can leave its processes behind](bug-dev-leaves-processes.md)
