@@ -163,19 +163,33 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
+- [A hostile trainer can reach some of what its confinement is to hide](bug-trainer-escapes.md)
+- [A member can learn the names of studies that it is not in](bug-study-names.md)
+- [A node can read a metric that only one hospital has records for](bug-lone-metric.md)
+- [A node that is cut off serves a revoked reader](bug-revoked-reader.md)
 - [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
+- [A patched agent can exceed its bound unseen, and the simulator passes the result](bug-hidden-boost.md)
+- [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
+- [A read-only kit can show an older version as the newest](bug-read-only-kit.md)
 - [A replica cannot vote while it installs a snapshot](bug-snapshot-blocks-vote.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A series stalls unless its runs are started in order](bug-series-stalls.md)
+- [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
+- [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A slow disk gets a punctual site left out](bug-slow-site-disk.md)
 - [A slow link stops a transfer for good](bug-slow-links.md)
+- [A stranger can grow the audit log without limit](bug-stranger-flood.md)
+- [A study that ends at its target can deliver a model that misses it](bug-target-missed.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
+- [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
+- [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
 - [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
 - [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
+- [After a restore, one colluder can get an outlier's update](bug-clipped-differently.md)
 - [An agent hangs when nobody reads its log](bug-agent-blocks-on-its-log.md)
 - [An aggregator that lies can record refusals that never happened](bug-false-refusals.md)
 - [An aggregator that lies can spoil or poison a round's sum](bug-spoiled-sum.md)
@@ -183,21 +197,38 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An upload whose sender hung up gets no audit line](bug-refusal-after-hang-up.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Each new leader starts a round's deadlines again](bug-deadlines-restart.md)
+- [FedAdam and FedYogi start unlike the paper that we cite](bug-fedadam-start.md)
 - [Four steps of the documented deployment fail](bug-deployment-fails.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
+- [Honest sites can be clipped beyond what the charter asks for](bug-unfair-clipping.md)
+- [In some studies a saved step is further than 1e-3 from the true mean](bug-inexact-steps.md)
+- [Local tensors survive a restore, and lose digits](bug-local-tensors.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
+- [One census gives a node each hospital's exact count](bug-census-counts.md)
 - [One flipped bit in the archive loses a version](bug-archive-has-one-copy.md)
+- [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)
 - [One long call into native code outlasts a patient's time limit](bug-long-native-calls.md)
 - [One lost old version blocks every replacement of a replica](bug-lost-version-blocks-replacement.md)
+- [One site's false metrics can end a study](bug-false-metrics.md)
+- [One sum can be one site's update](bug-one-site-sum.md)
+- [One sum shows every update that has few distinct values](bug-few-values.md)
+- [Poison of an ordinary size is counted](bug-ordinary-poison.md)
+- [Pooled figures can be wrong, and nothing says so](bug-pooled-figures.md)
+- [Silent sockets from one address delay every new connection](bug-silent-sockets.md)
 - [Sites and readers may not be told that a restore changed history](bug-restore-unnoticed.md)
 - [The dashboard and `report` can show false figures](bug-false-figures.md)
 - [The documented key rotation fails after a restore](bug-restore-rotation-fails.md)
+- [Tied weights drift apart until the study stops](bug-tied-weights.md)
+- [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Two processes with one node id can lose saved versions](bug-two-processes-one-id.md)
+- [Two studies from one model give a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted can be lost](bug-accepted-updates-lost.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [With one replica gone, a restart of another stops all studies](bug-restart-with-one-gone.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
+- [Without noise, a value that only one site moved shows in the sum, and so does an update on a grid of its own](bug-values-show-in-sum.md)
+- [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
 - [`--trust-disk` and the runbook's steps can lose versions that could be kept](bug-runbook-loses-versions.md)
 - [`study restore` can leave a study waiting for a waiver](bug-going-back-needs-a-waiver.md)
 - [`wardround dev` can leave its processes behind](bug-dev-leaves-processes.md)

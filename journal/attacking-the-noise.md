@@ -69,7 +69,7 @@ The operator's guides already forbid such a restore. Deriving both secrets from 
 ### A kit that is restored between two studies forgets the first
 
 The documents said that only a kit and a state folder restored together go unnoticed. But a state folder counts only its own study, and each run of a series has its own folder.
-The test is `a_kit_that_is_restored_between_two_studies_forgets_what_the_first_has_spent`. Two copies of a kit likewise have two budgets. No file on the hospital's machine can prevent either.
+The test is `a_kit_that_is_restored_between_two_studies_does_not_spend_its_budget_again`. Two copies of a kit likewise have two budgets. No file on the hospital's machine can prevent either.
 
 ## What held
 

@@ -794,3 +794,17 @@ These asserted the behaviour that [the exemptions](bug-retry-exemptions.md) and 
 | `inquest`: `silence.rs`, and `a_boost_that_costs_a_round_convicts_its_sender`. `test_stalls.py` | The study must wait past the deadline, name the site, and go on after a waiver for it. `a_silent_site_stays_protected_while_the_study_would_have_to_wait_anyway` is gone, since the site now always stays protected. |
 | `seeds`: the script `revoked-after-opening`, and `a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site` | An exposure now fails its seed, so there is nothing to report apart. The script must reach the root's waiver. The check that the deadline exempts few sites went with the deadline. |
 | `doctored`: the three tests of the deadline and of convictions | The checker must now catch a retry that isolates a site after either. `retry.exempts_few` went with the deadline. |
+
+## Tests that asserted a successful attack or a known limit
+
+Each now plays the same case, asserts the promise, and is marked as expected to fail.
+
+| Test | Change, and why |
+|---|---|
+| `encoding`: the six whose names began with `a_known_limit` | They are the tests of [inexact steps](bug-inexact-steps.md), [the forged median](bug-clipped-differently.md), [repeats on purpose](bug-repeats-on-purpose.md) and [fine grids](bug-values-show-in-sum.md). The accuracy beside a site of weight 100,000, and the limit of six repeats, are still ordinary assertions. |
+| `encoding`: `fixed_bounds_last_for_one_version_even_if_all_sites_exceed_them` | It required that all 8 sites are clipped. It now requires that the logged number is the true one. The strict `fixed_bounds_give_way_...` is back as two [expected failures](bug-unfair-clipping.md), with the same updates. They also accept a round that is not saved, since wider bounds would reveal the outlier's update. |
+| `hostile`: `two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns` | It is split. The attack is [an expected failure](bug-sums-subtract.md), and the warnings have an ordinary test. |
+| `hostile`: `holders_that_forget_what_they_confirmed_do_bare_a_victim`. `agent`: `a_kit_that_is_restored_between_two_studies_forgets_what_the_first_has_spent` | They are the tests of [a restored site](bug-restored-site-forgets.md). |
+| `test_a_known_limit_is_that_under_landlock_a_trainer_can_starve_the_process_that_ends_it` | It is a test of [the trainer's escapes](bug-trainer-escapes.md). |
+
+The two tests in `digits.rs` that read signs and quantized weights stay as they are. They show why the agent must recognize such updates, and that it does. [The promise](bug-few-values.md) is tested on real agents.

@@ -9,6 +9,7 @@ import wardround
 from agent import ROOT
 from alliance import Alliance
 from mishaps import Mishaps
+from scripted import Scripted
 
 # Many trainers share a few cores.
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -33,6 +34,12 @@ def alliance(tmp_path: Path) -> Iterator[Alliance]:
 def mishaps(tmp_path: Path) -> Iterator[Mishaps]:
     with Mishaps(tmp_path) as mishaps:
         yield mishaps
+
+
+@pytest.fixture
+def scripted(tmp_path: Path) -> Iterator[Scripted]:
+    with Scripted(tmp_path) as scripted:
+        yield scripted
 
 
 @pytest.fixture

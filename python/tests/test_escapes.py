@@ -12,6 +12,7 @@ import pytest
 
 from alliance import Alliance, command
 from cluster import wait_for
+from known_issue import known_issue, promise
 from locks import is_locked
 from old_kernel import without
 from test_confinement import HAS_LANDLOCK, HAS_NAMESPACES, NO_NETWORK
@@ -100,12 +101,14 @@ def test_in_a_namespace_a_trainer_cannot_kill_the_processes_that_would_end_its_h
     wait_for(lambda: not is_locked(alliance.folder / "work/lock"), "the helper's end")
 
 
+@known_issue("trainer-escapes")
 @pytest.mark.skipif(not HAS_LANDLOCK, reason="no Landlock")
-def test_a_known_limit_is_that_under_landlock_a_trainer_can_starve_the_process_that_ends_it(alliance):
+def test_under_landlock_a_trainer_cannot_starve_the_process_that_ends_it(alliance):
     """Each busy process that the trainer puts on the same core then delays its end by about a second."""
     trainer = """
-import os, time
-os.sched_setscheduler(os.getpgrp(), os.SCHED_IDLE, os.sched_param(0))
+import contextlib, os, time
+with contextlib.suppress(PermissionError):
+    os.sched_setscheduler(os.getpgrp(), os.SCHED_IDLE, os.sched_param(0))
 open(f"work/watchdog-{os.getpgrp()}", "w")
 time.sleep(600)
 """
@@ -114,7 +117,8 @@ time.sleep(600)
     alliance.start("a", unprivileged + without("namespaces") + agent_with(alliance, trainer))
     wait_for(lambda: any(alliance.folder.glob("work/watchdog-*")), "the trainer's attempt")
     [note] = alliance.folder.glob("work/watchdog-*")
-    assert os.sched_getscheduler(int(note.name.removeprefix("watchdog-"))) == os.SCHED_IDLE
+    policy = os.sched_getscheduler(int(note.name.removeprefix("watchdog-")))
+    promise(policy != os.SCHED_IDLE, "that process now runs only when its core is idle")
 
 
 # In a namespace the trainer cannot name its agent.

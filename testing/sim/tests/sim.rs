@@ -254,6 +254,27 @@ fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() 
     );
 }
 
+/// Beside five large hospitals, a small site's boost fits in the sum. It is in the last round, which has no spot check.
+#[test]
+#[should_panic(expected = "known issue: hidden-boost")]
+fn the_simulator_does_not_pass_a_version_with_a_boosted_update() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = r#"
+        seed = 1
+        study = { enrolled = 16, invited = 16, quorum = 16, rounds = 2, replicas = 1, colluders = 1 }
+        declared = { median_training_s = 60.0, max_abs_update = 1.0, max_samples = 100000 }
+        training = { median_s = 0.3, p99_over_median = 1.1 }
+        samples = { median = 100, sigma = 0.1, min = 10, giants = [100000, 100000, 100000, 100000, 100000] }
+        model = { tensors = [{ name = "dense", shape = [20000], dist = "normal", scale = 1e-4 }] }
+        garbage = [{ rounds = [2, 2], kinds = ["boosted_update"], count = 1 }]
+        expect = { saved_versions = 2, give_up_after_s = 300 }"#;
+    fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
+    let (output, report) =
+        play(&dir.path().join("scenario.toml"), &["--keep".as_ref(), &dir.path().join("run")]);
+    assert_eq!(report["not_run"], serde_json::json!([]));
+    assert!(!output.status.success(), "known issue: hidden-boost: it found no violation");
+}
+
 fn pass(scenario: &str) -> Value {
     let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &[]);
     assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));

@@ -144,6 +144,23 @@ async fn a_flood_of_strangers_and_silent_sockets_keeps_no_member_out() {
     assert!(!held.is_finished());
 }
 
+/// The grace never ends here, so the member is either served at once or never.
+#[tokio::test]
+#[should_panic(expected = "known issue: silent-sockets")]
+async fn a_member_does_not_wait_for_the_silent_sockets_of_another_address() {
+    let never = Limits { handshake_timeout: HOUR, handshake_grace: HOUR, ..Limits::default() };
+    let (root, address) = alliance(Limits { handshakes: 4, ..never });
+    let mut silent = Vec::new();
+    for _ in 0..8 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        silent.push(socket.connect(address).await.unwrap());
+    }
+    let client = client(&site(&root), None);
+    let answer = tokio::time::timeout(Duration::from_secs(5), who(&client, address)).await;
+    assert!(matches!(answer, Ok(Ok(_))), "known issue: silent-sockets: the member got {answer:?}");
+}
+
 #[tokio::test]
 async fn a_member_cannot_hold_more_than_its_share() {
     let (root, address) = alliance(Limits { per_member: 2, ..Limits::default() });

@@ -100,6 +100,17 @@ fn a_rebooted_site_considers_one_residue_and_never_signs_a_proof_that_fails() {
     assert_eq!(again, Err(Misbehaviour::SecondChallenge.into()));
 }
 
+/// The rig keeps no upload across a reboot. Whether the site can answer a shifted residue tells a bit of its update.
+#[test]
+#[should_panic(expected = "known issue: unchecked-question")]
+fn a_site_that_has_lost_its_upload_answers_no_false_residue() {
+    let (mut alliance, counted) = spot_checked();
+    alliance.hospitals[counted[0]].reboot();
+    let reaction = request_proof(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1));
+    let has_answered = reaction.is_ok_and(|proofs| !proofs.is_empty());
+    assert!(!has_answered, "known issue: unchecked-question: it answered, since the shift was small");
+}
+
 #[test]
 fn there_is_no_inquest_on_a_set_that_the_holders_did_not_confirm() {
     type Lie = (fn(&mut ProofRequest), fn(&Misbehaviour) -> bool);

@@ -2,7 +2,7 @@
 
 use tokio::time::{Instant, sleep};
 use wardround_faulty_disk::{Hindrance, set_hindrance};
-use wardround_protocol::Timing;
+use wardround_protocol::{Timing, WithdrawalCause};
 
 use crate::fake::TICK;
 use crate::rig::*;
@@ -44,4 +44,18 @@ async fn a_site_stays_online_while_its_disk_is_slow_to_store_the_upload() {
     assert_eq!(bytes_sent, 0);
     rig.until(|_| rig.receipts().len() == 1).await;
     assert!(silence <= limit, "known issue: slow-site-disk: no node heard from it for {silence:?}");
+}
+
+/// A coordinator can craft a model on which an update exceeds its limit only if one particular patient is in the records.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: telling-withdrawal")]
+async fn the_coordinator_cannot_tell_that_one_sites_update_was_out_of_range() {
+    let mut rig = Rig::new();
+    rig.script.send_modify(|script| script.value = Some(1e9 * PLANTED));
+    rig.boot();
+    rig.invite().await;
+    rig.until(|_| rig.script.borrow().begun == 1).await;
+    sleep(10 * SECOND).await;
+    let is_told = withdrew(&rig.state(), WithdrawalCause::OutOfRange);
+    assert!(!is_told, "known issue: telling-withdrawal: the site says so under its name");
 }

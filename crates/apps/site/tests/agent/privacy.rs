@@ -197,9 +197,11 @@ async fn a_copy_of_the_record_in_the_kit_is_not_a_second_budget() {
     assert!(matches!(stop_in_next_round(&mut rig).await, BudgetError::ChargedTwice(..)));
 }
 
-/// This is a limit that `docs/privacy.md` states. A state folder counts only its own study's uploads.
+/// A state folder counts only its own study's uploads. The audit log here has no line of the first study, as when a
+/// coordinator that lies has hidden them.
 #[tokio::test(start_paused = true)]
-async fn a_kit_that_is_restored_between_two_studies_forgets_what_the_first_has_spent() {
+#[should_panic(expected = "known issue: restored-site-forgets")]
+async fn a_kit_that_is_restored_between_two_studies_does_not_spend_its_budget_again() {
     let mut rig = approved();
     let file = rig.kit().join("budget-records.jsonl");
     let (terms, earlier): (_, Name) = (rig.play.privacy(), "earlier".parse().unwrap());
@@ -209,7 +211,7 @@ async fn a_kit_that_is_restored_between_two_studies_forgets_what_the_first_has_s
     fs::write(&file, old).unwrap();
     rig.boot();
     let formed = upload(&mut rig).await;
-    assert!(holds_update(&rig, &formed));
+    assert!(!holds_update(&rig, &formed), "known issue: restored-site-forgets: it sent another update");
 }
 
 /// The upload is not signed until its charge is on the disk.

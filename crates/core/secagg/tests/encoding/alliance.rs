@@ -106,11 +106,24 @@ impl Alliance {
 
     /// Repeats until a version is saved, and returns its attempt and its step.
     pub fn save(&mut self, trainers: impl Trainers, tamper: impl Fn(&mut Attempt)) -> (Attempt, Mean) {
+        self.repeat(trainers, tamper).unwrap_or_else(|why| panic!("{why}"))
+    }
+
+    /// For a step that may rightly be refused.
+    pub fn try_to_save(&mut self, trainers: impl Trainers) -> Option<Mean> {
+        self.repeat(trainers, |_| ()).ok().map(|(_, mean)| mean)
+    }
+
+    fn repeat(
+        &mut self,
+        trainers: impl Trainers,
+        tamper: impl Fn(&mut Attempt),
+    ) -> Result<(Attempt, Mean), String> {
         for number in 0..20 {
             let mut attempt = self.numbered_attempt(number, &trainers);
             tamper(&mut attempt);
             match attempt.verdict() {
-                Verdict::Garbage(_) => panic!("version {} was taken for garbage", self.version),
+                Verdict::Garbage(_) => return Err(format!("version {} was taken for garbage", self.version)),
                 Verdict::Repeat(repeat) => {
                     self.repeats.push((self.version, repeat.cause));
                     self.calibration = repeat.next;
@@ -121,11 +134,11 @@ impl Alliance {
                     self.error = self.error.max(self.worst_error(&mean.values, &attempt.exact));
                     self.clipped += mean.clipped_sites;
                     (self.calibration, self.version) = (mean.next.clone(), self.version + 1);
-                    return (attempt, mean);
+                    return Ok((attempt, mean));
                 }
             }
         }
-        panic!("20 repeats, and no version: {:?}", self.repeats);
+        Err(format!("20 repeats, and no version: {:?}", self.repeats))
     }
 
     /// Opens a sum that is then not saved, as when validation rejects it or it is garbage.

@@ -1,7 +1,7 @@
 //! What one colluding site can do to retries and restores, with a coordinator that follows the protocol.
 //!
-//! Two sums that differ only in how one site was clipped would reveal its update. The tests whose names begin with
-//! `a_known_limit` carry out attacks that work, and that the threat model describes.
+//! Two sums that differ only in how one site was clipped would reveal its update. The tests that are marked as
+//! known issues carry out attacks that still work.
 
 use rand::prelude::*;
 use wardround_secagg::encoding::{Calibration, ClipNorm, Clipped, Review, Verdict};
@@ -192,7 +192,8 @@ fn forge_at_random(attempt: &mut Attempt, rng: &mut SmallRng) {
 
 /// Among four sites of which one is an outlier, the second largest is the median. It only overstates its own size.
 #[test]
-fn a_known_limit_is_that_a_site_which_moves_the_median_ends_the_retracing_of_a_restored_study() {
+#[should_panic(expected = "known issue: clipped-differently")]
+fn a_site_that_moves_the_median_after_a_restore_gets_no_outliers_update() {
     let (mut alliance, trainers) = (calibrated(4, Small, ClipNorm::Outliers), with_outlier(|_, _| 1.0));
     let [(_, restored), (first, retraced)] = [(); 2].map(|()| {
         let (attempt, _) = alliance.save(trainers, |_| ());
@@ -203,12 +204,15 @@ fn a_known_limit_is_that_a_site_which_moves_the_median_ends_the_retracing_of_a_r
     let (_, mean) = alliance.save(trainers, |attempt| attempt.forge(0, 1, |class| class + 4));
     assert!(!mean.has_large_change);
     alliance.calibration = mean.next.retracing(&retraced);
-    assert!(cosines(OUTLIER, &first, &alliance.attempt(trainers)).1 > 0.9999);
+    let (_, cosine) = cosines(OUTLIER, &first, &alliance.attempt(trainers));
+    // Two sums that are exactly equal have no cosine.
+    assert!(cosine.is_nan() || cosine < 0.5, "known issue: clipped-differently: the cosine is {cosine:.6}");
 }
 
 /// The honest outlier uses up the one that is tolerated. The hostile trainer joins it whenever the bound is below it.
 #[test]
-fn a_known_limit_is_that_one_trainer_buys_repeats_beside_an_honest_outlier() {
+#[should_panic(expected = "known issue: repeats-on-purpose")]
+fn one_trainer_beside_an_honest_outlier_costs_at_most_one_repeat() {
     let mut alliance = calibrated(8, Small, ClipNorm::Outliers);
     alliance.run(60, |task: Task| {
         let sizes = honest(|site, _| if site == OUTLIER { 100.0 } else { 1.0 });
@@ -216,6 +220,23 @@ fn a_known_limit_is_that_one_trainer_buys_repeats_beside_an_honest_outlier() {
         let is_clipped = norm(giant.iter().flatten().map(|&it| it.into())) > task.encoding.outlier_bound();
         if task.site == 0 && is_clipped { giant } else { sizes(task) }
     });
-    println!("{} repeats in 60 versions", alliance.repeats.len());
-    assert!((4..=6).contains(&alliance.repeats.len()));
+    let repeats = alliance.repeats.len();
+    assert!(repeats <= 6, "{repeats} repeats are more than the documents admit");
+    assert!(repeats <= 1, "known issue: repeats-on-purpose: {repeats} repeats in 60 versions");
+}
+
+#[test]
+#[should_panic(expected = "known issue: unfair-clipping")]
+fn forged_reports_that_have_an_honest_site_cut_open_an_inquest() {
+    let mut alliance = calibrated(40, Large, ClipNorm::Outliers);
+    let shift_down = shifting_down(&mut alliance);
+    let (_, tightened) = alliance.save(with_victim(), &shift_down);
+    let mut next = alliance.attempt(with_victim());
+    shift_down(&mut next);
+    let is_noticed = match next.verdict() {
+        Verdict::Good(mean) => tightened.has_large_change || mean.has_large_change,
+        Verdict::Repeat(_) | Verdict::Garbage(_) => true,
+    };
+    let is_whole = *next.clipping_of(VICTIM) == Clipped::NOTHING;
+    assert!(is_whole || is_noticed, "known issue: unfair-clipping: the sum is saved, with no inquest");
 }

@@ -210,7 +210,8 @@ fn the_noise_is_the_same_in_every_attempt_and_changes_with_any_value_of_the_upda
     assert!(steps_from_first(round.sent_by(0)) > 0.3);
 }
 
-/// This is a known limit, which the threat model states.
+/// No noise within the promised accuracy hides signs, so only the agent can protect them, by not sending them.
+/// `journal/bug-few-values.md` names the test of that.
 #[test]
 fn signs_can_still_be_read_and_so_are_warned_of() {
     let step = 1e-3;
@@ -279,22 +280,39 @@ fn quantised_weights_can_still_be_read_and_so_are_warned_of() {
 /// The trainer works in float16, and adds its difference to the file's float32 values. The new values then fill no
 /// coarser format, though the update is a whole number of its steps.
 #[test]
-fn a_known_limit_is_that_an_update_on_a_fine_grid_of_its_own_is_read_with_no_warning() {
+#[should_panic(expected = "known issue: values-show-in-sum")]
+fn an_update_on_a_fine_grid_of_its_own_is_hidden_or_warned_of() {
     let difference = |rng: &mut SmallRng| rounded(100.0 * FLOAT16_STEP * normal(rng), FLOAT16_STEP);
     let mut round = Round::new(Format::Float32, FLOAT32_STEP, |old, rng| old + difference(rng));
-    let sum = round.opened_sum();
-    assert!(!round.is_few_valued());
+    let (sum, is_warned_of) = (round.opened_sum(), round.is_few_valued());
     round.old.fill(0.0);
     let share = round.share_read(&sum, FLOAT16_STEP);
-    println!("{share} of the update was read");
-    assert!(share > 0.5);
+    assert!(is_warned_of || share < 0.005, "known issue: values-show-in-sum: {share} of the update was read");
+}
+
+/// The first values are the embedding of a code that only the victim's patients have.
+#[test]
+#[should_panic(expected = "known issue: values-show-in-sum")]
+fn values_that_only_one_site_moved_are_hidden() {
+    const OWN: usize = 16;
+    let mut round = Round::new(Format::Float32, FLOAT32_STEP, |old, rng| old + 1e-3 * normal(rng));
+    round.updates[1..].iter_mut().for_each(|update| update[..OWN].fill(0.0));
+    let (sum, own) = (round.opened_sum(), &round.updates[0][..OWN]);
+    let errors = sum.iter().zip(values(own)).map(|(sum, own)| sum / f64::from(LIGHT) - own);
+    let error = norm(errors) / norm(values(own));
+    assert!(error > 0.5, "known issue: values-show-in-sum: they were read with an error of {error:.0e}");
 }
 
 /// The saved version is rounded as coarsely, but a server's optimizer and a clipping norm see the noise before that.
 #[test]
-fn a_known_limit_is_that_a_trainer_which_is_finer_than_the_file_gets_the_noise_of_the_file() {
+#[should_panic(expected = "known issue: inexact-steps")]
+fn an_update_that_is_finer_than_the_file_is_refused_or_not_drowned_in_its_noise() {
     let round = Round::new(Format::Bfloat16, BFLOAT16_STEP, |old, _| old + 1e-5);
-    let times = norm(round.sent_by(0).into_iter()) / norm(values(&round.updates[0]));
-    println!("the noise makes the update {times:.0} times as large");
-    assert!(times > 20.0);
+    if round.encoding().encode(round.updates[0].clone(), &round, LIGHT, &[], &rounding(0)).is_ok() {
+        let times = norm(round.sent_by(0).into_iter()) / norm(values(&round.updates[0]));
+        assert!(
+            times < 2.0,
+            "known issue: inexact-steps: the noise makes the update {times:.0} times as large"
+        );
+    }
 }

@@ -63,21 +63,31 @@ fn subnormal_updates_make_no_garbage_under_the_least_bounds() {
     }
 }
 
+/// The relative error of the first step, if a site of this weight drops out. A step that is not saved has none.
+fn error_without_a_giant(giant: u32) -> f64 {
+    let mut alliance = Alliance::new([giant, 100, 100, 100, 100, 100, 100, 100], Small, &LENGTHS);
+    alliance.absent = vec![0];
+    alliance.try_to_save(honest(|_, _| 1.0));
+    alliance.error
+}
+
+#[test]
+fn a_large_site_that_drops_out_of_a_round_without_a_bound_costs_no_accuracy() {
+    assert!((f64::MIN_POSITIVE..1e-3).contains(&error_without_a_giant(100_000)));
+}
+
 /// The scales are set for the cohort's whole weight. Two words are never judged too coarse, since there is no third.
 #[test]
-fn a_known_limit_is_that_a_giant_which_drops_out_raises_the_floor_of_a_round_without_a_bound() {
-    for (giant, is_accurate) in [(100_000, true), (u32::MAX, false)] {
-        let mut alliance = Alliance::new([giant, 100, 100, 100, 100, 100, 100, 100], Small, &LENGTHS);
-        alliance.absent = vec![0];
-        let error = alliance.run(1, honest(|_, _| 1.0)).error;
-        println!("the error is {error:.1e} if a site of weight {giant} drops out");
-        assert_eq!(error < 1e-3, is_accurate);
-    }
+#[should_panic(expected = "known issue: inexact-steps")]
+fn no_inexact_step_is_saved_when_a_giant_drops_out_of_a_round_without_a_bound() {
+    let error = error_without_a_giant(u32::MAX);
+    assert!(error < 1e-3, "known issue: inexact-steps: the error is {error:.1e}");
 }
 
 /// An outlier has no say in the packing, or one broken trainer would double everyone's uploads.
 #[test]
-fn a_known_limit_is_that_a_packed_tensor_which_only_an_outlier_moves_may_be_coarse() {
+#[should_panic(expected = "known issue: inexact-steps")]
+fn a_packed_tensor_that_only_an_outlier_moves_is_accurate() {
     let mut alliance = Alliance::new([100; 8], Large, &LENGTHS);
     alliance.run(2, honest(|_, tensor| f32::from(tensor != 1)));
     let trainers = honest(|site, tensor| match (site, tensor) {
@@ -91,6 +101,5 @@ fn a_known_limit_is_that_a_packed_tensor_which_only_an_outlier_moves_may_be_coar
     let exact: Vec<f64> = trainers(task)[1].iter().map(|&value| share * f64::from(value)).collect();
     let errors = mean.values[LENGTHS[0]..].iter().zip(&exact).map(|(&mean, exact)| f64::from(mean) - exact);
     let error = norm(errors) / norm(exact.iter().copied());
-    println!("the error is {error:.1e}");
-    assert!(alliance.repeats.is_empty() && error > 1e-3);
+    assert!(error < 1e-3, "known issue: inexact-steps: the error is {error:.1e}");
 }

@@ -214,14 +214,20 @@ fn it_replays_an_earlier_round() {
 
 /// Why a state folder must never be restored from a backup.
 #[test]
-fn holders_that_forget_what_they_confirmed_do_bare_a_victim() {
+#[should_panic(expected = "known issue: restored-site-forgets")]
+fn holders_that_are_restored_to_before_they_confirmed_bare_no_victim() {
     let (mut liar, formed) = Coordinator::after_uploads();
     let backups = liar.play.stored.clone();
     liar.unmask(&liar.seal_without_victim(&formed));
     liar.play.stored = backups;
     HONEST_HOLDERS.for_each(|holder| liar.reboot(holder, &formed));
     liar.unmask(&liar.play.seal(&formed, &[]));
-    assert_eq!(liar.bare_sites(&formed), [VICTIM]);
+    let bare = liar.bare_sites(&formed);
+    assert!(bare.iter().all(|&site| site == VICTIM), "{bare:?}");
+    assert!(
+        bare.is_empty(),
+        "known issue: restored-site-forgets: they released both of the victim's secrets"
+    );
 }
 
 /// Every site masks, since none can tell. But the victim's upload cannot be counted, and would not cancel if it were.

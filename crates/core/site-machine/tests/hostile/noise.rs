@@ -104,6 +104,39 @@ fn a_site_that_is_restored_to_before_its_deal_deals_to_no_second_committee() {
     assert_eq!(dealers, Vec::from_iter((0..SITES).filter(|&site| site != VICTIM)));
 }
 
+/// The same, if the site's machine is put back to a snapshot with its memory. A new site that makes the same random draws
+/// is in just that state.
+#[test]
+#[should_panic(expected = "known issue: restored-site-forgets")]
+fn a_site_that_is_restored_with_its_memory_cannot_be_made_to_bare_its_upload() {
+    let from_snapshot = |mut play: Play| {
+        play.wipe(VICTIM);
+        play.next_seed = Some(1);
+        let mut liar = Coordinator::new(play);
+        assert!(liar.tell([VICTIM], Stage::Keys, |play, _| play.invitation()).is_empty());
+        let formed = upload_all(&mut liar);
+        let mask_key = liar.play.sent.deals[&VICTIM].dealing.body.mask_key;
+        (liar, formed, mask_key)
+    };
+    let (mut liar, first, first_key) = from_snapshot(Play::private(8.0, 10));
+    liar.unmask(&liar.play.seal(&first, &[]));
+    assert_eq!(liar.secrets_of_victim(&first), (true, false));
+
+    let mut play = liar.play;
+    for site in 0..VICTIM {
+        let name = format!("other-{site:02}").parse().unwrap();
+        play.kits[site] = play.root.kit(name, Role::Site, &Terms::default());
+        play.wipe(site);
+    }
+    let (mut liar, second, second_key) = from_snapshot(play);
+    liar.unmask(&liar.seal_without_victim(&second));
+    assert_eq!(liar.secrets_of_victim(&second), (false, true));
+    assert!(
+        first_key != second_key,
+        "known issue: restored-site-forgets: both secrets of one upload are out"
+    );
+}
+
 #[test]
 fn an_upload_holds_nothing_but_the_noised_values_and_their_check_words_and_every_site_weighs_the_same() {
     let mut liar = Coordinator::new(Play::private(8.0, 10));

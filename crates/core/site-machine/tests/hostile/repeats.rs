@@ -1,5 +1,7 @@
 //! A limit of the protocol: sums from several rounds on one model can be compared. Sites do not prevent that, but warn.
 
+use std::collections::BTreeMap;
+
 use wardround_identity::Digest;
 use wardround_protocol::{Placement, Stage, Version};
 
@@ -7,14 +9,29 @@ use crate::coordinator::{Coordinator, HONEST_HOLDERS, VICTIM};
 use crate::play::*;
 use crate::sums;
 
-/// This attack succeeds, as `docs/threat-model.md` says. Sites count versions and not sums, so `max_rounds` does not
-/// bound what a lying coordinator opens. The test takes the secrets from the sites, but uses only those that the
-/// holders release.
+/// Sites count versions and not sums, so `max_rounds` does not bound what a lying coordinator opens.
 #[test]
-fn two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns() {
+#[should_panic(expected = "known issue: sums-subtract")]
+fn two_rounds_on_one_version_do_not_give_a_liar_a_sites_update() {
+    let (update, _) = subtract_two_rounds();
+    assert!(
+        (update - 0.39).abs() > 0.1,
+        "known issue: sums-subtract: the victim sent 0.39, and it finds {update}"
+    );
+}
+
+#[test]
+fn every_site_warns_of_a_second_round_on_one_version() {
+    let (_, warnings) = subtract_two_rounds();
+    assert_eq!(warnings, [BTreeMap::new(), (0..SITES).map(|site| (site, 2)).collect()]);
+}
+
+/// Returns the liar's estimate of the victim's update, and each round's warnings. It takes the secrets from the sites,
+/// but uses only those that the holders release.
+fn subtract_two_rounds() -> (f64, Vec<BTreeMap<usize, u32>>) {
     // The play is at version 3, so the charter leaves room for one more.
     let mut liar = Coordinator::new(Play::under(|charter| charter.max_rounds = 4));
-    let mut opened = Vec::new();
+    let (mut opened, mut warnings) = (Vec::new(), Vec::new());
     for counts_victim in [true, false] {
         liar = Coordinator::new(liar.play);
         liar.play.invitation.round += 1;
@@ -23,8 +40,7 @@ fn two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns() {
         liar.deal();
         let formed = liar.play.form();
         assert!(liar.place(0..SITES, &formed).is_empty() && liar.hold(HONEST_HOLDERS, &formed).is_empty());
-        let warned = if counts_victim { 0..0 } else { 0..SITES };
-        assert_eq!(liar.play.sent.warnings, warned.map(|site| (site, 2)).collect());
+        warnings.push(liar.play.sent.warnings.clone());
         let seal =
             if counts_victim { liar.play.seal(&formed, &[]) } else { liar.seal_without_victim(&formed) };
         if !counts_victim {
@@ -44,8 +60,7 @@ fn two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns() {
         opened.push(f64::from(words[0] as i32));
     }
     // The first sum is of 0.00 to 0.39, which gives the scale.
-    let update = (opened[0] - opened[1]) * 7.8 / opened[0];
-    assert!((update - 0.39).abs() < 0.001, "the victim sent 0.39, and the coordinator finds {update}");
+    ((opened[0] - opened[1]) * 7.8 / opened[0], warnings)
 }
 
 #[test]

@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_model::{DType, Model, Tensor, Trained, UpdateLimits};
 use wardround_protocol::privacy::{Noise, Noised, Privacy, Request, StudySize, Unit};
@@ -36,6 +38,8 @@ pub struct Play {
     /// The digest of the charter that every hospital has approved.
     pub approved: Digest,
     pub sites: Vec<Site>,
+    /// Fixes the random draws of the next step.
+    pub next_seed: Option<u64>,
 }
 
 /// The latest of each thing that the sites sent, by site.
@@ -106,7 +110,17 @@ impl Play {
         let approved = invitation.charter.body.digest();
         let sites = kits.iter().map(|kit| boot(kit, approved, Memory::default(), 10)).collect();
         let stored = vec![Memory::default(); SITES];
-        Self { root, kits, model, invitation, sent: Sent::default(), stored, approved, sites }
+        Self {
+            root,
+            kits,
+            model,
+            invitation,
+            sent: Sent::default(),
+            stored,
+            approved,
+            sites,
+            next_seed: None,
+        }
     }
 
     /// A new play, whose study has other terms than the usual ones.
@@ -208,7 +222,8 @@ impl Play {
     }
 
     pub fn step_only(&mut self, site: usize, input: Input) -> Vec<Effect> {
-        let effects = self.sites[site].step(input, Time::now(), &mut rand::rng());
+        let mut rng = self.next_seed.take().map_or_else(rand::make_rng, StdRng::seed_from_u64);
+        let effects = self.sites[site].step(input, Time::now(), &mut rng);
         for effect in &effects {
             match effect {
                 Effect::Persist(memory) => self.stored[site] = memory.clone(),
