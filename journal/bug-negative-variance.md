@@ -24,3 +24,11 @@ With the note in the header, such a study keeps its layout, and no protocol or f
 - Version 0 of a study with notes differs from the given file in its header. A charter for such a model that 0.2.0 signed, and that was never started, must be signed again.
 - A trained vector that is taken for a possible variance crosses zero only when the sites' mean does, and so perhaps later than the optimizer would have it. Real names or a note of one's own avoid that.
 - A study that 0.2.0 began has no notes. Its named variances are kept at zero or above, but stay packed, and its numbered ones are not known. Sign a new study from its last version.
+
+**The independent attack** ran the review's network again, and numbered layers under FedAvgM and FedAdam against a float64 reference. No variance was negative. It broke the fix twice, and both are mended:
+
+- In a study with noise, a possible variance went to −0.87 in the first version, because the noise was taken for the sites' own mean. There, it is now held at zero or above like any variance.
+- A numbered bias that began at 0.01 was taken for a possible variance, and one of its FedAdam steps was 41% off. In a list of tensors, a variance must now follow a vector of its own shape.
+
+The tests are `test_noise_takes_no_numbered_variance_below_zero` and `test_a_numbered_bias_that_starts_above_zero_gets_the_optimizers_step`, in `python/tests/test_batch_norm.py`.
+[A trained vector that does follow one](bug-vector-like-a-variance.md) is still held back.

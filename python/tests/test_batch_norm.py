@@ -11,6 +11,8 @@ import wardround.flower
 from alliance import SMALLEST_STUDY
 from batch_norm_site import Client
 from cluster import Cluster
+from known_issue import known_issue, promise
+from test_privacy import HOSPITAL, SHORT_ROUNDS
 
 SITES, ROUNDS = 3, 3
 VARIANCE = "3"
@@ -30,3 +32,44 @@ def test_a_flower_clients_numbered_variances_are_the_plain_mean(model, optimizer
             saved = cluster.model(version)[VARIANCE]
             assert saved.min() >= 0
             np.testing.assert_allclose(saved, mean, rtol=1e-4, atol=3e-7)
+
+
+STEP = -0.003
+TRAINER = f"""
+import sys, numpy as np, wardround
+for task in wardround.connect(samples=1):
+    own = np.random.default_rng(0).normal(0, 1e-4, task.weights["1"].shape) * (int(sys.argv[1]) - 1)
+    task.weights["1"] += {STEP} + own
+    task.submit(task.weights)
+"""
+
+
+def last_version(folder, first: list[np.ndarray], **keys) -> wardround.Weights:
+    """Runs a study of numbered tensors. The sites move only the tensor `1`, by `STEP` in the mean."""
+    model = {str(number): array.astype(np.float32) for number, array in enumerate(first)}
+    command = [sys.executable, "-c", TRAINER, "{site}"]
+    keys = SMALLEST_STUDY | {"model": model, "rounds": 1} | keys
+    return wardround.simulate(command, keys, dir=folder / "trial", quiet=True).model
+
+
+def error_of_one_step(folder, before: np.ndarray) -> float:
+    """The sites leave the tensor `1` above zero, and the server's learning rate takes it below."""
+    first = [before, np.full(4, 0.004), np.zeros(4)]
+    saved = last_version(folder, first, optimizer={"name": "FedAvg", "learning_rate": 2.0})["1"]
+    return float(np.abs((saved - 0.004) / (2 * STEP) - 1).max())
+
+
+def test_a_numbered_bias_that_starts_above_zero_gets_the_optimizers_step(tmp_path):
+    assert error_of_one_step(tmp_path, before=np.ones((4, 4))) < 1e-3
+
+
+@known_issue("vector-like-a-variance")
+def test_a_numbered_scale_that_looks_like_a_variance_gets_the_optimizers_step(tmp_path):
+    error = error_of_one_step(tmp_path, before=np.array([-1, 1, -1, 1]))
+    promise(error < 1e-3, f"its step is off by {error:.0%}")
+
+
+def test_noise_takes_no_numbered_variance_below_zero(tmp_path):
+    """The layer is pretrained and has no counter, as in Keras."""
+    layer = [np.linspace(-1, 1, 64)] * 3 + [np.logspace(-4, 0, 64)]
+    assert last_version(tmp_path, layer, privacy=HOSPITAL, **SHORT_ROUNDS)["3"].min() >= 0

@@ -4,7 +4,7 @@
 //! gives its tensors numbers. So they are looked for once, in the first model, and noted in its header. The charter
 //! signs that header, and every version keeps it, so all nodes and sites agree. See `journal/bug-negative-variance.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::layout::{STATISTICS_KEY, Statistic};
 use crate::{Layout, Model, Tensor};
@@ -66,12 +66,19 @@ fn find(model: &Model) -> BTreeMap<String, Statistic> {
     for tensor in model.layout().tensors().iter().filter(|tensor| is_vector(tensor)) {
         *vectors_by_shape.entry(&tensor.shape).or_default() += 1;
     }
+    let prefixes = model.layout().tensors().iter().map(|tensor| without_number(&tensor.name));
+    let is_list = BTreeSet::from_iter(prefixes).len() == 1;
     let mut notes = BTreeMap::new();
     for (tensor, bytes) in
         model.tensors().filter(|(tensor, _)| is_vector(tensor) && !has_telling_name(tensor))
     {
-        // Every running variance has a running mean of the same shape.
-        if vectors_by_shape[&tensor.shape] > 1 && could_be_variances(&tensor.dtype.values(bytes)) {
+        // Every running variance has a running mean of the same shape. In a list, that comes just before it.
+        let has_mean = if is_list {
+            neighbour(model, &tensor.name, -1).is_some_and(|(before, _)| before.shape == tensor.shape)
+        } else {
+            vectors_by_shape[&tensor.shape] > 1
+        };
+        if has_mean && could_be_variances(&tensor.dtype.values(bytes)) {
             notes.insert(tensor.name.clone(), Statistic::PossibleVariance);
         }
     }
@@ -96,15 +103,7 @@ struct Layer<'a> {
 /// PyTorch and Keras list a layer's scale, shift, mean and variance in that order. PyTorch's counter of batches follows
 /// them. Without a counter, a layer is known only by its first values.
 fn numbered_layer<'a>(model: &'a Model, name: &str) -> Option<Layer<'a>> {
-    let prefix = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
-    let digits = &name[prefix.len()..];
-    let number: u64 = digits.parse().ok()?;
-    let neighbour = |offset| {
-        let (number, width) = (number.checked_add_signed(offset)?, digits.len());
-        model
-            .tensor(&format!("{prefix}{number}"))
-            .or_else(|| model.tensor(&format!("{prefix}{number:0width$}")))
-    };
+    let neighbour = |offset| neighbour(model, name, offset);
     let (variance, _) = model.tensor(name)?;
     let vector = |offset| neighbour(offset).filter(|(it, _)| is_vector(it) && it.shape == variance.shape);
     let is_all = |offset, first: f64| {
@@ -115,6 +114,18 @@ fn numbered_layer<'a>(model: &'a Model, name: &str) -> Option<Layer<'a>> {
     let scale = vector(-2).and(vector(-3)).map(|(scale, _)| scale);
     let (mean, _) = vector(-1)?;
     (has_counter || is_new).then_some(Layer { scale, mean, variance })
+}
+
+/// The tensor whose name is this one's, with `offset` added to the number at its end.
+fn neighbour<'a>(model: &'a Model, name: &str, offset: i64) -> Option<(&'a Tensor, &'a [u8])> {
+    let prefix = without_number(name);
+    let digits = &name[prefix.len()..];
+    let (number, width) = (digits.parse::<u64>().ok()?.checked_add_signed(offset)?, digits.len());
+    model.tensor(&format!("{prefix}{number}")).or_else(|| model.tensor(&format!("{prefix}{number:0width$}")))
+}
+
+fn without_number(name: &str) -> &str {
+    name.trim_end_matches(|letter: char| letter.is_ascii_digit())
 }
 
 /// Whether it has one real number for each channel, in a shape such as `[64]` or `[1, 64, 1, 1]`.

@@ -38,9 +38,12 @@ fn numbered_statistics_get_the_plain_mean_under_every_optimizer() {
 
 #[test]
 fn sites_can_still_train_a_scale_below_zero() {
-    let layer_norm = first([floats("0", 1.0, 2), floats("1", 0.0, 2)]);
-    let seen = history("FedAvgM", layer_norm, "0", 2, |_, _| -2.0);
-    assert!(seen[0] == -1.0 && (seen[1] + 4.8).abs() < 1e-6, "{seen:?}");
+    let layer_norm = || [floats("1", 1.0, 2), floats("2", 0.0, 2)];
+    // After a bias of its own shape, the scale could be a variance.
+    for model in [first(layer_norm()), first([floats("0", -0.5, 2)].into_iter().chain(layer_norm()))] {
+        let seen = history("FedAvgM", model, "1", 2, |_, _| -2.0);
+        assert!(seen[0] == -1.0 && (seen[1] + 4.8).abs() < 1e-6, "{seen:?}");
+    }
 }
 
 #[test]
@@ -73,7 +76,7 @@ fn small_variances_survive_a_whole_round_of_a_packed_model() {
         let Verdict::Good(Mean { values: mean, .. }) = encoding.decode(sum, cohort, 1) else {
             panic!("not saved")
         };
-        let rounding = UploadFormat::Learned(encoding).most_rounding(cohort);
+        let rounding = UploadFormat::Learned(encoding).most_rounding(cohort).unwrap();
         let optimizer = OptimizerSettings::default().validate().unwrap();
         let mut next = optimizer.step_by_rounded_mean(&base, None, &mean, &rounding).unwrap().model;
         base.compact_step_to(&mut next).unwrap();

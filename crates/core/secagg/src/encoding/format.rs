@@ -57,14 +57,14 @@ impl UploadFormat {
         }
     }
 
-    /// For each tensor, the most by which rounding can move one element of the `counted` sites' mean. It is empty in a
+    /// For each tensor, the most by which rounding can move one element of the `counted` sites' mean. It is `None` in a
     /// study with noise, whose mean has no such bound.
-    pub fn most_rounding(&self, counted: Weights) -> Vec<f64> {
-        let Self::Learned(encoding) = self else { return Vec::new() };
+    pub fn most_rounding(&self, counted: Weights) -> Option<Vec<f64>> {
+        let Self::Learned(encoding) = self else { return None };
         // Each site is off by less than one of the finest steps.
         let steps = f64::from(counted.sites) / encoding.scales.cohort.share(counted.total);
         let most = |grid: &Grid| if grid.is_fixed() { 0.0 } else { steps / grid.steps_per_unit() };
-        encoding.grids.iter().map(most).collect()
+        Some(encoding.grids.iter().map(most).collect())
     }
 
     /// See [`Encoding::review_histograms`].
