@@ -108,6 +108,35 @@ def test_dev_deletes_no_file_that_it_did_not_record_whatever_its_name():
     assert Path("trial/root").exists()
 
 
+def test_dev_deletes_no_file_that_was_put_beside_its_own_while_it_ran():
+    prepare("while not os.path.exists('go'): open('waiting', 'w'); time.sleep(0.05)")
+    mine = ["site-0/records.csv", "site-1/data/memory", "state-2/notes", "operator/waiver.json"]
+    with subprocess.Popen(command(DEV)) as dev:
+        try:
+            wait_for(lambda: Path("waiting").exists() and Path("trial/state-2").exists(), "the trainers")
+            for name in mine:
+                Path("trial", name).parent.mkdir(exist_ok=True)
+                Path("trial", name).write_text("mine")
+        finally:
+            Path("go").touch()
+    assert dev.returncode == 0
+    run(command(DEV))
+    assert [Path("trial/set-aside-1", name).read_text() for name in mine] == ["mine"] * 4
+    assert not list(Path("trial/set-aside-1").rglob("identity.key"))
+
+
+def test_dev_deletes_no_model_that_the_user_has_put_where_its_results_go():
+    prepare()
+    run(command(DEV))
+    mine = ["test.safetensors", "test.earlier.safetensors"]
+    for name in mine:
+        Path("trial", name).write_text("mine")
+    for _ in range(3):
+        run(command(DEV))
+    assert [Path("trial/set-aside-1", name).read_text() for name in mine] == ["mine"] * 2
+    assert not Path("trial/set-aside-2").exists()
+
+
 def test_dev_overwrites_no_model_of_the_users_and_a_failed_run_keeps_the_last_runs_results():
     prepare(name="first")
     assert "first.safetensors was not made by" in run(command("dev --dir ."), status=1).stderr

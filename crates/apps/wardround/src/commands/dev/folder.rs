@@ -15,10 +15,14 @@ use wardround_identity::Name;
 use wardround_local::Plan;
 use wardround_program::files;
 
+use super::own_files::is_wardrounds;
+
 /// A folder that holds no cluster yet. No other `dev` can claim it until this is dropped.
 pub struct Folder {
     path: PathBuf,
     record: Record,
+    /// The names of this run's models and histories.
+    results: Vec<PathBuf>,
     _lock: File,
 }
 
@@ -29,9 +33,10 @@ const RECORD: &str = "made-by-dev.json";
 struct Record {
     /// The places of the last run's kits, nodes' data, sites' states and logs.
     cluster: BTreeSet<PathBuf>,
-    /// The files in those places when that run ended, with the times of their last changes. A killed run lists none.
+    /// The results, and the run's own files in those places when it ended, with the times of their last changes. A
+    /// killed run lists none of its own.
     files: BTreeMap<PathBuf, SystemTime>,
-    /// The models and histories of all runs. They stay until a study of the same name replaces them.
+    /// The places of all runs' models and histories. They stay until a study of the same name replaces them.
     results: BTreeSet<PathBuf>,
 }
 
@@ -61,17 +66,25 @@ impl Folder {
                 path.join(name).display()
             );
         }
-        last.clear_cluster(path).context("cannot remove the last run's cluster")?;
-        let results = last.results.into_iter().chain(results).collect();
-        let record = Record { cluster: cluster.into_iter().collect(), files: BTreeMap::new(), results };
+        last.make_room(path, &results).context("cannot remove the last run's cluster")?;
+        let Record { mut files, results: mut all_results, .. } = last;
+        files.retain(|name, _| all_results.contains(name));
+        all_results.extend(results.iter().cloned());
+        let record = Record { cluster: cluster.into_iter().collect(), files, results: all_results };
         files::write_json(&path.join(RECORD), &record)?;
-        Ok(Self { path: path.into(), record, _lock: lock })
+        Ok(Self { path: path.into(), record, results, _lock: lock })
     }
 
     /// Records the files that this run leaves, so that the next may delete them. Call it when its processes have ended.
-    pub fn release(mut self) -> Result<()> {
+    ///
+    /// A run without a trainer makes no results, so whatever has come to lie in their places is the user's.
+    pub fn release(mut self, has_trainer: bool) -> Result<()> {
         for place in &self.record.cluster {
             list_files(&self.path, place, &mut self.record.files)?;
+        }
+        self.record.files.retain(|name, _| is_wardrounds(&self.path, name));
+        for result in self.results.iter().filter(|_| has_trainer) {
+            list_files(&self.path, result, &mut self.record.files)?;
         }
         files::write_json(&self.path.join(RECORD), &self.record)
     }
@@ -115,15 +128,26 @@ impl Record {
         }
     }
 
-    /// Deletes the recorded files. Whatever else has come to lie in the cluster's places is moved to a new folder.
-    fn clear_cluster(&self, folder: &Path) -> io::Result<()> {
+    /// Deletes the cluster's recorded files. Whatever else has come to lie in its places, or in those of the coming
+    /// `results`, is moved to a new folder.
+    fn make_room(&self, folder: &Path, results: &[PathBuf]) -> io::Result<()> {
         let numbered = (1..).map(|number| folder.join(format!("set-aside-{number}")));
         let aside = { numbered }.find(|path| !path.exists()).expect("the numbers do not end");
+        let set_aside = |place: &Path| {
+            let to = aside.join(place);
+            fs::create_dir_all(to.parent().unwrap_or(&aside))?;
+            fs::rename(folder.join(place), to)
+        };
         for place in &self.cluster {
             if !self.delete_recorded(folder, place)? {
-                let to = aside.join(place);
-                fs::create_dir_all(to.parent().unwrap_or(&aside))?;
-                fs::rename(folder.join(place), to)?;
+                set_aside(place)?;
+            }
+        }
+        for result in results {
+            if let Some(metadata) = metadata_of(&folder.join(result))?
+                && self.files.get(result) != Some(&metadata.modified()?)
+            {
+                set_aside(result)?;
             }
         }
         if aside.exists() {

@@ -91,6 +91,9 @@ impl Sites {
     }
 }
 
+/// The only policy that `dev` writes.
+pub const UNCONFINED: &str = "[trainer]\nconfinement = \"off\"\n";
+
 /// A trial's kits usually lie below the working or the temporary folder, where Landlock alone would stop the trainer
 /// from making files. Their keys are worth nothing, so on a system without namespaces they are left unprotected.
 pub fn confine_only_if_harmless(alliance: &LocalAlliance) -> Result<()> {
@@ -98,7 +101,7 @@ pub fn confine_only_if_harmless(alliance: &LocalAlliance) -> Result<()> {
     let Some(first) = kits.first() else { return Ok(()) };
     if Plan::new(&TrainerRules::default(), first, None)?.confinement.method == Some(Method::Landlock) {
         for policy in kits.iter().map(|kit| kit.join(Policy::FILE)).filter(|policy| !policy.exists()) {
-            fs::write(policy, "[trainer]\nconfinement = \"off\"\n")?;
+            fs::write(policy, UNCONFINED)?;
         }
     }
     Ok(())
