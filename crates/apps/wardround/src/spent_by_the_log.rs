@@ -52,7 +52,8 @@ async fn read_log(kit_dir: &Path) -> Result<OwnUploads> {
             serde_json::from_slice(line).into_iter().for_each(|line| found.note(line));
             ControlFlow::<()>::Continue(())
         };
-        match client.each_audit_line(AuditQuery { from: 0, unsigned: false }, read).await {
+        // The signed log may end at an old checkpoint. A site gets the unsigned one only if a majority finds it current.
+        match client.each_audit_line(AuditQuery { from: 0, unsigned: true }, read).await {
             Ok(_) => return Ok(found),
             Err(error) => {
                 warn!("the site uploads nothing until it has read its spending in the audit log: {error}")
