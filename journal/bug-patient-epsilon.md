@@ -14,3 +14,9 @@ the agent stops before its first upload and says how much time they need. That d
 the example's test needs 3 s for its largest hospital, where it had 1 s. A patient whose process is paused by a busy machine counts as zero in that round.
 
 **What remains** is [one long call into native code](bug-long-native-calls.md).
+
+**The independent attack** found that the limit interrupted a patient only once. A bare `except:` in the gradient swallowed that, and the patient then ran without a limit.
+The interruption now repeats, after each further tenth of `seconds_each` and at most once a millisecond. The test is `test_a_gradient_that_swallows_the_interruption_is_interrupted_again`. A gradient that swallows every one still breaks the rules.
+The fix had also caused a worse bug. The package's check for masked arrays made NumPy import a module within the first patient's time. If that took longer than `seconds_each`, it was interrupted and began again for each patient, so the site sent zeros in every round.
+The test of a membership attack failed in that way on a busy machine. PyTorch's first gradient imports modules too. Both are now loaded beforehand, and the test is `test_the_package_imports_nothing_within_a_patients_time`.
+The attack also showed that [the agent's refusal depends on the number of patients](bug-refusal-shows-patient-count.md).

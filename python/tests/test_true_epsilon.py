@@ -1,6 +1,7 @@
 """Epsilon stays true when patients are slow, and when a hospital's kit is restored from an old copy."""
 
 import shutil
+import signal
 
 import numpy as np
 import pytest
@@ -44,6 +45,41 @@ def test_clipping_counts_towards_a_patients_time(model):
                 return super().__getitem__(name)
         for task in wardround.connect(samples=2):
             task.submit_gradients([dict(b=[0.5]), SlowToRead(b=[0.25])], lambda it: it, seconds_each=3)
+    """
+    np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
+
+
+def test_a_gradient_that_swallows_the_interruption_is_interrupted_again(model):
+    script = """
+        import time
+        def gradient(patient):
+            if patient == "slow":
+                try:
+                    time.sleep(20)
+                except:
+                    pass
+                time.sleep(20)
+            return {"b": [0.5]}
+        for task in wardround.connect(samples=2):
+            task.submit_gradients(["slow", "other"], gradient, seconds_each=2)
+    """
+    np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
+
+
+@pytest.mark.parametrize("by_torch", [False, True])
+def test_the_package_imports_nothing_within_a_patients_time(model, by_torch):
+    """An import that is interrupted starts again for the next patient, so all of them would count as zero."""
+    script = f"""
+        import sys
+        gradient = lambda _: dict(b=[0.5])
+        if {by_torch}:
+            import torch
+            net = torch.nn.ParameterDict(dict(b=torch.zeros(1)))
+            gradient = wardround.gradient_of(net, lambda _: net["b"].sum() / 2)
+        for task in wardround.connect(samples=1):
+            before = set(sys.modules)
+            task.submit_gradients([1], gradient, seconds_each=60)
+            assert not sys.modules.keys() - before
     """
     np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
 
@@ -93,6 +129,20 @@ def test_a_patient_in_one_long_native_call_leaves_no_other_patient_out(model):
     promise(clips >= 50 * 0.1 - 1, f"one patient moved the sum from 5 clips to {clips:.1f}")
 
 
+@known_issue("refusal-shows-patient-count")
+def test_one_more_patient_does_not_decide_whether_the_site_takes_part(model):
+    script = """
+        for task in wardround.connect(samples=1):
+            task.submit_gradients([1] * task.settings["patients"], lambda _: {"b": [1.0]}, seconds_each=1)
+    """
+    answers = []
+    with Agent.running(script) as agent:
+        for patients in (79, 80):
+            agent.give(model, {"patients": patients}, privacy=TERMS | {"least_training_s": 100})
+            answers.append(agent.receive()["kind"])
+    promise(answers[0] == answers[1], f"79 and 80 patients get the answers {answers}")
+
+
 @pytest.mark.parametrize("copied_when", ["before the approval", "after the approval"])
 def test_a_restored_kit_takes_its_spending_from_the_audit_log(alliance, copied_when):
     kit, old_copy = alliance.folder / "a", alliance.folder / "old-copy"
@@ -118,3 +168,34 @@ def test_a_restored_kit_takes_its_spending_from_the_audit_log(alliance, copied_w
     assert "would exceed this hospital's limit" in alliance.log("a")
     [account] = alliance.run("budget --kit a")
     assert {study["study"]: study["uploads"] for study in account["studies"]} == {"test": 2, "second": 0}
+
+
+def test_a_restored_kit_does_not_take_its_spending_from_a_node_that_is_behind(alliance):
+    kit, old_copy, processes = alliance.folder / "a", alliance.folder / "old-copy", alliance.processes
+    alliance.start_nodes()
+    alliance.enrol()
+    alliance.start_study(4, rounds=3, privacy=HOSPITAL | {"uploads": 2}, **SHORT_ROUNDS)
+    alliance.operate("study pause --at-version 2")
+    alliance.run("approve charter.json --kit a")
+    shutil.copytree(kit, old_copy)
+    alliance.attempt("audit export --kit operator --replica 1", check=True)
+    processes["node-1"].send_signal(signal.SIGSTOP)
+    alliance.start_sites()
+    alliance.wait_for_version(2)
+    for name in ("a", "node-2", "node-3"):
+        processes[name].kill()
+        processes[name].wait()
+    for lost in (kit, alliance.folder / "a.state"):
+        shutil.rmtree(lost)
+    old_copy.rename(kit)
+
+    processes["node-1"].send_signal(signal.SIGCONT)
+    alliance.start_sites(sites=["a"])
+    # The agent asks the lone node for its log meanwhile.
+    alone = alliance.attempt("audit export --unsigned --kit a --timeout 10s")
+    alliance.start_node(2)
+    alliance.start_node(3)
+    alliance.operate("study resume")
+    alliance.wait_for_version(3)
+    assert alliance.log("a").count("in 1 of 2 uploads") == 1, "the site spent its budget a second time"
+    assert alone.returncode != 0

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import logging
 import math
 import os
@@ -14,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model
-from ._steady import TooSlow, time_limit
+from ._steady import TooSlow, run_within
 from ._tensors import Weights, to_array
 
 if TYPE_CHECKING:
@@ -69,6 +70,10 @@ def gradient_of(
     """Turns one patient's loss under a PyTorch model into that patient's gradient, for `submit_gradients`."""
     import torch
 
+    # PyTorch imports modules for its first gradient, which no patient's time limit allows for.
+    with torch.enable_grad():
+        first = torch.zeros((), requires_grad=True)
+        torch.autograd.grad(first * first, first)
     trained = {name: tensor for name, tensor in model.named_parameters() if tensor.requires_grad}
 
     def gradient(patient: Patient) -> dict[str, torch.Tensor]:
@@ -95,6 +100,12 @@ def descent(
     """The negated sum of the patients' clipped gradients over `max_samples`, with tensors sorted by name."""
     # The noise allows for rounding to float32 once, so all before that is in float64.
     total = {name: np.zeros(array.shape) for name, array in model.unfrozen().items()}
+
+    def add(index: int) -> None:
+        # If time runs out amid the additions, the sum has a part of the gradient, which is no longer.
+        for name, part in _clipped(gradient(patients[index]), model, privacy.clip).items():
+            total[name] += part
+
     # An error keeps its patient's arrays alive, so a crafted model could fill the memory if all were kept.
     failures, first_error = 0, None
     for done, index in enumerate(random.sample(range(len(patients)), len(patients))):
@@ -105,10 +116,7 @@ def descent(
             break
         # A crafted model could make one patient fail, and that must not change the others' part.
         try:
-            # If time runs out amid the additions, the sum has a part of the gradient, which is no longer.
-            with time_limit(seconds_each):
-                for name, part in _clipped(gradient(patients[index]), model, privacy.clip).items():
-                    total[name] += part
+            run_within(seconds_each, functools.partial(add, index))
         except (Exception, TooSlow) as error:
             failures, first_error = failures + 1, first_error or error
     if failures and failures == len(patients):

@@ -6,19 +6,21 @@ docs/privacy.md has the attack.
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
 import logging
 import platform
 import signal
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable
+from types import FrameType
 
 log = logging.getLogger("wardround")
 
 # For each processor, the 32-bit word of Linux's `fenv_t` that controls subnormal numbers, and the bits that
 # make them count as zero: FTZ and DAZ of MXCSR, and FZ of FPCR.
 _FLUSH_BITS = {"x86_64": (7, 0x8040), "aarch64": (0, 1 << 24)}
+# The seconds that an interrupted gradient has for its `finally` blocks, before the next interruption.
+_LEAST_TIME_TO_UNWIND = 1e-3
 
 
 class TooSlow(BaseException):
@@ -46,22 +48,24 @@ def flush_subnormals() -> None:
         log.warning("cannot flush subnormal numbers here, so a crafted model may make this trainer late")
 
 
-@contextlib.contextmanager
-def time_limit(seconds: float | None) -> Iterator[None]:
-    """Raises `TooSlow` in its block after `seconds`, as soon as any call into native code has returned."""
+def run_within(seconds: float | None, work: Callable[[], None]) -> None:
+    """Raises `TooSlow` in `work` after `seconds`, as soon as any call into native code has returned.
+
+    It does so again and again, since a bare `except:` or an object's `__del__` swallows the exception.
+    """
     if seconds is None:
-        yield
-        return
+        return work()
     is_running = True
 
-    def interrupt(*_: object) -> None:
-        if is_running:
+    def interrupt(_: int, frame: FrameType | None) -> None:
+        # An exception in this function's own frame could keep it from stopping the timer.
+        if is_running and frame is not None and frame.f_code is not run_within.__code__:
             raise TooSlow(f"a patient's gradient took more than seconds_each, which is {seconds}")
 
     earlier = signal.signal(signal.SIGALRM, interrupt)
     try:
-        signal.setitimer(signal.ITIMER_REAL, seconds)
-        yield
+        signal.setitimer(signal.ITIMER_REAL, seconds, max(seconds / 10, _LEAST_TIME_TO_UNWIND))
+        work()
     finally:
         is_running = False
         signal.setitimer(signal.ITIMER_REAL, 0)

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
+import numpy.ma  # NumPy would load this at its first use, which no patient's time limit allows for.
 from numpy.typing import NDArray
 
 if TYPE_CHECKING:

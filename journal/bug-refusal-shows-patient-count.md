@@ -1,0 +1,14 @@
+# An agent that stops for lack of time shows a bound on its number of patients
+
+This bug is open. It comes from [the fix for the false epsilon](bug-patient-epsilon.md), and is the lesser harm.
+
+**How it shows.** With `seconds_each = 1` and a `least_training_s` of 100, a site with 79 patients takes part and one with 80 stops. So at that boundary one patient decides something that the coordinator sees, and no noise hides it.
+It is one bit for each charter that the hospital approves, and no model can change it.
+
+**The cause.** The check uses the true number of patients.
+
+**What was considered.** Taking a random sample of the patients that fit lets one patient displace another, which moves the sum by two clips. Sharing the time out makes every patient's limit depend on the number. Rounding the number only moves the boundary.
+
+**The fix that is left to try.** Have the hospital state a public bound on its number of patients, and check that instead. Until then, a hospital should approve only a study in which clearly more patients than it has would fit.
+
+**The test.** `test_one_more_patient_does_not_decide_whether_the_site_takes_part`, in `make pytest/true_epsilon`, is expected to fail.
