@@ -183,6 +183,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A stranger can grow the audit log without limit](bug-stranger-flood.md)
 - [A study that ends at its target can deliver a model that misses it](bug-target-missed.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
+- [A trained vector that looks like a running variance can miss the optimizer's step](bug-vector-like-a-variance.md)
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
 - [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
@@ -191,6 +192,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
 - [After a restore, one colluder can get an outlier's update](bug-clipped-differently.md)
 - [An agent hangs when nobody reads its log](bug-agent-blocks-on-its-log.md)
+- [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [An aggregator that lies can record refusals that never happened](bug-false-refusals.md)
 - [An aggregator that lies can spoil or poison a round's sum](bug-spoiled-sum.md)
 - [An archive that hangs stops all studies, and a slow one cannot be restored from](bug-slow-archive.md)

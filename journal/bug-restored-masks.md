@@ -12,3 +12,5 @@ A copy from before the deal could also be made to deal the same secrets to a sec
 **The cost.** An agent that restarts before it has masked loses that round, where it used to train again. If the quorum needs it, the round is aborted unopened and repeated. No format changes.
 
 **What remains.** A machine that is restored with its memory does not start, so it cannot notice. A restored holder can confirm a second set, and so counts among the colluders.
+
+**The independent attack** ran the review's case again on real processes. The restored site masked nothing more, and the study went on. A reading of copies from before the invitation, the deal, the upload and the confirmation found no second use of a mask.

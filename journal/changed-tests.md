@@ -757,6 +757,8 @@ A task now [takes each figure once](bug-second-report.md). Two tests sent severa
 | `test_an_evaluation_sends_scores_by_label_and_misuse_is_refused` | Its two evaluations are made in two tasks. |
 | `test_a_report_is_checked_against_the_studys_metrics` | Its three means have three names. |
 
+An independent check found both as strict. They have the same inputs and assertions.
+
 ## Tests that counted a site after it was shut out
 
 [Such a site is now taken out of an unopened sum](bug-revoked-site-counted.md).
@@ -778,9 +780,16 @@ These tests asked for the behaviour behind [the reuse of masks](bug-restored-mas
 | `a_write_ahead_that_is_not_stored_masks_two_updates_alike` | The test is unchanged. Its planted bug now switches the new safeguard off too, since the lost record alone no longer leads to a second masking. |
 | `test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds` | The stored site that had not masked now withdraws. The test requires exactly that withdrawal, exactly one abort, and one more training at each site. The sealed round must still finish untouched. |
 
+An independent check found these as strict. Each old form demanded the deal or the masking that is now forbidden, and each new one pins the exact effects. The test of the planted bug still needs the same finding.
+
 ## Each patient's time must be limited
 
 The scripts in `test_privacy.py` and `test_models.py` now pass `seconds_each`, which [is required](bug-patient-epsilon.md). `test_the_private_example_runs_for_either_unit` has no faults, and gives its rounds 3 s in place of 1 s, since an agent now stops if its patients might not fit.
+
+An independent check found them as strict: no assertion was dropped, and one was added. The longer rounds are a cost of the fix, and its entry records that.
+
+`sites_can_still_train_a_scale_below_zero` has a second model, since the scale in its first is [no longer taken for a possible variance](bug-negative-variance.md). Its assertion is the same for both.
+
 ## Tests that expected the retry rule to expose a site
 
 These asserted the behaviour that [the exemptions](bug-retry-exemptions.md) and [the repeated step](bug-repeated-step-shows-records.md) describe as bugs.
