@@ -18,3 +18,7 @@ We also thought of having a second node confirm each rejection. That would not n
 
 **The cost.** A rejection takes two runs of the command. The command must pass every saved version, so one whose threshold the first model misses must let version 0 through, or a rejection in the first round waits for the operator.
 A command that fails once by chance, with an ordinary exit code, and then works still rejects that model. The nodes' reports and `status` have one more field. The unit has lost some hardening.
+
+**The independent attack.** A command rejected version 3 while the leader was killed or stopped 14 times, and one node lacked the option. That version was never saved, and every abort was a rejection.
+A command that the new model alone kills with SIGKILL saves nothing either. The round then waits and `status` says why, but the lead moves every few seconds, since each node's own test passes.
+By reading, a command that hangs on a node's very first run holds the round for two hours, one for each run. And the nodes must have the same command, since the next leader judges afresh a model on which the last one could give no verdict.

@@ -27,3 +27,6 @@ A rotation of the cluster key still stops a node whose kit cannot open it. Only 
 with each list or text that lengthens an audit line as long as the limits allow. It also checks that the lines of a move and of a conviction would stop a node without the limits.
 
 **The cost.** Decisions and other rare commands are written as JSON once more, into a counter. In a cohort with over about 3,500 neighbours for each site, a liar is kept out but not convicted.
+
+**The independent attack.** Against real nodes, it ordered nodes with an id above 2^63 and with addresses that do not parse or that hold quotes and line separators. It revoked the nodes 0 and 2^64 - 1, and paused at the last possible version.
+It restarted nodes after these, since they store such values in their kits. No node stopped, the study went on, and the log verified.

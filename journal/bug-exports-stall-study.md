@@ -14,3 +14,5 @@ sites cannot hold up a backup. A member has at most eight readings under way, wh
 We ran the review's flood again with a debug build, a log of 1 MB and a busy machine. The study saved 284 versions in 20 s before it, 165 during it, and 165 after it.
 
 **The cost.** Exports that sites ask of one node at the same time now come one after the other. A flood still takes one core of each node.
+
+**The independent attack.** By reading, a site that never reads its exports holds only its own turns, and not the shared thread. A stolen kit shared those turns with the kit that replaced it, which [is mended](bug-member-fills-memory.md).

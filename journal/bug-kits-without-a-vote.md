@@ -29,3 +29,6 @@ Three things remain, and each has its own page: an aggregator can [spoil a sum](
 - The leader checks again the signatures of the sites that use an aggregator. That is about 0.25 ms for each such site and round, outside the ledger's lock.
 - An operator's act or an answer to an inquest that reaches an aggregator takes one more call, to a replica.
 - A replica that stays cut off until every replica that it knows has been replaced or has failed no longer hears the newcomers. Their calls fail with a message that says to list them in its `cluster.toml`.
+
+**The independent attack.** It broke this fix twice with an aggregator's kit: it [had honest sites convicted](bug-aggregator-frames-holders.md), and it [used up a replica's memory and open files](bug-aggregator-fills-memory.md). Both are mended.
+By reading, it found no way to replay a holder's message in another round, to be handed the lead, or to make the log fail `audit verify` with a false refusal.

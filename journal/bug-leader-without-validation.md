@@ -12,3 +12,5 @@ The requirement does not end when the last node with the option is gone, since t
 **The test.** `nodes_that_were_started_without_the_command_save_nothing` restarts all three nodes without the option, sees the round wait, and then gives it back to a follower.
 
 **The cost.** It needs format 7, with one more kind of entry and one more field in the ledger. If only one replica has the option, studies wait while that one is down.
+
+**The independent attack.** It restored a backup onto three nodes without the option. The requirement survived, and `status` named all three.

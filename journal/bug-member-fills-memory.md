@@ -16,3 +16,6 @@ An operator may send two first models at once, where it could send 256 of 4 GiB 
 `an_operator_cannot_fill_a_node_with_a_charter_that_grows_when_it_is_read` does the same with a charter.
 
 **The cost.** A site that is in more than eight studies may have a long message wait for one of its others.
+
+**The independent attack.** The turns went by a member's name. So a site's stolen kit, though replaced, could take all eight with slow bodies, and keep the new kit's long messages waiting for good. They now go by the member's key,
+which `a_sites_stolen_kit_takes_no_turn_from_the_kit_that_replaced_it` checks. An aggregator's kit could [still fill a replica's memory](bug-aggregator-fills-memory.md), which is mended too.

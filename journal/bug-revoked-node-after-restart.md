@@ -10,3 +10,6 @@ A replica that was down during the revocation has no such file. So a peer's list
 **The test.** `a_replica_that_restarts_gives_a_revoked_node_no_model`, in `cargo test --workspace --test alliance revocation::`.
 
 **The cost.** Each node syncs one empty file when a node is removed.
+
+**The independent attack.** `a_replica_that_was_down_during_a_revocation_gives_the_revoked_node_no_new_model_or_audit_line` now has a thief ask such a replica without a pause from its start. The thief got nothing.
+By reading, a short gap remained: a replica that installed a snapshot stored its audit lines before it shut out the nodes that the snapshot removes. It now shuts them out first.

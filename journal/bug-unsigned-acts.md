@@ -17,3 +17,5 @@ An order to archive names the study and the last version, but not the archive's 
 
 **The cost.** It changes the protocol and the format. Each act takes one more request, to fetch the origin, and two signature checks on each node. A withdrawal takes one check. The ledger grows by about ten bytes for each operation, and an act's first audit line by about 600.
 A cluster in format 6 has none of this protection until `wardround cluster finish-upgrade`.
+
+**The independent attack.** It read the ledger's and the verifier's rules for a replay under another id, after a restore and across a raise of the format, and found none. On real nodes, the log still verified after a restore, and after additions that revocations had cancelled.

@@ -748,6 +748,23 @@ The seeds skip only orders that the ledger now refuses, and no check of theirs h
 |---|---|
 | The four tests in `operations/thief.rs` | They asserted that a spare node's kit could forge an upload, keys, a deal, a conviction and an operator's act. [That is fixed](bug-kits-without-a-vote.md), so new tests there and in `spare_kit.rs` assert the refusals. The old checks of who notices a forgery are kept, with a replica's kit, in the tests that are [expected to fail](bug-lying-replica.md). |
 | `addresses_go_to_no_stranger_and_to_a_revoked_kit_only_if_it_is_a_nodes_or_asks_a_removed_node` | It asserted that a node which never joined gets an answer from `/peer/addresses`. It now asserts that it gets none. |
+
+An independent check found both as strict. Each old assertion about who notices a forgery still runs, before the one that is expected to fail.
+
+## Tests that meet signed acts
+
+From format 7 on, [an act needs its operator's signature](bug-unsigned-acts.md).
+
+| Test | Change, and why |
+|---|---|
+| The rigs of `ledger` (with `fuzz.rs` and `repeats.rs`), of `inquest` and of `decoders` | They sign each entry just before they apply it, as its operator or site would. |
+| The false node in `operations/rotation.rs` | It also answers `/v1/origin`, which the command now asks before it sends an act. |
+| `verify`: `the_ledgers_log_verifies_at_every_entry_though_the_nodes_clocks_disagree` | Its body became `write_log`, which three new tests share. It signs its entries, and keeps the `founded` line. |
+| `a_damaged_proof_fails_without_a_panic` | It copies the range proofs out of [their shared buffer](bug-member-fills-memory.md) to damage them. |
+
+An independent check found all four as strict. The rigs sign after the fuzzer has changed an entry and again for each repeat, so those entries still reach the ledger's rules and are not turned away as unsigned.
+The false node still gets the act and says yes, and the command must still refuse to believe it. The test in `verify` still verifies after every entry and requires the same tally. The proofs are damaged in the same 150 ways.
+
 ## Two tests that sent one figure twice
 
 A task now [takes each figure once](bug-second-report.md). Two tests sent several in one task only to look at each message, and keep all their assertions.

@@ -12,7 +12,7 @@ impl Command {
     /// This command as the leader logs it if the aggregator `node` proposes it, or `None` if it must not be logged.
     /// `key_of` gives a site's present key.
     ///
-    /// The caller must still compare a holder's message with the shares that were dealt.
+    /// The caller must still compare a deal with its file of shares, and a holder's message with the shares that were dealt.
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn heard_from_aggregator(
         mut self,

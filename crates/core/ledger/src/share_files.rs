@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, codec};
 use wardround_merkle::Tree;
-use wardround_protocol::{Committee, Deal, Release, SiteEvent, SiteEvents, SiteMessage};
+use wardround_protocol::{Committee, Deal, Dealing, Release, SiteEvent, SiteEvents, SiteMessage};
 use wardround_secagg::{
     ByHolderIndex, ByRingIndex, Delivery, EncryptedShares, HolderIndex, RingIndex, ShareKey, shares_tree,
 };
@@ -75,10 +75,15 @@ impl ShareTable {
     pub fn take_from(deal: &mut Deal, committee: &Committee, threshold: u32) -> Option<Self> {
         let (dealing, keys) = (&deal.dealing.body, committee.share_keys());
         let table = Self::new(dealing.binding(), std::mem::take(&mut deal.encrypted_shares), &keys);
-        let fits = table.by_holder_index.len() == keys.len()
+        table.is_signed_by(dealing, &keys, threshold).then_some(table)
+    }
+
+    /// `holders` are the keys with which the table was made.
+    fn is_signed_by(&self, dealing: &Dealing, holders: &[ShareKey], threshold: u32) -> bool {
+        self.binding == dealing.binding()
+            && self.by_holder_index.len() == holders.len()
             && dealing.terms.threshold() == threshold
-            && dealing.terms.covers(&table.tree);
-        fits.then_some(table)
+            && dealing.terms.covers(&self.tree)
     }
 
     fn new(binding: Digest, by_holder_index: ByHolderIndex<EncryptedShares>, holders: &[ShareKey]) -> Self {
@@ -109,6 +114,18 @@ impl ShareFile {
         let (holders, tables): Stored = codec::decode(bytes).ok()?;
         let table = |(binding, shares)| Arc::new(ShareTable::new(binding, shares, &holders));
         Some(Self { tables: tables.into_iter().map(table).collect(), holders })
+    }
+
+    /// Whether the table at this position is what [`ShareTable::take_from`] would have taken from this dealer's deal.
+    pub fn has_shares_of(
+        &self,
+        index: u32,
+        dealing: &Dealing,
+        committee: &Committee,
+        threshold: u32,
+    ) -> bool {
+        self.holders == committee.share_keys()
+            && self.table(index).is_some_and(|table| table.is_signed_by(dealing, &self.holders, threshold))
     }
 
     pub(crate) fn table(&self, index: u32) -> Option<Arc<ShareTable>> {

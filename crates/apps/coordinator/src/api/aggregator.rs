@@ -5,16 +5,17 @@ use std::mem;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wardround_identity::{Digest, Name, Time};
-use wardround_ledger::{CohortShares, Command, Entry, Ledger, NodeId};
+use wardround_ledger::{CohortShares, Command, Entry, Ledger, NodeId, ShareCheck};
 use wardround_net::blocking;
-use wardround_protocol::RoundId;
+use wardround_protocol::{Dealing, RoundId, SiteMessage};
 use wardround_secagg::EncryptedShares;
 
 use super::failure::{Failure, Reply};
 use crate::intake::Intake;
 use crate::log::Log;
-use crate::peers::BatchLabel;
+use crate::peers::{BatchLabel, FileLabel};
 use crate::refusals::AggregatorAllowance;
 use crate::shares::Shares;
 
@@ -24,6 +25,17 @@ const DEALS_PER_SITE: usize = 8;
 const OVERHEAD_BYTES: usize = 128;
 /// How many of one aggregator's batches a node keeps in a round. Each usually replaces the one before.
 const MOST_BATCHES: usize = 8;
+/// How many of one aggregator's bodies of each kind a node holds in memory at once.
+const AT_ONCE: usize = 8;
+
+/// The kinds of body that take turns. They do so apart, so that no proposal waits for a long transfer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Work {
+    Proposal,
+    Shares,
+    Fetch,
+    Batch,
+}
 
 /// What each aggregator has had this node keep.
 #[derive(Default)]
@@ -31,6 +43,7 @@ pub struct Quotas {
     /// In the open round of each study.
     used: Mutex<BTreeMap<(NodeId, Digest), Used>>,
     refusals: Mutex<BTreeMap<NodeId, AggregatorAllowance>>,
+    turns: Mutex<BTreeMap<(NodeId, Work), Arc<Semaphore>>>,
 }
 
 #[derive(Default)]
@@ -73,22 +86,61 @@ pub async fn vet(
         {
             *check = shares.prepare(message).await.ok()?;
         }
+        if let Command::Site { message: SiteMessage::Deal(deal), shares: check, .. } = command {
+            *check = check_deal(&log, &shares, &quotas, node, &deal.dealing.body, mem::take(check)).await?;
+        }
     }
     let at = log.now();
     Some(commands.into_iter().map(|command| Entry { at, command }).collect())
 }
 
+/// The aggregator has put this dealer's shares into a file, by which the holders will be judged. So the leader looks there.
+async fn check_deal(
+    log: &Log,
+    shares: &Shares,
+    quotas: &Quotas,
+    node: NodeId,
+    dealing: &Dealing,
+    claimed: ShareCheck,
+) -> Option<ShareCheck> {
+    let (round, ShareCheck::Stored { place, .. }) =
+        (RoundId { study: dealing.study, number: dealing.round }, &claimed)
+    else {
+        return None;
+    };
+    let Some((_, max_bytes)) = share_sizes(log, round).ok()? else { return Some(ShareCheck::Unchecked) };
+    let holders = log.ledger().open_round(round)?.holders()?.clone();
+    let label = FileLabel { hash: place.file, study: round.study, round: round.number };
+    let admits = |bytes| quotas.admit_shares(log, node, round, bytes).unwrap_or(false);
+    let _turn = quotas.turn(node, Work::Fetch).await;
+    let file = shares.proposed_file(label, max_bytes, admits).await.ok()?;
+    file.has_shares_of(place.index, dealing, &holders.committee, holders.threshold).then_some(claimed)
+}
+
+/// The most bytes that one deal takes in a file, and that one aggregator's files may take in all. It is `None` if the
+/// round has ended.
+pub fn share_sizes(log: &Log, round: RoundId) -> Reply<Option<(usize, usize)>> {
+    let Some(invited) = invited_to(log, round)? else { return Ok(None) };
+    let holders = log.ledger().open_round(round).and_then(|round| Some(round.holders()?.committee.size()));
+    let each_deal = (holders.unwrap_or(0) as usize + 1) * (EncryptedShares::BYTES + OVERHEAD_BYTES);
+    Ok(Some((each_deal, DEALS_PER_SITE * invited * each_deal)))
+}
+
 impl Quotas {
+    /// Waits until the aggregator has few enough of these under way. It may have thousands of connections.
+    pub async fn turn(&self, node: NodeId, work: Work) -> OwnedSemaphorePermit {
+        let turns =
+            self.turns.lock().entry((node, work)).or_insert_with(|| Semaphore::new(AT_ONCE).into()).clone();
+        turns.acquire_owned().await.expect("the semaphore is never closed")
+    }
+
     /// Whether to keep this file of encrypted shares. It is of no use once its round has ended.
     pub fn admit_shares(&self, log: &Log, node: NodeId, round: RoundId, bytes: usize) -> Reply<bool> {
-        let Some(invited) = invited_to(log, round)? else { return Ok(false) };
-        let holders =
-            log.ledger().open_round(round).and_then(|round| Some(round.holders()?.committee.size()));
-        let each_deal = (holders.unwrap_or(0) as usize + 1) * (EncryptedShares::BYTES + OVERHEAD_BYTES);
+        let Some((each_deal, most)) = share_sizes(log, round)? else { return Ok(false) };
         self.spend(node, round, |used| {
             // A small file takes a whole block of the disk, so it counts as a deal.
             let total = used.share_bytes + bytes.max(each_deal);
-            let fits = total <= DEALS_PER_SITE * invited * each_deal;
+            let fits = total <= most;
             if fits {
                 used.share_bytes = total;
             }

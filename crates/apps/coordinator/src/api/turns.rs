@@ -6,14 +6,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wardround_audit::Store;
-use wardround_identity::{Caller, Membership, Name, Role};
+use wardround_identity::{Caller, Membership, PublicKey, Role};
 use wardround_protocol::route;
 
 use crate::machine::Machine;
@@ -23,8 +23,9 @@ const SHORT_BODY_BYTES: u64 = 4 << 10;
 
 #[derive(Default)]
 pub struct Turns {
-    /// Only members that the root has admitted get an entry.
-    of_members: Mutex<BTreeMap<(Role, Name, Work), Arc<Semaphore>>>,
+    /// Only members that the root has admitted get an entry. They go by their keys, since a stolen kit has the same
+    /// name as the one that replaced it.
+    of_members: Mutex<BTreeMap<(PublicKey, Work), Arc<Semaphore>>>,
     /// All sites share one thread for reading the audit log, and all staff another.
     audit_thread_of_sites: Arc<tokio::sync::Mutex<()>>,
     audit_thread_of_staff: Arc<tokio::sync::Mutex<()>>,
@@ -43,13 +44,20 @@ enum Work {
     AuditReading,
 }
 
+pub fn is_long(body: &Body) -> bool {
+    body.size_hint().upper().is_none_or(|bytes| bytes > SHORT_BODY_BYTES)
+}
+
 /// Lets a long body be read only in its sender's turn, which lasts until the request is answered.
 pub async fn for_long_bodies(State(turns): State<Arc<Turns>>, request: Request, next: Next) -> Response {
-    let is_long = request.body().size_hint().upper().is_none_or(|bytes| bytes > SHORT_BODY_BYTES);
     let work = if request.uri().path() == route::STUDY { Work::FirstModel } else { Work::LongBody };
     // A stranger's body is never read.
-    let member =
-        request.extensions().get::<Caller>().and_then(Caller::membership).filter(|_| is_long).cloned();
+    let member = request
+        .extensions()
+        .get::<Caller>()
+        .and_then(Caller::membership)
+        .filter(|_| is_long(request.body()))
+        .cloned();
     let _turn = match member {
         Some(member) => Some(turns.take(&member, work).await),
         None => None,
@@ -70,7 +78,7 @@ impl Turns {
             Work::LongBody | Work::AuditReading => 8,
             Work::FirstModel => 2,
         };
-        let key = (member.role, member.name.clone(), work);
+        let key = (member.key, work);
         let turns =
             self.of_members.lock().entry(key).or_insert_with(|| Semaphore::new(at_once).into()).clone();
         turns.acquire_owned().await.expect("the semaphore is never closed")
@@ -96,13 +104,22 @@ impl AuditReader {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use wardround_identity::{SigningKey, Time};
+    use wardround_identity::{Digest, SigningKey, Time};
 
     use super::*;
 
     fn member(name: &str, role: Role) -> Membership {
-        let key = SigningKey::from_seed([0; 32]).public();
+        let key = SigningKey::from_seed(*Digest::of(name.as_bytes()).as_bytes()).public();
         Membership { name: name.parse().unwrap(), role, key, region: None, not_after: Time(0) }
+    }
+
+    #[test]
+    fn a_sites_stolen_kit_takes_no_turn_from_the_kit_that_replaced_it() {
+        let (turns, stolen) = (Turns::default(), member("mercy", Role::Site));
+        let new = Membership { key: SigningKey::from_seed([1; 32]).public(), ..stolen.clone() };
+        let _flood =
+            Vec::from_iter((0..250).filter_map(|_| turns.take(&stolen, Work::LongBody).now_or_never()));
+        assert!(turns.take(&new, Work::LongBody).now_or_never().is_some());
     }
 
     #[test]

@@ -45,7 +45,13 @@ impl StandbyCopies {
         }
         let Some(file) = scratch.file(len as u64)? else { return Ok(None) };
         let new = Arc::new(Slot::new(upload, len, Room::Scratch(file)));
-        Ok(Some(self.slots.lock().entry(hash).or_insert(new).clone()))
+        let mut slots = self.slots.lock();
+        // A site has one upload under way in each study.
+        let Upload { study, site, .. } = &new.upload.body;
+        slots.retain(|other, copy| {
+            *other == hash || (&copy.upload.body.study, &copy.upload.body.site) != (study, site)
+        });
+        Ok(Some(slots.entry(hash).or_insert(new).clone()))
     }
 
     /// Gives up the copy of this upload, whose site has come here to send the rest.

@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use tracing::debug;
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Name};
-use wardround_ledger::{BootId, CohortShares, Decision, Ledger, Round, ShareCheck, ShareFiles};
+use wardround_ledger::{BootId, CohortShares, Decision, Ledger, Round, ShareCheck, ShareFile, ShareFiles};
 use wardround_net::blocking;
 use wardround_protocol::{AbortReason, RoundId, SiteEvents, SiteMessage, Stage};
 
@@ -32,6 +32,8 @@ use crate::peers::FileLabel;
 use crate::peers::gossip::Gossip;
 use crate::signals::StudySignals;
 
+/// A file of encrypted shares could hold all the deals of the largest round.
+pub const MAX_FILE_BYTES: usize = 512 << 20;
 /// How many files a node fetches at once.
 const PARALLEL_FETCHES: usize = 8;
 
@@ -71,6 +73,23 @@ impl Shares {
             return Err(io::Error::other("this node does not know the round's cohort yet"));
         }
         Ok(self.of_cohort(round).await?.map(|shares| shares.check(message)).unwrap_or_default())
+    }
+
+    /// A file that the log does not name yet. If it must come from a peer, it is kept only if `admits` its length.
+    pub async fn proposed_file(
+        &self,
+        label: FileLabel,
+        max_bytes: usize,
+        admits: impl FnOnce(usize) -> bool,
+    ) -> io::Result<Arc<ShareFile>> {
+        if !self.store.has(label.hash) {
+            let from_a_peer = async {
+                let bytes = self.gossip.peers.share_file(label.hash, max_bytes).await?;
+                admits(bytes.len()).then_some(bytes).ok_or(io::ErrorKind::QuotaExceeded.into())
+            };
+            self.store.load(label, from_a_peer).await?;
+        }
+        self.store.get(&label.hash).ok_or(io::ErrorKind::NotFound.into())
     }
 
     /// Adds a holder's shares to its events. It returns false if their round has ended meanwhile.
@@ -177,9 +196,9 @@ impl Shares {
     async fn load_each_missing(&self, study: Digest) -> io::Result<()> {
         let missing = self.files_of(study, |_, hash, _| !self.store.has(hash));
         for some in missing.chunks(PARALLEL_FETCHES) {
-            try_join_all(
-                some.iter().map(|&label| self.store.load(label, self.gossip.peers.share_file(label.hash))),
-            )
+            try_join_all(some.iter().map(|&label| {
+                self.store.load(label, self.gossip.peers.share_file(label.hash, MAX_FILE_BYTES))
+            }))
             .await?;
         }
         Ok(())

@@ -451,7 +451,7 @@ fn impersonate(stolen: &Kit) -> JoinHandle<std::io::Result<()>> {
     serve_as(stolen, router)
 }
 
-fn serve_as(stolen: &Kit, router: Router) -> JoinHandle<std::io::Result<()>> {
+pub fn serve_as(stolen: &Kit, router: Router) -> JoinHandle<std::io::Result<()>> {
     let address = address_of(stolen).url.strip_prefix("https://").unwrap().parse().unwrap();
     let listener = wardround_net::listen(address).unwrap();
     tokio::spawn(wardround_net::serve(listener, stolen, router, Default::default()))

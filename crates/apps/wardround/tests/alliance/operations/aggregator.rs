@@ -1,0 +1,166 @@
+//! A thief who runs a server in an aggregator's place, or floods the replicas in its name.
+
+use std::convert::Infallible;
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use axum::Router;
+use axum::body::{Body, Bytes, to_bytes};
+use axum::extract::Request;
+use axum::http::{Response, StatusCode};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use wardround_client::Node;
+use wardround_identity::{Digest, Signed, codec};
+use wardround_ledger::{Outcome, ShareCheck, SharePlace};
+use wardround_net::reqwest::Method;
+use wardround_protocol::{Deal, SiteEvent, SiteMessage, Upload};
+
+use super::rotation::serve_as;
+use super::stolen::{AGGREGATOR, Stolen};
+use super::thief::{Kind, Thief, VICTIM};
+use crate::cluster::Cluster;
+use crate::office::GIVE_UP;
+use crate::sites::run_site;
+
+/// The holders get the true shares, but the file says that they were dealt for something else. Each share that an honest
+/// holder released would then look forged.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregator_cannot_have_honest_holders_convicted_with_a_false_file_of_shares() {
+    let thief = Thief::in_first_round(Kind::Aggregator).await;
+    let mut deal = intercept_the_victims_deal(&thief).await;
+    let committee = thief.victim_hears(|event| match event {
+        SiteEvent::Committee(committee) => Some(committee),
+        _ => None,
+    });
+    let (holders, shares) = (committee.await.share_keys(), std::mem::take(&mut deal.encrypted_shares));
+    let pass_on = async |binding: Digest| {
+        let file = codec::encode(&(&holders, vec![(binding, &shares)]));
+        let place = SharePlace { file: Digest::of_large(&file), index: 0 };
+        let storing_nodes = thief.have_kept(&format!("shares?hash={}", place.file), file).await;
+        thief.vouch_for(SiteMessage::Deal(deal.clone()), ShareCheck::Stored { place, storing_nodes }).await
+    };
+    if pass_on(Digest::of(b"something else")).await.is_some() {
+        let convicted = thief.line("convicted").await;
+        panic!("{} was convicted, and the log gives {:?}", convicted["site"], thief.verify_log().await);
+    }
+    assert_eq!(pass_on(deal.dealing.body.binding()).await, Some(Outcome::Done));
+    thief.line("opened").await;
+    assert_eq!(thief.cluster.audit("--kind convicted").await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregator_cannot_use_up_a_replicas_open_files_with_standby_copies() {
+    let thief = Thief::in_first_round(Kind::Aggregator).await;
+    let upload = thief.victims_upload().await;
+    let key = thief.cluster.office.kit(VICTIM).key;
+    let before = thief.cluster.open_files_of(1);
+    // The site is an accomplice, so it signs as many uploads as the thief likes.
+    for serial in 0..300u32 {
+        let Signed { body: Upload { study, site, context, hash, .. }, signature } =
+            key.sign(Upload { hash: Digest::of(&serial.to_le_bytes()), ..upload.clone() });
+        let signature = serde_json::to_value(signature).unwrap();
+        let signature = signature.as_str().unwrap();
+        for site in [site.to_string(), format!("nobody-{serial}")] {
+            let upload = format!("study={study}&round=1&site={site}&context={context}&hash={hash}");
+            let path = format!("standby?{upload}&signature={signature}&len=1&offset=0");
+            let answer = thief.stolen.ask(1, Method::PUT, &path, Vec::new()).await;
+            assert_eq!(answer.is_ok(), site == VICTIM, "{site}: {answer:?}");
+        }
+    }
+    let after = thief.cluster.open_files_of(1);
+    assert!(after < before + 100, "the node went from {before} open files to {after}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregator_cannot_fill_a_replicas_memory_with_long_requests() {
+    let thief = Thief::in_first_round(Kind::Aggregator).await;
+    thief.victims_upload().await;
+    let node = Node::all(&thief.stolen.kit).into_iter().find(|node| node.id() == 1).unwrap();
+    let shares = format!("shares?hash={0}&study={0}&round=1", thief.study);
+    let before = thief.cluster.figure_of(1, "VmHWM");
+    for (method, path, megabytes, connections) in
+        [(Method::PUT, &*shares, 200, 4), (Method::POST, "raft", 16, 64)]
+    {
+        let body = Bytes::from(vec![0; megabytes << 20]);
+        let request = || node.connections().request(method.clone(), format!("{}/peer/{path}", node.url()));
+        join_all((0..connections).map(|_| request().body(body.clone()).send())).await;
+        let taken = (thief.cluster.figure_of(1, "VmHWM") - before) / 1024;
+        assert!(taken < 400, "{path} took {taken} MB");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregator_cannot_fill_a_replicas_memory_with_answers_that_do_not_end() {
+    const ENDLESS_MB: usize = 1000;
+    let mut cluster = Cluster::start("1h").await;
+    let stolen = Stolen::aggregator(&mut cluster).await;
+    for (path, status) in
+        [("/peer/report", StatusCode::OK), ("/peer/raft", StatusCode::OK), ("/peer/echo", StatusCode::GONE)]
+    {
+        // Each answer tells how many megabytes were taken from it, once its caller has hung up.
+        struct Taken(Arc<AtomicUsize>, mpsc::UnboundedSender<usize>);
+        impl Drop for Taken {
+            fn drop(&mut self) {
+                _ = self.1.send(self.0.load(Ordering::Relaxed));
+            }
+        }
+        let (tell, mut told) = mpsc::unbounded_channel();
+        let answer = move |request: Request| async move {
+            let (taken, megabyte) = (Taken(Arc::default(), tell), Bytes::from(vec![0; 1 << 20]));
+            let pieces = stream::repeat(megabyte).take(ENDLESS_MB).map(move |piece| {
+                let taken = &taken;
+                taken.0.fetch_add(1, Ordering::Relaxed);
+                Ok::<_, Infallible>(piece)
+            });
+            let mut response = Response::builder().status(status);
+            // It claims to be of the caller's cluster.
+            for (name, value) in
+                request.headers().iter().filter(|(name, _)| name.as_str().contains("cluster"))
+            {
+                response = response.header(name, value);
+            }
+            response.body(Body::from_stream(pieces)).unwrap()
+        };
+        let server = serve_as(&stolen.kit, Router::new().route(path, axum::routing::post(answer)));
+        for _ in 0..3 {
+            let taken = told.recv().await.unwrap();
+            assert!(taken < 150, "a replica read {taken} MB of an answer to {path}");
+        }
+        server.abort();
+        _ = server.await;
+    }
+}
+
+/// Starts the victim's agent with the thief as its only node. The thief passes on all but its deal, which is returned.
+async fn intercept_the_victims_deal(thief: &Thief) -> Deal {
+    let office = &thief.cluster.office;
+    let replica = Arc::new(Node::all(&office.kit(VICTIM)).remove(0));
+    let (tell, mut deals) = mpsc::unbounded_channel();
+    let pass_on = move |request: Request| async move {
+        let (head, body) = request.into_parts();
+        let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+        let unavailable = || Response::builder().status(503).body(Body::empty()).unwrap();
+        if let Ok(SiteMessage::Deal(deal)) = codec::decode(&body) {
+            _ = tell.send(deal);
+            return unavailable();
+        }
+        let request = replica.connections().request(head.method, format!("{}{}", replica.url(), head.uri));
+        match request.headers(head.headers).body(body).send().await {
+            Ok(response) => Response::from(response).map(Body::new),
+            Err(_) => unavailable(),
+        }
+    };
+    serve_as(&thief.stolen.kit, Router::new().fallback(pass_on));
+    let own = thief.stolen.kit.nodes.iter().find(|node| node.id == AGGREGATOR).unwrap();
+    let pinned = format!("pinned = true\n[[nodes]]\nid = {}\nurl = {:?}\nvoter = true\n", own.id, own.url);
+    let (path, usual) =
+        (office.path(&format!("{VICTIM}/cluster.toml")), office.read(&format!("{VICTIM}/cluster.toml")));
+    fs::write(&path, pinned).unwrap();
+    drop(run_site(&thief.cluster, VICTIM));
+    fs::write(&path, usual).unwrap();
+    timeout(GIVE_UP, deals.recv()).await.expect("the victim deals").unwrap()
+}
