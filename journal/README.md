@@ -154,6 +154,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The kit of a spare node or an aggregator could delete versions and stop every replica](bug-kits-without-a-vote.md)
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
+- [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
 - [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
 - [`study amend` claimed success, and left a stopped study finished](bug-amend-stopped.md)
 - [`task.submit(None)` counted as an update of zeros](bug-submit-none.md)
@@ -174,6 +175,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A read-only kit can show an older version as the newest](bug-read-only-kit.md)
 - [A replica cannot vote while it installs a snapshot](bug-snapshot-blocks-vote.md)
+- [A replica that is started empty beside an old disk can lose versions](bug-empty-folder-beside-old-disk.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A series stalls unless its runs are started in order](bug-series-stalls.md)
 - [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
@@ -231,6 +233,5 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update on a grid of its own](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
-- [`--trust-disk` and the runbook's steps can lose versions that could be kept](bug-runbook-loses-versions.md)
 - [`study restore` can leave a study waiting for a waiver](bug-going-back-needs-a-waiver.md)
 - [`wardround dev` can leave its processes behind](bug-dev-leaves-processes.md)

@@ -1,19 +1,18 @@
-# `--trust-disk` and the runbook's steps can lose versions that could be kept
+# `--trust-disk` and the runbook's steps lost versions that could be kept
 
-**This bug is open.**
+**How it showed.** An independent review found five cases (R6, P3). Four are fixed here, and [the fifth is open](bug-empty-folder-beside-old-disk.md).
 
-**How it shows.** An independent review found five cases (R6, P3). All but the last also need a replica that lags.
+| Case | What happened, and why | The fix |
+|---|---|---|
+| `--trust-disk` on an empty folder | The gate did not look at whether there was a log. The node voted for a replica that lagged, and saved versions were withdrawn. | The node refuses to start. Merely ignoring the option would not do, since it would count again once part of a log had arrived. |
+| Two replicas have damaged logs | The gate took the best log that it heard of, even when a majority had lost theirs. They followed the one that lagged, with no operator involved. | A probe's answer says whether the log was damaged. A node with no log stops if it is one of a majority with none, and any of those was damaged. The operator's word is to move the damaged folders away, so there is no new option. |
+| One bit is wrong in a log's last record | The mark of what is durable lagged by one record, so this passed for a torn write. With `--trust-disk`, a confirmed entry was lost. | The mark is written straight after each sync, and when the file is opened. |
+| Two of three disks are lost | The runbook said to restore a backup, although the surviving disk may hold every version. | It [tries the surviving disk first](../docs/runbook.md#when-most-disks-are-lost). |
 
-| Case | What happens |
-|---|---|
-| `--trust-disk` on an empty folder | The node votes for the replica that lags, and saved versions are withdrawn. |
-| A silent replica is started empty, beside one on an old disk | The same, although the runbook presents this step as safe. |
-| Two replicas have damaged logs | They follow the one that lags, with no operator involved. |
-| One bit is wrong in a log's last record | It passes for a torn write, even after a clean stop. With `--trust-disk`, a confirmed entry is lost. |
-| Two of three disks are lost | The runbook says to restore a backup, although the surviving disk may hold every version. |
+**The tests.** [`test_open_disks.py`](../python/tests/test_open_disks.py) has one for each case, and that of the runbook runs its commands as they are printed.
+`cargo test --workspace --test cluster recovery` has the empty disk, and a damaged log beside a wiped one. The store's test of torn writes has the last record.
 
-**The cause.** The recovery gate takes the best log among the voters that answer, even if a majority of them have lost theirs. `--trust-disk` does not look at whether the disk is empty. The log's mark of what is durable lags by one record.
+**The cost.** An answer to a probe has one more byte. Two damaged logs of three now need an operator, even if the third is current. The mark takes as many writes and syncs as before.
 
-**The planned fix.** Refuse `--trust-disk` on an empty folder. Require the operator's word when a majority report lost logs, or when an empty log answers a recovering node. Write the mark after the sync. Have the runbook try a surviving disk before a backup.
-
-**The test.** [`test_open_disks.py`](../python/tests/test_open_disks.py) has one for each case. That of the runbook only reads its text, so the fix should also run the new steps as they are printed. Those of the empty folder and of the last record pass with a trial of their fixes.
+**What stays.** The mark is not synced by itself, which would double the syncs of every commit. So if the power fails before the kernel has written it, and that same last record is also damaged, it still passes for a torn write. The gate then treats the disk as any old one, unless it is given `--trust-disk`.
+A log that is missing, and not damaged, counts as an empty folder that an operator chose. The node then [sets aside](../docs/runbook.md#a-node-has-set-data-aside) what the cluster has forgotten.

@@ -834,3 +834,11 @@ Each now plays the same case, asserts the promise, and is marked as expected to 
 | `test_a_known_limit_is_that_under_landlock_a_trainer_can_starve_the_process_that_ends_it` | It is a test of [the trainer's escapes](bug-trainer-escapes.md). |
 
 The two tests in `digits.rs` that read signs and quantized weights stay as they are. They show why the agent must recognize such updates, and that it does. [The promise](bug-few-values.md) is tested on real agents.
+
+## The log's mark follows the sync
+
+The store's `a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage` imitated a torn write by garbling a write that had finished, and so required [the bug](bug-runbook-loses-versions.md).
+It now garbles the same pages under the mark as it stands during the write. It also requires that the same harm to the finished write is found to be damage.
+
+`test_the_runbook_tries_a_surviving_disk_before_a_backup` only read the runbook. It now also runs the commands that are printed there.
+The test of a wrong bit in the last record now takes the file as it is between two writes, since a stop may cut a write short, and that one is rightly dropped.

@@ -27,7 +27,8 @@ safe as if it had been. `openraft`'s `allow_log_reversion` only keeps the leader
 7. **The floor can fall.** It may be an entry that was never committed, and whose only holder is then wiped. A node that
    is behind keeps probing, and since every round gives a safe floor, it keeps the lowest.
 
-`trust_disk` lowers rule 2 to a bare majority. It is ignored when the file was found damaged.
+`trust_disk` lowers rule 2 to a bare majority. A node whose log is empty or damaged refuses it.
+If damage leaves a majority without logs, the assumption is plainly broken, and [those nodes stop](bug-runbook-loses-versions.md).
 
 ## What else was weighed
 
@@ -64,9 +65,9 @@ A [model checker](model-checking.md) has since covered the vote.
 
 ## Limits
 
-- A new cluster, or one that restarts whole, needs all its voters, or `trust_disk`.
+- A new cluster needs all its voters. So does one that restarts whole, unless it is given `trust_disk`.
 - A majority on intact disks can therefore be without a leader: [the runbook](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator) lists the cases, and `wardround status` reports them.
   A node that waits at the gate serves no status, so the command asks each node's `/v1/recovery` whenever it finds no leader.
 - A single voter has nobody to ask. It refuses to start on a damaged file, but cannot notice a wiped or old one, nor
-  damage to its very last commit after a crash, which looks like a torn write.
+  damage to its very last commit after a power cut, which looks like a torn write.
 - `changing-nodes.md` says how the gate finds the voters when they have changed.

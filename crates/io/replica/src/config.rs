@@ -15,7 +15,8 @@ pub struct Config {
     /// Nodes that run the machine but do not vote.
     pub learners: Vec<NodeId>,
     /// The operator's word that this node's disk has lost nothing, so that it may start once it hears a bare
-    /// majority. If the word is wrong, committed commands can be lost. Give it for one start only.
+    /// majority. If the word is wrong, committed commands can be lost. Give it for one start only. A node with an empty
+    /// log refuses it.
     pub trust_disk: bool,
     pub timers: Timers,
 }

@@ -27,7 +27,8 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT")]
     monitor: Option<SocketAddr>,
     /// Vouch that --data is neither wiped nor an old copy, so that the node need not hear from peers that are gone
-    /// for good. If that is untrue, a saved model can be lost. Never leave it in a service file
+    /// for good. If that is untrue, a saved model can be lost. An empty folder is refused. Never leave it in a
+    /// service file
     #[arg(long)]
     trust_disk: bool,
     /// A shell command that must succeed before a model is saved; the model's file is its last argument. It must

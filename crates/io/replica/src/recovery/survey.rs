@@ -61,6 +61,22 @@ impl Survey {
         self.members().make_a_majority(self.me, &self.answers.keys().copied().collect())
     }
 
+    /// The voters with damaged logs, if this node is one of a majority that has none. The logs that are left may then lag,
+    /// so only an operator may choose them. Empty folders alone are such a choice, as after a restore.
+    pub fn damage_to_a_majority(&self) -> Option<Vec<NodeId>> {
+        let all = self.answers.iter().chain([(&self.me, &self.own)]);
+        let lost: BTreeMap<_, _> = all.filter(|(_, answer)| answer.position.last.is_none()).collect();
+        let damaged = self.members().electorates.iter().find_map(|voters| {
+            let lost = Vec::from_iter(voters.iter().filter_map(|id| Some((*id, lost.get(id)?.is_damaged))));
+            let damaged =
+                Vec::from_iter(lost.iter().filter(|(_, is_damaged)| *is_damaged).map(|(id, _)| *id));
+            let is_among_them = lost.iter().any(|(id, _)| *id == self.me);
+            (is_among_them && lost.len() > voters.len() / 2 && !damaged.is_empty()).then_some(damaged)
+        });
+        // If no log is left at all, there is nothing to choose, and the gate has other advice.
+        damaged.filter(|_| self.last() > Some(first_log_id()))
+    }
+
     /// A minority may have lost its disks, this node among them, and any that has not caught up may be one of the rest.
     ///
     /// Four voters are allowed two lost disks, as five are, because a fifth may have joined since those disks were copied.
@@ -91,6 +107,7 @@ mod tests {
         Answer {
             position: Position { term: 1, last: Some(LogId::new_term_index(1, index)) },
             caught_up,
+            is_damaged: false,
             members,
         }
     }

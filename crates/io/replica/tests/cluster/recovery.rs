@@ -223,6 +223,34 @@ async fn the_operators_word_does_not_cover_a_damaged_disk() {
     assert!(cluster.folder(1).join("log.wal.damaged").exists());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operators_word_does_not_cover_an_empty_disk() {
+    let cluster = Cluster::running(3).await;
+    cluster.kill(3).await;
+    cluster.kill(1).await;
+    cluster.wipe(1);
+    cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(1) }).allow_voting();
+    let failure = async || cluster.replica(1).failed().now_or_never();
+    assert!(matches!(cluster.until("it stops", failure).await, Error::NothingToTrust));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_voter_and_a_wiped_one_do_not_follow_the_third() {
+    let cluster = Cluster::running(3).await;
+    cluster.commit(1, 1).await;
+    cluster.agree().await;
+    for id in [1, 2] {
+        cluster.kill(id).await;
+    }
+    cluster.corrupt(1);
+    cluster.wipe(2);
+    cluster.start(1);
+    cluster.start(2);
+    let failure = async || (1..=2).find_map(|id| cluster.replica(id).failed().now_or_never());
+    assert!(matches!(cluster.until("a node stops", failure).await, Error::MostLogsLost(ids) if ids == [1]));
+    cluster.commits_nothing(&[1, 2, 3]).await;
+}
+
 /// B cannot tell whether A committed the entry with help that B has forgotten, so this wait is needed.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_whose_floor_only_a_lost_peer_holds_says_whom_it_waits_for() {

@@ -43,7 +43,7 @@ fn advice(restarted: &BTreeSet<u64>, silent: &BTreeSet<u64>) -> String {
     let (restarted, silent) = (names(restarted), names(silent));
     format!(
         "The cluster waits for an operator: {restarted} restarted, and cannot rule out an old disk without hearing from {silent}.\n\
-         Start or reconnect {silent}, and the cluster goes on by itself.\n\
+         Start or reconnect {silent}, and the cluster goes on by itself. If a disk is lost, read the runbook before you start a node empty.\n\
          If you cannot, and a majority runs on disks that were neither wiped nor restored, start {restarted} once with --trust-disk.\n\
          Then replace {silent}. See NoLeader in docs/runbook.md."
     )

@@ -77,6 +77,7 @@ impl Cluster {
         let answer = |disk: Disk, caught_up| Answer {
             position: disk.position(),
             caught_up,
+            is_damaged: false,
             members: Members {
                 electorates: vec![self.ids().map(NodeId::from).collect()],
                 ..Members::default()
