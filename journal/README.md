@@ -138,6 +138,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A routine backup overwrote the only backup with an empty cluster](bug-backup-overwritten.md)
 - [A second `report` or `evaluate` replaced the first in silence](bug-second-report.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
+- [An aggregator could have honest sites convicted with a false file of shares](bug-aggregator-frames-holders.md)
+- [An aggregator could use up a replica's memory and open files](bug-aggregator-fills-memory.md)
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
 - [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
