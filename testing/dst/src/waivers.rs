@@ -1,11 +1,12 @@
 //! The root, which signs the waiver that a study asks for only if it can see for itself that there is no other way.
 //!
-//! So a study that waits although a safe set of sites is there gets no help, and fails the check of progress.
+//! So a study that waits although a safe set of sites is there, or that asks for more exemptions than it needs, gets no
+//! help, and fails the check of progress.
 
 use wardround_identity::Name;
 use wardround_protocol::{Operation, RetryWait};
 
-use crate::check::has_a_safe_set;
+use crate::check::{has_a_safe_set, names_few_enough};
 use crate::env::{Env, Ms, Phase};
 
 /// How long after the storm the root leaves the sites to come back by themselves. It is longer than the charter's
@@ -27,6 +28,7 @@ impl Env {
             .filter(|(site, _, standing)| standing.may_be_invited() && !self.is_liar(site))
             .map(|(site, ..)| site.clone())
             .collect();
-        (!has_a_safe_set(&usable, self)).then(|| self.cast.waive(version, exposed))
+        (!has_a_safe_set(&usable, self) && names_few_enough(&exposed, self))
+            .then(|| self.cast.waive(version, exposed))
     }
 }

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::boots::Boots;
 pub(crate) use self::leftovers::leftovers;
-pub(crate) use self::retry::has_a_safe_set;
+pub(crate) use self::retry::{has_a_safe_set, names_few_enough};
 pub(crate) use self::verdicts::judge_entry;
 use crate::env::Env;
 
