@@ -166,3 +166,10 @@ fn a_stored_set_takes_one_bit_for_each_site() {
     assert!((0..500).all(|site| stored.contains(site) == (site < 400 && site % 4 != 0)));
     assert_eq!(postcard::to_allocvec(&stored).unwrap().len(), 51);
 }
+
+/// Sites 4 and 5 are gone. The first set lacks only one of them, though it is not the last that was opened.
+#[test]
+fn the_rule_does_not_ask_to_exempt_every_site_if_one_is_enough_to_repeat_an_earlier_set() {
+    let opened = [set([0, 1, 2, 3, 5, 6, 7]), set([1, 2, 4, 5, 6, 7]), set([0, 1, 3, 4, 7])];
+    assert_eq!(Rule::new(opened, set([])).exemptions_needed(&[0, 1, 2, 3, 6, 7], 5, 8), set([5]));
+}

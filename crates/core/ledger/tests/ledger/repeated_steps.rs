@@ -34,6 +34,18 @@ fn a_set_that_was_saved_in_format_6_is_not_opened_again_once_the_format_is_raise
 }
 
 #[test]
+fn a_waiver_that_was_used_in_format_6_does_not_serve_again_once_the_format_is_raised() {
+    let mut rig = Rig::in_format_6(12, QUORUM);
+    open_and_abort(&mut rig, 0..QUORUM + 1);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[QUORUM])));
+    save_a_version(&mut rig);
+    rig.operate(Operation::RaiseFormat(7));
+    restore(&mut rig, 0);
+    open_and_abort(&mut rig, QUORUM..12);
+    assert!(!seals(&mut rig, QUORUM + 1..12));
+}
+
+#[test]
 fn a_repeated_step_that_is_aborted_may_be_retried_with_the_same_set() {
     let mut rig = restored(Rig::new());
     open_and_abort(&mut rig, 0..QUORUM + 3);

@@ -20,6 +20,9 @@ use self::span::{is_safe_for, is_spanned};
 /// studies have few opened sets, and so few ways of choosing, or else have an allowed set among the first that are tried.
 const MOST_TRIED: usize = 512;
 
+/// Each costs a search, and every request for the status of a study that waits makes them.
+const MOST_WAIVERS_TRIED: usize = 8;
+
 /// The rule as it stands for one model.
 #[derive(Clone)]
 pub struct Rule<T> {
@@ -111,26 +114,27 @@ impl<T: Ord + Copy> Rule<T> {
         tried.chain(repeated).filter(|set| self.allows(set.iter().copied()))
     }
 
-    /// Sites whose exemption lets `least` to `most` of `sites` be opened. As a rule they are the members of the last opened
-    /// set that are not among `sites`, and as many others as must take their places. If that is not enough, as when a
-    /// saved step is repeated, they are all the sites concerned.
+    /// Sites whose exemption lets `least` to `most` of `sites` be opened. As a rule they are the members of an opened set
+    /// that are not among `sites`, and as many others as must take their places. If that is not enough for any opened set,
+    /// as when a saved step is repeated, they are all the sites concerned.
     pub fn exemptions_needed(&self, sites: &[T], least: usize, most: usize) -> BTreeSet<T> {
-        let Some(last) = self.opened.last() else { return BTreeSet::new() };
-        let (free, newcomers): (BTreeSet<T>, BTreeSet<T>) =
-            sites.iter().partition(|site| last.contains(site) || self.exempt.contains(site));
-        let stand_ins = newcomers.into_iter().take(least.saturating_sub(free.len()));
-        let few: BTreeSet<T> = last.difference(&free).copied().chain(stand_ins).collect();
-        let eased = self.clone().exempting(few.iter().copied());
-        if eased.allowed_subsets(sites.to_vec(), least, most).next().is_some() {
-            return few;
-        }
-        self.opened
-            .iter()
-            .flatten()
-            .chain(sites)
-            .copied()
-            .filter(|site| !self.exempt.contains(site))
-            .collect()
+        let to_repeat = |opened: &BTreeSet<T>| -> BTreeSet<T> {
+            let (free, newcomers): (BTreeSet<T>, BTreeSet<T>) =
+                sites.iter().partition(|site| opened.contains(site) || self.exempt.contains(site));
+            let stand_ins = newcomers.into_iter().take(least.saturating_sub(free.len()));
+            opened.difference(&free).copied().chain(stand_ins).collect()
+        };
+        let is_enough = |few: &BTreeSet<T>| {
+            let eased = self.clone().exempting(few.iter().copied());
+            eased.allowed_subsets(sites.to_vec(), least, most).next().is_some()
+        };
+        let mut choices = Vec::from_iter(self.opened.iter().rev().map(to_repeat));
+        choices.sort_by_key(BTreeSet::len);
+        choices.dedup();
+        choices.into_iter().take(MOST_WAIVERS_TRIED).find(is_enough).unwrap_or_else(|| {
+            let concerned = self.opened.iter().flatten().chain(sites);
+            concerned.copied().filter(|site| self.applies() && !self.exempt.contains(site)).collect()
+        })
     }
 
     /// Whether every update cancels in some combination of this set with sums from before the restore, so that only the
