@@ -15,3 +15,7 @@ and what they learn from it is what [two consecutive versions](../docs/threat-mo
 **The tests.** `repeated_steps` in `--test ledger`, first of all `a_saved_set_is_not_opened_again`. In `--test verify`, `in_format_7_a_saved_set_is_sealed_again_only_if_a_waiver_names_all_its_sites`.
 
 **The cost.** After a restore, a study with fewer than three sites to spare waits for a waiver. A larger one that invites all its sites does without three of them in each repeated step. It needs format 7.
+
+**The independent attack.** The review's case now waits, with real processes. But the waiver that ends this wait names every site, and so lifts the whole rule for the repeated steps.
+After it, one site of six dropped out, and another hospital read that site's update with a cosine of 1.000000. Release 0.2.0 would have waited for that site. The root has signed for this, and the runbook now says how to avoid it.
+A waiver that allows only the same set again would be better. It needs a new kind of signed document, and was not built.

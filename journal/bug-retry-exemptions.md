@@ -18,3 +18,6 @@ In `--test verify`, `in_format_7_no_deadline_exempts_a_site_and_those_of_format_
 
 **The cost.** After an aborted sum, one site that stays away or is convicted holds a study with fewer than three sites to spare until the root signs. A larger study loses two more sites' updates in the retry after a conviction.
 The rule needs format 7, although a leader of this release proposes no exemption in format 6 either. In `status --json`, `retry_wait` has lost `deadline`, and has gained `version` and `repeats_a_saved_step`.
+
+**The independent attack.** With real processes, the review's case waited and then saved when the site returned. A site was revoked after its upload to a retry, and the leader was killed: six sites waited for a waiver for that site alone, eight went on with a safe set, and both logs verified.
+No way was found to expose a site that no waiver names. But [some waivers were wider than needed](bug-waivers-too-wide.md).

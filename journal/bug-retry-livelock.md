@@ -14,3 +14,5 @@ If no such set exists, `status` names the sites: in `retry_wait` if the retry ru
 It plays 60 histories, and 3,000 with `-- --ignored`. `failing_sites` has the case that showed the bug, and a test for each kind of site that was not named.
 
 **The cost.** A study can lose four rounds on a version before it does without a failing site, and misses are forgotten at each version. The new misses need format 7. `status --json` has the new field `aborts.failing`, for operators and auditors.
+
+**The independent attack** added restores, revocations at each stage of a round, and garbage to the random search. The first two held. [A search for garbage that met a failing site](bug-search-needs-failing-site.md) did not, and is mended.

@@ -31,3 +31,8 @@ The review's case, with four sites and a quorum of four, now ends in an abort fo
 - A revocation can cost a batch's sites a second upload, or a round if it comes just after the seal or leaves too few sites.
 - A counted holder that is convicted for false shares before the opening now costs one round. Before, the round went on and counted it.
 - The rule, the new reason for an abort and the record of each site's last version need format 7. In format 6 the update is still counted, and the command says so.
+
+## The independent attack
+
+Random histories revoked sites at each stage of first rounds, retries and searches, and no round hung. With real processes, a site was revoked after its upload to a retry, and the leader was then killed.
+The site was in no later sum, its update could not be had by subtraction, and the log verified.

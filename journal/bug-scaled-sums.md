@@ -41,3 +41,8 @@ World 41383 and the review's four other scenarios now pass, twice each, with err
 - With fewer than three spare sites, or several such culprits, the study waits for an operator.
 - A liar within its bound now moves the model by all that it sent.
 - Format 7 has the search's state, the line `understated` and the inquest's cause of the same name. A cluster in format 6 scales nothing either, but does not search.
+
+## The independent attack
+
+Random histories had one site spoil every sum, amid failing sites, restores and revocations. The culprit was always among the suspects that `status` named.
+But [a search that needed a failing site](bug-search-needs-failing-site.md) retried for ever and named no suspect, which is mended. The decoder was read, and no way was found to have a scaled sum saved.

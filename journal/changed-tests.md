@@ -732,6 +732,9 @@ A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test kee
 | `a_site_that_is_silent_about_a_repaired_sum_is_not_excused` | It says "understated". It required a scaled step at its end, and now requires that the model has moved no further than the liar's updates explain. |
 | `the_round_after_a_repaired_one_has_all_its_sites_while_they_owe_their_answers` | Only the word has changed, to "understated". |
 | `a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved` | It runs on the small model again, as well as on the packed one to which commit 4587ef8a had moved it. |
+
+An independent check found these as strict. The test of the silent site now bounds the model only from above, but its claim is about excuses, and `searches.rs` checks the same sums to 1%.
+
 ## Growth to five replicas
 
 | Test | Change, and why |
@@ -785,6 +788,9 @@ An independent check found both as strict. They have the same inputs and asserti
 | `an_accepted_upload_counts_though_its_site_withdraws_or_is_revoked` | It keeps the withdrawal. The revocation was the bug, and `ledger/shut_out.rs` requires the opposite. |
 | `a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice`, `a_wrong_share_of_a_histogram_seed_convicts_its_holder_and_a_later_confirmation_makes_up_for_it`, `forbidden_is_a_confirmation_from_a_holder_with_a_new_key` | The assertions are the same, but the holder is one whose upload is not counted. With a counted one the round now ends, which `a_counted_holder_that_is_convicted_before_the_opening_is_in_no_sum` requires. |
 | `outsiders_lapsed_credentials_and_visible_garbage_are_refused_and_cost_no_round` | Its scenario revokes a site after its upload. It now allows one abort, only as `site_shut_out` and in the line after a revocation, since the revocation may come just after the seal. It has not been seen to. |
+
+An independent check found these as strict. The one abort that is now allowed is one that the new rule requires, and the checker excuses a voided batch only for a site that was shut out after its acceptance.
+
 ## A site that reboots before masking now withdraws
 
 These tests asked for the behaviour behind [the reuse of masks](bug-restored-masks.md).
@@ -842,3 +848,6 @@ It now garbles the same pages under the mark as it stands during the write. It a
 
 `test_the_runbook_tries_a_surviving_disk_before_a_backup` only read the runbook. It now also runs the commands that are printed there.
 The test of a wrong bit in the last record now takes the file as it is between two writes, since a stop may cut a write short, and that one is rightly dropped.
+An independent check found all but one as strict or stricter. The seeds had lost their limit on how many sites are exempted: their root signed whatever the study asked for, so a study that asked for every site would have passed.
+The root now holds a waiver to the old limit whenever one set has been opened. After several sets that limit no longer applies, since the rule now protects the sites that the old limit let it expose.
+The same check extended `liveness` with restores, revocations and garbage. Where too few sites are healthy, it now also accepts that `status` counts an inquest's suspects, which only the new histories have.

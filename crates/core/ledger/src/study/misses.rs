@@ -27,6 +27,13 @@ impl Study {
         failing
     }
 
+    /// The same among the `ready` sites, but no more of them than the quorum can do without.
+    pub(super) fn failing_spares<'a>(&self, ready: &[&'a Name]) -> Vec<&'a Name> {
+        let mut failing = self.failing(ready.iter().copied());
+        failing.truncate(ready.len().saturating_sub(self.settings.quorum as usize));
+        failing
+    }
+
     /// A round that fails for want of sites must give some site a miss, or its retry could fail in the same way for ever.
     #[deny(clippy::wildcard_enum_match_arm)]
     pub(super) fn note_misses(&mut self, ended: &Round, reason: AbortReason) {

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
 use wardround_protocol::SearchWait;
+use wardround_secagg::retry::Rule;
 
 use super::Study;
 use crate::Roster;
@@ -31,32 +32,44 @@ struct SpoiledSum {
 const MOST_SUMS: usize = 64;
 
 impl Study {
-    /// Why the study waits for an operator, if the search can go no further. `online` takes an enrolment number.
+    /// Why the study waits for an operator, if the search can go no further, or only with sites that keep failing. The
+    /// leader goes on inviting those, in case they recover. `online` takes an enrolment number.
     pub fn search_wait(
         &self,
         roster: &Roster,
         now: Time,
         online: impl Fn(u32) -> bool,
     ) -> Option<SearchWait> {
-        if !self.is_searching() || !self.wants_round() || self.round.is_some() {
+        if !self.is_searching() || !self.wants_round() {
             return None;
         }
-        let suspects = self.search_suspects();
-        let mut ready: Vec<&Name> = (self.standings(roster, now))
+        let ready: Vec<&Name> = (self.standings(roster, now))
             .filter(|(_, site, standing)| standing.may_be_invited() && online(site.number))
             .map(|(name, ..)| name)
             .collect();
-        ready.sort_by_key(|site| suspects.contains(site));
+        let failing = self.failing_spares(&ready);
+        let reliable = ready.iter().copied().filter(|site| !failing.contains(site)).collect();
         let rule = self.retry_rule(roster);
-        let mut allowed = self.allowed_sets(&rule, ready).peekable();
         // With no allowed set at all, it is the quorum or the retry rule that holds the study up.
-        if allowed.peek().is_none() || allowed.any(|set| !suspects.is_subset(&set)) {
+        let is_stuck_with = |sites: Vec<_>| {
+            self.allowed_sets(&rule, sites.clone()).next().is_some() && !self.has_a_set_to_try(&rule, sites)
+        };
+        // A round under way may well succeed, unless it needs a site that keeps failing.
+        if !(self.round.is_none() && is_stuck_with(ready) || !failing.is_empty() && is_stuck_with(reliable)) {
             return None;
         }
+        let suspects = self.search_suspects();
         // If no site was in every sum, there are several culprits, and each sum has at least one of them.
         let smallest = self.search.0.iter().map(|sum| &sum.sites).min_by_key(|sites| sites.len())?;
         let named = if suspects.is_empty() { smallest.iter().collect() } else { suspects };
         Some(SearchWait { suspects: named.into_iter().cloned().collect() })
+    }
+
+    /// Whether these sites hold a set that the retry rule allows, and that is not bound to make garbage again.
+    pub(crate) fn has_a_set_to_try<'a>(&self, rule: &Rule<&'a Name>, mut sites: Vec<&'a Name>) -> bool {
+        let suspects = self.search_suspects();
+        sites.sort_by_key(|site| suspects.contains(site));
+        self.allowed_sets(rule, sites).any(|set| !(self.is_searching() && suspects.is_subset(&set)))
     }
 
     /// Whether the newest version has had a sum of garbage that nothing explains.

@@ -1,0 +1,119 @@
+//! The same search over histories that also have restores, revocations in mid-round and a site that spoils every sum.
+
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::Inquiry;
+use wardround_protocol::{InquestCause, Operation, Stage};
+
+use super::{Draws, FAULTS, Site, World, search};
+use crate::retries::restore;
+use crate::rig::*;
+
+#[derive(Clone, Copy)]
+pub enum Act {
+    Restore(u64),
+    Revoke(usize),
+}
+
+const STAGES: [Stage; 6] =
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask];
+
+#[test]
+fn a_study_goes_on_or_says_why_not_amid_restores_revocations_and_garbage() {
+    // The last four once retried for ever, where a search for garbage met a failing site.
+    search((0..40).chain([85, 186, 1370, 2399]), play);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn thousands_of_histories() {
+    std::thread::scope(|scope| {
+        (0..4).for_each(|part| drop(scope.spawn(move || search(part * 750..(part + 1) * 750, play))))
+    });
+}
+
+/// Three of five sites spoil a sum. The only other set that the retry rule allows needs the fourth and the fifth.
+#[test]
+fn a_search_that_needs_a_failing_site_names_the_suspects() {
+    let mut world = World::new(5, 5, 3);
+    world.spoiler = Some(0);
+    world.sites[3..].fill(Site::Withdraws);
+    (0..8).for_each(|_| world.play_round(0));
+    let (ledger, now) = (&world.rig.ledger, world.rig.now);
+    let wait = ledger.study().unwrap().search_wait(ledger.roster(), now, |site| site < 5);
+    assert_eq!(wait.map(|wait| wait.suspects), Some(vec![name(0), name(1), name(2)]), "{}", world.story());
+
+    // The leader still tries, so the study needs no operator if those sites are mended.
+    world.sites.fill(Site::Healthy);
+    let round = world.rig.round();
+    world.play_round(0);
+    assert!(world.rig.round() > round);
+}
+
+fn play(seed: u64) -> Result<(), String> {
+    let mut draw = Draws(seed, 0);
+    let sites = 5 + draw.below(8);
+    let quorum = 3 + draw.below(sites - 3);
+    let invite = if draw.below(2) == 0 { sites } else { quorum + draw.below(sites - quorum + 1) };
+    let mut world = World::new(sites, invite, quorum);
+    world.spoiler = (draw.below(2) == 0).then(|| draw.below(sites));
+    for _ in 0..draw.below(8) {
+        world.draw_faults(&mut draw);
+        let can_spare_one = world.sites.iter().filter(|site| **site != Site::Revoked).count() > quorum + 1;
+        let act = match draw.below(6) {
+            0 => Some(Act::Restore(draw.below(world.rig.version() as usize + 1) as u64)),
+            1 if can_spare_one => Some(Act::Revoke(draw.below(sites))),
+            _ => None,
+        };
+        world.next_act = act.map(|act| (STAGES[draw.below(STAGES.len())], act));
+        world.play_round(draw.below(5));
+    }
+    world.next_act = None;
+    world.draw_faults(&mut draw);
+    (0..3).try_for_each(|_| world.goes_on()).map_err(|why| {
+        let World { sites, spoiler, .. } = &world;
+        format!("invite {invite}, quorum {quorum}, spoiler {spoiler:?}, {sites:?}: {why}{}", world.story())
+    })
+}
+
+impl World {
+    pub(super) fn carry_out(&mut self, act: Act) {
+        match act {
+            Act::Restore(version) => restore(&mut self.rig, version),
+            Act::Revoke(site) => {
+                self.sites[site] = Site::Revoked;
+                self.rig.operate(Operation::Revoke(name(site)));
+            }
+        }
+    }
+
+    /// Returns whether the study named it among the suspects.
+    pub(super) fn revoke_the_spoiler_if_it_is_named(&mut self) -> bool {
+        let (ledger, online) = (&self.rig.ledger, |site| self.is_online(site as usize));
+        let Some(wait) = ledger.study().unwrap().search_wait(ledger.roster(), self.rig.now, online) else {
+            return false;
+        };
+        let spoiler = self.spoiler.filter(|&site| wait.suspects.contains(&name(site)));
+        self.carry_out(Act::Revoke(spoiler.expect("the spoiler is among the suspects")));
+        true
+    }
+
+    pub(super) fn counts_the_spoiler(&self) -> bool {
+        let accepted = self.rig.ledger.round().unwrap().progress().accepted;
+        self.spoiler.is_some_and(|site| accepted.contains(&name(site)))
+    }
+
+    /// Its bounds are tight, so a search follows if it convicts nobody.
+    pub(super) fn inquiry_into_garbage(&self) -> Inquiry {
+        let mut inquiry = self.next_version(3).inquiry.unwrap();
+        (inquiry.cause, inquiry.scope.update) = (InquestCause::Garbage, true);
+        let bounds = serde_json::from_str(r#"{"elements": 5}"#).unwrap();
+        inquiry.claims.values_mut().for_each(|claim| claim.bounds = Some(bounds));
+        inquiry
+    }
+
+    fn draw_faults(&mut self, draw: &mut Draws) {
+        for site in self.sites.iter_mut().filter(|site| **site != Site::Revoked) {
+            *site = if draw.below(8) == 0 { FAULTS[draw.below(FAULTS.len())] } else { Site::Healthy };
+        }
+    }
+}
