@@ -17,5 +17,6 @@ and what they learn from it is what [two consecutive versions](../docs/threat-mo
 **The cost.** After a restore, a study with fewer than three sites to spare waits for a waiver. A larger one that invites all its sites does without three of them in each repeated step. It needs format 7.
 
 **The independent attack.** The review's case now waits, with real processes. But the waiver that ends this wait names every site, and so lifts the whole rule for the repeated steps.
-After it, one site of six dropped out, and another hospital read that site's update with a cosine of 1.000000. Release 0.2.0 would have waited for that site. The root has signed for this, and the runbook now says how to avoid it.
-A waiver that allows only the same set again would be better. It needs a new kind of signed document, and was not built.
+After it, one site of six dropped out, and another hospital read that site's update with a cosine of 1.000000. Release 0.2.0 would have waited for that site.
+So the root can now sign `study sign-waiver --same-sites` instead, which `status` recommends. It is a waiver that names no site. It lets the saved sets be opened again, and leaves every site protected, so the same case now waits for the site.
+The test is `a_waiver_for_the_same_sites_repeats_each_saved_step_once_and_exempts_nobody` in `--test ledger`.

@@ -114,6 +114,7 @@ pub enum Event {
 #[derive(Deserialize)]
 pub struct RetryWaiver {
     pub sites: Vec<String>,
+    pub after_backup: Option<u64>,
 }
 
 #[derive(Deserialize)]

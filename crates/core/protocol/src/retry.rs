@@ -42,6 +42,14 @@ pub enum RetryWait {
     WaiverAfterBackup { restored_at: Time },
 }
 
+impl RetryWaiver {
+    /// A waiver that names nothing lets the sets that were saved before a restore be opened again, on the way back to
+    /// where the study had got. That shows how their records have changed, but exempts no site.
+    pub fn is_for_the_same_sites(&self) -> bool {
+        self.sites.is_empty() && self.after_backup.is_none()
+    }
+}
+
 impl Statement for RetryWaiver {
     const DOMAIN: &'static str = "wardround retry waiver v1";
 }
@@ -84,6 +92,13 @@ impl fmt::Display for RetryWait {
             "A retry now could expose {}, so it needs the root's waiver, by \
              `wardround study sign-waiver --at-version {version}{sites}` and then `wardround study allow-retry`.",
             list(exposed)
-        )
+        )?;
+        if repeats_a_saved_step {
+            f.write_str(
+                " Try `--same-sites` in place of `--site` first. That lets the same sites repeat their steps, which \
+                 may show their changed records but no whole update.",
+            )?;
+        }
+        Ok(())
     }
 }

@@ -37,6 +37,10 @@ pub fn check<'a>(run: &'a Run, found: &mut Findings) {
             Event::RetryAllowed { waiver } => {
                 for (_, era) in eras.range_mut(era..).filter(|(_, era)| !era.opened.is_empty()) {
                     era.waived.extend(waiver.body.sites.iter().map(String::as_str));
+                    // A waiver that names nothing lets the same sites repeat their steps.
+                    if waiver.body.sites.is_empty() && waiver.body.after_backup.is_none() {
+                        era.outdated = 0;
+                    }
                 }
             }
             Event::Saved(saved) => {

@@ -68,6 +68,24 @@ fn a_study_without_spare_sites_asks_for_a_waiver_that_names_them_all_and_serves_
 }
 
 #[test]
+fn a_waiver_for_the_same_sites_repeats_each_saved_step_once_and_exempts_nobody() {
+    let waived = || {
+        let mut rig = Rig::new();
+        (0..2).for_each(|_| save_a_version(&mut rig));
+        restore(&mut rig, 0);
+        assert!(wait(&rig, 0..4).unwrap().to_string().contains("`--same-sites`"));
+        rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+        assert_eq!(wait(&rig, 0..4), None);
+        rig
+    };
+    assert!(!seals(&mut waived(), 0..QUORUM + 1));
+    let mut rig = waived();
+    (0..2).for_each(|_| save_a_version(&mut rig));
+    restore(&mut rig, 0);
+    assert!(!seals(&mut rig, 0..QUORUM));
+}
+
+#[test]
 fn a_study_with_three_sites_to_spare_repeats_a_step_with_no_waiver() {
     let mut rig = Rig::sized(12, 9);
     rig.steer(Steering::Amend(Settings { rounds: 10, ..rig.ledger.study().unwrap().settings.clone() }));

@@ -221,6 +221,9 @@ impl Study {
         let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
         ensure((waiver.study, waiver.version) == (self.digest, newest), Flaw::ForgedWaiver)?;
         self.retries.exempt(&waiver.sites);
+        if waiver.is_for_the_same_sites() {
+            self.retries.allow_the_same_sites();
+        }
         self.retries.restored_at.take_if(|restored_at| waiver.after_backup == Some(*restored_at));
         Ok(())
     }

@@ -198,6 +198,8 @@ fn in_format_7_a_saved_set_is_sealed_again_only_if_a_waiver_names_all_its_sites(
     };
     assert_eq!(flaw_after_waiving("a"), [None, Some(Flaw::UnsafeRetry(3))]);
     assert_eq!(flaw_after_waiving("a b c e"), [None, None]);
+    // One that names no site is for just this case.
+    assert_eq!(flaw_after_waiving(""), [None, None]);
 }
 
 /// The first round opens a, b and c, and aborts. Its retry saves a, d and e, and a restore leads back to that step.

@@ -43,8 +43,12 @@ pub struct WaiverArgs {
     #[arg(long, value_name = "N")]
     at_version: u64,
     /// A site whose update may be exposed; repeat it for each
-    #[arg(long = "site", value_name = "NAME", required_unless_present = "after_backup")]
+    #[arg(long = "site", value_name = "NAME", required_unless_present_any = ["after_backup", "same_sites"])]
     sites: Vec<Name>,
+    /// After `study restore`, let the same sites repeat their steps. That may show how their records have changed, but
+    /// each site's whole update stays protected
+    #[arg(long, conflicts_with_all = ["sites", "after_backup"])]
+    same_sites: bool,
     /// Let a cluster that was restored from a backup go on, although it cannot know which sums were opened since.
     /// `wardround status` gives the number, which names that one restore
     #[arg(long, value_name = "NUMBER")]
@@ -112,7 +116,8 @@ pub fn restore(args: RestoreArgs, output: Output) -> Result<()> {
 }
 
 pub fn waiver(args: WaiverArgs, output: Output) -> Result<()> {
-    let WaiverArgs { charter, run, at_version: version, sites, after_backup, root, out } = args;
+    let WaiverArgs { charter, run, at_version: version, sites, same_sites: _, after_backup, root, out } =
+        args;
     let charter = run.charter(&charter)?;
     let after_backup = after_backup.map(Time);
     let waiver =
