@@ -156,6 +156,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The kit of a spare node or an aggregator could delete versions and stop every replica](bug-kits-without-a-vote.md)
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
+- [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
 - [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
 - [`study amend` claimed success, and left a stopped study finished](bug-amend-stopped.md)
@@ -227,7 +228,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The documented key rotation fails after a restore](bug-restore-rotation-fails.md)
 - [Tied weights drift apart until the study stops](bug-tied-weights.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
-- [Two processes with one node id can lose saved versions](bug-two-processes-one-id.md)
 - [Two studies from one model give a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted can be lost](bug-accepted-updates-lost.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)

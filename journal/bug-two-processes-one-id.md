@@ -1,11 +1,17 @@
-# Two processes with one node id can lose saved versions
+# Two processes with one node id could lose saved versions
 
-**This bug is open.**
+**How it showed.** An independent review found it (R3). A node moves to a new machine under the same host name, and the new process is started before the old one is stopped. The old one went on confirming versions. Once the name was moved and the leader failed, the new process elected a replica that lagged, and those versions were withdrawn. If the old process led while the name pointed at the new one, the cluster committed nothing.
 
-**How it shows.** An independent review found it (R3). A node moves to a new machine under the same host name, and the new process is started before the old one is stopped. The old one goes on confirming versions. Once the name is moved and the leader fails, the new process elects a replica that lags, and those versions are withdrawn. If the old process leads while the name points at the new one, the cluster commits nothing.
+**The cause.** The recovery gate covers only what a node promised before its start. A running process ignored a later start of its own id, and even repeated it in its replies, which then passed for the later one's.
 
-**The cause.** The recovery gate covers only what a node promised before its start. A running process ignores a later start of its own id, and so goes on making promises that the later one knows nothing of.
+**The fix.** Once a start has heard enough voters, it names the earlier incarnations that it *replaces*, and probes the voters again. Every message carries those names. A process that hears its own number among them sends no more replies, counts none, and stops with an error.
+Any majority that includes the old process also includes a voter of that second round. So either the round saw what the majority did, or the old process's part in it is refused, as after any restart. A start that cannot hear enough voters stops nobody.
 
-**The planned fix.** A process that hears of a later start of itself confirms nothing more, and goes through the gate again. A trial that stopped the process, and ordered the starts by the clock, stopped a node needlessly in seed 1578 of the deterministic simulation. Until then, stop the old process before you start the new one.
+A trial stopped a process whenever it heard of a greater incarnation, and ordered starts by the clock. But a start that died early can leave a greater number behind, and a clock that jumped stopped a node needlessly in seed 1578 of the simulation.
+Names need no clock, since only a later start can know a process's random number. If a forgotten greater number would hide a running process from its successor, the process takes a second number above it.
 
-**The test.** `test_a_node_that_is_started_on_its_new_machine_before_the_old_one_stops_loses_no_version` in [`test_open_disks.py`](../python/tests/test_open_disks.py). The stall has the same cause, and no test of its own. It passes with a trial of the fix.
+**The tests.** [`twins.rs`](../crates/io/replica/tests/cluster/twins.rs) has the loss and the stall on real Raft, and [`test_twins.py`](../python/tests/test_twins.py) moves a follower and a leader as real processes. [`link/tests.rs`](../crates/io/replica/src/peers/link/tests.rs) has forgotten starts and missed ones.
+
+**The cost.** A restart takes one more round of probes. Each message between nodes grows by about seven bytes for each restart that is remembered, up to 64 for each node.
+A process whose number is below all 64 counts as replaced. That stops it needlessly, once, if all voters had forgotten those starts and a node that is waiting to become a voter then reminds them.
+Two processes that are both restarted automatically stop each other in turn, until an operator disables one.

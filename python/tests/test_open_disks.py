@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from agent import ROOT
-from alliance import NODES, SITES, command, free_port
+from alliance import NODES, SITES, command
 from cluster import TIMEOUT_S, wait_for
 from known_issue import known_issue, promise
 from mishaps import Mishaps, flip_a_bit, hashes, within
@@ -47,23 +47,6 @@ def running(mishaps: Mishaps) -> Mishaps:
     mishaps.advance(1)
     mishaps.operate("cluster wait")
     return mishaps
-
-
-@known_issue("two-processes-one-id")
-def test_a_node_that_is_started_on_its_new_machine_before_the_old_one_stops_loses_no_version(running):
-    port, old = free_port(), running.processes["node-2"]
-    running.copy("node-2", "moved")
-    running.start("node-2", command(f"node --kit moved --data data-moved --listen 127.0.0.1:{port}"))
-    log = running.folder / "data-moved/log/log.wal"
-    # Its first record, which follows a page of its own, is written once it has heard the other two.
-    wait_for(lambda: log.exists() and log.read_bytes()[4096:].strip(b"\0"), "it to pass the gate")
-    if not within(3, lambda: old.poll() is not None):
-        saved = save_without_node_3(running)
-        old.kill()
-        running.end("node-1")
-        running.relays[2].point_at(port)
-        running.thaw(3)
-        promise_that_node_2_withdraws_nothing(running, saved)
 
 
 def test_trusting_a_disk_that_is_empty_loses_no_version(running):

@@ -18,7 +18,8 @@ pub(crate) fn own_starts(learner: NodeId, heard: &Incarnations, known: &Incarnat
     let kept = known.0.get(&learner).map_or(0, |starts| starts.unannounced.len());
     let bounded = |starts: &Starts| {
         let newest = starts.unannounced.iter().rev().take(MOST_UNANNOUNCED.saturating_sub(kept));
-        (learner, Starts { announced: starts.announced, unannounced: newest.copied().collect() })
+        let (announced, replaced) = (starts.announced, starts.replaced.clone());
+        (learner, Starts { announced, unannounced: newest.copied().collect(), replaced })
     };
     Incarnations(heard.0.get(&learner).map(bounded).into_iter().collect())
 }
@@ -92,8 +93,10 @@ mod tests {
         let mut known = Incarnations::at_start(1);
         let before = known.clone();
         for round in 0..10 {
-            let lie =
-                Starts { announced: 0, unannounced: (1..1000).map(|start| round * 1000 + start).collect() };
+            let lie = Starts {
+                unannounced: (1..1000).map(|start| round * 1000 + start).collect(),
+                ..Starts::default()
+            };
             let heard = Incarnations([(1, lie.clone()), (2, lie.clone()), (4, lie)].into());
             known.learn(&own_starts(4, &heard, &known));
         }

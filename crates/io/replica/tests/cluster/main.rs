@@ -9,3 +9,4 @@ mod random_faults;
 mod recovery;
 mod rig;
 mod snapshots;
+mod twins;

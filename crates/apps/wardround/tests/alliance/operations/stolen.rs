@@ -91,7 +91,7 @@ impl Stolen {
             }
         });
         // The format, the incarnations, the kind of reply, the place in the log and the outcomes.
-        type Reply = (u8, Vec<(u64, u64, Vec<u64>)>, u8, u64, Vec<Vec<u8>>);
+        type Reply = (u8, Vec<(u64, u64, Vec<u64>, Vec<u64>)>, u8, u64, Vec<Vec<u8>>);
         let (.., outcomes): Reply = codec::decode(&reply.await?).unwrap();
         Some(codec::decode(&outcomes[0]).unwrap())
     }

@@ -148,6 +148,8 @@ impl Voter {
         let mut known = Known {
             incarnations: real_incarnations(self.incarnations),
             has_announced: self.own.recovery != Recovery::Probing,
+            // A voter is one process at a time here, so none is ever replaced while it runs.
+            own: Vec::new(),
             tally: self.tally(me),
         };
         let result = work(&mut known);
@@ -189,7 +191,7 @@ impl Voter {
     /// step every time. It is short at first, so that the new incarnation can still be below another earlier one.
     fn store_incarnations(&mut self, incarnations: &Incarnations) {
         let (before, restarts) = (self.incarnations, self.own.restarts);
-        for (&id, Starts { announced, unannounced }) in &incarnations.0 {
+        for (&id, Starts { announced, unannounced, .. }) in &incarnations.0 {
             let mut known: KnownStarts = 1 << announced;
             for &incarnation in unannounced {
                 let short_step = 2 * FIRST_INCARNATION - restarts;
@@ -227,7 +229,11 @@ impl Log {
 fn real_incarnations(incarnations: KnownIncarnations) -> Incarnations {
     let starts = |known: KnownStarts| {
         let announced = u64::from(known.trailing_zeros());
-        Starts { announced, unannounced: (announced + 1..16).filter(|bit| known >> bit & 1 == 1).collect() }
+        Starts {
+            announced,
+            unannounced: (announced + 1..16).filter(|bit| known >> bit & 1 == 1).collect(),
+            ..Starts::default()
+        }
     };
     let heard_of = (0..).zip(incarnations).filter(|&(_, known)| known > NO_START);
     Incarnations(heard_of.map(|(id, known)| (id, starts(known))).collect())

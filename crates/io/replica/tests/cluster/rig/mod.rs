@@ -35,6 +35,12 @@ pub struct Cluster {
     root: TempDir,
 }
 
+pub struct Twin {
+    id: NodeId,
+    pub replica: Replica<List>,
+    machine: Arc<List>,
+}
+
 /// A copy of a node's log file.
 pub struct Backup(Vec<u8>);
 
@@ -83,6 +89,23 @@ impl Cluster {
         machines.insert(id, machine);
         self.network.replicas.lock().unwrap().insert(id, replica.clone());
         replica
+    }
+
+    /// Starts a second process as node `id`, on an empty disk. It can call the others, but their calls do not reach it.
+    pub fn start_twin(&self, id: NodeId) -> Twin {
+        let machine = Arc::new(List::new(self.witness.clone(), self.may_restore.subscribe()));
+        let port = Port { id, switch: self.network.clone(), runtime: Handle::current() };
+        let disk = faulty::open(self.root.path().join(format!("twin{id}"))).unwrap();
+        let replica = Replica::start(self.config(id), disk, machine.clone(), port);
+        replica.allow_voting();
+        Twin { id, replica, machine }
+    }
+
+    /// Has the node's address lead to its twin. The first process is left running.
+    pub fn move_address(&self, twin: Twin) {
+        let mut machines = self.machines.lock().unwrap();
+        machines.insert(twin.id, twin.machine);
+        self.network.replicas.lock().unwrap().insert(twin.id, twin.replica);
     }
 
     /// Stops the node as a kill would: from this moment, nothing more that it writes reaches its disk.
