@@ -136,6 +136,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A revoked site could take 2.5 GB of a node's memory](bug-member-fills-memory.md)
 - [A revoked site's update was counted, and could make the quorum](bug-revoked-site-counted.md)
 - [A routine backup overwrote the only backup with an empty cluster](bug-backup-overwritten.md)
+- [A search for garbage that met a failing site retried for ever](bug-search-needs-failing-site.md)
 - [A second `report` or `evaluate` replaced the first in silence](bug-second-report.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
 - [An aggregator could have honest sites convicted with a false file of shares](bug-aggregator-frames-holders.md)
@@ -157,6 +158,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
+- [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
 - [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
 - [`study amend` claimed success, and left a stopped study finished](bug-amend-stopped.md)
@@ -226,6 +228,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Sites and readers may not be told that a restore changed history](bug-restore-unnoticed.md)
 - [The dashboard and `report` can show false figures](bug-false-figures.md)
 - [The documented key rotation fails after a restore](bug-restore-rotation-fails.md)
+- [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Tied weights drift apart until the study stops](bug-tied-weights.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Two studies from one model give a hospital's exact update](bug-two-studies.md)

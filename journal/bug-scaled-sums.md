@@ -45,4 +45,5 @@ World 41383 and the review's four other scenarios now pass, twice each, with err
 ## The independent attack
 
 Random histories had one site spoil every sum, amid failing sites, restores and revocations. The culprit was always among the suspects that `status` named.
-But [a search that needed a failing site](bug-search-needs-failing-site.md) retried for ever and named no suspect, which is mended. The decoder was read, and no way was found to have a scaled sum saved.
+But [a search that needed a failing site](bug-search-needs-failing-site.md) retried for ever and named no suspect, which is mended. The decoder was read, and no way was found to have a scaled sum saved. World 41383 passed.
+The search also works in a study with noise, which now has a test: a site that added four deviations of noise cost six rounds, and no version counted it. One that adds less can [stay unseen](bug-poison-in-noise.md).

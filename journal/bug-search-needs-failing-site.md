@@ -10,6 +10,6 @@ The search was content that some set without a suspect was left, though that set
 **The fix.** Both now ask whether some sites hold a set that is allowed and is not bound to make garbage again (`Study::has_a_set_to_try`).
 `status` names the suspects as soon as the search can go on only with failing sites. The leader still invites those, so the study needs no operator if they recover.
 
-**The tests.** `liveness::mixed` in `--test ledger`. `a_search_that_needs_a_failing_site_names_the_suspects` is the smallest case, and the random search has four of the histories that failed. It plays 3,000 with `-- --ignored`.
+**The tests.** `liveness::mixed` in `--test ledger`. `a_search_that_needs_a_failing_site_names_the_suspects` is the smallest case, and the random search has four of the histories that failed. It plays 3,000 with `-- --ignored`, and none fails now.
 
 **The cost.** None. No entry changes its effect.

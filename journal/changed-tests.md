@@ -733,7 +733,7 @@ A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test kee
 | `the_round_after_a_repaired_one_has_all_its_sites_while_they_owe_their_answers` | Only the word has changed, to "understated". |
 | `a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved` | It runs on the small model again, as well as on the packed one to which commit 4587ef8a had moved it. |
 
-An independent check found these as strict. The test of the silent site now bounds the model only from above, but its claim is about excuses, and `searches.rs` checks the same sums to 1%.
+An independent check found all but one as strict. The test of the silent site had lost its lower bound on the model, which is back. Its upper bound must be wider, since the liar's update now counts in full.
 
 ## Growth to five replicas
 

@@ -44,7 +44,8 @@ fn a_site_that_is_silent_about_an_understated_sum_is_not_excused() {
     assert_eq!((excuses(&alliance), alliance.suspended()), (0, vec![SILENT]));
     // The liar adds half of the bound, which is under 40 honest steps, to a sum of eight.
     let most = 1.0 + 6.0 * (alliance.version() - 1) as f64;
-    assert!(mean_weight(&alliance) <= most, "{} honest steps", mean_weight(&alliance));
+    let (least, steps) = (0.5 * alliance.version() as f64, mean_weight(&alliance));
+    assert!((least..=most).contains(&steps), "{steps} honest steps");
     alliance.export();
 }
 

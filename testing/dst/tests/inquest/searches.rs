@@ -66,6 +66,25 @@ fn a_site_beyond_its_bound_that_passes_every_inquest_is_found_and_none_of_its_su
     }
 }
 
+/// The noise is drawn afresh, so an inquest may convict the site by chance, and the search may take other turns.
+#[test]
+fn with_noise_a_site_that_spoils_every_sum_is_done_without_or_named_and_none_of_its_sums_is_saved() {
+    let privacy = "[privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 0.01\nuploads = 40";
+    let study = format!("invite = 12\nquorum = 6\ncolluders = 1\nspot_check_rate = 0\n{privacy}");
+    let mut alliance = Alliance::new(12, &study);
+    let terms = alliance.ledger.study().unwrap().charter.body.privacy.unwrap();
+    alliance.plot = Plot::new([3], Garbage::Bias(4 * terms.noise_steps), Defence::Bluff);
+    (alliance.plot.trusts_honest_proofs, alliance.counts_all) = (true, true);
+    let liar = alliance.hospitals[3].me.name.clone();
+    alliance.run_until(|alliance| {
+        let is_named = suspects(alliance).is_some_and(|suspects| suspects.contains(&liar));
+        alliance.version() == 3 || is_named || alliance.convicted() == [3]
+    });
+    let has_liar = |event: &Event| matches!(event, Event::Saved { sites, .. } if sites.contains(&liar));
+    assert!(alliance.count(has_liar) == 0 && alliance.rounds_lost() <= 14, "{} lost", alliance.rounds_lost());
+    alliance.export();
+}
+
 #[test]
 fn a_study_that_cannot_search_names_the_suspects_and_waits_for_an_operator() {
     let mut alliance = attacked(5, 4, [3], Garbage::Oversized);

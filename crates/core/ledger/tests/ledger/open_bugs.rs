@@ -6,6 +6,7 @@ use wardround_fixtures::{CurrentStudy, founding};
 use wardround_ledger::{Batch, Command, Decision, Ledger, Outcome};
 use wardround_protocol::{AbortReason, Settings, SiteMessage, Stage, Steering, Timing};
 
+use crate::retries::{open_and_abort, seals};
 use crate::rig::*;
 
 /// Long enough that no least wait plays a part.
@@ -170,4 +171,17 @@ fn with_aggregators(added: [u64; 2]) -> Rig {
     }
     assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
     rig
+}
+
+/// The two sums then differ by one patient's record.
+#[test]
+#[should_panic(expected = "known issue: retry-shows-records")]
+fn an_aborted_sum_is_not_opened_again_once_one_of_its_sites_has_another_record() {
+    let mut rig = Rig::new();
+    open_and_abort(&mut rig, 0..QUORUM);
+    rig.play_until(Stage::Deal);
+    rig.send(0, SiteMessage::Deal(rig.deal(0, |dealing| dealing.weight += 1)));
+    rig.send_deals(1..INVITED).order(Decision::FormCohort);
+    let is_sealed = seals(&mut rig, 0..QUORUM);
+    assert!(!is_sealed, "known issue: retry-shows-records: the same sites were sealed again");
 }
