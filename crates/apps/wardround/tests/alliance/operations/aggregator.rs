@@ -98,6 +98,7 @@ async fn an_aggregator_cannot_fill_a_replicas_memory_with_answers_that_do_not_en
     const ENDLESS_MB: usize = 1000;
     let mut cluster = Cluster::start("1h").await;
     let stolen = Stolen::aggregator(&mut cluster).await;
+    let (mut router, mut reports) = (Router::new(), Vec::new());
     for (path, status) in
         [("/peer/report", StatusCode::OK), ("/peer/raft", StatusCode::OK), ("/peer/echo", StatusCode::GONE)]
     {
@@ -108,7 +109,7 @@ async fn an_aggregator_cannot_fill_a_replicas_memory_with_answers_that_do_not_en
                 _ = self.1.send(self.0.load(Ordering::Relaxed));
             }
         }
-        let (tell, mut told) = mpsc::unbounded_channel();
+        let (tell, told) = mpsc::unbounded_channel();
         let answer = move |request: Request| async move {
             let (taken, megabyte) = (Taken(Arc::default(), tell), Bytes::from(vec![0; 1 << 20]));
             let pieces = stream::repeat(megabyte).take(ENDLESS_MB).map(move |piece| {
@@ -125,13 +126,15 @@ async fn an_aggregator_cannot_fill_a_replicas_memory_with_answers_that_do_not_en
             }
             response.body(Body::from_stream(pieces)).unwrap()
         };
-        let server = serve_as(&stolen.kit, Router::new().route(path, axum::routing::post(answer)));
+        router = router.route(path, axum::routing::post(answer));
+        reports.push((path, told));
+    }
+    serve_as(&stolen.kit, router);
+    for (path, mut told) in reports {
         for _ in 0..3 {
-            let taken = told.recv().await.unwrap();
+            let taken = timeout(GIVE_UP, told.recv()).await.expect("the replicas call").unwrap();
             assert!(taken < 150, "a replica read {taken} MB of an answer to {path}");
         }
-        server.abort();
-        _ = server.await;
     }
 }
 
