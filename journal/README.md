@@ -124,6 +124,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 Independent reviews of commit `e623c12` found most of these, and the ids in the entries, such as R1, are theirs.
 
 - [A broken `--validate` command counted as a rejection, and stopped the study](bug-broken-validation-rejects.md)
+- [A founder that was replaced after a growth could bring the cluster of three back](bug-replaced-founder-comes-back.md)
 - [A late update from a thread or a child process was counted in the next round](bug-late-answer.md)
 - [A leader that lacked `--validate` saved unchecked versions](bug-leader-without-validation.md)
 - [A new leader refused an honest holder's shares as malformed](bug-new-leader-blames-a-holder.md)

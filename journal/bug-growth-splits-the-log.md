@@ -40,7 +40,7 @@ Format 6 keeps no former sets. There the leader waits for every replica, but ref
 ## The independent attack
 
 The review's cases ran ten times each, and the fifth replica was held or refused every time. The episode `grow-two-old-disks-and-a-restart`, with node 3 started for as long as the growth needed it, kept every promise in ten runs. The attack then changed the order: it grew to five, lost node 3's disk, replaced that node, and put nodes 1 and 2 back to the time of three.
-With their present kits they formed nothing, since those no longer list node 3. With their old kits, and node 3 started on an empty folder, the three founders went on from their old log. [That stays open](bug-copies-of-removed-nodes.md).
+With their present kits they formed nothing, since those no longer list node 3. With their old kits, and node 3 started on an empty folder, the three founders went on from their old log. [That is mended](bug-replaced-founder-comes-back.md), unless [node 3's kit has gone back too](bug-copies-of-removed-nodes.md).
 
 ## The cost
 

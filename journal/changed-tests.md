@@ -719,6 +719,9 @@ It now makes the same assertions over twenty rounds. An independent check read t
 A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test keeps the folder. Its steps and assertions are the same. An independent check found it as strict.
 
 `folders_without_a_mark_know_each_other_and_keep_out_one_from_before_their_restore` removes the marks to imitate release 0.2.0. It now also removes [the one in `log`](bug-folder-of-two-clusters.md), and is otherwise the same.
+An independent check found it as strict. It removes every mark that it removed before, from the same four folders, and no assertion, wait or step has changed.
+The change was needed: a mark left in `log` would supply the id, and the test would pass without ever deriving one from the audit log.
+
 ## Tests that expected a scaled sum
 
 [Sums are no longer scaled](bug-scaled-sums.md), and these tests required that they were.

@@ -19,6 +19,8 @@ use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit, codec};
 use wardround_ledger::NodeId;
 
+use crate::milestone::Milestones;
+
 /// Holds the sender's id, if it has one. [`RUNNING`] follows if it is running.
 pub const HEADER: HeaderName = HeaderName::from_static("wardround-cluster");
 const RUNNING: &str = " running";
@@ -31,7 +33,10 @@ const PAGE_BYTES: usize = 1 << 20;
 
 /// This node's cluster id, and what it has heard of its peers'. The default has no id, and is for tests.
 #[derive(Default)]
-pub struct ClusterId(Mutex<State>);
+pub struct ClusterId {
+    state: Mutex<State>,
+    pub milestones: Milestones,
+}
 
 #[derive(Default)]
 struct State {
@@ -67,7 +72,7 @@ impl ClusterId {
         let has_log = log.list()?.iter().any(|name| !name.starts_with(MARK));
         if !has_log && audit.is_empty() && disk.sub("models")?.list()?.is_empty() {
             // A mark that outlived its data must not give a new cluster the id of an old one.
-            return mark(disk, UNDECIDED).map(|()| Self::default());
+            return mark(disk, UNDECIDED).map(|()| Self::new(kit, State::default()));
         }
         let (outer, inner) = (marks(disk)?, marks(&log)?);
         let mut ids = outer.union(&inner).filter(|mark| *mark != UNDECIDED);
@@ -87,12 +92,23 @@ impl ClusterId {
                     disk.path().display()
                 )));
             }
-            None if audit.is_empty() && (!has_log || !outer.is_empty()) => return Ok(Self::default()),
+            None if audit.is_empty() && (!has_log || !outer.is_empty()) => {
+                return Ok(Self::new(kit, State::default()));
+            }
             None => id_from(kit, &origin(audit)?),
         };
         let hold = if outer.contains(&id) && inner.contains(&id) { Hold::Marked } else { Hold::Unmarked };
         let own = Some(Claim { id, is_running: false });
-        Ok(Self(Mutex::new(State { own, hold, heard: BTreeMap::new() })))
+        Ok(Self::new(kit, State { own, hold, heard: BTreeMap::new() }))
+    }
+
+    fn new(kit: &Kit, state: State) -> Self {
+        Self { state: Mutex::new(state), milestones: Milestones::of(kit) }
+    }
+
+    /// The id, if this node has one yet.
+    pub fn own(&self) -> Option<String> {
+        self.state.lock().own.as_ref().map(|own| own.id.clone())
     }
 
     /// Gives a folder that is being restored from a backup an id of its own.
@@ -104,8 +120,9 @@ impl ClusterId {
     ///
     /// `founds` says that none of them has a log, and that this node is the one to draw a new cluster's id. A node that
     /// has only just got its id is told no, since the gate may have counted the answers of another cluster's nodes.
-    pub fn settle(&self, disk: &Disk, kit: &Kit, founds: bool) -> io::Result<bool> {
-        let mut state = self.0.lock();
+    /// So is one whose best log, which ends at `last_index`, falls short of a milestone.
+    pub fn settle(&self, disk: &Disk, kit: &Kit, founds: bool, last_index: u64) -> io::Result<bool> {
+        let mut state = self.state.lock();
         let State { own, hold, heard } = &mut *state;
         let Some(Claim { id, .. }) = own.clone() else {
             if founds && heard.is_empty() {
@@ -115,6 +132,9 @@ impl ClusterId {
         };
         if *hold == Hold::JustBorrowed {
             *hold = Hold::Borrowed;
+            return Ok(false);
+        }
+        if !self.milestones.are_reached(&id, last_index) {
             return Ok(false);
         }
         if *hold != Hold::Marked {
@@ -127,13 +147,13 @@ impl ClusterId {
 
     /// The value of [`HEADER`] in this node's requests and responses.
     pub fn header(&self) -> Option<HeaderValue> {
-        let Claim { id, is_running } = self.0.lock().own.clone()?;
+        let Claim { id, is_running } = self.state.lock().own.clone()?;
         format!("{id}{}", if is_running { RUNNING } else { "" }).parse().ok()
     }
 
     /// Fails if these headers of a peer's request or response name another cluster.
     pub fn check(&self, headers: &HeaderMap) -> io::Result<()> {
-        match (&self.0.lock().own, Claim::of(headers)) {
+        match (&self.state.lock().own, Claim::of(headers)) {
             (Some(own), Some(theirs)) if own.id != theirs.id => Err(io::Error::other(format!(
                 "its data folder belongs to another cluster ({} is not {})",
                 theirs.id, own.id
@@ -145,7 +165,8 @@ impl ClusterId {
     /// Takes note of the headers with which a replica has answered Raft. A request would not do, since any node's kit can
     /// send one.
     pub fn hear(&self, replica: NodeId, headers: &HeaderMap) {
-        let State { own, hold, heard } = &mut *self.0.lock();
+        self.milestones.hear(replica, headers);
+        let State { own, hold, heard } = &mut *self.state.lock();
         let before = (own.clone(), heard.remove(&replica));
         heard.extend(Claim::of(headers).map(|theirs| (replica, theirs)));
         let mut lent = heard.values().filter(|theirs| theirs.is_running).map(|theirs| &theirs.id);
@@ -165,7 +186,7 @@ impl ClusterId {
 
     /// The replicas whose latest answer named another cluster.
     pub fn foreign_replicas(&self) -> Vec<NodeId> {
-        let State { own, heard, .. } = &*self.0.lock();
+        let State { own, heard, .. } = &*self.state.lock();
         let is_foreign = |theirs: &Claim| own.as_ref().is_some_and(|own| own.id != theirs.id);
         heard.iter().filter(|(_, theirs)| is_foreign(theirs)).map(|(&replica, _)| replica).collect()
     }

@@ -193,6 +193,15 @@ impl Kit {
         self.folder().map_or(Ok(()), |folder| folder.write(REMOVED, text))
     }
 
+    /// A node's note of how far the log had come when the replicas last changed. It outlives the node's data folder.
+    pub fn milestone(&self) -> Option<String> {
+        self.folder()?.read(MILESTONE, str::parse::<String>).ok()
+    }
+
+    pub fn store_milestone(&self, text: &str) -> Result<(), KitError> {
+        self.folder().map_or(Ok(()), |folder| folder.write(MILESTONE, text))
+    }
+
     /// A node renews its own certificate, for the same lifetime, so that a cluster can start after any outage.
     pub fn renew_with_cluster_key(&self, now: Time) -> Result<(), KitError> {
         let (Some(cluster), true) = (self.cluster_key(), self.renewal_due(now)) else { return Ok(()) };
@@ -245,3 +254,4 @@ pub(crate) const IDENTITY_KEY: &str = "identity.key";
 const CERTIFICATE: &str = "certificate.pem";
 const ROOT: &str = "root.pub";
 const REMOVED: &str = "removed.txt";
+const MILESTONE: &str = "milestone.json";

@@ -17,8 +17,9 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Asked each time that the recovery gate has heard enough voters, until it says yes. Till then the gate goes on
     /// probing, and nothing is written to the log. `is_new` says that neither this node nor those voters have a log, so
-    /// that starting would found a cluster. It may block.
-    fn may_start(&self, _is_new: bool) -> io::Result<bool> {
+    /// that starting would found a cluster. `last_index` is the highest index for [`Self::apply`] that the best of
+    /// their logs can hold. It may block.
+    fn may_start(&self, _is_new: bool, _last_index: u64) -> io::Result<bool> {
         Ok(true)
     }
 
@@ -36,15 +37,15 @@ pub trait Machine: Send + Sync + 'static {
 
 /// A [`Machine`] that deals in bytes, so that nothing but [`crate::Replica`] is generic.
 pub(crate) trait ByteMachine: Send + Sync {
-    fn may_start(&self, is_new: bool) -> io::Result<bool>;
+    fn may_start(&self, is_new: bool, last_index: u64) -> io::Result<bool>;
     fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes>;
     fn snapshot(&self) -> io::Result<Vec<u8>>;
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
 }
 
 impl<M: Machine> ByteMachine for M {
-    fn may_start(&self, is_new: bool) -> io::Result<bool> {
-        Machine::may_start(self, is_new)
+    fn may_start(&self, is_new: bool, last_index: u64) -> io::Result<bool> {
+        Machine::may_start(self, is_new, last_index)
     }
 
     fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes> {

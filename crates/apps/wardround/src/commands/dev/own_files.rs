@@ -10,7 +10,7 @@ use wardround_site::policy::Policy;
 
 use super::sites::UNCONFINED;
 
-const IN_A_KIT: [&str; 12] = [
+const IN_A_KIT: [&str; 13] = [
     "approved-*",
     "budget-*.jsonl",
     "certificate.pem",
@@ -18,6 +18,7 @@ const IN_A_KIT: [&str; 12] = [
     "cluster.key",
     "cluster.toml",
     "identity.key",
+    "milestone.json",
     "root.key",
     "root.pub",
     "rotation.key",

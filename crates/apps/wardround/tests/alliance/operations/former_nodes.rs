@@ -70,7 +70,7 @@ async fn copies_of_removed_nodes_with_their_kits_form_no_second_cluster() {
     assert!(leader > 3, "known issue: copies-of-removed-nodes: node {leader} leads a second cluster");
 }
 
-/// The founders hold the same bytes as they would if node 3 had lost its disk before the growth.
+/// Node 3's kit goes back too, so the founders hold the same bytes as they would if node 3 had lost its disk before the growth.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue: copies-of-removed-nodes")]
 async fn a_founder_that_was_replaced_after_a_growth_and_copies_of_two_others_form_no_second_cluster() {
@@ -78,21 +78,63 @@ async fn a_founder_that_was_replaced_after_a_growth_and_copies_of_two_others_for
     let founders = cluster.office.kit("reader");
     let folders = ["node-1", "node-2", "node-3", "data-1", "data-2"];
     copy_while_stopped(&mut cluster, &folders).await;
-    for id in 4..=5 {
-        let url = start_new_node(&mut cluster, id).await;
-        cluster.run(&format!("cluster add {id} {url} --kit operator")).await;
-    }
-    cluster.kill(3).await;
-    fs::remove_dir_all(cluster.office.path("data-3")).unwrap();
-    let url = start_new_node(&mut cluster, 6).await;
-    cluster.run(&format!("cluster replace 3 6 {url} --kit operator")).await;
-    for id in [1, 2, 4, 5, 6] {
-        cluster.kill(id).await;
-    }
+    grow_to_five_replace_node_3_and_stop(&mut cluster).await;
     put_back(&cluster, &folders);
     (1..=3).for_each(|id| cluster.start_node(id));
     let leader = leader_of(&founders).await;
     assert!(leader > 3, "known issue: copies-of-removed-nodes: node {leader} leads a second cluster");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replaced_founder_that_kept_its_kit_makes_copies_of_two_others_wait_for_the_grown_cluster() {
+    let mut cluster = Cluster::start("1h").await;
+    let founders = Client::new(&cluster.office.kit("reader"));
+    let folders = ["node-1", "node-2", "data-1", "data-2"];
+    copy_while_stopped(&mut cluster, &folders).await;
+    let audit = grow_to_five_replace_node_3_and_stop(&mut cluster).await;
+    put_back(&cluster, &folders);
+    (1..=3).for_each(|id| cluster.start_node(id));
+    for node in &founders.nodes()[..2] {
+        eventually("an old copy waits for the later replicas", async || {
+            let leader = node.cluster().await.ok().and_then(|status| status.leader);
+            assert_eq!(leader, None, "the founders have formed a second cluster");
+            (node.recovery().await.ok()?.waiting_for == [4, 5]).then_some(())
+        })
+        .await;
+    }
+
+    // The runbook's way out: the old kits are given the present addresses.
+    for id in 1..=3 {
+        cluster.kill(id).await;
+    }
+    for kit in ["node-1", "node-2"] {
+        let addresses = |kit| cluster.office.path(kit).join("cluster.toml");
+        fs::copy(addresses("node-4"), addresses(kit)).unwrap();
+    }
+    [1, 2, 4, 5, 6].into_iter().for_each(|id| cluster.start_node(id));
+    cluster.leader().await;
+    for id in [1, 2, 4, 5, 6] {
+        assert!(cluster.audit(&format!("--replica {id}")).await.starts_with(&audit));
+    }
+}
+
+/// Node 3 loses its data folder, and never hears that it was replaced. Returns the audit log.
+async fn grow_to_five_replace_node_3_and_stop(cluster: &mut Cluster) -> Vec<serde_json::Value> {
+    for id in 4..=5 {
+        let url = start_new_node(cluster, id).await;
+        cluster.run(&format!("cluster add {id} {url} --kit operator")).await;
+    }
+    // The answer shows that node 3 has applied the growth.
+    assert!(!cluster.audit("--replica 3").await.is_empty());
+    cluster.kill(3).await;
+    fs::remove_dir_all(cluster.office.path("data-3")).unwrap();
+    let url = start_new_node(cluster, 6).await;
+    cluster.run(&format!("cluster replace 3 6 {url} --kit operator")).await;
+    let audit = cluster.audit("").await;
+    for id in [1, 2, 4, 5, 6] {
+        cluster.kill(id).await;
+    }
+    audit
 }
 
 /// Copies each of these folders of the founders to `old-FOLDER`.
