@@ -95,7 +95,7 @@ samples: .venv/ready
 	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround PYTHONPATH=$(PYTHONPATH):examples/sepsis \
 	.venv/bin/python python/tests/store_alliance.py testing/samples/stored/unreleased/alliance.tar.xz
 
-# A rolling upgrade and a roll back between two real builds, while a study runs. `FROM=v0.2.0` builds that git revision as
+# A rolling upgrade and a roll back between two real builds, while a study runs. `FROM=v0.3.0` builds that git revision as
 # the old program, and `OLD=PATH` takes one that is built. The new program is this checkout's, or `NEW=PATH`.
 UPGRADE = $(CARGO_TARGET_DIR)/upgrade
 upgrade-test: .venv/ready

@@ -535,3 +535,9 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
   It uploads nothing, and stops at the next invitation. But none comes while the other sites have stopped. Round numbers that never repeat after a restore would close this.
 
 After the two mends, at `051d3c1`, seeds 8000000 to 8001199 passed. So did a short run of the independent check, with nine faults of nodes and 177 versions (`python bench/promises/run.py local DIR --seed 31 --faults 8`).
+
+## `cold_restarts.toml` loses a round on a machine that is ten times overloaded
+
+- **Found by** `a_coordinator_that_has_just_started_waits_for_its_sites_to_reconnect`, once, at a load of over 200 on 32 cores. At a load of about 400, the scenario lost a round in 1 of 8 runs of release 0.2.0, and in 1 of 8 of the code of 0.3.0.
+- **Cause,** in the one run that we kept. Three sites were starved of processor time, and sent their keys after the committee had been chosen. That left 13 holders, of which 8 had to confirm. All six of the scenario's dropouts then fell on holders, so the round was aborted, as it must be.
+- **Not changed.** The abort is right, and the test passes under the load that `make test` makes by itself.

@@ -859,3 +859,10 @@ The same check extended `liveness` with restores, revocations and garbage. Where
 `test_a_node_that_is_started_on_its_new_machine_before_the_old_one_stops_loses_no_version` was an expected failure, and is now an ordinary test in `test_twins.py`. It passed if the old process stopped within three seconds, or if the new one
 said nothing for two minutes, which once happened by chance on a loaded machine. It now requires that the old process stops, that the study goes on, and that the new process lists every version, for a follower and for the leader.
 [`twins.rs`](../crates/io/replica/tests/cluster/twins.rs) cuts the third replica off, as the old test did.
+
+## Two tests that other fixes made wrong
+
+| Test | Change, and why |
+|---|---|
+| `test_nodes_and_sites_go_forward_and_back_and_no_round_is_lost` | It restarts agents at any moment, in a study that needs every site. [Such an agent now withdraws](bug-restored-masks.md) if it has not masked. The test allows each restart one withdrawal, of that site and as `update_lost`, and requires that exactly those rounds are lost. The nodes' restarts must still lose none. Its name now ends in `no_node_costs_a_round`. |
+| `test_three_thousand_sites_fit_the_first_screen_and_each_can_be_found` | A new log begins with the line `founded`, so the two line numbers that it expects are one higher. |

@@ -256,9 +256,9 @@ def test_three_thousand_sites_fit_the_first_screen_and_each_can_be_found(page, t
 
         newest = search(page, "kind:enrolled").first
         expect(page.locator("#lines tbody tr")).to_have_count(25)
-        expect(newest).to_contain_text("2,999")
+        expect(newest).to_contain_text("3,000")
         page.get_by_role("button", name="Older").click()
-        expect(newest).to_contain_text("2,974")
+        expect(newest).to_contain_text("2,975")
 
         cluster.kill_site(2)
         expect(page.locator("#title")).to_have_text("Stalled")

@@ -26,6 +26,8 @@ class Upgrade(Alliance):
     """Each process runs the program that it was last given. So does the operator's command."""
 
     operator = OLD
+    given_up: frozenset[int] = frozenset()
+    """The rounds from which a site withdrew because its agent was restarted."""
 
     def attempt(self, line: str, check=False, program=None) -> subprocess.CompletedProcess:
         words = [*(program or self.operator), *shlex.split(line)]
@@ -50,9 +52,14 @@ class Upgrade(Alliance):
         self.goes_on()
 
     def change_site(self, site: str, program: list[str]) -> None:
+        """An agent that restarts before it has masked withdraws, and each round here needs every site."""
+        before = len(self.audit("withdrew"))
         self.stop(f"test-{site}")
         releases.start_site(self, "test", site, program)
         self.goes_on()
+        withdrawals = self.audit("withdrew")[before:]
+        assert [(line["site"], line["cause"]) for line in withdrawals] in ([], [(site, "update_lost")])
+        self.given_up |= {line["round"] for line in withdrawals}
 
     def goes_on(self) -> None:
         """Waits for a whole round. It needs every site."""
@@ -83,7 +90,7 @@ def cluster(tmp_path):
         yield cluster
 
 
-def test_nodes_and_sites_go_forward_and_back_and_no_round_is_lost(cluster):
+def test_nodes_and_sites_go_forward_and_back_and_no_node_costs_a_round(cluster):
     old_format = cluster.operate("cluster list")["format"]
 
     # One hospital does not wait for the coordinator.
@@ -122,10 +129,9 @@ def test_nodes_and_sites_go_forward_and_back_and_no_round_is_lost(cluster):
     cluster.operate("cluster backup backup")
     versions = releases.check_versions(releases.export(cluster), "test", cluster.folder / "backup/models")
     assert versions == cluster.operate("status")["version"]
-    assert [line for line in cluster.audit("aborted") if line["reason"] != "recalibrate"] == []
-    print(
-        f"from format {old_format} to {new_format}: all {versions} versions are right, and no round was lost"
-    )
+    lost = {line["round"] for line in cluster.audit("aborted") if line["reason"] != "recalibrate"}
+    assert lost == cluster.given_up
+    print(f"from format {old_format} to {new_format}: all {versions} versions are right")
 
 
 def the_old_release_stays_out(cluster: Upgrade, complaint: str) -> None:
