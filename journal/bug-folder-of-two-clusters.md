@@ -20,3 +20,7 @@ The folder `log` has the mark too. A node refuses to start if it finds two ids, 
 ## The cost
 
 Each data folder has one more empty file. A log has no mark if release 0.3.0 has never run on it, or if the file `log.wal` is copied by itself. Such a log is still taken for the folder's own.
+
+## The independent attack
+
+It gave a new node an empty volume for its `log`, and [the node took that for another cluster's](bug-new-volume-not-empty.md).

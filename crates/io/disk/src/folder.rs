@@ -85,10 +85,11 @@ impl Disk {
         self.waits.time(&path, bytes, || self.volume.read(&path)).explain("read", &path)
     }
 
-    /// The names of the files and subfolders, sorted.
+    /// The names of the files and subfolders, sorted. Hidden ones are left out, and so is the `lost+found` of a mount
+    /// point, so that a new volume counts as empty.
     pub fn list(&self) -> io::Result<Vec<String>> {
         let mut names = self.perform("list", &self.path, || self.volume.list(&self.path))?;
-        names.retain(|name| !name.starts_with('.'));
+        names.retain(|name| !name.starts_with('.') && name != "lost+found");
         names.sort();
         Ok(names)
     }

@@ -126,6 +126,26 @@ async fn a_folder_with_a_part_of_another_clusters_is_refused_and_left_as_it_is()
     }
 }
 
+/// A new file system is not quite empty, since it has the folder `lost+found`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_volumes_count_as_empty_folders() {
+    let mut cluster = cluster_with_a_backup().await;
+    retire_folders(&mut cluster).await;
+    for (id, volume) in [(1, "."), (2, "log"), (3, "models")] {
+        fs::create_dir_all(data(&cluster, id).join(volume).join("lost+found")).unwrap();
+    }
+    cluster.office.run("cluster restore backup --kit node-1 --data data-1").await;
+    cluster.start_node(1);
+    start_and_record(&mut cluster, 2);
+    cluster.start_node(3);
+    eventually("node 2 has joined", async || {
+        assert!(!cluster.office.read("said-2").contains("wrong data folder"), "its folder is empty");
+        let log = fs::read_to_string(data(&cluster, 2).join("audit/audit.jsonl")).ok()?;
+        log.contains("cluster_restored").then_some(())
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replicas_whose_logs_are_all_missing_keep_their_audit_logs_and_found_no_cluster() {
     let mut cluster = cluster_with_a_backup().await;
