@@ -20,3 +20,5 @@ The interruption now repeats, after each further tenth of `seconds_each` and at 
 The fix had also caused a worse bug. The package's check for masked arrays made NumPy import a module within the first patient's time. If that took longer than `seconds_each`, it was interrupted and began again for each patient, so the site sent zeros in every round.
 The test of a membership attack failed in that way on a busy machine. PyTorch's first gradient imports modules too. Both are now loaded beforehand, and the test is `test_the_package_imports_nothing_within_a_patients_time`.
 The attack also showed that [the agent's refusal depends on the number of patients](bug-refusal-shows-patient-count.md).
+
+**A second attack** showed that [an interruption could switch PyTorch's gradients off](bug-interruption-stops-gradients.md) for all later patients.

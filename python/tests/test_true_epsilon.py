@@ -66,6 +66,24 @@ def test_a_gradient_that_swallows_the_interruption_is_interrupted_again(model):
     np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
 
 
+def test_an_interruption_leaves_pytorchs_gradients_on_for_the_other_patients(model):
+    """One that comes as `with torch.no_grad()` begins or ends leaves them off, as the slow patient does."""
+    script = """
+        import random, time, torch
+        random.sample = lambda indices, _: list(indices)
+        net = torch.nn.ParameterDict(dict(b=torch.zeros(1)))
+        def loss(patient):
+            if patient == "slow":
+                torch.no_grad().__enter__()
+                time.sleep(20)
+            return net["b"].sum() / 2
+        gradient = wardround.gradient_of(net, loss)
+        for task in wardround.connect(samples=2):
+            task.submit_gradients(["slow", "other"], gradient, seconds_each=2)
+    """
+    np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
+
+
 @pytest.mark.parametrize("by_torch", [False, True])
 def test_the_package_imports_nothing_within_a_patients_time(model, by_torch):
     """An import that is interrupted starts again for the next patient, so all of them would count as zero."""

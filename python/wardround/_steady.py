@@ -56,6 +56,8 @@ def run_within(seconds: float | None, work: Callable[[], None]) -> None:
     if seconds is None:
         return work()
     is_running = True
+    torch = sys.modules.get("torch")
+    makes_gradients = torch and torch.is_grad_enabled()
 
     def interrupt(_: int, frame: FrameType | None) -> None:
         # An exception in this function's own frame could keep it from stopping the timer.
@@ -70,3 +72,6 @@ def run_within(seconds: float | None, work: Callable[[], None]) -> None:
         is_running = False
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, earlier)
+        # An interruption at either end of `with torch.no_grad()` would switch gradients off for good.
+        if torch and makes_gradients:
+            torch.set_grad_enabled(True)
