@@ -111,6 +111,8 @@ def test_dev_deletes_no_file_that_it_did_not_record_whatever_its_name():
 def test_dev_deletes_no_file_that_was_put_beside_its_own_while_it_ran():
     prepare("while not os.path.exists('go'): open('waiting', 'w'); time.sleep(0.05)")
     mine = ["site-0/records.csv", "site-1/data/memory", "state-2/notes", "operator/waiver.json"]
+    mine += ["site-0/approved-by-the-board.pdf", "state-2/local-best.safetensors"]
+    mine += ["replica-1/cluster-notes", "replica-1/models/best.safetensors", "replica-1/audit/copy.jsonl"]
     with subprocess.Popen(command(DEV)) as dev:
         try:
             wait_for(lambda: Path("waiting").exists() and Path("trial/state-2").exists(), "the trainers")
@@ -121,8 +123,9 @@ def test_dev_deletes_no_file_that_was_put_beside_its_own_while_it_ran():
             Path("go").touch()
     assert dev.returncode == 0
     run(command(DEV))
-    assert [Path("trial/set-aside-1", name).read_text() for name in mine] == ["mine"] * 4
-    assert not list(Path("trial/set-aside-1").rglob("identity.key"))
+    aside = Path("trial/set-aside-1")
+    kept = {str(path.relative_to(aside)): path.read_bytes() for path in aside.rglob("*") if path.is_file()}
+    assert kept == dict.fromkeys(mine, b"mine")
 
 
 def test_dev_deletes_no_model_that_the_user_has_put_where_its_results_go():

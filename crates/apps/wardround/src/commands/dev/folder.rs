@@ -21,6 +21,7 @@ use super::own_files::is_wardrounds;
 pub struct Folder {
     path: PathBuf,
     record: Record,
+    studies: Vec<Name>,
     /// The names of this run's models and histories.
     results: Vec<PathBuf>,
     _lock: File,
@@ -72,7 +73,8 @@ impl Folder {
         all_results.extend(results.iter().cloned());
         let record = Record { cluster: cluster.into_iter().collect(), files, results: all_results };
         files::write_json(&path.join(RECORD), &record)?;
-        Ok(Self { path: path.into(), record, results, _lock: lock })
+        let studies = studies.iter().map(|&study| study.clone()).collect();
+        Ok(Self { path: path.into(), record, studies, results, _lock: lock })
     }
 
     /// Records the files that this run leaves, so that the next may delete them. Call it when its processes have ended.
@@ -82,7 +84,7 @@ impl Folder {
         for place in &self.record.cluster {
             list_files(&self.path, place, &mut self.record.files)?;
         }
-        self.record.files.retain(|name, _| is_wardrounds(&self.path, name));
+        self.record.files.retain(|name, _| is_wardrounds(&self.path, &self.studies, name));
         for result in self.results.iter().filter(|_| has_trainer) {
             list_files(&self.path, result, &mut self.record.files)?;
         }
