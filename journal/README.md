@@ -129,6 +129,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A leader that lacked `--validate` saved unchecked versions](bug-leader-without-validation.md)
 - [A new leader refused an honest holder's shares as malformed](bug-new-leader-blames-a-holder.md)
 - [A node could act in an operator's name or withdraw a site, and the audit log still verified](bug-unsigned-acts.md)
+- [A node on a new volume was said to be on the wrong data folder](bug-new-volume-not-empty.md)
 - [A node that caught up by a snapshot raised a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md)
 - [A restarting replica gave a revoked node new models](bug-revoked-node-after-restart.md)
 - [A restored kit got its privacy budget back](bug-restored-kit.md)
@@ -150,6 +151,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One replica on the wrong data folder erased saved versions on all replicas](bug-wrong-folder.md)
 - [One request could stop every replica, again at each restart](bug-command-stops-replicas.md)
 - [One site could nearly stop a study by exporting the audit log](bug-exports-stall-study.md)
+- [One slow patient could switch off the gradients of all the others](bug-interruption-stops-gradients.md)
 - [Removed nodes could form a second cluster](bug-removed-nodes-vote-again.md)
 - [Replicas whose logs were missing erased their audit logs and reported ready](bug-missing-logs.md)
 - [Saved models predicted only NaN, because a running variance was negative](bug-negative-variance.md)

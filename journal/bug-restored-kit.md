@@ -16,3 +16,5 @@ A line counts only if it has the site's own signature, under a key that the root
 **The independent attack** restored a kit in mid-study with a node down, and gave a site a new key and an empty kit. Both were charged in full. But a node that was behind and had no majority served its old log, and the site then spent its whole budget a second time, although nobody lied.
 The agent now asks for the unsigned log, which a node gives to a site only after a majority has confirmed that it is current. The cost is that a site's `audit export --unsigned` needs a majority too.
 The test is `test_a_restored_kit_does_not_take_its_spending_from_a_node_that_is_behind`.
+
+A second review read that change, and found no way past it: a download that breaks off is no answer, and the next node must reach a majority too.

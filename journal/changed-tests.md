@@ -815,6 +815,7 @@ The scripts in `test_privacy.py` and `test_models.py` now pass `seconds_each`, w
 An independent check found them as strict: no assertion was dropped, and one was added. The longer rounds are a cost of the fix, and its entry records that.
 
 `sites_can_still_train_a_scale_below_zero` has a second model, since the scale in its first is [no longer taken for a possible variance](bug-negative-variance.md). Its assertion is the same for both.
+An independent check found it as strict. The second model takes the path that the first used to take, and the test now asserts that its scale is noted as a possible variance.
 
 ## Tests that expected the retry rule to expose a site
 
@@ -866,3 +867,22 @@ said nothing for two minutes, which once happened by chance on a loaded machine.
 |---|---|
 | `test_nodes_and_sites_go_forward_and_back_and_no_round_is_lost` | It restarts agents at any moment, in a study that needs every site. [Such an agent now withdraws](bug-restored-masks.md) if it has not masked. The test allows each restart one withdrawal, of that site and as `update_lost`, and requires that exactly those rounds are lost. The nodes' restarts must still lose none. Its name now ends in `no_node_costs_a_round`. |
 | `test_three_thousand_sites_fit_the_first_screen_and_each_can_be_found` | A new log begins with the line `founded`, so the two line numbers that it expects are one higher. |
+An independent check found these as strict, but for two, which it mended:
+
+- `a_packed_tensor_that_only_an_outlier_moves_is_accurate` had stopped requiring that the outlier costs no repeat. That is an ordinary assertion again.
+- `two_rounds_on_one_version_do_not_give_a_liar_a_sites_update` failed as expected for an estimate that was 0.1 off, or NaN, where the old test required sums that are exact to 0.001. Such an estimate is now a real failure.
+
+In `fixed_bounds_last_for_one_version_...`, the number 8 was the bug itself. The outlier must still be sent alike, the next version must still be accurate, and the two expected failures notice if the same updates stop being clipped.
+The other expected failures accept a weaker attack than the old tests demanded. That hides no bug, since each asserts the promise.
+
+## The check of the promises
+
+Commit `c635a28a` added the episodes exactly as the independent review wrote them, and `PROMISES.md` is still that review's list, byte for byte. An independent check read what `e3265e77` then changed.
+
+| Change | As strict? |
+|---|---|
+| `counted.healthy_site`, the reasons of refusals, the exact outages, and the end of a waiver | Stricter. Faults no longer excuse a site that was left out, and the first round is checked too. |
+| `grow-while-one-is-away` lets the absent node return if the growth waits | Yes. The study must go on during the wait, and the rest is played with five replicas as before. |
+| `retry-deadline` and `archive-and-go-back` accept a wait for the root | Yes. Each such wait is still reported as a broken promise, and the check tries every set of sites to see that none was safe. |
+| `kept.no_abort`, and the episodes' rule for aborts, excuse `site_shut_out` | **No.** Only a counted site's revocation between the seal and the opening must abort a round. The first rule did not look at the moment, and the second not at the site either. |
+| `restore-and-an-old-disk` empties the node that says it is on the wrong folder | **No.** It did so before it asked for progress, so two sound replicas that waited for the third would have passed. |

@@ -40,7 +40,12 @@ fn numbered_statistics_get_the_plain_mean_under_every_optimizer() {
 fn sites_can_still_train_a_scale_below_zero() {
     let layer_norm = || [floats("1", 1.0, 2), floats("2", 0.0, 2)];
     // After a bias of its own shape, the scale could be a variance.
-    for model in [first(layer_norm()), first([floats("0", -0.5, 2)].into_iter().chain(layer_norm()))] {
+    let after_a_bias = first([floats("0", -0.5, 2)].into_iter().chain(layer_norm()));
+    assert!(
+        String::from_utf8_lossy(after_a_bias.bytes()).contains("possible"),
+        "its header has no such note"
+    );
+    for model in [first(layer_norm()), after_a_bias] {
         let seen = history("FedAvgM", model, "1", 2, |_, _| -2.0);
         assert!(seen[0] == -1.0 && (seen[1] + 4.8).abs() < 1e-6, "{seen:?}");
     }

@@ -101,5 +101,6 @@ fn a_packed_tensor_that_only_an_outlier_moves_is_accurate() {
     let exact: Vec<f64> = trainers(task)[1].iter().map(|&value| share * f64::from(value)).collect();
     let errors = mean.values[LENGTHS[0]..].iter().zip(&exact).map(|(&mean, exact)| f64::from(mean) - exact);
     let error = norm(errors) / norm(exact.iter().copied());
+    assert!(alliance.repeats.is_empty(), "the outlier has cost a round");
     assert!(error < 1e-3, "known issue: inexact-steps: the error is {error:.1e}");
 }

@@ -14,10 +14,9 @@ use crate::sums;
 #[should_panic(expected = "known issue: sums-subtract")]
 fn two_rounds_on_one_version_do_not_give_a_liar_a_sites_update() {
     let (update, _) = subtract_two_rounds();
-    assert!(
-        (update - 0.39).abs() > 0.1,
-        "known issue: sums-subtract: the victim sent 0.39, and it finds {update}"
-    );
+    let error = (update - 0.39).abs();
+    assert!(!(0.001..=0.1).contains(&error) && !error.is_nan(), "the sums are wrong, and give {update}");
+    assert!(error > 0.1, "known issue: sums-subtract: the victim sent 0.39, and it finds {update}");
 }
 
 #[test]
