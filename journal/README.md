@@ -116,7 +116,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The final check](final-check.md)
 - [The second review](second-review.md)
 - [Fault tests that were changed](changed-tests.md)
-- [Three independent checks of the promises, on real processes](promise-check.md)
+- [Four independent checks of the promises, on real processes](promise-check.md)
 - [Bugs](bugs.md)
 
 ## Bugs of release 0.2.0 that are fixed
@@ -236,6 +236,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Two studies from one model give a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted can be lost](bug-accepted-updates-lost.md)
+- [In a retry, a later upload can take the place of one that has a receipt](bug-receipt-displaced.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [With one replica gone, a restart of another stops all studies](bug-restart-with-one-gone.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)

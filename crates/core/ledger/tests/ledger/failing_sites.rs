@@ -88,6 +88,26 @@ fn a_retry_that_cannot_count_all_its_sites_counts_as_many_as_the_rule_allows() {
     assert_eq!(leader.next(&rig), (0, Decision::Close));
 }
 
+/// Nine were opened, and one has withdrawn, so the rule allows six. Seven are accepted in one batch, and an eighth is at work.
+#[test]
+#[should_panic(expected = "known issue: receipt-displaced")]
+fn a_site_that_a_retry_keeps_is_not_displaced_while_it_sends_again() {
+    let (mut rig, mut leader) = retry_in_a_long_time_box(9, 0..9);
+    rig.send_withdrawals(8..9).accept(0..7);
+    let (_, Decision::LeaveOut(left_out)) = leader.next(&rig) else { panic!("nobody is left out") };
+    let kept = Vec::from_iter((0..7).filter(|&site| !left_out.contains(&name(site))));
+    rig.order(Decision::LeaveOut(left_out));
+    rig.accept(kept[1..].iter().copied());
+    let newcomer = rig.batch(7..8);
+    rig.judge(&newcomer);
+    let decision = leader.within(Duration::from_secs(5), &rig);
+    assert!(
+        decision.is_none(),
+        "known issue: receipt-displaced: {decision:?} before site {} has sent again",
+        kept[0]
+    );
+}
+
 fn retry_in_a_long_time_box(sites: usize, opened: std::ops::Range<usize>) -> (Rig, Leader) {
     let mut rig = Rig::sized(sites, QUORUM);
     open_and_abort(&mut rig, opened);
