@@ -1,6 +1,6 @@
-# Three independent checks of the promises, on real processes
+# Four independent checks of the promises, on real processes
 
-There have been three such checks. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been four such checks. [The fourth](#the-fourth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -298,3 +298,104 @@ The second check's fault is gone: no healthy site missed a round of the study wi
 - An upgrade between two real releases, since there is only one. The next release was a test build that pretends to have a new format.
 - Hundreds of sites, slow links, and every figure for speed.
 - A disk that is lost or damaged while another replica is still recovering. The driver skips that, since more than a minority could then be lost.
+
+## The fourth check
+
+The fourth check was made on the fixes for release 0.3.0, by someone who had written none of the system. It holds the runs to [a frozen list of 61 promises](../bench/promises/PROMISES.md), and takes no admitted limit as an excuse.
+On release 0.2.0, 26 of them were broken, 26 held and 9 were not checked.
+
+**On commit `fb6ff0db`, 17 were broken, 35 held, and 9 held as far as a record shows.** Outside a restore or a damaged archive, no run lost or changed a saved version, and no step was wrong.
+
+### The runs of the fourth check
+
+Every node was a process of its own, on one machine that had about five times more work than cores. Each seed ran once.
+
+| Commit | Run | Seed | Faults of nodes | Versions | Receipts | Result |
+|---|---|---|---|---|---|---|
+| `fb6ff0db` | 43 episodes | 3201 | 204 kills, 85 freezes (some only for a snapshot), 5 cuts, 35 empty disks and 20 old ones | 1,561 | 10,186 | 30 episodes broke no rule |
+| `fb6ff0db` | A timetable with three replicas and disk images | 3202 | 33, and 65 of agents | 352 | 4,897 | Every rule held |
+| `fb6ff0db` | The same with five replicas | 3203 | 33, and 66 of agents | 333 | 4,677 | Every rule held |
+| `9f0bf09c`, a debug build | 43 episodes | 3301 | 204 kills, 84 freezes, 5 cuts, 31 empty disks and 22 old ones | 1,536 | 10,003 | The same 30, and the same verdicts |
+
+While the episodes were being written, earlier commits ran with seeds 3101 to 3109. In one of their two timetables, a healthy site missed two rounds with a box of 3 s, as under D15. In the other, a node could not start for 40 s because another program had its port.
+Those runs also found [a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md), which is fixed and did not show again.
+
+### The verdicts of the fourth check
+
+*Held* means that no record broke the promise. It does not mean that the promise is true: the last column has open bugs that break it in ways that the check does not play.
+
+| Promise | Verdict | Why, or how far | Open bugs that are not played |
+|---|---|---|---|
+| B1 | Held | | |
+| B2 | Held | | |
+| B3 | Held | | |
+| B4 | Held | | [An empty folder beside an old disk](bug-empty-folder-beside-old-disk.md); [copies of removed nodes](bug-copies-of-removed-nodes.md) |
+| B5 | Held | | |
+| B6 | **Broken** | A restore of a backup [withdraws what came after it](bug-every-copy-lost.md), and [gives out its numbers again](bug-restore-reuses-numbers.md) | |
+| B7 | **Broken** | As B6 | |
+| B8 | **Broken** | Only by the root's waiver, which exposes the sites that it names. We recovered that update. No episode exposed a site without one | [Sums can be subtracted](bug-sums-subtract.md); [two studies](bug-two-studies.md); and the README's other issues of privacy |
+| B9 | Held | | |
+| B10 | Held | | |
+| B11 | Held | Revocations were repeated after a restore, as the guide says | |
+| B12 | **Broken** | [No line after a sender hangs up](bug-refusal-after-hang-up.md): 5 of 5 uploads | |
+| B13 | **Broken** | As B6 | |
+| B14 | Held | | |
+| B15 | **Broken** | [A restart with one replica gone](bug-restart-with-one-gone.md) stops the study. A retry [waits for the root](bug-retry-exemptions.md) where the only way on would expose a site | |
+| B16 | Held in part | A planted record and the latest updates were on no node's disk, log or metrics. The wire was not read | [A hostile trainer](bug-trainer-escapes.md) |
+| R1 | **Broken** | [A restart with one replica gone](bug-restart-with-one-gone.md) stops the study. Also as D15 | |
+| R2 | Held | | |
+| R3 | **Broken** | As B6 and R4. [A restart of all nodes voids a receipt](bug-accepted-updates-lost.md). New: [a later upload takes a receipt's place in a retry](bug-receipt-displaced.md) | |
+| R4 | **Broken** | [One flipped bit in the archive](bug-archive-has-one-copy.md) loses a version | |
+| D1 | Held | The worst error was 7.7e-5 | [Inexact steps](bug-inexact-steps.md); [unfair clipping](bug-unfair-clipping.md) |
+| D2 | Held | The checker starts FedAdam from rest, as the system does | [FedAdam's start](bug-fedadam-start.md) |
+| D3 | Held | | |
+| D4 | Held | | |
+| D5 | Held | | |
+| D6 | Held | | [An aggregator's disk counts too](bug-accepted-updates-lost.md) |
+| D7 | Held | | As D6 |
+| D8 | Held | Apart from a restore, which is under B7 | |
+| D9 | Held | Likewise | |
+| D10 | Held | Reasons that rest on a request's bytes were checked only where an episode sent them | [False refusals](bug-false-refusals.md) |
+| D11 | Held | | |
+| D12 | Held | | [A restore in a study with noise](bug-restore-understates-epsilon.md) |
+| D13 | Held | In the timetables | |
+| D14 | Held | | |
+| D15 | **Broken** | [Frozen nodes cost punctual sites their round](bug-punctual-site-left-out.md): 23 of 2,123 cases with five replicas, and none with three | |
+| D16 | **Broken** | As B15 | |
+| D17 | **Broken** | A round was held for 19 boxes [under a new leader](bug-deadlines-restart.md), and for over 14 [by a hung trainer that its quorum needed](bug-hung-trainer.md). An outage of five boxes aborted nothing | |
+| D18 | Held | In the timetables. An agent that restarts before it has masked now [loses that round](bug-restored-masks.md) | [Slow starts](bug-slow-trainer-start.md); [an unread log](bug-agent-blocks-on-its-log.md) |
+| D19 | Held in part | Slow links between nodes. No slow disk or slow upload | [Slow links](bug-slow-links.md) |
+| D20 | Held | One replica was a day ahead, and then a day behind | |
+| D21 | Held | | As B4 |
+| D22 | Held in part | Rolling restarts. No upgrade was undone | |
+| D23 | Held | | |
+| D24 | **Broken** | [A site that saw a withdrawn version goes on](bug-restore-unnoticed.md) | |
+| D25 | Held | | |
+| D26 | **Broken** | As R4 | |
+| D27 | Held | | [Rotation after a restore](bug-restore-rotation-fails.md) |
+| D28 | **Broken** | [A cut-off node serves a revoked reader](bug-revoked-reader.md) | |
+| D29 | Held | | |
+| D30 | Held | | |
+| D31 | Held | | |
+| D32 | **Broken** | On purpose. The deadline is gone, since it [broke B8](bug-retry-exemptions.md). Every wait was needed, and `status` named its sites | |
+| D33 | Held in part | Only the logged thresholds, and one confirmation for each round. No coordinator lied | |
+| D34 | Held | In the timetables, with the hospital as the unit | [Epsilon after a restore](bug-restore-understates-epsilon.md); [long native calls](bug-long-native-calls.md) |
+| D35 | Held in part | No honest site was convicted. No site was hostile | [A hidden boost](bug-hidden-boost.md); [poison in noise](bug-poison-in-noise.md) |
+| D36 | Held | In the timetables | [Other studies' names](bug-study-names.md) |
+| D37 | **Broken** | As D24 | |
+| D38 | Held in part | As B16, and frozen and local tensors | [A lone metric](bug-lone-metric.md); [counts from a census](bug-census-counts.md) |
+| D39 | Held in part | Approval, reading the kit and the state folder, and erasing the upload. No hospital had a policy | [A hostile trainer](bug-trainer-escapes.md) |
+| D40 | Held in part | Huge and unsigned orders, spare and revoked kits, and 30 s of noise | [A stranger's flood](bug-stranger-flood.md); [silent sockets](bug-silent-sockets.md) |
+| D41 | Held in part | Folders, kits and a backup of 0.2.0, in mid-round. Its messages are turned away on purpose | |
+
+### What the fourth check added
+
+Twenty new episodes play the requests and faults behind the reviews' findings, and the promises that had not been checked. These twelve of them break a promise on release 0.2.0:
+`wrong-folder`, `backup-of-an-empty-cluster`, `missing-logs`, `revoked-after-acceptance`, `broken-validation`, `missing-validation`, `restored-site`, `failing-site`, `late-answer`, `hostile-operator`, `hostile-spare-kit` and `retry-with-a-waiver`.
+All but the last now pass. [Some earlier episodes took a new form](changed-tests.md#the-episodes-of-the-promise-check).
+
+The timetable's checker no longer excuses a healthy site that was left out, whatever failed nearby, and it checks the first round too. It holds each refusal's reason against the log, also for the revoked site.
+It knows the exact time of each outage, and requires that nothing which began within it was confirmed within it.
+
+Spoiling the records showed that the rules can fail: each of the episodes' 61 rules noticed its spoiled record, and so did the timetable's rules in all 34 cases.
+The check still has no hostile agent, lying coordinator, aggregator, real trainer or second machine.
