@@ -20,3 +20,8 @@ and what they learn from it is what [two consecutive versions](../docs/threat-mo
 After it, one site of six dropped out, and another hospital read that site's update with a cosine of 1.000000. Release 0.2.0 would have waited for that site.
 So the root can now sign `study sign-waiver --same-sites` instead, which `status` recommends. It is a waiver that names no site. It lets the saved sets be opened again, and leaves every site protected, so the same case now waits for the site.
 The test is `a_waiver_for_the_same_sites_repeats_each_saved_step_once_and_exempts_nobody` in `--test ledger`.
+
+**A second independent attack.** It played 300 random histories on the real ledger and scheduler, with restores in and between rounds, failing sites, and `--same-sites` waivers at random moments.
+A set was opened again 1,035 times, and a separate calculation found no site whose update any combination of one step's sums gives.
+But `status` printed the waiver for all sites first, though only that one can expose a site. It now prints the whole command with `--same-sites` first, which `a_waiver_for_the_same_sites_repeats_each_saved_step_once_and_exempts_nobody` checks.
+By reading, a waiver stays in force for each later step until that step is saved again, even if another restore comes first. It still allows only one repeat of each.

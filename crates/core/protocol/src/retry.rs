@@ -86,19 +86,22 @@ impl fmt::Display for RetryWait {
         } else if failing.is_empty() {
             f.write_str("The study has too few sites left for a safe retry. ")?;
         }
+        // The waiver that exempts nobody comes first, since an operator may well run the first command shown.
+        if repeats_a_saved_step {
+            write!(
+                f,
+                "First have the root let the same sites repeat their steps, by \
+                 `wardround study sign-waiver --at-version {version} --same-sites` and then \
+                 `wardround study allow-retry`. That may show their changed records, but no whole update. \
+                 Only if the study still waits after that, think of the wider waiver. "
+            )?;
+        }
         let sites = String::from_iter(exposed.iter().map(|site| format!(" --site {site}")));
         write!(
             f,
             "A retry now could expose {}, so it needs the root's waiver, by \
              `wardround study sign-waiver --at-version {version}{sites}` and then `wardround study allow-retry`.",
             list(exposed)
-        )?;
-        if repeats_a_saved_step {
-            f.write_str(
-                " Try `--same-sites` in place of `--site` first. That lets the same sites repeat their steps, which \
-                 may show their changed records but no whole update.",
-            )?;
-        }
-        Ok(())
+        )
     }
 }

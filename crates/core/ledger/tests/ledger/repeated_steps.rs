@@ -73,7 +73,9 @@ fn a_waiver_for_the_same_sites_repeats_each_saved_step_once_and_exempts_nobody()
         let mut rig = Rig::new();
         (0..2).for_each(|_| save_a_version(&mut rig));
         restore(&mut rig, 0);
-        assert!(wait(&rig, 0..4).unwrap().to_string().contains("`--same-sites`"));
+        let told = wait(&rig, 0..4).unwrap().to_string();
+        let first_command = told.split('`').nth(1);
+        assert_eq!(first_command, Some("wardround study sign-waiver --at-version 3 --same-sites"), "{told}");
         rig.steer(Steering::AllowRetry(rig.waiver(&[])));
         assert_eq!(wait(&rig, 0..4), None);
         rig
