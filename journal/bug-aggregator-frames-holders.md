@@ -11,3 +11,5 @@ If it has to fetch the file, that counts against the aggregator's quota for the 
 **The test.** `an_aggregator_cannot_have_honest_holders_convicted_with_a_false_file_of_shares`, in `cargo test --workspace --test alliance aggregator::`. It then sends the same deal with the true file, and sees the sum opened.
 
 **The cost.** A deal that reaches an aggregator waits until the leader has its file. The leader used to fetch that file a moment later.
+
+**The independent attack.** It only read this fix. It found no way past the check with a file or a deal of another round, since the binding names the round, and no cycle among the turns that could stop an honest aggregator.

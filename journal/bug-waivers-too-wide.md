@@ -13,3 +13,5 @@
 
 **The cost, and what is left.** A study that waits tries up to eight lists for each `status`. The list is still not always the shortest possible: 56 of those 348 cases remain.
 The root may sign a shorter one, which can never expose a site that it does not name.
+
+**The independent attack.** It drew 7,406 random cases in which the rule allowed no set, with earlier waivers and restores. In each, the waiver that was asked for named some site, and was enough to go on.

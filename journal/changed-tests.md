@@ -855,6 +855,11 @@ The test of a wrong bit in the last record now takes the file as it is between t
 An independent check found all but one as strict or stricter. The seeds had lost their limit on how many sites are exempted: their root signed whatever the study asked for, so a study that asked for every site would have passed.
 The root now holds a waiver to the old limit whenever one set has been opened. After several sets that limit no longer applies, since the rule now protects the sites that the old limit let it expose.
 The same check extended `liveness` with restores, revocations and garbage. Where too few sites are healthy, it now also accepts that `status` counts an inquest's suspects, which only the new histories have.
+
+A second independent check found that this had made `liveness` a little weaker. The allowance applied to the old histories too, and it counted a suspect that was offline twice, so a study could have lacked a quorum without saying why.
+It now holds only in a history with a site that spoils sums, and only for suspects that are online. So the old histories have exactly their old assertion, and both searches pass. The rest of that change is as strict: without restores, its
+search for a safe set uses the same sets and waivers as before.
+
 ## Two processes with one node id
 
 `test_a_node_that_is_started_on_its_new_machine_before_the_old_one_stops_loses_no_version` was an expected failure, and is now an ordinary test in `test_twins.py`. It passed if the old process stopped within three seconds, or if the new one
