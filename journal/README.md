@@ -172,8 +172,10 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
+- [A `--validate` command that hangs on its first run holds the round for two hours](bug-first-validation-hangs.md)
 - [A hostile trainer can reach some of what its confinement is to hide](bug-trainer-escapes.md)
 - [A member can learn the names of studies that it is not in](bug-study-names.md)
+- [A model that kills the `--validate` command holds its round for ever](bug-model-kills-validation.md)
 - [A node can read a metric that only one hospital has records for](bug-lone-metric.md)
 - [A node that is cut off serves a revoked reader](bug-revoked-reader.md)
 - [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
@@ -182,6 +184,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A patched agent can exceed its bound unseen, and the simulator passes the result](bug-hidden-boost.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A read-only kit can show an older version as the newest](bug-read-only-kit.md)
+- [A replica can read gigabytes from an aggregator that it asks for a small model](bug-long-model-from-aggregator.md)
 - [A replica cannot vote while it installs a snapshot](bug-snapshot-blocks-vote.md)
 - [A replica that is started empty beside an old disk can lose versions](bug-empty-folder-beside-old-disk.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
@@ -205,6 +208,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [An aggregator that lies can record refusals that never happened](bug-false-refusals.md)
 - [An aggregator that lies can spoil or poison a round's sum](bug-spoiled-sum.md)
+- [An aggregator's false projections can bench an honest site](bug-false-projections.md)
 - [An archive that hangs stops all studies, and a slow one cannot be restored from](bug-slow-archive.md)
 - [An upload whose sender hung up gets no audit line](bug-refusal-after-hang-up.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)

@@ -20,7 +20,9 @@ We did not try each command on a copy of the ledger first. The ledger can change
 turned down while another is under way, and taken a moment later. The limits depend on the command alone. We also left the ledger's own rules and the size of a line as they were,
 so stored logs keep their effect and earlier verifiers can still read every line.
 
-A rotation of the cluster key still stops a node whose kit cannot open it. Only the root can make one, and the node's error says to issue it a new kit.
+A rotation of the cluster key still stops a node whose kit cannot open it. We do not count that as a bug. Only the root can make a rotation, the log refuses one that leaves out a node, and each sound kit can open its copy.
+So it takes a damaged kit, and a node without the key could not sign what the others do. Its error says to issue it a new kit.
+`a_node_whose_kit_cannot_open_a_rotation_holds_up_nobody_and_returns_with_a_new_kit` shows that the study goes on meanwhile, and that a new kit brings the node back with its data.
 
 **The tests.** `an_operator_cannot_stop_the_nodes_with_a_long_address` sends the review's two requests to real nodes, which died without the fix.
 `cargo test --workspace --test decoders commands` makes every kind of command from its type, and puts it through the real ledger and audit store: with each number at an extreme, and

@@ -5,7 +5,7 @@ This is a known issue.
 **How it shows.** Finding S1 of an independent review. An aggregator adds up the uploads that it receives, and the log accepts that batch with the sites' signed hashes. Nothing shows that the sum is of the bytes that have those hashes.
 Garbage costs the round. A small change is saved as part of the next version, within the limits that the charter signs. An aggregator can do the same when it keeps a copy of a batch or unmasks a range of the sum.
 It can also cost rounds in plainer ways, by dropping what it has promised to keep.
-By reading, the projections in its batches are its word too. If an inquest rests on false ones, an honest site notices and gives no answer. It is not convicted, but sits out until an operator reinstates it.
+The projections in its batches are its word too, and [false ones can bench an honest site](bug-false-projections.md).
 
 **What we tried.** [The fix for kits without a vote](bug-kits-without-a-vote.md) closes all that a replica can check: the signatures, the sum's length, and the bytes of other nodes' batches. For the sum itself we worked through three checks, and built none.
 

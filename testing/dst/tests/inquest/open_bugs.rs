@@ -137,3 +137,21 @@ fn two_opened_sums_of_size_histograms_do_not_differ_by_one_site() {
     let apart = Vec::from_iter(sealed[0].symmetric_difference(sealed.last().unwrap()));
     assert!(!(1..3).contains(&apart.len()), "known issue: size-classes: the two differ only in {apart:?}");
 }
+
+/// Every site is honest and the sum is right. Only the projections of one site's uploads are false.
+#[test]
+#[should_panic(expected = "known issue: false-projections")]
+fn false_projections_in_a_batch_do_not_bench_an_honest_site() {
+    let mut alliance = Alliance::new(10, "invite = 10\nquorum = 5\nspot_check_rate = 0");
+    alliance.counts_all = true;
+    alliance.save(1);
+    alliance.hospitals[3].is_misprojected = true;
+    alliance.steer(Steering::SpotCheck);
+    alliance.save(1);
+    let is_a_verdict = |event: &Event| matches!(event, Event::Suspended { .. } | Event::InquestClosed { .. });
+    alliance.run_until(|alliance| alliance.count(is_a_verdict) > 0);
+    alliance.save(3);
+    assert_eq!(alliance.convicted(), [0; 0]);
+    let benched = alliance.suspended();
+    assert!(benched.is_empty(), "known issue: false-projections: {benched:?} must sit out");
+}

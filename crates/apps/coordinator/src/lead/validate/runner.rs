@@ -156,4 +156,15 @@ mod tests {
         assert_eq!(are_late, [false, false, true, false, false]);
         assert_eq!(runner.lag(), Lag::default());
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: first-validation-hangs")]
+    async fn a_first_run_that_never_ends_is_noticed_before_its_hour_is_over() {
+        let (folder, study) = (tempfile::tempdir().unwrap(), "a".parse().unwrap());
+        let runner =
+            Runner::new(&["true".into()], Disk::open(folder.path()).unwrap(), Timing::default()).unwrap();
+        let _stopwatch = Stopwatch::start(&runner, &study);
+        sleep(TIME_LIMIT - Duration::from_secs(1)).await;
+        assert!(runner.hangs_on(&study), "known issue: first-validation-hangs: the node keeps the lead");
+    }
 }

@@ -95,38 +95,14 @@ async fn an_aggregator_cannot_fill_a_replicas_memory_with_long_requests() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_aggregator_cannot_fill_a_replicas_memory_with_answers_that_do_not_end() {
-    const ENDLESS_MB: usize = 1000;
     let mut cluster = Cluster::start("1h").await;
     let stolen = Stolen::aggregator(&mut cluster).await;
     let (mut router, mut reports) = (Router::new(), Vec::new());
     for (path, status) in
         [("/peer/report", StatusCode::OK), ("/peer/raft", StatusCode::OK), ("/peer/echo", StatusCode::GONE)]
     {
-        // Each answer tells how many megabytes were taken from it, once its caller has hung up.
-        struct Taken(Arc<AtomicUsize>, mpsc::UnboundedSender<usize>);
-        impl Drop for Taken {
-            fn drop(&mut self) {
-                _ = self.1.send(self.0.load(Ordering::Relaxed));
-            }
-        }
-        let (tell, told) = mpsc::unbounded_channel();
-        let answer = move |request: Request| async move {
-            let (taken, megabyte) = (Taken(Arc::default(), tell), Bytes::from(vec![0; 1 << 20]));
-            let pieces = stream::repeat(megabyte).take(ENDLESS_MB).map(move |piece| {
-                let taken = &taken;
-                taken.0.fetch_add(1, Ordering::Relaxed);
-                Ok::<_, Infallible>(piece)
-            });
-            let mut response = Response::builder().status(status);
-            // It claims to be of the caller's cluster.
-            for (name, value) in
-                request.headers().iter().filter(|(name, _)| name.as_str().contains("cluster"))
-            {
-                response = response.header(name, value);
-            }
-            response.body(Body::from_stream(pieces)).unwrap()
-        };
-        router = router.route(path, axum::routing::post(answer));
+        let (route, told) = answering_at_length(path, status, 1000);
+        router = router.merge(route);
         reports.push((path, told));
     }
     serve_as(&stolen.kit, router);
@@ -136,6 +112,56 @@ async fn an_aggregator_cannot_fill_a_replicas_memory_with_answers_that_do_not_en
             assert!(taken < 150, "a replica read {taken} MB of an answer to {path}");
         }
     }
+}
+
+/// The replicas have lost a model of a few kilobytes, so they ask the aggregator too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: long-model-from-aggregator")]
+async fn a_replica_reads_no_more_from_an_aggregator_than_the_model_that_it_asked_for() {
+    let mut cluster = Cluster::start("1h").await;
+    let stolen = Stolen::aggregator(&mut cluster).await;
+    cluster.start_study().await;
+    for id in 1..=3 {
+        cluster.kill(id).await;
+        for file in super::files_on(&cluster, id) {
+            fs::remove_file(cluster.office.path(&format!("data-{id}/models/{file}"))).unwrap();
+        }
+    }
+    let (router, mut told) = answering_at_length("/peer/file", StatusCode::OK, 200);
+    let _server = serve_as(&stolen.kit, router);
+    (1..=3).for_each(|id| cluster.start_node(id));
+    let taken = timeout(GIVE_UP, told.recv()).await.expect("a replica asks for the model").unwrap();
+    assert!(taken < 150, "known issue: long-model-from-aggregator: a replica read {taken} MB");
+}
+
+/// Each answer tells how many megabytes were taken from it, once it has ended or its caller has hung up.
+fn answering_at_length(
+    path: &str,
+    status: StatusCode,
+    megabytes: usize,
+) -> (Router, mpsc::UnboundedReceiver<usize>) {
+    struct Taken(Arc<AtomicUsize>, mpsc::UnboundedSender<usize>);
+    impl Drop for Taken {
+        fn drop(&mut self) {
+            _ = self.1.send(self.0.load(Ordering::Relaxed));
+        }
+    }
+    let (tell, told) = mpsc::unbounded_channel();
+    let answer = move |request: Request| async move {
+        let (taken, megabyte) = (Taken(Arc::default(), tell), Bytes::from(vec![0; 1 << 20]));
+        let pieces = stream::repeat(megabyte).take(megabytes).map(move |piece| {
+            let taken = &taken;
+            taken.0.fetch_add(1, Ordering::Relaxed);
+            Ok::<_, Infallible>(piece)
+        });
+        let mut response = Response::builder().status(status);
+        // It claims to be of the caller's cluster.
+        for (name, value) in request.headers().iter().filter(|(name, _)| name.as_str().contains("cluster")) {
+            response = response.header(name, value);
+        }
+        response.body(Body::from_stream(pieces)).unwrap()
+    };
+    (Router::new().route(path, axum::routing::any(answer)), told)
 }
 
 /// Starts the victim's agent with the thief as its only node. The thief passes on all but its deal, which is returned.

@@ -289,6 +289,25 @@ async fn a_node_that_missed_two_rotations_and_a_new_node_draw_the_same_challenge
     lost_no_round(&cluster).await;
 }
 
+/// The root makes a copy that each genuine kit can open, so it takes a damaged kit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_kit_cannot_open_a_rotation_holds_up_nobody_and_returns_with_a_new_kit() {
+    let (mut cluster, _agents) = running_study().await;
+    cluster.run("cluster wait --kit operator").await;
+    cluster.stop(3).await;
+    cluster.office.write("node-3/rotation.key", cluster.office.read("node-2/rotation.key"));
+    cluster.start_node(3);
+    cluster.run("cluster wait --kit operator").await;
+    rotate(&cluster, "1,2,3").await;
+    goes_on(&cluster).await;
+
+    cluster.kill(3).await;
+    fs::remove_dir_all(cluster.office.path("node-3")).unwrap();
+    cluster.office.run("alliance issue node 3 --root root --out node-3").await;
+    cluster.start_node(3);
+    all_replicas_agree(&cluster, 2).await;
+}
+
 #[tokio::test]
 async fn a_rotation_must_be_the_roots_the_newest_and_for_exactly_the_nodes_that_stay() {
     let cluster = Cluster::start("1h").await;

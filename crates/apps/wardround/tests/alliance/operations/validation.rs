@@ -74,6 +74,27 @@ async fn nodes_that_were_started_without_the_command_save_nothing() {
     goes_on(&cluster).await;
 }
 
+/// A kernel that lacks memory would do this. The command passes every saved version, so each node's own test succeeds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: model-kills-validation")]
+async fn a_model_that_kills_the_command_again_and_again_is_rejected() {
+    const ENOUGH_KILLS: usize = 7;
+    let (cluster, _agents) = validated_study().await;
+    let version = pause(&cluster).await;
+    cluster.office.write("kills", "");
+    let script = format!("[ $WARDROUND_VERSION -le {version} ] || {{ echo >> kills; kill -KILL $$; }}");
+    (1..=3).for_each(|id| give(&cluster, id, &script));
+    cluster.run("study resume --kit operator").await;
+    let is_rejected = eventually("a rejection, or more than two kills for each node", async || {
+        let has_tried_enough = cluster.office.read("kills").len() >= ENOUGH_KILLS;
+        let is_rejected = !cluster.audit("--kind aborted --reason rejected_by_validation").await.is_empty();
+        (is_rejected || has_tried_enough).then_some(is_rejected)
+    })
+    .await;
+    assert_eq!(cluster.status("").await.version, version, "a model was saved unchecked");
+    assert!(is_rejected, "known issue: model-kills-validation: the nodes try the same model for ever");
+}
+
 async fn validated_study() -> (Cluster, Agents) {
     let mut cluster = Cluster::start("1h").await;
     for id in 1..=3 {
