@@ -890,7 +890,8 @@ Commit `c635a28a` added the episodes exactly as the independent review wrote the
 | `grow-while-one-is-away` lets the absent node return if the growth waits | Yes. The study must go on during the wait, and the rest is played with five replicas as before. |
 | `retry-deadline` and `archive-and-go-back` accept a wait for the root | Yes. Each such wait is still reported as a broken promise, and the check tries every set of sites to see that none was safe. |
 | `kept.no_abort`, and the episodes' rule for aborts, excuse `site_shut_out` | **No.** Only a counted site's revocation between the seal and the opening must abort a round. The first rule did not look at the moment, and the second not at the site either. |
-| `restore-and-an-old-disk` empties the node that says it is on the wrong folder | **No.** It did so before it asked for progress, so two sound replicas that waited for the third would have passed. |
+| `restore-and-an-old-disk` empties the node that says it is on the wrong folder | **No.** It did so before it asked for progress, and so hides that the two sound replicas wait for the third. A copy that asked for progress first broke B15, R1 and D16, through [an open bug](bug-restart-with-one-gone.md). |
+| `cf2496fa`, the waiver that names no site | Yes. It excuses only a repeated set, and only until the next version. `retry.reveals_nobody` and `retry.keeps_its_rule` exempt nobody for it. |
 
 ## The episodes of the promise check
 
