@@ -316,6 +316,8 @@ Every node was a process of its own, on one machine that had about five times mo
 | `fb6ff0db` | A timetable with three replicas and disk images | 3202 | 33, and 65 of agents | 352 | 4,897 | Every rule held |
 | `fb6ff0db` | The same with five replicas | 3203 | 33, and 66 of agents | 333 | 4,677 | Every rule held |
 | `9f0bf09c`, a debug build | 43 episodes | 3301 | 204 kills, 84 freezes, 5 cuts, 31 empty disks and 22 old ones | 1,536 | 10,003 | The same 30, and the same verdicts |
+| `b34621ec`, a debug build | 13 episodes of changes of nodes and lost disks | 3401 | 111 kills, among others | 456 | 2,327 | Only `gone-of-five` broke a rule, as before |
+| `b34621ec`, a debug build | A shorter timetable with five replicas and disk images | 3402 | 22, and 44 of agents | 297 | 4,190 | Every rule held |
 
 While the episodes were being written, earlier commits ran with seeds 3101 to 3109. In one of their two timetables, a healthy site missed two rounds with a box of 3 s, as under D15. In the other, a node could not start for 40 s because another program had its port.
 Those runs also found [a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md), which is fixed and did not show again.
