@@ -890,7 +890,7 @@ Commit `c635a28a` added the episodes exactly as the independent review wrote the
 | `grow-while-one-is-away` lets the absent node return if the growth waits | Yes. The study must go on during the wait, and the rest is played with five replicas as before. |
 | `retry-deadline` and `archive-and-go-back` accept a wait for the root | Yes. Each such wait is still reported as a broken promise, and the check tries every set of sites to see that none was safe. |
 | `kept.no_abort`, and the episodes' rule for aborts, excuse `site_shut_out` | **No.** Only a counted site's revocation between the seal and the opening must abort a round. The first rule did not look at the moment, and the second not at the site either. |
-| `restore-and-an-old-disk` empties the node that says it is on the wrong folder | **No.** It did so before it asked for progress, and so hides that the two sound replicas wait for the third. A copy that asked for progress first broke B15, R1 and D16, through [an open bug](bug-restart-with-one-gone.md). |
+| `restore-and-an-old-disk` empties the node that says it is on the wrong folder | **No.** It did so before it asked for progress, and so hides that the two sound replicas wait for the third. A copy that asked for progress first broke B15, R1 and D16, through [an open bug](bug-restart-with-one-gone.md). The episode now asks for progress first. |
 | `cf2496fa`, the waiver that names no site | Yes. It excuses only a repeated set, and only until the next version. `retry.reveals_nobody` and `retry.keeps_its_rule` exempt nobody for it. |
 
 ## The episodes of the promise check
@@ -900,7 +900,7 @@ Each new form was run on release 0.2.0, where it must still show the old bug. [T
 | Episode or rule | Change, and why | On 0.2.0 |
 |---|---|---|
 | The three `grow-` episodes | The fifth replica [now waits](bug-growth-splits-the-log.md) for node 3. If it has not joined in 10 s, the study must go on meanwhile, and node 3 runs just until it has. The old disks are the same. | `grow-two-old-disks-and-a-restart` still splits the log |
-| `restore-and-an-old-disk` | After all its faults, a node that says it is on [the wrong folder](bug-wrong-folder.md) is emptied, as the runbook says. The study must then go on. | It still serves old versions |
+| `restore-and-an-old-disk` | After all its faults, the study must go on. Only then, a node that says it is on [the wrong folder](bug-wrong-folder.md) is emptied, as the runbook says, and the study must go on again. | It still serves old versions |
 | `retry-deadline` | After the same 60 s, the study may wait instead of going on. Then no set of the running sites may be safe, and `status` must name the missing site. The wait still counts as breaking B15, D16 and D32. | It still exposes the site |
 | `archive-and-go-back` | After `study restore`, the root signs the waiver that `status` asks for. The wait is judged in the same way. | It fails the new rule `retry.hides_changes` |
 | `kept.no_abort` | It allows `site_shut_out` in a round during which a site was revoked, and the rejection of a model that the episode vetoed. The new `admission.still_member` requires the first. | Not affected |

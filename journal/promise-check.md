@@ -319,6 +319,8 @@ Every node was a process of its own, on one machine that had about five times mo
 | `b34621ec`, a debug build | 13 episodes of changes of nodes and lost disks | 3401 | 111 kills, among others | 456 | 2,327 | Only `gone-of-five` broke a rule, as before |
 | `b34621ec`, a debug build | A shorter timetable with five replicas and disk images | 3402 | 22, and 44 of agents | 297 | 4,190 | Every rule held |
 
+After these runs, a review made `restore-and-an-old-disk` stricter. On `b34621ec`, with seed 3403, it then broke B15, R1 and D16 too, through the same bug as `gone-of-three`.
+
 While the episodes were being written, earlier commits ran with seeds 3101 to 3109. In one of their two timetables, a healthy site missed two rounds with a box of 3 s, as under D15. In the other, a node could not start for 40 s because another program had its port.
 Those runs also found [a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md), which is fixed and did not show again.
 
