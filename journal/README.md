@@ -154,6 +154,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One slow patient could switch off the gradients of all the others](bug-interruption-stops-gradients.md)
 - [Removed nodes could form a second cluster](bug-removed-nodes-vote-again.md)
 - [Replicas whose logs were missing erased their audit logs and reported ready](bug-missing-logs.md)
+- [Replicas whose logs were missing followed one that lagged](bug-missing-logs-follow-a-laggard.md)
 - [Saved models predicted only NaN, because a running variance was negative](bug-negative-variance.md)
 - [The epsilon for patients was false by default](bug-patient-epsilon.md)
 - [The hidden values of a masked array were counted](bug-masked-arrays.md)
@@ -200,6 +201,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
 - [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
+- [After a power cut, damage to a log's last record passes for a torn write](bug-power-cut-hides-damage.md)
 - [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
 - [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
 - [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
@@ -210,6 +212,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An aggregator that lies can spoil or poison a round's sum](bug-spoiled-sum.md)
 - [An aggregator's false projections can bench an honest site](bug-false-projections.md)
 - [An archive that hangs stops all studies, and a slow one cannot be restored from](bug-slow-archive.md)
+- [An old process that outlasts a restart of all the replicas can lose versions](bug-forgotten-process.md)
 - [An upload whose sender hung up gets no audit line](bug-refusal-after-hang-up.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Each new leader starts a round's deadlines again](bug-deadlines-restart.md)
@@ -217,6 +220,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Four steps of the documented deployment fail](bug-deployment-fails.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Honest sites can be clipped beyond what the charter asks for](bug-unfair-clipping.md)
+- [In a retry, a later upload can take the place of one that has a receipt](bug-receipt-displaced.md)
 - [In some studies a saved step is further than 1e-3 from the true mean](bug-inexact-steps.md)
 - [Local tensors survive a restore, and lose digits](bug-local-tensors.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
@@ -240,7 +244,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Two studies from one model give a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted can be lost](bug-accepted-updates-lost.md)
-- [In a retry, a later upload can take the place of one that has a receipt](bug-receipt-displaced.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [With one replica gone, a restart of another stops all studies](bug-restart-with-one-gone.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)

@@ -27,6 +27,11 @@ If node 3's kit has no milestone either, [the bug remains](bug-copies-of-removed
 
 The milestones also stop the simulation's script `growth-after-a-replacement` from forking the log when its own fix is taken out. So the two bugs that are planted in the rule for growth now switch the milestones off too.
 
+## The independent attack
+
+On real processes, milestones held up no sound cluster of five: not after two lost disks, nor after four, nor after a restore with the same kits.
+A milestone is compared by its index alone, so the attack also gave an old copy entries that were never committed, by sending 60 orders to a leader that was cut off. The copy ended far short of the milestone, and waited.
+
 ## The cost
 
 - A node's kit gains the file `milestone.json`, and answers between nodes gain a header of about 120 bytes. A cluster that never has more than three replicas has neither.

@@ -14,5 +14,7 @@
 
 **The cost.** An answer to a probe has one more byte. Two damaged logs of three now need an operator, even if the third is current. The mark takes as many writes and syncs as before.
 
-**What stays.** The mark is not synced by itself, which would double the syncs of every commit. So if the power fails before the kernel has written it, and that same last record is also damaged, it still passes for a torn write. The gate then treats the disk as any old one, unless it is given `--trust-disk`.
-A log that is missing, and not damaged, counts as an empty folder that an operator chose. The node then [sets aside](../docs/runbook.md#a-node-has-set-data-aside) what the cluster has forgotten.
+**What stays.** The mark is not synced by itself, so [a power cut can still hide damage to the last record](bug-power-cut-hides-damage.md).
+
+**The independent attack.** It ran the review's five cases again. `empty`, `two-damaged` and `last-record` no longer show, `step-1` is the open one, and `step-4` shows that the runbook's new steps keep every version.
+It broke the fix with [logs that are missing, or refilled only in part](bug-missing-logs-follow-a-laggard.md), which is mended, and with the power cut above.

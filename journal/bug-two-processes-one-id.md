@@ -15,3 +15,6 @@ Names need no clock, since only a later start can know a process's random number
 **The cost.** A restart takes one more round of probes. Each message between nodes grows by about seven bytes for each restart that is remembered, up to 64 for each node.
 A process whose number is below all 64 counts as replaced. That stops it needlessly, once, if all voters had forgotten those starts and a node that is waiting to become a voter then reminds them.
 Two processes that are both restarted automatically stop each other in turn, until an operator disables one.
+
+**The independent attack.** On real processes, no healthy node stopped when the replicas restarted in turn or all at once beside an aggregator that kept running, or when a second process failed to get the node's port.
+Of two processes that started at the same moment, exactly one stopped, in three runs of three. An aggregator's second process stopped its first. But [a process that is frozen while all the others restart](bug-forgotten-process.md) is never replaced, and that stays open.

@@ -831,6 +831,10 @@ These asserted the behaviour that [the exemptions](bug-retry-exemptions.md) and 
 | `seeds`: the script `revoked-after-opening`, and `a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site` | An exposure now fails its seed, so there is nothing to report apart. The script must reach the root's waiver. The check that the deadline exempts few sites went with the deadline. |
 | `doctored`: the three tests of the deadline and of convictions | The checker must now catch a retry that isolates a site after either. `retry.exempts_few` went with the deadline. |
 
+An independent check found all but one as strict or stricter. The seeds had lost their limit on how many sites are exempted: their root signed whatever the study asked for, so a study that asked for every site would have passed.
+The root now holds a waiver to the old limit whenever one set has been opened. After several sets that limit no longer applies, since the rule now protects the sites that the old limit let it expose.
+The same check extended `liveness` with restores, revocations and garbage. Where too few sites are healthy, it now also accepts that `status` counts an inquest's suspects, which only the new histories have.
+
 ## Tests that asserted a successful attack or a known limit
 
 Each now plays the same case, asserts the promise, and is marked as expected to fail.
@@ -859,6 +863,8 @@ The same check extended `liveness` with restores, revocations and garbage. Where
 A second independent check found that this had made `liveness` a little weaker. The allowance applied to the old histories too, and it counted a suspect that was offline twice, so a study could have lacked a quorum without saying why.
 It now holds only in a history with a site that spoils sums, and only for suspects that are online. So the old histories have exactly their old assertion, and both searches pass. The rest of that change is as strict: without restores, its
 search for a safe set uses the same sets and waivers as before.
+An independent check found these as strict or stricter. The tests of an empty disk and of two damaged logs accepted two minutes of silence, and now require the stop and its reason.
+The latter only asked node 2 once after the first stop, so it now also starts the stopped nodes again, and runs with missing logs too.
 
 ## Two processes with one node id
 
@@ -906,3 +912,4 @@ Each new form was run on release 0.2.0, where it must still show the old bug. [T
 | `kept.no_abort` | It allows `site_shut_out` in a round during which a site was revoked, and the rejection of a model that the episode vetoed. The new `admission.still_member` requires the first. | Not affected |
 | `counted.healthy_site`, in the episodes | A retry may also do without a healthy site if the set with all of them would [repeat a saved step](bug-repeated-step-shows-records.md). A study that invites only some sites need count only those. | Not affected |
 | `progress.nobody_exits` | Nodes may stop while all their logs are missing, and an agent while it has approved another charter. Both are new episodes. | Not affected |
+An independent check found the two together as strict. The decoder in `stolen.rs` only gained the new field, and none of its assertions changed.

@@ -27,7 +27,7 @@ safe as if it had been. `openraft`'s `allow_log_reversion` only keeps the leader
 7. **The floor can fall.** It may be an entry that was never committed, and whose only holder is then wiped. A node that
    is behind keeps probing, and since every round gives a safe floor, it keeps the lowest.
 
-`trust_disk` lowers rule 2 to a bare majority. A node whose log is empty or damaged refuses it.
+`trust_disk` lowers rule 2 to a bare majority. A node refuses it if its log is empty, or [was lost and has not caught up](bug-missing-logs-follow-a-laggard.md).
 If damage leaves a majority without logs, the assumption is plainly broken, and [those nodes stop](bug-runbook-loses-versions.md).
 
 ## What else was weighed

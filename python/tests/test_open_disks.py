@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from agent import ROOT
-from alliance import NODES, SITES, command
+from alliance import NODES, SITES, command, free_port
 from cluster import TIMEOUT_S, wait_for
 from known_issue import known_issue, promise
 from mishaps import Mishaps, flip_a_bit, hashes, within
@@ -49,6 +49,24 @@ def running(mishaps: Mishaps) -> Mishaps:
     return mishaps
 
 
+@known_issue("forgotten-process")
+def test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version(running):
+    running.freeze(2)
+    running.end("node-1", "node-3")
+    port = free_port()
+    running.copy("node-2", "moved")
+    running.start("moved", command(f"node --kit moved --data data-moved --listen 127.0.0.1:{port}"))
+    running.relays[2].point_at(port)
+    running.start_node(1)
+    running.start_node(3)
+    running.operate("cluster wait")
+    saved = save_without_node_3(running)
+    running.end("moved", "node-1")
+    running.thaw(2)
+    running.thaw(3)
+    promise_that_node_2_withdraws_nothing(running, saved)
+
+
 def test_trusting_a_disk_that_is_empty_loses_no_version(running):
     saved = save_without_node_3(running)
     running.end("node-1")
@@ -75,18 +93,29 @@ def test_starting_a_silent_replica_empty_beside_an_old_disk_loses_no_version(run
     promise_that_node_2_withdraws_nothing(running, saved)
 
 
-def test_two_replicas_with_damaged_logs_do_not_follow_one_that_lags(running):
+@pytest.mark.parametrize("harm", ["cut short", "missing"])
+def test_two_replicas_with_damaged_logs_do_not_follow_one_that_lags(running, harm):
     saved = save_without_node_3(running)
     running.end(*DAMAGED)
     running.thaw(3)
     for node in (1, 2):
-        cut_log_short(running, node)
+        if harm == "missing":
+            shutil.rmtree(running.folder / f"data-{node}/log")
+        else:
+            cut_log_short(running, node)
         running.start_node(node)
     wait_for(
         lambda: any(map(running.has_exited, DAMAGED)) or running.ask_afresh(2, "model list"), "an outcome"
     )
     assert any("have lost their logs" in running.log(name) for name in DAMAGED)
     assert not any("nothing that it confirmed is lost" in running.log(name) for name in DAMAGED)
+    # A service manager would start them again.
+    stopped = list(filter(running.has_exited, DAMAGED))
+    for name in stopped:
+        running.start_node(int(name[-1]))
+    wait_for(
+        lambda: any(map(running.has_exited, DAMAGED)) or running.ask_afresh(2, "model list"), "an outcome"
+    )
     assert not running.ask_afresh(2, "model list")
     kept = {path.name.partition(".")[0] for path in running.folder.glob("data-[12]/models/*")}
     assert kept >= set(saved.values())

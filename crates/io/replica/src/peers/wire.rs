@@ -60,7 +60,7 @@ pub(crate) struct Answer {
     pub position: Position,
     /// Whether the position is known to cover all that the voter did in its earlier incarnations.
     pub caught_up: bool,
-    /// Whether the log is empty because it was found damaged, and not because an operator gave the node a new folder.
+    /// Whether the log is empty because it was found damaged or missing, and not because an operator chose a new folder.
     pub is_damaged: bool,
     /// The members at that position, or as configured if the log is empty.
     pub members: Members,

@@ -7,6 +7,7 @@
 mod file;
 mod image;
 mod log;
+mod loss;
 #[cfg(test)]
 mod samples;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use wardround_disk::Disk;
 use wardround_threads::{blocking, spawn_blocking};
 
 use self::file::LogFile;
+pub use self::file::expect_log;
 pub(crate) use self::image::Position;
 use self::image::{Changes, Image};
 use crate::error::Failure;
@@ -54,6 +56,8 @@ struct State {
     waiters: Vec<Waiter>,
     write_time: Duration,
     writing_since: Option<Instant>,
+    has_lost_log: bool,
+    is_refilled: bool,
     closed: bool,
 }
 
@@ -62,8 +66,10 @@ type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 impl Store {
     /// A damaged file is set aside, and the store starts empty, unless there is no other voter to refill it.
     pub async fn open(disk: Disk, voters: usize, failure: Failure) -> Result<(Self, Writer), Error> {
-        let opened = spawn_blocking(move || LogFile::open(disk)).await;
-        let (file, image) = opened.map_err(|panic| Error::Storage(panic.to_string()))??;
+        let opened = spawn_blocking(move || {
+            LogFile::open(disk).and_then(|(file, image)| Ok((file.is_noted_as_lost()?, file, image)))
+        });
+        let (is_noted, file, image) = opened.await.map_err(|panic| Error::Storage(panic.to_string()))??;
         let set_aside = file.set_aside().filter(|_| image.position().last.is_none());
         if let (Some(path), 1) = (&set_aside, voters) {
             return Err(Error::Damaged(path.clone()));
@@ -71,6 +77,7 @@ impl Store {
         let state = Mutex::new(State {
             durable: image.position(),
             durable_members: image.members(),
+            has_lost_log: is_noted || set_aside.is_some(),
             image,
             ..State::default()
         });
@@ -82,6 +89,19 @@ impl Store {
     /// The damaged file, if the store began empty in its place.
     pub fn set_aside(&self) -> Option<&Path> {
         self.0.set_aside.as_deref()
+    }
+
+    /// Whether the log was found damaged or missing, in this start or an earlier one, and has not caught up since.
+    pub fn has_lost_log(&self) -> bool {
+        self.state().has_lost_log
+    }
+
+    /// Has the writer remove the note of a lost log. If the disk fails at that, the note stays until the next call.
+    pub fn note_caught_up(&self) {
+        if self.has_lost_log() {
+            self.state().is_refilled = true;
+            self.flush_then(drop);
+        }
     }
 
     pub fn durable(&self) -> Position {
@@ -156,6 +176,11 @@ impl Store {
 
     async fn write_until_closed(self, mut file: LogFile, failure: Failure) {
         while let Some(waiters) = self.next_waiters().await {
+            if std::mem::take(&mut self.state().is_refilled) {
+                let cleared;
+                (cleared, file) = blocking(move || (file.clear_note_of_loss(), file)).await;
+                self.state().has_lost_log &= cleared.is_err();
+            }
             let Some(changes) = self.state().image.take_changes() else {
                 waiters.into_iter().for_each(|waiter| waiter(Ok(())));
                 continue;

@@ -224,6 +224,44 @@ async fn the_operators_word_does_not_cover_a_damaged_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_operators_word_does_not_cover_a_damaged_log_that_is_refilled_only_in_part() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    let part = cluster.back_up(b);
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.commit(a, 1).await;
+    cluster.kill(b).await;
+    cluster.kill(a).await;
+    cluster.corrupt(b);
+    cluster.start(b);
+    cluster.until_status(b, |status| status.waiting_for.contains(&a)).await;
+    cluster.kill(b).await;
+    // This is the file that B would have if A had died after it had sent the first entries again.
+    cluster.roll_back(b, &part);
+    cluster.network.heal();
+    cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(b) }).allow_voting();
+    cluster.commits_nothing(&[b, c]).await;
+    let failure = async || cluster.replica(b).failed().now_or_never();
+    assert_eq!(cluster.until("it stops", failure).await, Error::NothingToTrust);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operators_word_covers_a_damaged_log_once_it_has_caught_up() {
+    let cluster = Cluster::running(3).await;
+    cluster.kill(1).await;
+    cluster.corrupt(1);
+    cluster.start(1);
+    cluster.agree().await;
+    let note = cluster.folder(1).join("log.wal.lost");
+    cluster.until("the loss to be mended", async || (!note.exists()).then_some(())).await;
+    cluster.kill(3).await;
+    cluster.kill(1).await;
+    cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(1) }).allow_voting();
+    cluster.commit(1, 1).await;
+    cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_operators_word_does_not_cover_an_empty_disk() {
     let cluster = Cluster::running(3).await;
     cluster.kill(3).await;
