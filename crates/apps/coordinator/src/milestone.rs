@@ -34,7 +34,7 @@ struct State {
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Milestone {
+pub(crate) struct Milestone {
     /// The cluster id. A restored cluster has another, so earlier milestones mean nothing to it.
     cluster: String,
     index: u64,

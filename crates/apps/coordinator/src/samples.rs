@@ -10,6 +10,7 @@ use wardround_protocol::*;
 use wardround_samples::{Maker, Samples, assert_every_type_is_sampled, variants};
 
 use crate::backup::Snapshot;
+use crate::milestone::Milestone;
 use crate::peers::vitals::Condition;
 use crate::peers::{BatchLabel, FileLabel, FileList, Part, Relay, Report, StandbyLabel, Wanted, WantedWords};
 
@@ -126,6 +127,7 @@ fn log_and_snapshot() -> Samples {
         .binary::<Outcome>("Outcome")
         .binary::<Decision>("Decision")
         .binary::<Entry>("Entry")
+        .json::<Milestone>("Milestone")
         .binary_by_version::<Ledger>("Ledger", |format, read| in_format(Some(format), read))
         .binary_by_version::<Snapshot>("backup", |format, read| in_format(Some(format), read));
     samples
