@@ -118,6 +118,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Fault tests that were changed](changed-tests.md)
 - [Four independent checks of the promises, on real processes](promise-check.md)
 - [Bugs](bugs.md)
+- [What the fixes of release 0.3.0 cost](cost-of-the-fixes.md)
 
 ## Bugs of release 0.2.0 that are fixed
 

@@ -32,6 +32,9 @@ The milestones also stop the simulation's script `growth-after-a-replacement` fr
 On real processes, milestones held up no sound cluster of five: not after two lost disks, nor after four, nor after a restore with the same kits.
 A milestone is compared by its index alone, so the attack also gave an old copy entries that were never committed, by sending 60 orders to a leader that was cut off. The copy ended far short of the milestone, and waited.
 
+One doubt comes from reading alone. The milestones are checked only when a node starts. A node that is still behind goes on probing, and may lower its floor after a round that only old logs answered, without that check.
+Nobody has made this fork a log without a planted bug. The fix to try is that `Gate::keep_watch` ignores a round whose best log falls short of a milestone.
+
 ## The cost
 
 - A node's kit gains the file `milestone.json`, and answers between nodes gain a header of about 120 bytes. A cluster that never has more than three replicas has neither.

@@ -835,6 +835,10 @@ An independent check found all but one as strict or stricter. The seeds had lost
 The root now holds a waiver to the old limit whenever one set has been opened. After several sets that limit no longer applies, since the rule now protects the sites that the old limit let it expose.
 The same check extended `liveness` with restores, revocations and garbage. Where too few sites are healthy, it now also accepts that `status` counts an inquest's suspects, which only the new histories have.
 
+A second independent check found that this had made `liveness` a little weaker. The allowance applied to the old histories too, and it counted a suspect that was offline twice, so a study could have lacked a quorum without saying why.
+It now holds only in a history with a site that spoils sums, and only for suspects that are online. So the old histories have exactly their old assertion, and both searches pass. The rest of that change is as strict: without restores, its
+search for a safe set uses the same sets and waivers as before.
+
 ## Tests that asserted a successful attack or a known limit
 
 Each now plays the same case, asserts the promise, and is marked as expected to fail.
@@ -849,6 +853,14 @@ Each now plays the same case, asserts the promise, and is marked as expected to 
 
 The two tests in `digits.rs` that read signs and quantized weights stay as they are. They show why the agent must recognize such updates, and that it does. [The promise](bug-few-values.md) is tested on real agents.
 
+An independent check found these as strict, but for two, which it mended:
+
+- `a_packed_tensor_that_only_an_outlier_moves_is_accurate` had stopped requiring that the outlier costs no repeat. That is an ordinary assertion again.
+- `two_rounds_on_one_version_do_not_give_a_liar_a_sites_update` failed as expected for an estimate that was 0.1 off, or NaN, where the old test required sums that are exact to 0.001. Such an estimate is now a real failure.
+
+In `fixed_bounds_last_for_one_version_...`, the number 8 was the bug itself. The outlier must still be sent alike, the next version must still be accurate, and the two expected failures notice if the same updates stop being clipped.
+The other expected failures accept a weaker attack than the old tests demanded. That hides no bug, since each asserts the promise.
+
 ## The log's mark follows the sync
 
 The store's `a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage` imitated a torn write by garbling a write that had finished, and so required [the bug](bug-runbook-loses-versions.md).
@@ -856,13 +868,6 @@ It now garbles the same pages under the mark as it stands during the write. It a
 
 `test_the_runbook_tries_a_surviving_disk_before_a_backup` only read the runbook. It now also runs the commands that are printed there.
 The test of a wrong bit in the last record now takes the file as it is between two writes, since a stop may cut a write short, and that one is rightly dropped.
-An independent check found all but one as strict or stricter. The seeds had lost their limit on how many sites are exempted: their root signed whatever the study asked for, so a study that asked for every site would have passed.
-The root now holds a waiver to the old limit whenever one set has been opened. After several sets that limit no longer applies, since the rule now protects the sites that the old limit let it expose.
-The same check extended `liveness` with restores, revocations and garbage. Where too few sites are healthy, it now also accepts that `status` counts an inquest's suspects, which only the new histories have.
-
-A second independent check found that this had made `liveness` a little weaker. The allowance applied to the old histories too, and it counted a suspect that was offline twice, so a study could have lacked a quorum without saying why.
-It now holds only in a history with a site that spoils sums, and only for suspects that are online. So the old histories have exactly their old assertion, and both searches pass. The rest of that change is as strict: without restores, its
-search for a safe set uses the same sets and waivers as before.
 An independent check found these as strict or stricter. The tests of an empty disk and of two damaged logs accepted two minutes of silence, and now require the stop and its reason.
 The latter only asked node 2 once after the first stop, so it now also starts the stopped nodes again, and runs with missing logs too.
 
@@ -872,19 +877,14 @@ The latter only asked node 2 once after the first stop, so it now also starts th
 said nothing for two minutes, which once happened by chance on a loaded machine. It now requires that the old process stops, that the study goes on, and that the new process lists every version, for a follower and for the leader.
 [`twins.rs`](../crates/io/replica/tests/cluster/twins.rs) cuts the third replica off, as the old test did.
 
+An independent check found the two together as strict. The decoder in `stolen.rs` only gained the new field, and none of its assertions changed.
+
 ## Two tests that other fixes made wrong
 
 | Test | Change, and why |
 |---|---|
 | `test_nodes_and_sites_go_forward_and_back_and_no_round_is_lost` | It restarts agents at any moment, in a study that needs every site. [Such an agent now withdraws](bug-restored-masks.md) if it has not masked. The test allows each restart one withdrawal, of that site and as `update_lost`, and requires that exactly those rounds are lost. The nodes' restarts must still lose none. Its name now ends in `no_node_costs_a_round`. |
 | `test_three_thousand_sites_fit_the_first_screen_and_each_can_be_found` | A new log begins with the line `founded`, so the two line numbers that it expects are one higher. |
-An independent check found these as strict, but for two, which it mended:
-
-- `a_packed_tensor_that_only_an_outlier_moves_is_accurate` had stopped requiring that the outlier costs no repeat. That is an ordinary assertion again.
-- `two_rounds_on_one_version_do_not_give_a_liar_a_sites_update` failed as expected for an estimate that was 0.1 off, or NaN, where the old test required sums that are exact to 0.001. Such an estimate is now a real failure.
-
-In `fixed_bounds_last_for_one_version_...`, the number 8 was the bug itself. The outlier must still be sent alike, the next version must still be accurate, and the two expected failures notice if the same updates stop being clipped.
-The other expected failures accept a weaker attack than the old tests demanded. That hides no bug, since each asserts the promise.
 
 ## The check of the promises
 
@@ -895,7 +895,7 @@ Commit `c635a28a` added the episodes exactly as the independent review wrote the
 | `counted.healthy_site`, the reasons of refusals, the exact outages, and the end of a waiver | Stricter. Faults no longer excuse a site that was left out, and the first round is checked too. |
 | `grow-while-one-is-away` lets the absent node return if the growth waits | Yes. The study must go on during the wait, and the rest is played with five replicas as before. |
 | `retry-deadline` and `archive-and-go-back` accept a wait for the root | Yes. Each such wait is still reported as a broken promise, and the check tries every set of sites to see that none was safe. |
-| `kept.no_abort`, and the episodes' rule for aborts, excuse `site_shut_out` | **No.** Only a counted site's revocation between the seal and the opening must abort a round. The first rule did not look at the moment, and the second not at the site either. |
+| `kept.no_abort`, and the episodes' rule for aborts, excuse `site_shut_out` | **No.** Only a counted site's revocation between the seal and the opening must abort a round. The first rule did not look at the moment, and the second not at the site either. Both now do. |
 | `restore-and-an-old-disk` empties the node that says it is on the wrong folder | **No.** It did so before it asked for progress, and so hides that the two sound replicas wait for the third. A copy that asked for progress first broke B15, R1 and D16, through [an open bug](bug-restart-with-one-gone.md). The episode now asks for progress first. |
 | `cf2496fa`, the waiver that names no site | Yes. It excuses only a repeated set, and only until the next version. `retry.reveals_nobody` and `retry.keeps_its_rule` exempt nobody for it. |
 
@@ -912,4 +912,3 @@ Each new form was run on release 0.2.0, where it must still show the old bug. [T
 | `kept.no_abort` | It allows `site_shut_out` in a round during which a site was revoked, and the rejection of a model that the episode vetoed. The new `admission.still_member` requires the first. | Not affected |
 | `counted.healthy_site`, in the episodes | A retry may also do without a healthy site if the set with all of them would [repeat a saved step](bug-repeated-step-shows-records.md). A study that invites only some sites need count only those. | Not affected |
 | `progress.nobody_exits` | Nodes may stop while all their logs are missing, and an agent while it has approved another charter. Both are new episodes. | Not affected |
-An independent check found the two together as strict. The decoder in `stolen.rs` only gained the new field, and none of its assertions changed.

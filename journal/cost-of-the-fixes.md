@@ -1,0 +1,37 @@
+# What the fixes of release 0.3.0 cost
+
+Each bug's entry has its own cost. This page adds them up.
+
+## Speed
+
+We found no cost beyond the spread between runs. These are three runs of `wardround sim scenarios/NAME.toml --report r.json` for each commit, in turn, with release builds on an otherwise idle machine with 32 cores. The figure is the report's `wall_s`: the median, and then the range.
+
+| Scenario | `e623c12` (0.2.0) | `ade3f68` |
+|---|---|---|
+| `small_rounds`: 60 rounds of 24 sites | 7.0 s (6.0 to 7.9) | 6.9 s (6.9 to 7.4) |
+| `fanout_tenth`: 3 rounds of 300 sites | 29.2 s (28.0 to 29.2) | 28.5 s (27.9 to 29.4) |
+| `flat_out`: 3 rounds with 20 million parameters | 41.6 s (41.0 to 49.6) | 43.6 s (40.3 to 43.7) |
+
+No run aborted a round or broke a promise. None of them has aggregators, differential privacy or a restart, where the fixes add work that we have not timed.
+
+## Availability
+
+Where going on could lose or reveal something, the system now waits.
+
+| What happens | What it costs |
+|---|---|
+| [A sum is opened and aborted](bug-retry-exemptions.md), or [a study goes back](bug-repeated-step-shows-records.md), with fewer than three sites to spare | The study may wait for a missing site, or for the root's waiver |
+| [A site sends garbage that no inquest can prove](bug-scaled-sums.md) | About 5 to 10 rounds, or a wait for the operator if too few sites can sit out |
+| [A counted site is revoked](bug-revoked-site-counted.md) between the seal and the opening | That round |
+| [An agent restarts before it has masked](bug-restored-masks.md) | Its part in that round, and the round if the quorum needs it |
+| [An agent with a privacy budget starts](bug-restored-kit.md) | It reads the audit log before it uploads, which needs a majority of the replicas |
+| [A replica is on the wrong data folder](bug-wrong-folder.md), or [two of three have lost their logs](bug-missing-logs-follow-a-laggard.md) | They stay out until an operator acts |
+| [The cluster grows to five replicas](bug-growth-splits-the-log.md) | The other four must be running |
+| [No replica can run its `--validate` command](bug-broken-validation-rejects.md) | The round waits |
+
+## Compatibility
+
+- Release 0.3.0 does not talk to the nodes, agents or commands of 0.2.0, so this upgrade is not a rolling one. It reads all that 0.2.0 stored.
+- Most fixes to the ledger need format 7, and so `wardround cluster finish-upgrade`.
+- With the patient as the unit, [a trainer must limit each patient's time](bug-patient-epsilon.md) and say so.
+- `answer_deadline_s` is still read, and has no effect.
