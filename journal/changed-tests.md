@@ -748,6 +748,19 @@ An independent check found all but one as strict. The test of the silent site ha
 
 An independent check found the first and the third as strict. The first demanded the very behaviour that split the log, and keeps all its other assertions. The third still compares the same bytes at its end.
 The seeds skip only orders that the ledger now refuses, and no check of theirs has changed.
+
+## Milestones and the tests of growth
+
+Commit `c4d0b3ad` added [milestones](bug-replaced-founder-comes-back.md), which are a second defence against an earlier cluster. An independent check read what it did to the tests, and ran nothing.
+
+| Change | As strict? |
+|---|---|
+| The steps of `a_founder_that_was_replaced_after_a_growth_and_copies_of_two_others_form_no_second_cluster` moved into a shared function | Yes. The folders, the faults, their order and the assertion are the same. Two reads of the audit log were added. |
+| The planted bugs `GrowthNotHeld` and `FormerReplicasForgotten` also switch the milestones off | Yes for the two tests in `planted.rs`, which need the same fork from the same four seeds. But they now show only that the scripts notice the loss of **both** defences. |
+| The scripts `growth-after-a-replacement` and `growth-past-a-laggard` are unchanged, but run with milestones | **No.** The first no longer forks the log if only the rule for growth is broken, and the second may not either. `ledger/growth.rs`, `operations/former_nodes.rs` and `operations/nodes.rs` still require the refusal and the wait directly. |
+
+The smallest mend is a planted bug that only switches the milestones off, and a test in which both scripts must keep every promise with it.
+
 ## Tests that carried out a thief's attacks
 
 | Test | Change, and why |
@@ -813,6 +826,8 @@ An independent check found these as strict. Each old form demanded the deal or t
 The scripts in `test_privacy.py` and `test_models.py` now pass `seconds_each`, which [is required](bug-patient-epsilon.md). `test_the_private_example_runs_for_either_unit` has no faults, and gives its rounds 3 s in place of 1 s, since an agent now stops if its patients might not fit.
 
 An independent check found them as strict: no assertion was dropped, and one was added. The longer rounds are a cost of the fix, and its entry records that.
+
+## A scale that was taken for a variance
 
 `sites_can_still_train_a_scale_below_zero` has a second model, since the scale in its first is [no longer taken for a possible variance](bug-negative-variance.md). Its assertion is the same for both.
 An independent check found it as strict. The second model takes the path that the first used to take, and the test now asserts that its scale is noted as a possible variance.
@@ -886,6 +901,10 @@ An independent check found the two together as strict. The decoder in `stolen.rs
 | `test_nodes_and_sites_go_forward_and_back_and_no_round_is_lost` | It restarts agents at any moment, in a study that needs every site. [Such an agent now withdraws](bug-restored-masks.md) if it has not masked. The test allows each restart one withdrawal, of that site and as `update_lost`, and requires that exactly those rounds are lost. The nodes' restarts must still lose none. Its name now ends in `no_node_costs_a_round`. |
 | `test_three_thousand_sites_fit_the_first_screen_and_each_can_be_found` | A new log begins with the line `founded`, so the two line numbers that it expects are one higher. |
 
+An independent check found the dashboard's test as strict, since it pins both lines as exactly as before.
+The test of upgrades is as strict for nodes: a round that is lost without a restarted site's withdrawal fails it. For agents it asks for less, because the old form demanded the masking that is now forbidden.
+It cannot tell whether an agent had masked before its restart, so it would pass a needless withdrawal. The agent's tests in `rounds.rs` and `test_stored_alliances.py` require that such an agent goes on.
+
 ## The check of the promises
 
 Commit `c635a28a` added the episodes exactly as the independent review wrote them, and `PROMISES.md` is still that review's list, byte for byte. An independent check read what `e3265e77` then changed.
@@ -899,6 +918,11 @@ Commit `c635a28a` added the episodes exactly as the independent review wrote the
 | `restore-and-an-old-disk` empties the node that says it is on the wrong folder | **No.** It did so before it asked for progress, and so hides that the two sound replicas wait for the third. A copy that asked for progress first broke B15, R1 and D16, through [an open bug](bug-restart-with-one-gone.md). The episode now asks for progress first. |
 | `cf2496fa`, the waiver that names no site | Yes. It excuses only a repeated set, and only until the next version. `retry.reveals_nobody` and `retry.keeps_its_rule` exempt nobody for it. |
 
+A second independent check read the mend of the two rules for aborts, "promises: excuse an abort only for a revocation after the seal", and found it stricter.
+The timetable's rule now needs the lines `sealed`, `revoked` and `aborted` in that order. The episodes' rule needs a sealed and unopened round with a counted site that was revoked.
+It no longer asks that the revocation began during the round, but `admission.still_member` fails any seal that counts a site which was revoked before it.
+A veto now excuses only its own study's round. It still excuses an abort of that round for any reason, where `rejected_by_validation` alone would be exact.
+
 ## The episodes of the promise check
 
 Each new form was run on release 0.2.0, where it must still show the old bug. [The fourth check](promise-check.md#the-fourth-check) has the results on the fixes.
@@ -909,6 +933,20 @@ Each new form was run on release 0.2.0, where it must still show the old bug. [T
 | `restore-and-an-old-disk` | After all its faults, the study must go on. Only then, a node that says it is on [the wrong folder](bug-wrong-folder.md) is emptied, as the runbook says, and the study must go on again. | It still serves old versions |
 | `retry-deadline` | After the same 60 s, the study may wait instead of going on. Then no set of the running sites may be safe, and `status` must name the missing site. The wait still counts as breaking B15, D16 and D32. | It still exposes the site |
 | `archive-and-go-back` | After `study restore`, the root signs the waiver that `status` asks for. The wait is judged in the same way. | It fails the new rule `retry.hides_changes` |
-| `kept.no_abort` | It allows `site_shut_out` in a round during which a site was revoked, and the rejection of a model that the episode vetoed. The new `admission.still_member` requires the first. | Not affected |
+| `kept.no_abort` | It allows `site_shut_out` if a counted site was revoked between the seal and the opening, and the rejection of a model that the episode vetoed. The new `admission.still_member` requires the first. | Not affected |
 | `counted.healthy_site`, in the episodes | A retry may also do without a healthy site if the set with all of them would [repeat a saved step](bug-repeated-step-shows-records.md). A study that invites only some sites need count only those. | Not affected |
 | `progress.nobody_exits` | Nodes may stop while all their logs are missing, and an agent while it has approved another charter. Both are new episodes. | Not affected |
+
+The verdicts on the first five rows are under [the check of the promises](#the-check-of-the-promises). An independent check found the last two as strict.
+A healthy site is excused only where the new retry rule forbids the set with it, or where it was not invited. An exit is excused only within the time that its episode recorded for it.
+
+## Smaller changes that had no entry
+
+An independent check looked for removed assertions in the tests, checkers and scenarios that changed after `e623c12`. No existing scenario changed. It ran nothing, and did not read again most of the changes that have a verdict above.
+
+| Change | As strict? |
+|---|---|
+| The samples' reader ignores a field that reads as `()` | Yes for what is stored, since such a field takes no bytes. Every field that has bytes must keep its name, its place and its value. |
+| `read_everything` in the ledger's `fuzz.rs` uses `to_snapshot` and `from_snapshot` | Yes. That is how a node restores its ledger. |
+| `a_study_outlives_every_certificate_a_revoked_site_and_its_leader`, and the test of steering | Stricter. They also check what `roster revoke` and `study amend` say. |
+| The rigs of `encoding`, `site-machine`, `verify` and the agent, and the calls in `words.rs` and `secagg/tests/retry.rs` | Yes. They follow new fields, names and arguments, and expect the same. |
