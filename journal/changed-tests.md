@@ -759,7 +759,7 @@ Commit `c4d0b3ad` added [milestones](bug-replaced-founder-comes-back.md), which 
 | The planted bugs `GrowthNotHeld` and `FormerReplicasForgotten` also switch the milestones off | Yes for the two tests in `planted.rs`, which need the same fork from the same four seeds. But they now show only that the scripts notice the loss of **both** defences. |
 | The scripts `growth-after-a-replacement` and `growth-past-a-laggard` are unchanged, but run with milestones | **No.** The first no longer forks the log if only the rule for growth is broken, and the second may not either. `ledger/growth.rs`, `operations/former_nodes.rs` and `operations/nodes.rs` still require the refusal and the wait directly. |
 
-The smallest mend is a planted bug that only switches the milestones off, and a test in which both scripts must keep every promise with it.
+The smallest mend is a planted bug that only switches the milestones off, and a test in which both scripts must keep every promise with it. That test is now `the_rule_for_growth_keeps_every_promise_without_the_milestones`.
 
 ## Tests that carried out a thief's attacks
 
@@ -921,7 +921,7 @@ Commit `c635a28a` added the episodes exactly as the independent review wrote the
 A second independent check read the mend of the two rules for aborts, "promises: excuse an abort only for a revocation after the seal", and found it stricter.
 The timetable's rule now needs the lines `sealed`, `revoked` and `aborted` in that order. The episodes' rule needs a sealed and unopened round with a counted site that was revoked.
 It no longer asks that the revocation began during the round, but `admission.still_member` fails any seal that counts a site which was revoked before it.
-A veto now excuses only its own study's round. It still excuses an abort of that round for any reason, where `rejected_by_validation` alone would be exact.
+A veto now excuses only its own study's round. It still excused an abort of that round for any reason, and now excuses only `rejected_by_validation`.
 
 ## The episodes of the promise check
 

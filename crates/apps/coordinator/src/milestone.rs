@@ -78,7 +78,7 @@ impl Milestones {
     /// Whether a log that ends at `last_index` has reached every milestone that is known of this cluster.
     pub fn are_reached(&self, cluster: &str, last_index: u64) -> bool {
         // The bugs that are planted in the rule for growth would otherwise be hidden by this second defence.
-        if is_planted(Bug::GrowthNotHeld) || is_planted(Bug::FormerReplicasForgotten) {
+        if [Bug::NoMilestones, Bug::GrowthNotHeld, Bug::FormerReplicasForgotten].into_iter().any(is_planted) {
             return true;
         }
         let State { own, heard, missed } = &mut *self.0.lock();

@@ -108,6 +108,15 @@ fn a_growth_that_overlooks_a_removed_node_forks_the_log() {
 }
 
 #[test]
+fn the_rule_for_growth_keeps_every_promise_without_the_milestones() {
+    for script in [Script::GrowthPastALaggard, Script::GrowthAfterAReplacement] {
+        let runner = Runner { script: Some(script), ..runner(Some(Bug::NoMilestones)) };
+        let failures = runner.sweep(0..4, threads()).failures;
+        assert!(failures.is_empty(), "{script:?}: {failures:?}");
+    }
+}
+
+#[test]
 fn removed_nodes_that_vote_again_fork_the_log() {
     assert_script_forks_the_log(Script::RemovedFounders, Bug::RemovedNodeVotes);
 }
