@@ -321,6 +321,9 @@ Every node was a process of its own, on one machine that had about five times mo
 
 After these runs, a review made `restore-and-an-old-disk` stricter. On `b34621ec`, with seed 3403, it then broke B15, R1 and D16 too, through the same bug as `gone-of-three`.
 
+All 43 episodes ran once more on `0e775e0b`, which has every fix, with a debug build and seed 3501. The same 17 promises were broken. In the episode `retry`, [a later upload took a receipt's place](bug-receipt-displaced.md) once in 586 cases.
+On that commit, `wardround-dst --seeds 8000000..8002000` kept every promise in all 2,000 seeds.
+
 While the episodes were being written, earlier commits ran with seeds 3101 to 3109. In one of their two timetables, a healthy site missed two rounds with a box of 3 s, as under D15. In the other, a node could not start for 40 s because another program had its port.
 Those runs also found [a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md), which is fixed and did not show again.
 
