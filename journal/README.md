@@ -223,6 +223,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Honest sites can be clipped beyond what the charter asks for](bug-unfair-clipping.md)
 - [In a retry, a later upload can take the place of one that has a receipt](bug-receipt-displaced.md)
 - [In some studies a saved step is further than 1e-3 from the true mean](bug-inexact-steps.md)
+- [Interrupting a patient inside a PyTorch checkpoint can spoil all later gradients](bug-interruption-leaves-a-hook.md)
 - [Local tensors survive a restore, and lose digits](bug-local-tensors.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [One census gives a node each hospital's exact count](bug-census-counts.md)
@@ -243,6 +244,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Tied weights drift apart until the study stops](bug-tied-weights.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
+- [Two replicas that have lost their logs can still follow one that lags](bug-lost-logs-unnoticed.md)
 - [Two studies from one model give a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted can be lost](bug-accepted-updates-lost.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
@@ -252,3 +254,4 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
 - [`study restore` can leave a study waiting for a waiver](bug-going-back-needs-a-waiver.md)
 - [`wardround dev` can leave its processes behind](bug-dev-leaves-processes.md)
+- [`wardround dev` deletes a file that was written during a run under a name like its own](bug-dev-deletes-look-alikes.md)
