@@ -149,6 +149,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
 - [One failing site made a small study retry for ever, and `status` named nobody](bug-retry-livelock.md)
 - [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
+- [One lost old version blocked every replacement of a replica](bug-lost-version-blocks-replacement.md)
 - [One replica on the wrong data folder erased saved versions on all replicas](bug-wrong-folder.md)
 - [One request could stop every replica, again at each restart](bug-command-stops-replicas.md)
 - [One site could nearly stop a study by exporting the audit log](bug-exports-stall-study.md)
@@ -231,7 +232,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)
 - [One long call into native code outlasts a patient's time limit](bug-long-native-calls.md)
-- [One lost old version blocks every replacement of a replica](bug-lost-version-blocks-replacement.md)
 - [One site's false metrics can end a study](bug-false-metrics.md)
 - [One sum can be one site's update](bug-one-site-sum.md)
 - [One sum shows every update that has few distinct values](bug-few-values.md)

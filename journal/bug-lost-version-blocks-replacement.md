@@ -1,11 +1,13 @@
-# One lost old version blocks every replacement of a replica
+# One lost old version blocked every replacement of a replica
 
-**This bug is open.**
+**How it showed** (R7). An independent review damaged an old version's file on both replicas that were left. `cluster replace` then waited for ever.
 
-**How it shows.** An independent review found it (R7). If an old version's file is damaged on all the replicas that are left, `cluster replace` waits for ever.
+**The cause.** A node may vote once it has the models, and there are two ways to get there. It can fetch every file that the log names, or every file that enough replicas have to overlap each majority.
+Only a node that was a voter already could go the second way, so a new one insisted on a file that nobody had.
 
-**The cause.** A new node insists on every file that the log names.
+**The fix.** A node that is to become a replica goes both ways too. A replica strikes a damaged file off its list when it is asked for it, so the new node's next look no longer finds it.
+The leader still changes the voters only once a majority of the next replicas has each file that any replica has.
 
-**The planned fix.** Let it go by the files that its peers have, as a restarting replica does.
+**The test** is in [`test_lost_versions.py`](../python/tests/test_lost_versions.py).
 
-**The test.** `test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_the_others` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py). It passes with a trial of the fix.
+**The cost** is none.

@@ -9,10 +9,10 @@ import time
 import pytest
 from OpenSSL import SSL
 
-from alliance import NODES, SITES, command, free_port
+from alliance import NODES, SITES
 from cluster import wait_for
 from known_issue import known_issue, promise
-from mishaps import Mishaps, flip_a_bit, within
+from mishaps import Mishaps, within
 
 
 @known_issue("accepted-updates-lost")
@@ -77,31 +77,6 @@ def test_two_replicas_of_three_need_no_operator_after_one_of_them_restarts(misha
     mishaps.start_node(2)
     wait_for(lambda: mishaps.status()["waits_for_operator"] or mishaps.ask_afresh(2, "roster list"), "node 2")
     promise(within(5, lambda: mishaps.ask_afresh(2, "roster list")), "a majority runs, and elects no leader")
-
-
-@known_issue("lost-version-blocks-replacement")
-def test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_the_others(mishaps):
-    mishaps.begin()
-    mishaps.advance(2)
-    files = [mishaps.folder / f"data-{node}/models/{mishaps.versions()[1]}" for node in NODES]
-    wait_for(lambda: all(file.exists() for file in files), "every node to have version 1")
-    # A node could otherwise serve it from memory.
-    mishaps.end(*(f"node-{node}" for node in NODES))
-    mishaps.start_nodes()
-    mishaps.operate("cluster wait")
-    mishaps.end("node-3")
-    for file in files:
-        flip_a_bit(file)
-    url = f"https://127.0.0.1:{free_port()}"
-    mishaps.run(f"alliance issue node 4 --url {url} --root root --out node-4")
-    mishaps.start_node(4)
-    mishaps.start("replace", command(f"cluster replace 3 4 {url} --kit operator --timeout 300s"))
-    newest = mishaps.folder / f"data-4/models/{mishaps.versions()[2]}"
-    wait_for(lambda: newest.exists() or mishaps.has_exited("replace"), "the new node to fetch the models")
-    promise(
-        within(10, lambda: mishaps.has_exited("replace")), "the new node waits for a file that nobody has"
-    )
-    assert mishaps.processes["replace"].wait() == 0, mishaps.log("replace")
 
 
 @known_issue("going-back-needs-a-waiver")
