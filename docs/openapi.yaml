@@ -35,6 +35,7 @@ paths:
       x-roles: [site, reader, auditor, operator, node]
       parameters:
         - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: current, in: query, description: "Whether the answer must show all that was committed before the request. That needs a majority of the replicas.", schema: {type: boolean}, example: true}
       responses:
         "200":
           description: The status.
@@ -47,6 +48,8 @@ paths:
       summary: The status of each study that the caller belongs to, in the order of their starts
       tags: [read]
       x-roles: [site, reader, auditor, operator, node]
+      parameters:
+        - {name: current, in: query, description: "Whether the answer must show all that was committed before the request. That needs a majority of the replicas.", schema: {type: boolean}, example: true}
       responses:
         "200":
           description: The statuses.

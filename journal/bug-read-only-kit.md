@@ -1,11 +1,13 @@
-# A read-only kit can show an older version as the newest
+# A read-only kit could show an older version as the newest
 
-**This bug is open.**
+**How it showed** (K28). One command showed version 2. A later one reached a node that was behind, and showed version 1 as the newest.
 
-**How it shows.** An independent review recorded it (K28). One command shows version 2. A later one reaches a node that is behind, and shows version 1 as the newest.
+**The cause.** A command keeps the newest version that it has seen in the kit's folder. If it could not write there, it only warned.
 
-**The cause.** A command keeps the newest version that it has seen in the kit's folder. If it cannot write there, it only warns.
+**The fix.** A command first looks whether it may write to the kit's folder and to the records in it. If not, it asks for the status with `current=true`.
+The node then answers only once it has all that was committed before the request, so no later command can be given anything older.
+If the kit looked writable and the write fails all the same, as on a full disk, the command fails and shows nothing.
 
-**The planned fix.** With such a kit, read through a majority of the replicas, or fail.
+**The test** is in [`test_read_only_kits.py`](../python/tests/test_read_only_kits.py).
 
-**The test.** `test_a_read_only_kit_never_shows_an_older_version_as_the_newest` in [`test_open_access.py`](../python/tests/test_open_access.py).
+**The cost.** With a read-only kit, `status`, `study list` and the `model` commands need a majority of the replicas, and take a round trip or two longer.

@@ -950,3 +950,12 @@ An independent check looked for removed assertions in the tests, checkers and sc
 | `read_everything` in the ledger's `fuzz.rs` uses `to_snapshot` and `from_snapshot` | Yes. That is how a node restores its ledger. |
 | `a_study_outlives_every_certificate_a_revoked_site_and_its_leader`, and the test of steering | Stricter. They also check what `roster revoke` and `study amend` say. |
 | The rigs of `encoding`, `site-machine`, `verify` and the agent, and the calls in `words.rs` and `secagg/tests/retry.rs` | Yes. They follow new fields, names and arguments, and expect the same. |
+
+## The archive, slow links and read-only kits
+
+These were expected failures, and have changed beyond losing their marks.
+
+| Test | Change |
+|---|---|
+| `test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_the_others` | It waits for the command as long as other tests wait, and not for 10 s. It also checks that the new replica has the other versions, and that the study goes on. |
+| `test_a_read_only_kit_never_shows_an_older_version_as_the_newest` | It tries four commands, and a kit in which only the record is read-only. Each must fail at the node that is behind. Their timeout is 1 s and not 60 s, which they would now use up. |

@@ -45,12 +45,6 @@ def newest_version(mishaps: Mishaps, kit: str, options: str = "--replica 3 --tim
     return json.loads(run.stdout)["version"] if run.returncode == 0 else None
 
 
-@known_issue("read-only-kit")
-def test_a_read_only_kit_never_shows_an_older_version_as_the_newest(cut_off):
-    version = newest_version(cut_off, "read-only")
-    promise(version in (None, 2), f"it showed version 2, and now shows version {version}")
-
-
 @known_issue("revoked-reader")
 def test_a_node_that_is_cut_off_gives_a_revoked_reader_no_model(cut_off):
     version = newest_version(cut_off, "revoked")

@@ -90,6 +90,7 @@ fn client_json() -> Samples {
         .json::<ClusterStatus>("ClusterStatus")
         .json::<Vec<Hash>>("consistency proof")
         .json::<StudyQuery>("StudyQuery")
+        .json::<StatusQuery>("StatusQuery")
         .json::<UploadQuery>("UploadQuery")
         .json::<ModelQuery>("ModelQuery")
         .json::<VersionQuery>("VersionQuery")

@@ -5,9 +5,11 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{Access, access};
 use wardround_client::Client;
 use wardround_identity::{Kit, Name};
 use wardround_protocol::{Operation, Status, Steering};
@@ -23,6 +25,8 @@ pub struct Session {
     /// How long to keep trying while the cluster does not answer
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
     timeout: Duration,
+    #[arg(skip)]
+    can_remember: OnceLock<bool>,
 }
 
 /// A session for a command that is about one study.
@@ -51,18 +55,26 @@ impl Session {
     }
 
     /// Makes a client of the cluster. It renews the kit's certificate as needed, and takes no answer older than one
-    /// that this kit has been given.
+    /// that this kit has been given. A read-only kit has no record of those, so it takes only current answers.
     pub fn client(&self) -> Result<Client> {
         let (kit, seen) = (self.kit()?, self.seen()?);
-        Ok(Client::new(&kit).with_timeout(self.timeout).having_seen(seen))
+        let can_remember = *self.can_remember.get_or_init(|| self.can_write(&seen));
+        let client = Client::new(&kit).with_timeout(self.timeout).having_seen(seen);
+        Ok(if can_remember { client } else { client.through_a_majority() })
     }
 
     /// Call it before showing what `client` saw, so that the next command cannot show anything older.
-    pub fn remember(&self, client: &Client) {
-        let raise = |(study, version)| raise_seen(&self.kit.join(format!("{SEEN}{study}")), version);
-        if let Err(error) = client.seen().into_iter().try_for_each(raise) {
-            tracing::warn!(%error, "the kit's folder cannot be written, so a later command may show an older version");
+    pub fn remember(&self, client: &Client) -> Result<()> {
+        if self.can_remember.get() == Some(&false) {
+            return Ok(());
         }
+        for (study, version) in client.seen() {
+            let path = self.path_of_seen(&study);
+            raise_seen(&path, version).with_context(|| {
+                format!("cannot write {}; make room there, or make the kit read-only", path.display())
+            })?;
+        }
+        Ok(())
     }
 
     pub fn timeout(&self) -> Duration {
@@ -71,6 +83,15 @@ impl Session {
 
     pub async fn operate(&self, operation: Operation) -> Result<()> {
         Ok(self.client()?.operate(&operation).await?)
+    }
+
+    fn can_write(&self, seen: &BTreeMap<Name, u64>) -> bool {
+        let mut paths = seen.keys().map(|study| self.path_of_seen(study)).chain([self.kit.clone()]);
+        paths.all(|path| access(&path, Access::WRITE_OK).is_ok())
+    }
+
+    fn path_of_seen(&self, study: &Name) -> PathBuf {
+        self.kit.join(format!("{SEEN}{study}"))
     }
 
     fn seen(&self) -> Result<BTreeMap<Name, u64>> {

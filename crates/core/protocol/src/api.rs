@@ -100,6 +100,14 @@ pub struct StudyQuery {
     pub study: Option<Name>,
 }
 
+/// Says how old the answer to a request for the status, or for the studies, may be.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StatusQuery {
+    /// Whether it must show all that was committed before the request. That needs a majority of the replicas.
+    #[serde(default)]
+    pub current: bool,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct UploadQuery {
     /// The digest of the study's charter.

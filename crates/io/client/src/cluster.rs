@@ -53,6 +53,12 @@ impl Client {
         Self { seen: Mutex::new(seen), ..self }
     }
 
+    /// Has it take only answers that are current, which needs a majority of the replicas. That is for a caller that
+    /// cannot remember what it has seen.
+    pub fn through_a_majority(self) -> Self {
+        Self { nodes: self.nodes.map(|nodes| nodes.map_links(Node::through_a_majority)), ..self }
+    }
+
     /// The highest version that it has seen of each study.
     pub fn seen(&self) -> BTreeMap<Name, u64> {
         self.seen.lock().clone()

@@ -18,8 +18,8 @@ use crate::Error;
 use wardround_protocol::{
     Act, AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ListedVersion, MessageQuery,
     ModelQuery, NewStudy, Offer, Operation, Order, OrderQuery, PADDING_BYTES, PADDING_HEADER, Poll, Problem,
-    Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus, SpeedTest, Status, StudyQuery, Timing,
-    Upload, UploadQuery, Version, VersionQuery, route,
+    Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus, SpeedTest, Status, StatusQuery,
+    StudyQuery, Timing, Upload, UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
@@ -32,6 +32,7 @@ pub struct Node {
     /// Signs an operator's acts and a site's withdrawals.
     key: Arc<SigningKey>,
     about: StudyQuery,
+    status_query: StatusQuery,
     timing: Timing,
     /// When a poll was last padded.
     padded_at: Arc<Mutex<Instant>>,
@@ -63,6 +64,7 @@ impl Node {
             http,
             key: kit.key.clone().into(),
             about: StudyQuery::default(),
+            status_query: StatusQuery::default(),
             timing,
             padded_at,
         }
@@ -71,6 +73,11 @@ impl Node {
     /// Has requests for models, versions, the status, the round, the sites and archiving name this study.
     pub fn about(self, study: Name) -> Self {
         Self { about: StudyQuery { study: Some(study) }, ..self }
+    }
+
+    /// Has requests for the status and the studies fail, unless the node can make sure that its answer is current.
+    pub fn through_a_majority(self) -> Self {
+        Self { status_query: StatusQuery { current: true }, ..self }
     }
 
     pub fn connections(&self) -> &wardround_net::Client {
@@ -169,11 +176,11 @@ impl Node {
     }
 
     pub async fn studies(&self) -> Result<Vec<Status>, Error> {
-        self.get(route::STUDIES, &()).await
+        self.get(route::STUDIES, &self.status_query).await
     }
 
     pub async fn status(&self) -> Result<Status, Error> {
-        self.get(route::STATUS, &self.about).await
+        self.json(self.http.get(self.at(route::STATUS)).query(&self.about).query(&self.status_query)).await
     }
 
     pub async fn health(&self) -> Result<Health, Error> {

@@ -11,7 +11,8 @@ use wardround_identity::{Digest, Role};
 use wardround_ledger::{Round, Study};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Health, ListedVersion, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery,
+    Health, ListedVersion, ModelQuery, Progress, Refusal, SiteStatus, Status, StatusQuery, Version,
+    VersionQuery,
 };
 
 use super::call::Call;
@@ -89,11 +90,13 @@ pub async fn versions(call: Call) -> Reply<Json<Vec<ListedVersion>>> {
 
 pub async fn status(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Status>> {
     let member = call.member(|_| true).await?;
+    catch_up_if_asked(&call).await?;
     Ok(Json(monitor.status_for(&member, call.study().await?)))
 }
 
 pub async fn studies(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Vec<Status>>> {
     let member = call.member(|_| true).await?;
+    catch_up_if_asked(&call).await?;
     let own = call.own_studies().into_iter().map(|(study, _)| monitor.status_for(&member, Some(study)));
     Ok(Json(own.collect()))
 }
@@ -101,6 +104,14 @@ pub async fn studies(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<J
 pub async fn health(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Health>> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
     Ok(Json(monitor.health()))
+}
+
+async fn catch_up_if_asked(call: &Call) -> Reply<()> {
+    let StatusQuery { current } = call.query().await?;
+    if current {
+        call.log.barrier().await?;
+    }
+    Ok(())
 }
 
 fn may_read_models(role: Role) -> bool {

@@ -36,7 +36,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 async fn list(session: StudySession, output: Output) -> Result<()> {
     let (_, client) = session.open().await?;
     let versions = client.versions().await?;
-    session.session.remember(&client);
+    session.session.remember(&client)?;
     let mut text = format!("{:>7}  {:>12}  {:<7}  BLAKE3", "version", "bytes", "kept in");
     for ListedVersion { version, hash, bytes, archived } in &versions {
         let place = if *archived { "archive" } else { "nodes" };
@@ -48,7 +48,7 @@ async fn list(session: StudySession, output: Output) -> Result<()> {
 async fn get(session: StudySession, version: Option<u64>, out: PathBuf, output: Output) -> Result<()> {
     let (study, client) = session.open().await?;
     let version = client.version(version).await?;
-    session.session.remember(&client);
+    session.session.remember(&client)?;
     let bar = output::progress(format!("version {}", version.number), Some(version.bytes));
     files::write(&out, &client.model_with_progress(version, |bytes| bar.set_position(bytes)).await?)?;
     drop(bar);

@@ -71,7 +71,7 @@ pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
 impl Look {
     async fn take(session: &Session, client: &Client) -> Result<Self, Error> {
         let status = client.status().await;
-        session.remember(client);
+        session.remember(client).map_err(|error| Error::Rejected(format!("{error:#}")))?;
         let waits_for_operator = match &status {
             Ok(Status { leader: None, .. }) | Err(Error::Unavailable(_)) => Waiting::find(client).await,
             _ => None,
