@@ -148,8 +148,10 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
 - [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
+- [Interrupting a patient inside a PyTorch checkpoint could spoil all later gradients](bug-interruption-leaves-a-hook.md)
 - [One failing site made a small study retry for ever, and `status` named nobody](bug-retry-livelock.md)
 - [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
+- [One long call into native code outlasted a patient's time limit](bug-long-native-calls.md)
 - [One lost old version blocked every replacement of a replica](bug-lost-version-blocks-replacement.md)
 - [One replica on the wrong data folder erased saved versions on all replicas](bug-wrong-folder.md)
 - [One request could stop every replica, again at each restart](bug-command-stops-replicas.md)
@@ -224,14 +226,12 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Honest sites can be clipped beyond what the charter asks for](bug-unfair-clipping.md)
 - [In a retry, a later upload can take the place of one that has a receipt](bug-receipt-displaced.md)
 - [In some studies a saved step is further than 1e-3 from the true mean](bug-inexact-steps.md)
-- [Interrupting a patient inside a PyTorch checkpoint can spoil all later gradients](bug-interruption-leaves-a-hook.md)
 - [Local tensors survive a restore, and lose digits](bug-local-tensors.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [One census gives a node each hospital's exact count](bug-census-counts.md)
 - [One flipped bit in the archive loses a version](bug-archive-has-one-copy.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)
-- [One long call into native code outlasts a patient's time limit](bug-long-native-calls.md)
 - [One site's false metrics can end a study](bug-false-metrics.md)
 - [One sum can be one site's update](bug-one-site-sum.md)
 - [One sum shows every update that has few distinct values](bug-few-values.md)

@@ -5,7 +5,6 @@ Every later patient then counts as zero, in that round and in the next ones. So 
 
 **The cause.** The interruption is an exception that can come between any two steps. If it comes just as `with torch.no_grad()` begins or ends, nothing switches the gradients on again. That layer uses such a block, as many do.
 
-**The fix.** After each patient, the package switches PyTorch's gradients on again if they were on before. In 300 more interruptions they never stayed off.
-The package cannot know what else a script's `gradient` switches, so [the trainer's rules](../docs/privacy.md) now say that it must set such things afresh for each patient.
+**The fix.** At first, the package switched the gradients on again after each patient. That left [other modes](bug-interruption-leaves-a-hook.md), so now [each patient has a process of its own](bug-long-native-calls.md), and nothing is interrupted.
 
-**The test.** `test_an_interruption_leaves_pytorchs_gradients_on_for_the_other_patients`, in `make pytest/true_epsilon`, failed before the fix. **The cost** is none.
+**The test.** `test_an_interruption_leaves_pytorchs_gradients_on_for_the_other_patients`, in `make pytest/true_epsilon`, failed before the fix.

@@ -1,12 +1,16 @@
-# One long call into native code outlasts a patient's time limit
+# One long call into native code outlasted a patient's time limit
 
-This bug is open. It is what remains of [the false epsilon for patients](bug-patient-epsilon.md) (finding K18).
+This was what remained of [the false epsilon for patients](bug-patient-epsilon.md) (finding K18).
 
-**How it shows.** A patient's gradient makes one call into native code that lasts the rest of the round. The trainer then leaves the remaining patients out, so one patient moves the sum by many clips. A crafted model can bring that about only in a script whose single calls it can slow down that much.
-A crash in native code has the same effect.
+**How it showed.** A patient's gradient made one call into native code that lasted the rest of the round. The trainer then left the remaining patients out, so one patient moved the sum from 5 clips to none. A crash in native code had the same effect.
 
-**The cause.** The limit is a signal, and Python runs its handler only between calls.
+**The cause.** The limit was a signal, and Python runs its handler only between calls. The handler raised an exception, which caused [two](bug-interruption-stops-gradients.md) [more](bug-interruption-leaves-a-hook.md) bugs.
 
-**The fix that is left to try.** Compute the gradients in a forked worker, which the trainer kills at the limit and replaces. The obstacle is that CUDA, and libraries with threads of their own, do not survive a fork.
+**The fix.** Each patient gets a fork of the trainer, which is killed at the limit ([`_apart.py`](../python/wardround/_apart.py)). The signal, its repeats and the repair of PyTorch's modes are gone.
+One worker for a whole round would be much faster. But its replacement after a kill would take time from the next patients, and they would start with cold memory, so one patient would again affect others. With a fork for each, all start alike.
 
-**The test.** `test_a_patient_in_one_long_native_call_leaves_no_other_patient_out`, in `make pytest/true_epsilon`, is expected to fail.
+**The tests.** `test_a_patient_in_one_long_native_call_leaves_no_other_patient_out` and `test_what_befalls_one_patient_spoils_no_later_gradient`, in `make pytest/true_epsilon`.
+A fork repeats its parent's random numbers, so `test_each_patient_draws_random_numbers_of_its_own` checks the new seeds.
+
+**The cost is large.** On a busy machine, a patient's process took 2 ms with NumPy, and 17 ms with PyTorch, where the gradient alone took 0.5 ms. So `seconds_each`, and with it the rounds, must be longer: the example's limit went from 5 ms to 20 ms.
+`submit_gradients` no longer works on a GPU, nor with JAX or TensorFlow, since they do not survive a fork. Studies with the hospital as the unit, or without noise, are not affected.

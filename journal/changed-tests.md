@@ -959,3 +959,12 @@ These were expected failures, and have changed beyond losing their marks.
 |---|---|
 | `test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_the_others` | It waits for the command as long as other tests wait, and not for 10 s. It also checks that the new replica has the other versions, and that the study goes on. |
 | `test_a_read_only_kit_never_shows_an_older_version_as_the_newest` | It tries four commands, and a kit in which only the record is read-only. Each must fail at the node that is behind. Their timeout is 1 s and not 60 s, which they would now use up. |
+
+## A process for each patient
+
+[The fix](bug-long-native-calls.md) makes each patient take 2 ms longer, so limits of 4 and 5 ms no longer suit a busy machine.
+
+- The membership attack in `test_privacy.py` has a limit of 30 ms in place of 4 ms, and rounds of 14 s in place of 2 s. Its patients and its assertions are the same.
+- The private example's test gives its rounds the time that the example's new limit needs.
+- `test_the_package_imports_nothing_within_a_patients_time` compared the trainer's modules before and after, which would not show an import in a child. It now makes every import fail.
+- The expected failure of the checkpoint's hook called a function that is gone. Its case is now the first of `test_what_befalls_one_patient_spoils_no_later_gradient`, which goes through `submit_gradients`.

@@ -128,8 +128,8 @@ def time_needed(unit: str, sites: list[list[Path]]) -> float:
         else:
             train_numpy.train(weights, recipe.batches(stay, 0, 0), recipe)
     each = (time.perf_counter() - began) / len(stays)
-    # Clipping a patient's gradient takes about twice as long as computing it.
-    work = [3 * each * len(site) if unit == "patient" else each for site in sites]
+    # Clipping a patient's gradient takes about twice as long as computing it, and its process takes 3 ms.
+    work = [(3 * each + 3e-3) * len(site) if unit == "patient" else each for site in sites]
     # The agents exchange keys and shares meanwhile.
     agents = 3e-4 * len(sites) * min(len(sites), 128)
     needed = max(max(work), (sum(work) + agents / TIME_TO_SPARE) / len(os.sched_getaffinity(0)))

@@ -1,8 +1,6 @@
 """Cases that an independent attack found to be left over after three fixes."""
 
 import shutil
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -36,33 +34,6 @@ def test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags(running, h
     running.start_node(2)
     running.start_node(1)
     promise_that_node_2_withdraws_nothing(running, saved)
-
-
-INTERRUPTED = """
-import contextlib, signal, torch
-from wardround._steady import TooSlow, run_within
-
-def fail(tensor):
-    raise RuntimeError("the checkpoint that set this hook is over")
-
-def interrupted_before_it_can_leave():
-    torch.autograd.graph.saved_tensors_hooks(fail, fail).__enter__()
-    signal.raise_signal(signal.SIGALRM)
-
-with contextlib.suppress(TooSlow):
-    run_within(60, interrupted_before_it_can_leave)
-try:
-    torch.ones(1, requires_grad=True).square().backward()
-    print("works")
-except RuntimeError:
-    print("fails")
-"""
-
-
-@known_issue("interruption-leaves-a-hook")
-def test_a_patient_who_is_interrupted_in_a_checkpoint_spoils_no_later_gradient():
-    printed = subprocess.check_output([sys.executable, "-c", INTERRUPTED], text=True)
-    promise(printed.strip() == "works", "every later gradient fails")
 
 
 @known_issue("dev-deletes-look-alikes")

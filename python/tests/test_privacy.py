@@ -269,7 +269,7 @@ patients = np.flatnonzero(is_planted)[int(sys.argv[1]) :: 6]
 for task in wardround.connect(samples=len(patients)):
     # Each is the worst that a patient can be: far beyond the clip, in a direction that no other has.
     gradient = lambda own: dict(w=-1e6 * (np.arange({CANARIES}) == own))
-    task.submit_gradients(patients, gradient, seconds_each=0.004)
+    task.submit_gradients(patients, gradient, seconds_each=0.03)
 """
 
 
@@ -281,7 +281,8 @@ def test_a_membership_attack_on_planted_patients_stays_under_the_claim_unless_th
     claim = PATIENT["epsilon"]
     wardround.save_model({"w": np.zeros(CANARIES, np.float32)}, tmp_path / "first.safetensors")
     privacy = PATIENT | {"uploads": 2, "epsilon": claim if has_noise else 10_000}
-    size = {"invite": 6, "quorum": 6, "max_samples": 400, "privacy": privacy, **SHORT_ROUNDS}
+    size = {"invite": 6, "quorum": 6, "max_samples": 400, "privacy": privacy}
+    size |= {"expected_training_s": 14, "least_training_s": 14}
     with Cluster(tmp_path, study.write(tmp_path, SMALLEST_STUDY | size), 6) as cluster:
         for site in range(6):
             cluster.start_site(site, [sys.executable, "-c", PLANTED, site])
@@ -316,7 +317,16 @@ def test_the_private_example_runs_for_either_unit(tmp_path):
     example, stays = ROOT / "examples/sepsis", tmp_path / "stays"
     subprocess.run([sys.executable, example / "synthetic.py", stays, "--hospitals", "4"], check=True)
     for unit in ("patient", "hospital"):
-        options = ["--unit", unit, "--sites", "4", "--rounds", "1", "--training-s", "3"]
+        options = [
+            "--unit",
+            unit,
+            "--sites",
+            "4",
+            "--rounds",
+            "1",
+            "--training-s",
+            "3" if unit == "hospital" else "12",
+        ]
         subprocess.run(
             [sys.executable, example / "private.py", stays, tmp_path / "out", *options], check=True
         )

@@ -49,7 +49,7 @@ def test_clipping_counts_towards_a_patients_time(model):
     np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
 
 
-def test_a_gradient_that_swallows_the_interruption_is_interrupted_again(model):
+def test_a_gradient_that_catches_everything_is_stopped_all_the_same(model):
     script = """
         import time
         def gradient(patient):
@@ -86,7 +86,7 @@ def test_an_interruption_leaves_pytorchs_gradients_on_for_the_other_patients(mod
 
 @pytest.mark.parametrize("by_torch", [False, True])
 def test_the_package_imports_nothing_within_a_patients_time(model, by_torch):
-    """An import that is interrupted starts again for the next patient, so all of them would count as zero."""
+    """Each patient's process would import it anew, so all of them could run out of time."""
     script = f"""
         import sys
         gradient = lambda _: dict(b=[0.5])
@@ -95,9 +95,8 @@ def test_the_package_imports_nothing_within_a_patients_time(model, by_torch):
             net = torch.nn.ParameterDict(dict(b=torch.zeros(1)))
             gradient = wardround.gradient_of(net, lambda _: net["b"].sum() / 2)
         for task in wardround.connect(samples=1):
-            before = set(sys.modules)
+            sys.addaudithook(lambda event, _: event == "import" and 1 / 0)
             task.submit_gradients([1], gradient, seconds_each=60)
-            assert not sys.modules.keys() - before
     """
     np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
 
@@ -126,7 +125,6 @@ def test_an_update_from_a_trainer_that_limits_no_patients_time_is_not_sent(allia
     wait_for(lambda: "did not limit both" in alliance.log("a"), "the agent to send zeros")
 
 
-@known_issue("long-native-calls")
 def test_a_patient_in_one_long_native_call_leaves_no_other_patient_out(model):
     """Python runs no signal handler during `sum`, as during any call into NumPy or PyTorch."""
     script = """
@@ -144,7 +142,44 @@ def test_a_patient_in_one_long_native_call_leaves_no_other_patient_out(model):
     with Agent.running(script) as agent:
         agent.give(model, time_left=4, privacy=TERMS | {"least_training_s": 4})
         clips = -agent.update()[0] * TERMS["max_samples"]
-    promise(clips >= 50 * 0.1 - 1, f"one patient moved the sum from 5 clips to {clips:.1f}")
+    assert clips >= 50 * 0.1 - 1
+
+
+@pytest.mark.parametrize(
+    "mishap",
+    [
+        "torch.autograd.graph.saved_tensors_hooks(fail, fail).__enter__(); time.sleep(20)",
+        "ctypes.string_at(0)",
+        "sys.exit()",
+    ],
+    ids=["stopped in a checkpoint", "crash in native code", "exit"],
+)
+def test_what_befalls_one_patient_spoils_no_later_gradient(model, mishap):
+    script = f"""
+        import ctypes, random, sys, time, torch
+        random.sample = lambda indices, _: list(indices)
+        net = torch.nn.ParameterDict(dict(b=torch.full([1], 0.25)))
+        fail = lambda _: 1 / 0
+        def loss(patient):
+            if patient == "unlucky":
+                {mishap}
+            return net["b"].square().sum()
+        gradient = wardround.gradient_of(net, loss)
+        for task in wardround.connect(samples=2):
+            task.submit_gradients(["unlucky", "other"], gradient, seconds_each=3)
+    """
+    np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
+
+
+@pytest.mark.parametrize("draw", ["np.random.randint(4)", "int(torch.randint(4, []))"])
+def test_each_patient_draws_random_numbers_of_its_own(model, draw):
+    script = f"""
+        import numpy.random, torch
+        for task in wardround.connect(samples=20):
+            gradient = lambda _: dict(w=(np.arange(4) == {draw}).reshape(2, 2) / 10)
+            task.submit_gradients([0] * 20, gradient, seconds_each=60)
+    """
+    assert np.count_nonzero(gradient_step(script, model)) > 1
 
 
 @known_issue("refusal-shows-patient-count")

@@ -7,6 +7,7 @@ import logging
 import math
 import os
 import random
+import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -14,8 +15,8 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from ._apart import Apart, PatientError, Values
 from ._file import Model
-from ._steady import TooSlow, run_within
 from ._tensors import Weights, to_array
 
 if TYPE_CHECKING:
@@ -24,9 +25,8 @@ if TYPE_CHECKING:
 log = logging.getLogger("wardround")
 Patient = TypeVar("Patient")
 
-# What a patient may cost beyond its time limit: setting the timer, and the one NumPy call on the largest
-# tensor that may be under way when the limit passes. Each is several times what was measured.
-_SECONDS_PER_PATIENT, _SECONDS_PER_VALUE_OF_A_CALL = 2e-4, 1e-8
+# What a patient may cost beyond its time limit: ending its process, and adding its gradient to the sum.
+_SECONDS_PER_PATIENT, _SECONDS_PER_VALUE_OF_A_PATIENT = 2e-4, 1e-8
 # Reading the model, and making and sending the sum.
 _SECONDS_PER_VALUE = 1e-7
 # The rest of the least training time is left for the script's own work.
@@ -85,7 +85,7 @@ def gradient_of(
 
 def least_time_needed(sizes: Sequence[int], patients: int, seconds_each: float) -> float:
     """The `least_training_s` in which all patients are done, on any model whose tensors have these sizes."""
-    overrun = _SECONDS_PER_PATIENT + _SECONDS_PER_VALUE_OF_A_CALL * max(sizes, default=0)
+    overrun = _SECONDS_PER_PATIENT + _SECONDS_PER_VALUE_OF_A_PATIENT * sum(sizes)
     return (patients * (seconds_each + overrun) + _SECONDS_PER_VALUE * sum(sizes)) / _SHARE_FOR_PATIENTS
 
 
@@ -97,35 +97,54 @@ def descent(
     should_stop: Callable[[], bool],
     seconds_each: float | None = None,
 ) -> list[NDArray[np.float32]]:
-    """The negated sum of the patients' clipped gradients over `max_samples`, with tensors sorted by name."""
+    """The negated sum of the patients' clipped gradients over `max_samples`, with tensors sorted by name.
+
+    Without `seconds_each`, the gradients are worked out in this process, where a debugger can follow them.
+    """
+    shapes = {name: array.shape for name, array in sorted(model.unfrozen().items())}
     # The noise allows for rounding to float32 once, so all before that is in float64.
-    total = {name: np.zeros(array.shape) for name, array in model.unfrozen().items()}
+    total = np.zeros(sum(map(math.prod, shapes.values())))
 
-    def add(index: int) -> None:
-        # If time runs out amid the additions, the sum has a part of the gradient, which is no longer.
+    def fill(index: int, values: Values) -> None:
+        tensors = _split(values, shapes)
         for name, part in _clipped(gradient(patients[index]), model, privacy.clip).items():
-            total[name] += part
+            tensors[name] += part
 
-    # An error keeps its patient's arrays alive, so a crafted model could fill the memory if all were kept.
-    failures, first_error = 0, None
-    for done, index in enumerate(random.sample(range(len(patients)), len(patients))):
-        if should_stop():
-            log.warning(
-                "stopping after %d of %d patients; epsilon assumes that all are done", done, len(patients)
-            )
-            break
-        # A crafted model could make one patient fail, and that must not change the others' part.
-        try:
-            run_within(seconds_each, functools.partial(add, index))
-        except (Exception, TooSlow) as error:
-            failures, first_error = failures + 1, first_error or error
+    failures, first_error = 0, ""
+    with Apart(seconds_each or math.inf) as apart:
+        for done, index in enumerate(random.sample(range(len(patients)), len(patients))):
+            if should_stop():
+                log.warning(
+                    "stopping after %d of %d patients; epsilon assumes that all are done", done, len(patients)
+                )
+                break
+            # A crafted model could make one patient fail, and that must not change the others' part.
+            try:
+                if seconds_each is None:
+                    fill(index, total)
+                else:
+                    total += apart.run(functools.partial(fill, index), len(total))
+            except Exception as error:
+                why = str(error) if isinstance(error, PatientError) else traceback.format_exc()
+                failures, first_error = failures + 1, first_error or why.strip()
     if failures and failures == len(patients):
-        message = f"every patient's gradient failed, the first with {first_error!r}"
-        raise NoGradientError(message) from first_error
+        log.warning("the first patient's gradient failed: %s", first_error)
+        raise NoGradientError(
+            f"every patient's gradient failed, the first so: {first_error.splitlines()[-1]}"
+        )
     if failures:
-        log.warning("counting the gradients of %d patient(s) as zero", failures, exc_info=first_error)
-    factor = -privacy.clip / max(_norm(total), privacy.clip * privacy.max_samples)
-    return [np.ascontiguousarray(factor * total[name], np.float32) for name in sorted(total)]
+        log.warning("counting the gradients of %d patient(s) as zero. The first: %s", failures, first_error)
+    total *= -privacy.clip / max(_norm([total]), privacy.clip * privacy.max_samples)
+    return [np.ascontiguousarray(part, np.float32) for part in _split(total, shapes).values()]
+
+
+def _split(values: Values, shapes: Mapping[str, tuple[int, ...]]) -> Weights:
+    """Views of the consecutive tensors in `values`."""
+    tensors, start = {}, 0
+    for name, shape in shapes.items():
+        end = start + math.prod(shape)
+        tensors[name], start = values[start:end].reshape(shape), end
+    return tensors
 
 
 def _clipped(gradient: Mapping[str, Any], model: Model, clip: float) -> Weights:
@@ -136,7 +155,7 @@ def _clipped(gradient: Mapping[str, Any], model: Model, clip: float) -> Weights:
     for name, part in parts.items():
         if name not in model.tensors or part.shape != model.tensors[name].shape:
             raise ValueError(f"the model has no tensor `{name}` of the shape {part.shape}")
-    norm = _norm(parts)
+    norm = _norm(parts.values())
     if not math.isfinite(norm):
         raise ValueError("a gradient holds NaN or infinity")
     if norm > clip:
@@ -145,5 +164,5 @@ def _clipped(gradient: Mapping[str, Any], model: Model, clip: float) -> Weights:
     return parts
 
 
-def _norm(tensors: Weights) -> float:
-    return math.sqrt(sum(float(np.vdot(array, array)) for array in tensors.values()))
+def _norm(tensors: Iterable[Values]) -> float:
+    return math.sqrt(sum(float(np.vdot(array, array)) for array in tensors))

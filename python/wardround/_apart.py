@@ -1,0 +1,116 @@
+"""Works out one patient's gradient in a process of its own, which is killed when its time is up.
+
+Every such process is a fork of the same trainer. So nothing that happens for one patient reaches another:
+not a long call into native code, not a crash, and not a mode that an interruption would have left switched.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import mmap
+import os
+import select
+import signal
+import sys
+import time
+import traceback
+from collections.abc import Callable
+from typing import NoReturn
+
+import numpy as np
+from numpy.typing import NDArray
+
+Values = NDArray[np.float64]
+
+_DONE = b"\0"
+# One write of this many bytes to a pipe arrives whole.
+_LONGEST_REPORT = select.PIPE_BUF
+
+
+class PatientError(Exception):
+    """A patient's process raised an exception, crashed or ran out of time."""
+
+
+class Apart:
+    """Runs each piece of work in a new process. Use it in a `with` block, which collects the last one."""
+
+    def __init__(self, seconds_each: float) -> None:
+        self._seconds = seconds_each
+        self._dying: int | None = None
+
+    def __enter__(self) -> Apart:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._collect()
+
+    def run(self, work: Callable[[Values], None], length: int) -> Values:
+        """Returns the zeros that `work` has filled in. Its time includes the start of its process."""
+        deadline = time.monotonic() + self._seconds
+        # The memory is new each time, since a process that is being killed may still write to it.
+        values = np.frombuffer(mmap.mmap(-1, 8 * length), np.float64)
+        _flush_output()
+        reader, writer = os.pipe()
+        with open(reader, "rb", buffering=0) as reports:
+            try:
+                child = os.fork()
+                if child == 0:
+                    _work_and_exit(work, values, writer, self._seconds)
+            finally:
+                os.close(writer)
+            try:
+                waiting = select.poll()
+                waiting.register(reports, select.POLLIN)
+                milliseconds = int(min(max(deadline - time.monotonic(), 0) * 1e3, 2**31 - 1))
+                report = reports.read(_LONGEST_REPORT) if waiting.poll(milliseconds) else None
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(child, signal.SIGKILL)
+                # A large process is slow to free its memory, so it does that while the next one works.
+                self._collect()
+                self._dying = child
+        if report is None:
+            raise PatientError(
+                f"it took more than seconds_each, which is {self._seconds}. That includes starting its "
+                "process, and any module that it imports"
+            )
+        if report != _DONE:
+            raise PatientError(report.decode(errors="replace") or "its process crashed")
+        return values
+
+    def _collect(self) -> None:
+        if self._dying is not None:
+            with contextlib.suppress(ChildProcessError):
+                os.waitpid(self._dying, 0)
+            self._dying = None
+
+
+def _work_and_exit(work: Callable[[Values], None], values: Values, reports: int, seconds: float) -> NoReturn:
+    try:
+        try:
+            # This ends the process if the trainer is killed meanwhile.
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(int(min(seconds, 1e6)) + 2)
+            _draw_new_seeds()
+            work(values)
+            report = _DONE
+        except BaseException:
+            report = traceback.format_exc().encode(errors="replace")[-_LONGEST_REPORT:]
+        _flush_output()
+        os.write(reports, report)
+    finally:
+        os._exit(0)
+
+
+def _draw_new_seeds() -> None:
+    """Otherwise every patient would get the same random numbers, such as dropout's, in every round."""
+    if random := sys.modules.get("numpy.random"):
+        random.seed(int.from_bytes(os.urandom(4), "little"))
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.manual_seed(int.from_bytes(os.urandom(7), "little"))
+
+
+def _flush_output() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(AttributeError, OSError, ValueError):
+            stream.flush()
