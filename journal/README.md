@@ -143,9 +143,11 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A search for garbage that met a failing site retried for ever](bug-search-needs-failing-site.md)
 - [A second `report` or `evaluate` replaced the first in silence](bug-second-report.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
+- [After a power cut, damage to a log's last record passed for a torn write](bug-power-cut-hides-damage.md)
 - [An aggregator could have honest sites convicted with a false file of shares](bug-aggregator-frames-holders.md)
 - [An aggregator could use up a replica's memory and open files](bug-aggregator-fills-memory.md)
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
+- [An old process that outlasted a restart of all the replicas could lose versions](bug-forgotten-process.md)
 - [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
 - [Interrupting a patient inside a PyTorch checkpoint could spoil all later gradients](bug-interruption-leaves-a-hook.md)
@@ -167,6 +169,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
+- [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
 - [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
 - [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
@@ -205,7 +208,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
 - [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
-- [After a power cut, damage to a log's last record passes for a torn write](bug-power-cut-hides-damage.md)
 - [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
 - [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
 - [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
@@ -216,7 +218,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An aggregator that lies can spoil or poison a round's sum](bug-spoiled-sum.md)
 - [An aggregator's false projections can bench an honest site](bug-false-projections.md)
 - [An archive that hangs stops all studies, and a slow one cannot be restored from](bug-slow-archive.md)
-- [An old process that outlasts a restart of all the replicas can lose versions](bug-forgotten-process.md)
 - [An upload whose sender hung up gets no audit line](bug-refusal-after-hang-up.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Each new leader starts a round's deadlines again](bug-deadlines-restart.md)
@@ -244,7 +245,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Tied weights drift apart until the study stops](bug-tied-weights.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
-- [Two replicas that have lost their logs can still follow one that lags](bug-lost-logs-unnoticed.md)
 - [Two studies from one model give a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted can be lost](bug-accepted-updates-lost.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)

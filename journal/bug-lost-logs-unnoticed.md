@@ -1,14 +1,15 @@
-# Two replicas that have lost their logs can still follow one that lags
+# Two replicas that had lost their logs could still follow one that lagged
 
-**This bug is open.** An independent attack found it after [the fix for missing logs](bug-missing-logs-follow-a-laggard.md).
+**How it showed.** An independent attack found it after [the fix for missing logs](bug-missing-logs-follow-a-laggard.md). Nodes 1 and 2 save a version while node 3 is frozen. In either case below they then followed node 3 with no operator, and that version was withdrawn.
 
-**How it shows.** Nodes 1 and 2 save a version while node 3 is frozen. In either case below they then follow node 3 with no operator, and that version is withdrawn.
+- Both lose their logs and their audit logs, and keep their models. The version's file was then deleted too, since no audit line named it.
+- One loses its log, and the other has only partly refilled a lost one.
 
-- Both lose their logs and their audit logs, and keep their models. The version's file is then deleted too, since no audit line names it.
-- One loses its log, and the other has only partly refilled a lost one. The attack planted that state. Nineteen refills that it really interrupted lost nothing.
+**The cause.** A node took its log for lost only if it had audit lines, and told its peers so only while its log was empty.
 
-**The cause.** A node takes its log for lost only if it has audit lines, and tells its peers so only while its log is empty.
+**The fix.** Models count as a sign of a lost log too, and a node reports the loss until it has caught up. So in both cases a majority is known to have lost its logs, and the nodes stop.
+A node now removes its note of the loss before it says that it has recovered. Otherwise a power cut just after that, and the loss of a second disk, would stop a cluster that had never been short of more than one.
 
-**The planned fix.** Count models as a sign of a lost log too, and report the loss until the node has caught up. No fix has been tried yet.
+**The test.** `test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags` in [`test_disks.py`](../python/tests/test_disks.py).
 
-**The test.** `test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags`, in `make pytest/open_remainders`.
+**The cost.** Both cases now need an operator, even if the third replica is current.

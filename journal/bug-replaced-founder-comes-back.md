@@ -32,8 +32,8 @@ The milestones also stop the simulation's script `growth-after-a-replacement` fr
 On real processes, milestones held up no sound cluster of five: not after two lost disks, nor after four, nor after a restore with the same kits.
 A milestone is compared by its index alone, so the attack also gave an old copy entries that were never committed, by sending 60 orders to a leader that was cut off. The copy ended far short of the milestone, and waited.
 
-One doubt comes from reading alone. The milestones are checked only when a node starts. A node that is still behind goes on probing, and may lower its floor after a round that only old logs answered, without that check.
-Nobody has made this fork a log without a planted bug. The fix to try is that `Gate::keep_watch` ignores a round whose best log falls short of a milestone.
+One more hole was found by reading. The milestones were checked only when a node started. A node that is still behind goes on probing, and lowered its floor after a round that only old logs had answered, without that check.
+`Gate::keep_watch` now ignores such a round. `the_floor_does_not_fall_to_logs_that_the_machine_would_not_start_from`, in `cargo test --workspace --test cluster recovery`, shows it on real Raft.
 
 ## The cost
 

@@ -9,12 +9,10 @@
 | One bit is wrong in a log's last record | The mark of what is durable lagged by one record, so this passed for a torn write. With `--trust-disk`, a confirmed entry was lost. | The mark is written straight after each sync, and when the file is opened. |
 | Two of three disks are lost | The runbook said to restore a backup, although the surviving disk may hold every version. | It [tries the surviving disk first](../docs/runbook.md#when-most-disks-are-lost). |
 
-**The tests.** [`test_open_disks.py`](../python/tests/test_open_disks.py) has one for each case, and that of the runbook runs its commands as they are printed.
+**The tests.** [`test_disks.py`](../python/tests/test_disks.py) has one for each case, and that of the runbook runs its commands as they are printed.
 `cargo test --workspace --test cluster recovery` has the empty disk, and a damaged log beside a wiped one. The store's test of torn writes has the last record.
 
-**The cost.** An answer to a probe has one more byte. Two damaged logs of three now need an operator, even if the third is current. The mark takes as many writes and syncs as before.
-
-**What stays.** The mark is not synced by itself, so [a power cut can still hide damage to the last record](bug-power-cut-hides-damage.md).
+**The cost.** An answer to a probe has one more byte. Two damaged logs of three now need an operator, even if the third is current.
 
 **The independent attack.** It ran the review's five cases again. `empty`, `two-damaged` and `last-record` no longer show, `step-1` is the open one, and `step-4` shows that the runbook's new steps keep every version.
-It broke the fix with [logs that are missing, or refilled only in part](bug-missing-logs-follow-a-laggard.md), which is mended, and with the power cut above.
+It broke the fix with [logs that are missing, or refilled only in part](bug-missing-logs-follow-a-laggard.md), and with [a power cut](bug-power-cut-hides-damage.md). Both are mended.

@@ -17,4 +17,4 @@ A process whose number is below all 64 counts as replaced. That stops it needles
 Two processes that are both restarted automatically stop each other in turn, until an operator disables one.
 
 **The independent attack.** On real processes, no healthy node stopped when the replicas restarted in turn or all at once beside an aggregator that kept running, or when a second process failed to get the node's port.
-Of two processes that started at the same moment, exactly one stopped, in three runs of three. An aggregator's second process stopped its first. But [a process that is frozen while all the others restart](bug-forgotten-process.md) is never replaced, and that stays open.
+Of two processes that started at the same moment, exactly one stopped, in three runs of three. An aggregator's second process stopped its first. But [a process that is frozen while all the others restart](bug-forgotten-process.md) was never replaced, which is mended.

@@ -968,3 +968,8 @@ These were expected failures, and have changed beyond losing their marks.
 - The private example's test gives its rounds the time that the example's new limit needs.
 - `test_the_package_imports_nothing_within_a_patients_time` compared the trainer's modules before and after, which would not show an import in a child. It now makes every import fail.
 - The expected failure of the checkpoint's hook called a function that is gone. Its case is now the first of `test_what_befalls_one_patient_spoils_no_later_gradient`, which goes through `submit_gradients`.
+## The recovery gate's last bugs
+
+| Test | Change |
+|---|---|
+| `test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version`, `test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags`, `a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_torn_write` | They are no longer expected to fail. The faults are the same, and each now also asserts that the node stops, and why |

@@ -14,6 +14,8 @@ We found no cost beyond the spread between runs. These are three runs of `wardro
 
 No run aborted a round or broke a promise. None of them has aggregators, differential privacy or a restart, where the fixes add work that we have not timed.
 
+Since those runs, [each write to the log takes a second sync](bug-power-cut-hides-damage.md), and [a node's start waits for a few syncs at its peers](bug-forgotten-process.md).
+
 ## Availability
 
 Where going on could lose or reveal something, the system now waits.

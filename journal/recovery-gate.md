@@ -23,7 +23,7 @@ safe as if it had been. `openraft`'s `allow_log_reversion` only keeps the leader
    "Recovering shared objects without stable storage"). So each start takes a greater *life* number, every message
    carries the lives that its sender knows, and C's reply gives B away. If B's old vote or acknowledgement still matters
    (the election is open, or the entry uncommitted), the node gives up its term. A round of probes counts only if
-   nobody in it knew of a life that the prober did not.
+   nobody in it knew of a life that the prober did not. The lives are [kept on disk too](bug-forgotten-process.md).
 7. **The floor can fall.** It may be an entry that was never committed, and whose only holder is then wiped. A node that
    is behind keeps probing, and since every round gives a safe floor, it keeps the lowest.
 
@@ -68,6 +68,5 @@ A [model checker](model-checking.md) has since covered the vote.
 - A new cluster needs all its voters. So does one that restarts whole, unless it is given `trust_disk`.
 - A majority on intact disks can therefore be without a leader: [the runbook](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator) lists the cases, and `wardround status` reports them.
   A node that waits at the gate serves no status, so the command asks each node's `/v1/recovery` whenever it finds no leader.
-- A single voter has nobody to ask. It refuses to start on a damaged file, but cannot notice a wiped or old one, nor
-  damage to its very last commit after a power cut, which looks like a torn write.
+- A single voter has nobody to ask. It refuses to start on a damaged file, but cannot notice a wiped or old one.
 - `changing-nodes.md` says how the gate finds the voters when they have changed.

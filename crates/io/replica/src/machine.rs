@@ -16,7 +16,9 @@ pub trait Machine: Send + Sync + 'static {
     type Outcome: Serialize + DeserializeOwned + Clone + Send + Sync;
 
     /// Asked each time that the recovery gate has heard enough voters, until it says yes. Till then the gate goes on
-    /// probing, and nothing is written to the log. `is_new` says that neither this node nor those voters have a log, so
+    /// probing, and nothing is written to the log. It is asked again about each later round, until the log has caught up.
+    ///
+    /// `is_new` says that neither this node nor those voters have a log, so
     /// that starting would found a cluster. `last_index` is the highest index for [`Self::apply`] that the best of
     /// their logs can hold. It may block.
     fn may_start(&self, _is_new: bool, _last_index: u64) -> io::Result<bool> {

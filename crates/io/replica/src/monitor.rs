@@ -36,13 +36,20 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) -> Error {
     }
 }
 
-/// Ends `recovering` at the first barrier, which shows that the machine holds all that was committed before.
-pub(crate) async fn finish_recovery(node: Arc<Node>) {
+/// Ends `recovering` at the first barrier, which shows that the machine holds all that was committed before. By then
+/// the disk says so too, so that the next start does not take this node for one that is still making up for a loss.
+pub(crate) async fn finish_recovery(node: Arc<Node>, store: Store) {
     let mut status = node.status.subscribe();
     while status.wait_for(|status| status.in_touch).await.is_ok() && node.barrier().await.is_err() {
         tokio::time::sleep(TICK).await;
     }
-    node.status.send_modify(|status| status.recovering = false);
+    while !node.gate.has_caught_up(&store) {
+        tokio::time::sleep(TICK).await;
+    }
+    store.note_caught_up();
+    if store.flush().await.is_ok() {
+        node.status.send_modify(|status| status.recovering = false);
+    }
 }
 
 /// Says whether the owner lets this node lead. If not, a leader gives up its term, and the others elect a new one.

@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use wardround_disk::Disk;
 
 use crate::applier::{Applier, Raft};
+use crate::codec::decode;
 use crate::machine::ByteMachine;
 use crate::node::Node;
 use crate::peers::transport::Transport;
@@ -32,18 +33,21 @@ impl Node {
         self.config.check()?;
         let (store, _writer) =
             Store::open(parts.disk, self.config.voters.len(), self.failure.clone()).await?;
+        if let Ok(stored) = decode(&store.incarnations()) {
+            self.link.learn(&stored).map_err(|_| Error::Replaced)?;
+        }
         let store = self.store.get_or_init(|| store);
         self.pass_gate(store, &parts.machine).await?;
-        let raft = self.start_raft(store, parts.machine, parts.owner).await?;
+        let raft = self.start_raft(store, parts.machine.clone(), parts.owner).await?;
         let raft = self.raft.get_or_init(|| raft);
 
-        tokio::spawn(monitor::finish_recovery(self.clone()));
+        tokio::spawn(monitor::finish_recovery(self.clone(), store.clone()));
         tokio::select! {
             error = monitor::run(self, raft, store) => Err(error),
             Err(fatal) = compaction::run(raft.clone(), store.clone(), &self.compaction_requests, self.config.timers) => {
                 Err(Error::Raft(fatal.to_string()))
             }
-            never = self.gate.keep_watch(&self.link, store) => never,
+            never = self.gate.keep_watch(&self.link, store, &parts.machine) => never,
         }
     }
 

@@ -60,10 +60,18 @@ pub(crate) struct Answer {
     pub position: Position,
     /// Whether the position is known to cover all that the voter did in its earlier incarnations.
     pub caught_up: bool,
-    /// Whether the log is empty because it was found damaged or missing, and not because an operator chose a new folder.
+    /// Whether the log was found damaged or missing, and has not caught up since. That is not so in a new folder that an
+    /// operator chose.
     pub is_damaged: bool,
     /// The members at that position, or as configured if the log is empty.
     pub members: Members,
+}
+
+impl Answer {
+    /// Whether the log plainly cannot show all that the voter may have promised.
+    pub fn is_lost(&self) -> bool {
+        self.position.last.is_none() || self.is_damaged
+    }
 }
 
 /// Encodes a message. Every message carries the incarnations that its sender knows of.

@@ -61,11 +61,11 @@ impl Survey {
         self.members().make_a_majority(self.me, &self.answers.keys().copied().collect())
     }
 
-    /// The voters with damaged logs, if this node is one of a majority that has none. The logs that are left may then lag,
-    /// so only an operator may choose them. Empty folders alone are such a choice, as after a restore.
+    /// The voters with damaged logs, if this node is one of a majority whose logs are empty or only partly refilled. The
+    /// logs that are left may then lag, so only an operator may choose them. Empty folders alone are such a choice, as after a restore.
     pub fn damage_to_a_majority(&self) -> Option<Vec<NodeId>> {
         let all = self.answers.iter().chain([(&self.me, &self.own)]);
-        let lost: BTreeMap<_, _> = all.filter(|(_, answer)| answer.position.last.is_none()).collect();
+        let lost: BTreeMap<_, _> = all.filter(|(_, answer)| answer.is_lost()).collect();
         let damaged = self.members().electorates.iter().find_map(|voters| {
             let lost = Vec::from_iter(voters.iter().filter_map(|id| Some((*id, lost.get(id)?.is_damaged))));
             let damaged =

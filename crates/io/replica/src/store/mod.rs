@@ -1,4 +1,4 @@
-//! The log, the vote and the snapshot: in memory for reading, and on disk for the next incarnation.
+//! The log, the vote, the snapshot and the known incarnations: in memory for reading, and on disk for the next start.
 //!
 //! Changes go to the `image` at once. One writer task makes whatever has gathered durable, as one record,
 //! so a burst shares an fsync and the disk always holds a state that the image once had. The disk is read only at
@@ -18,6 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinHandle;
 use wardround_disk::Disk;
@@ -53,6 +54,9 @@ struct State {
     image: Image,
     durable: Position,
     durable_members: Option<Members>,
+    /// The incarnations that this node knows of, encoded, and whether the disk has yet to see them.
+    incarnations: Bytes,
+    incarnations_changed: bool,
     waiters: Vec<Waiter>,
     write_time: Duration,
     writing_since: Option<Instant>,
@@ -67,9 +71,11 @@ impl Store {
     /// A damaged file is set aside, and the store starts empty, unless there is no other voter to refill it.
     pub async fn open(disk: Disk, voters: usize, failure: Failure) -> Result<(Self, Writer), Error> {
         let opened = spawn_blocking(move || {
-            LogFile::open(disk).and_then(|(file, image)| Ok((file.is_noted_as_lost()?, file, image)))
+            let (file, image) = LogFile::open(disk)?;
+            Ok::<_, Error>((file.is_noted_as_lost()?, file.read_incarnations()?, file, image))
         });
-        let (is_noted, file, image) = opened.await.map_err(|panic| Error::Storage(panic.to_string()))??;
+        let (is_noted, incarnations, file, image) =
+            opened.await.map_err(|panic| Error::Storage(panic.to_string()))??;
         let set_aside = file.set_aside().filter(|_| image.position().last.is_none());
         if let (Some(path), 1) = (&set_aside, voters) {
             return Err(Error::Damaged(path.clone()));
@@ -79,6 +85,7 @@ impl Store {
             durable_members: image.members(),
             has_lost_log: is_noted || set_aside.is_some(),
             image,
+            incarnations,
             ..State::default()
         });
         let store = Self(Arc::new(Shared { state, work: Notify::new(), set_aside }));
@@ -100,6 +107,21 @@ impl Store {
     pub fn note_caught_up(&self) {
         if self.has_lost_log() {
             self.state().is_refilled = true;
+            self.flush_then(drop);
+        }
+    }
+
+    /// The encoded incarnations. They are empty if none were ever kept.
+    pub fn incarnations(&self) -> Bytes {
+        self.state().incarnations.clone()
+    }
+
+    /// Starts the write, if they have changed.
+    pub fn keep_incarnations(&self, encoded: Bytes) {
+        let mut state = self.state();
+        if state.incarnations != encoded {
+            (state.incarnations, state.incarnations_changed) = (encoded, true);
+            drop(state);
             self.flush_then(drop);
         }
     }
@@ -181,14 +203,15 @@ impl Store {
                 (cleared, file) = blocking(move || (file.clear_note_of_loss(), file)).await;
                 self.state().has_lost_log &= cleared.is_err();
             }
-            let Some(changes) = self.state().image.take_changes() else {
+            let (changes, incarnations) = self.state().take_changes();
+            if changes.is_none() && incarnations.is_none() {
                 waiters.into_iter().for_each(|waiter| waiter(Ok(())));
                 continue;
-            };
+            }
             self.state().writing_since = Some(Instant::now());
             let (store, failure) = (self.clone(), failure.clone());
             let writing = blocking(move || {
-                let result = store.write(&mut file, changes);
+                let result = store.write(&mut file, changes, incarnations);
                 if let Err(error) = &result {
                     failure.report(error.clone());
                     store.close();
@@ -200,7 +223,6 @@ impl Store {
             let Some(written) = writing.await else { return };
             file = written;
         }
-        blocking(move || file.close()).await;
     }
 
     /// Waits until somebody wants a flush. `None` once the store is closed.
@@ -215,14 +237,25 @@ impl Store {
         }
     }
 
-    fn write(&self, file: &mut LogFile, changes: Changes) -> Result<(), Error> {
-        if changes.purges {
-            file.rewrite(&changes)?
-        } else {
-            file.append(&changes)?
+    fn write(
+        &self,
+        file: &mut LogFile,
+        changes: Option<Changes>,
+        incarnations: Option<Bytes>,
+    ) -> Result<(), Error> {
+        if let Some(incarnations) = incarnations {
+            file.write_incarnations(&incarnations)?;
+        }
+        if let Some(changes) = changes {
+            if changes.purges {
+                file.rewrite(&changes)?
+            } else {
+                file.append(&changes)?
+            }
+            let mut state = self.state();
+            (state.durable, state.durable_members) = (changes.position, changes.members);
         }
         let mut state = self.state();
-        (state.durable, state.durable_members) = (changes.position, changes.members);
         state.write_time = state.writing_since.take().map_or(Duration::ZERO, |since| since.elapsed());
         Ok(())
     }
@@ -238,6 +271,14 @@ impl Store {
 
     fn state(&self) -> MutexGuard<'_, State> {
         lock(&self.0.state)
+    }
+}
+
+impl State {
+    /// What the disk has yet to see, of the log and of the incarnations.
+    fn take_changes(&mut self) -> (Option<Changes>, Option<Bytes>) {
+        let incarnations = std::mem::take(&mut self.incarnations_changed).then(|| self.incarnations.clone());
+        (self.image.take_changes(), incarnations)
     }
 }
 

@@ -18,6 +18,6 @@ fn samples() {
         .binary::<Reply>("Reply")
         .check();
     let mut records = Samples::new("raft-records", formats().range());
-    records.binary::<Record>("Record").check();
+    records.binary::<Record>("Record").binary::<Incarnations>("Incarnations").check();
     assert_every_type_is_sampled(&[messages, records], &["io/replica"], &[]);
 }

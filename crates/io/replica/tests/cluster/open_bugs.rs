@@ -1,9 +1,6 @@
 //! Bugs that are still open. Each test asserts the promise, and `journal/bug-NAME.md` has the cause.
 
-use std::fs;
-
 use tokio::time::{sleep, timeout};
-use wardround_replica::Config;
 
 use crate::rig::{A_WHILE, Cluster};
 
@@ -17,31 +14,6 @@ async fn two_replicas_of_three_elect_a_leader_after_one_of_them_has_lost_power()
     cluster.start(2);
     let goes_on = timeout(2 * A_WHILE, cluster.commit(2, 1)).await.is_ok();
     assert!(goes_on, "known issue: power-loss-with-one-gone: a majority runs, and commits nothing");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: power-cut-hides-damage")]
-async fn a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_torn_write() {
-    let cluster = Cluster::running(3).await;
-    let [a, b, c] = cluster.roles().await;
-    cluster.network.cut(&[c], &[a, b]);
-    cluster.commit(a, 1).await;
-    cluster.kill(b).await;
-    cluster.kill(a).await;
-    cluster.lose_power(b);
-    let path = cluster.folder(b).join("log.wal");
-    let mut log = fs::read(&path).unwrap();
-    *log.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
-    fs::write(&path, log).unwrap();
-    wardround_faulty_disk::forget(cluster.folder(b)).unwrap();
-
-    let replica = cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(b) });
-    cluster.network.mend(b, c);
-    let has_passed = cluster.until_status(b, |status| status.term > 0);
-    tokio::select! {
-        _ = replica.failed() => {}
-        () = has_passed => panic!("known issue: power-cut-hides-damage: it has dropped a durable record, and goes on"),
-    }
 }
 
 /// The coordinator's restore waits for audit lines, which only a node that has applied them can give.

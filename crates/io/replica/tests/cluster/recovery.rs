@@ -1,5 +1,7 @@
 //! Old, empty and damaged disks.
 
+use std::fs;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -176,6 +178,30 @@ async fn a_floor_that_nobody_holds_any_more_does_not_stall_the_cluster() {
     cluster.agree().await;
 }
 
+/// The coordinator refuses logs that end before a milestone.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_does_not_fall_to_logs_that_the_machine_would_not_start_from() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    cluster.network.cut(&[a], &[c]);
+    let backups = [a, b].map(|id| cluster.back_up(id));
+    cluster.commit(a, 1).await;
+    cluster.kill(b).await;
+    cluster.roll_back(b, &backups[1]);
+    cluster.kill(a).await;
+    cluster.start_without_voting(cluster.config(a));
+    cluster.start(b);
+    cluster.until_status(b, |status| status.term > 0).await;
+
+    cluster.machine(b).refuses_the_logs.store(true, SeqCst);
+    cluster.kill(a).await;
+    cluster.roll_back(a, &backups[0]);
+    cluster.start_without_voting(cluster.config(a));
+    cluster.commits_nothing(&[b, c]).await;
+    cluster.machine(b).refuses_the_logs.store(false, SeqCst);
+    cluster.until_status(b, |status| status.may_vote).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn power_loss_on_every_node_at_once_loses_nothing_and_needs_no_operator() {
     for voters in [1, 3, 5] {
@@ -259,6 +285,30 @@ async fn the_operators_word_covers_a_damaged_log_once_it_has_caught_up() {
     cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(1) }).allow_voting();
     cluster.commit(1, 1).await;
     cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_torn_write() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.commit(a, 1).await;
+    cluster.kill(b).await;
+    cluster.kill(a).await;
+    cluster.lose_power(b);
+    let path = cluster.folder(b).join("log.wal");
+    let mut log = fs::read(&path).unwrap();
+    *log.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
+    fs::write(&path, log).unwrap();
+    wardround_faulty_disk::forget(cluster.folder(b)).unwrap();
+
+    let replica = cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(b) });
+    cluster.network.mend(b, c);
+    let has_passed = cluster.until_status(b, |status| status.term > 0);
+    tokio::select! {
+        error = replica.failed() => assert_eq!(error, Error::NothingToTrust),
+        () = has_passed => panic!("it has dropped a durable record, and goes on"),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -38,7 +38,7 @@ const IN_A_STATE_FOLDER: [&str; 9] = [
     "receipts.jsonl",
     "uploads-paid-#",
 ];
-const IN_A_DATA_FOLDER: [&str; 13] = [
+const IN_A_DATA_FOLDER: [&str; 14] = [
     ".lock",
     "audit/audit.index",
     "audit/audit.jsonl",
@@ -48,6 +48,7 @@ const IN_A_DATA_FOLDER: [&str; 13] = [
     "format-#",
     "log/cluster-#",
     "log/cluster-undecided",
+    "log/incarnations",
     "log/log.wal",
     "log/log.wal.fresh",
     "models/#",

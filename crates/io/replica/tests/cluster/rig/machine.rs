@@ -1,6 +1,7 @@
 //! A machine that lists its commands, and a witness that compares all such lists.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -61,11 +62,19 @@ pub struct List {
     /// Restores wait while this is false.
     may_restore: watch::Receiver<bool>,
     pub restores_begun: watch::Sender<usize>,
+    /// While this is set, the machine tells the gate that the logs which it has found are too old.
+    pub refuses_the_logs: AtomicBool,
 }
 
 impl List {
     pub fn new(witness: Arc<Witness>, may_restore: watch::Receiver<bool>) -> Self {
-        Self { applied: Mutex::default(), witness, may_restore, restores_begun: watch::Sender::new(0) }
+        Self {
+            applied: Mutex::default(),
+            witness,
+            may_restore,
+            restores_begun: watch::Sender::new(0),
+            refuses_the_logs: false.into(),
+        }
     }
 
     pub fn ids(&self) -> Vec<u64> {
@@ -81,6 +90,10 @@ impl Machine for List {
     type Command = Command;
     /// The command's position in the list.
     type Outcome = usize;
+
+    fn may_start(&self, _: bool, _: u64) -> io::Result<bool> {
+        Ok(!self.refuses_the_logs.load(Ordering::SeqCst))
+    }
 
     fn apply(&self, index: u64, command: Command) -> io::Result<usize> {
         std::thread::sleep(command.work);

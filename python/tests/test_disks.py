@@ -1,0 +1,182 @@
+"""Replicas whose disks are old, empty or damaged."""
+
+import re
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from agent import ROOT
+from alliance import SITES, command, free_port
+from cluster import TIMEOUT_S, wait_for
+from mishaps import Mishaps, flip_a_bit, hashes
+
+DAMAGED = ("node-1", "node-2")
+
+
+def save_without_node_3(mishaps: Mishaps) -> dict[int, str]:
+    """Node 3 is left frozen. It had all that was saved before."""
+    mishaps.operate("study pause --replica 3")
+    mishaps.freeze(3)
+    mishaps.advance(1)
+    mishaps.end(*SITES)
+    return mishaps.versions()
+
+
+@pytest.fixture
+def running(mishaps: Mishaps) -> Mishaps:
+    mishaps.put_nodes_behind_relays()
+    mishaps.begin()
+    mishaps.advance(1)
+    mishaps.operate("cluster wait")
+    return mishaps
+
+
+def test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version(running):
+    running.freeze(2)
+    running.end("node-1", "node-3")
+    port = free_port()
+    running.copy("node-2", "moved")
+    running.start("moved", command(f"node --kit moved --data data-moved --listen 127.0.0.1:{port}"))
+    running.relays[2].point_at(port)
+    running.start_node(1)
+    running.start_node(3)
+    running.operate("cluster wait")
+    saved = save_without_node_3(running)
+    running.end("moved", "node-1")
+    running.thaw(2)
+    running.thaw(3)
+    outcome = wait_for(lambda: running.ask_afresh(2, "model list") or running.has_exited("node-2"), "node 2")
+    assert outcome is True or hashes(outcome) == saved
+    wait_for(lambda: running.has_exited("node-2"), "the old process to stop")
+    assert "another process has started as this node" in running.log("node-2")
+
+
+def test_trusting_a_disk_that_is_empty_loses_no_version(running):
+    saved = save_without_node_3(running)
+    running.end("node-1")
+    running.lose(2)
+    running.thaw(3)
+    running.start_node(2, "--trust-disk")
+    outcome = wait_for(lambda: running.ask_afresh(2, "model list") or running.has_exited("node-2"), "node 2")
+    assert outcome is True, f"versions {list(saved)} were saved, and it lists {outcome}"
+    assert "this disk cannot be trusted" in running.log("node-2")
+
+
+@pytest.mark.parametrize("harm", ["cut short", "missing"])
+def test_two_replicas_with_damaged_logs_do_not_follow_one_that_lags(running, harm):
+    saved = save_without_node_3(running)
+    running.end(*DAMAGED)
+    running.thaw(3)
+    for node in (1, 2):
+        if harm == "missing":
+            shutil.rmtree(running.folder / f"data-{node}/log")
+        else:
+            cut_log_short(running, node)
+        running.start_node(node)
+    wait_for(
+        lambda: any(map(running.has_exited, DAMAGED)) or running.ask_afresh(2, "model list"), "an outcome"
+    )
+    assert any("have lost their logs" in running.log(name) for name in DAMAGED)
+    assert not any("nothing that it confirmed is lost" in running.log(name) for name in DAMAGED)
+    # A service manager would start them again.
+    stopped = list(filter(running.has_exited, DAMAGED))
+    for name in stopped:
+        running.start_node(int(name[-1]))
+    wait_for(
+        lambda: any(map(running.has_exited, DAMAGED)) or running.ask_afresh(2, "model list"), "an outcome"
+    )
+    assert not running.ask_afresh(2, "model list")
+    kept = {path.name.partition(".")[0] for path in running.folder.glob("data-[12]/models/*")}
+    assert kept >= set(saved.values())
+
+
+@pytest.mark.parametrize("harm", ["the audit logs are missing too", "one log is partly refilled"])
+def test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags(running, harm):
+    running.end("node-2")
+    running.copy("data-2", "old")
+    running.start_node(2)
+    running.operate("cluster wait")
+    saved = save_without_node_3(running)
+    running.end("node-1", "node-2")
+    for node in (1, 2):
+        shutil.rmtree(running.folder / f"data-{node}/log")
+        if harm == "the audit logs are missing too":
+            shutil.rmtree(running.folder / f"data-{node}/audit")
+    if harm == "one log is partly refilled":
+        shutil.copytree(running.folder / "old/log", running.folder / "data-2/log")
+        (running.folder / "data-2/log/log.wal.lost").touch()
+    running.thaw(3)
+    running.start_node(2)
+    running.start_node(1)
+    wait_for(
+        lambda: any(map(running.has_exited, DAMAGED)) or running.ask_afresh(2, "model list"), "an outcome"
+    )
+    assert any("have lost their logs" in running.log(name) for name in DAMAGED)
+    assert not running.ask_afresh(2, "model list")
+    kept = {path.name.partition(".")[0] for path in running.folder.glob("data-[12]/models/*")}
+    assert kept >= set(saved.values())
+
+
+def test_a_wrong_bit_in_the_last_record_after_a_clean_stop_is_not_taken_for_a_torn_write(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites(["a"])
+    mishaps.operate("cluster wait")
+    # A stop may cut a write short, so the file is taken as it is between two writes.
+    path = mishaps.folder / "data-2/log/log.wal"
+    at_rest = wait_for(lambda: log_if_all_is_marked(path), "the mark to cover the last record")
+    mishaps.end("node-2", by=signal.SIGTERM)
+    path.write_bytes(at_rest)
+    flip_a_bit(path)
+    mishaps.start_node(2)
+    mishaps.operate("cluster wait")
+    assert "damaged" in mishaps.log("node-2"), "the node dropped a record that it had confirmed, in silence"
+
+
+@pytest.mark.parametrize("survivor_restarts", [False, True])
+def test_the_runbook_tries_a_surviving_disk_before_a_backup(mishaps, survivor_restarts):
+    section = (ROOT / "docs/runbook.md").read_text().partition("## NoLeader")[2].partition("\n## ")[0]
+    before, link, _ = section.partition("(operations.md#restore)")
+    lines = re.findall(r"^ +((?:mv|wardround) .*)$", before, re.MULTILINE)
+    assert link and lines, "it says to restore a backup, although one disk may hold every version"
+
+    mishaps.begin()
+    mishaps.advance(2)
+    saved = mishaps.versions()
+    mishaps.operate("study pause --replica 3")
+    models = mishaps.folder / "data-3/models"
+    wait_for(
+        lambda: {path.name.partition(".")[0] for path in models.iterdir()} >= set(saved.values()), "files"
+    )
+    mishaps.end(*DAMAGED)
+    for node in (1, 2):
+        cut_log_short(mishaps, node)
+    if survivor_restarts:
+        mishaps.end("node-3")
+        mishaps.start_node(3)
+
+    for line in lines:
+        program, _, rest = line.partition(" ")
+        if program == "mv":
+            subprocess.run(line.split(), cwd=mishaps.folder, check=True)
+        elif rest.startswith("node "):
+            mishaps.start(rest.split()[2], command(rest))
+        else:
+            mishaps.attempt(f"{rest} --timeout {TIMEOUT_S}s", check=True)
+    assert mishaps.versions() == saved
+    mishaps.operate("study resume")
+    mishaps.wait_for_version(max(saved) + 1)
+
+
+def log_if_all_is_marked(path: Path) -> bytes | None:
+    """The mark is a varint that follows a checksum, a length and a format."""
+    contents = path.read_bytes()
+    mark = sum((byte & 0x7F) << 7 * place for place, byte in enumerate(contents[41:51]))
+    return None if contents[mark:].strip(b"\0") else contents
+
+
+def cut_log_short(mishaps: Mishaps, node: int) -> None:
+    path = mishaps.folder / f"data-{node}/log/log.wal"
+    path.write_bytes(path.read_bytes()[:4096])
