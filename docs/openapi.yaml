@@ -15,6 +15,10 @@ info:
     A site or a reader that a study's charter does not name is refused as `not_in_study`. While several of the caller's
     studies are unfinished, a request for a model, a version or archiving must name its `study`, or it gets 422.
 
+    A model may take minutes to cross a slow link. A caller that sends a `wardround-heartbeats` header may then get 202 from
+    `/v1/study`, `/v1/operate`, `/v1/archive`, `/v1/backup` and `/v1/model`. That body has a line feed about once a second while
+    the transfer moves, then the real status in three digits, and then the real body. Any other caller just waits.
+
     Binary bodies are in the canonical encoding of protocol.md, and are named here by their types in
     `crates/core/protocol`. Times are milliseconds since 1970.
 servers:

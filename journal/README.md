@@ -142,6 +142,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A routine backup overwrote the only backup with an empty cluster](bug-backup-overwritten.md)
 - [A search for garbage that met a failing site retried for ever](bug-search-needs-failing-site.md)
 - [A second `report` or `evaluate` replaced the first in silence](bug-second-report.md)
+- [A slow link stopped a transfer for good](bug-slow-links.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
 - [After a power cut, damage to a log's last record passed for a torn write](bug-power-cut-hides-damage.md)
 - [An aggregator could have honest sites convicted with a false file of shares](bug-aggregator-frames-holders.md)
@@ -200,7 +201,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A slow disk gets a punctual site left out](bug-slow-site-disk.md)
-- [A slow link stops a transfer for good](bug-slow-links.md)
 - [A stranger can grow the audit log without limit](bug-stranger-flood.md)
 - [A study that ends at its target can deliver a model that misses it](bug-target-missed.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)

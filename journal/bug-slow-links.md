@@ -1,11 +1,17 @@
-# A slow link stops a transfer for good
+# A slow link stopped a transfer for good
 
-**This bug is open.**
+**How it showed** (H3). Below about 17 Mbit/s between two nodes, a round of a large model saved nothing in ten minutes. `study start` failed in the same way below 1 MiB/s.
 
-**How it shows.** An independent review found it (H3). Below about 17 Mbit/s between two nodes, a round of a large model saved nothing in ten minutes. `study start` fails in the same way below 1 MiB/s.
+**The cause.** Each of these transfers had a limit on its whole time, and then started again from its first byte. Raft's entries and snapshots had such a limit too, and so had `cluster backup` and `cluster archive`.
 
-**The cause.** Each of these transfers has a limit on its whole time, and then starts again from its first byte.
+**The fix.** Between nodes, the limit now runs from the last piece that the connection took ([`StallTimer`](../crates/io/net/src/stall.rs)).
+One peer with a slow link, or an aggregator that reads slowly on purpose, could then hold a round for long. So after 30 s a node also sends to another peer, and leaves the first transfer running.
 
-**The planned fix.** Limit the time without progress instead.
+A command cannot see the transfers that its node makes for it. So the node sends it [heartbeats](../crates/apps/coordinator/src/api/heartbeats.rs) while it waits for one, and the command gives up only on silence.
+Each such transfer fails by itself if it stalls, and one that keeps breaking and starting again does not count as moving. Only requests that move a model accept heartbeats, so a stolen node cannot use them to hold up its own revocation.
 
-**The test.** `test_a_first_model_gets_through_a_slow_link_that_keeps_moving` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py), for the operator's link and for those between nodes. It passes with a trial of the fix.
+The relay of a new model down the chain of nodes keeps its limit. Nothing depends on it, since a node that it does not reach fetches the model.
+
+**The tests** are in [`test_slow_links.py`](../python/tests/test_slow_links.py), for the operator's link and for those between nodes, and beside the code in `stall.rs`.
+
+**The cost.** Where all links are slow, a transfer that takes more than 30 s is made to one peer more than is needed. A client may be answered with 202, but only if it asks for heartbeats.

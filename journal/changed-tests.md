@@ -973,3 +973,4 @@ These were expected failures, and have changed beyond losing their marks.
 | Test | Change |
 |---|---|
 | `test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version`, `test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags`, `a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_torn_write` | They are no longer expected to fail. The faults are the same, and each now also asserts that the node stops, and why |
+| `test_a_first_model_gets_through_a_slow_link_that_keeps_moving` | Its set-up moved into a function that two new tests share. The sizes, rates and timeout are the same. |

@@ -28,6 +28,7 @@ Where going on could lose or reveal something, the system now waits.
 | [An agent restarts before it has masked](bug-restored-masks.md) | Its part in that round, and the round if the quorum needs it |
 | [An agent with a privacy budget starts](bug-restored-kit.md) | It reads the audit log before it uploads, which needs a majority of the replicas |
 | [A read-only kit is used](bug-read-only-kit.md) while no majority of the replicas runs | `status`, `study list` and the `model` commands fail |
+| [A transfer between nodes takes over 30 s](bug-slow-links.md) | It is also made to one more peer |
 | [A replica is on the wrong data folder](bug-wrong-folder.md), or [two of three have lost their logs](bug-missing-logs-follow-a-laggard.md) | They stay out until an operator acts |
 | [The cluster grows to five replicas](bug-growth-splits-the-log.md) | The other four must be running |
 | [No replica can run its `--validate` command](bug-broken-validation-rejects.md) | The round waits |

@@ -3,7 +3,6 @@
 import contextlib
 import signal
 import socket
-import subprocess
 import time
 
 import pytest
@@ -12,7 +11,7 @@ from OpenSSL import SSL
 from alliance import NODES, SITES
 from cluster import wait_for
 from known_issue import known_issue, promise
-from mishaps import Mishaps, within
+from mishaps import within
 
 
 @known_issue("accepted-updates-lost")
@@ -95,26 +94,3 @@ def test_going_back_after_a_site_has_left_is_refused_or_lets_the_study_go_on(mis
     goal = mishaps.allow(1)
     wait_for(lambda: (status := mishaps.status())["retry_blocked"] or status["version"] == goal, "an outcome")
     promise(mishaps.status()["version"] == goal, "the study now waits for the root's waiver")
-
-
-@known_issue("slow-links")
-@pytest.mark.parametrize("slow", [[1], [2, 3]], ids=["from_the_operator", "between_nodes"])
-def test_a_first_model_gets_through_a_slow_link_that_keeps_moving(mishaps, slow):
-    mishaps.put_nodes_behind_relays()
-    mishaps.start_nodes()
-    mishaps.enrol_sites(SITES)
-    mishaps.write_study(parameters=1_000_000)
-    mishaps.run("study sign study.toml --root root --out charter.json")
-    mishaps.operate("cluster wait")
-    # These 4 MB then take 20 s, and both limits are under 14 s.
-    for node in slow:
-        mishaps.relays[node].bytes_per_s = 200_000
-    run = start_study_at_node_1(mishaps)
-    promise(run.returncode == 0, run.stderr)
-
-
-def start_study_at_node_1(mishaps: Mishaps) -> subprocess.CompletedProcess:
-    """The command makes one attempt, since it looks at its timeout only between attempts."""
-    return mishaps.attempt(
-        "study start study.toml --charter charter.json --kit operator --replica 1 --timeout 5s"
-    )

@@ -89,6 +89,11 @@ pub struct SpeedTest {
     pub micros: u64,
 }
 
+/// A request with this header may be answered with 202 while the node waits for a slow transfer. The body then has a
+/// [`HEARTBEAT`] about once a second, then the real status in three digits, and then the real body.
+pub const HEARTBEATS_HEADER: &str = "wardround-heartbeats";
+pub const HEARTBEAT: u8 = b'\n';
+
 pub const MAX_SPEED_TEST_BYTES: usize = 8 << 20;
 
 /// Says which study a request for a model, a version, the status, the round, the sites or archiving is about.

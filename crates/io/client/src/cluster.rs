@@ -141,7 +141,7 @@ impl Client {
         let (bytes, progress) = (&tokio::sync::Mutex::new(Vec::new()), &progress);
         self.retry(Duration::MAX, |node| async move {
             let mut bytes = bytes.lock().await;
-            download(node, version, &mut bytes, self.silence(), progress).await?;
+            download(node, version, &mut bytes, progress).await?;
             if Digest::of(&bytes) != version.hash {
                 bytes.clear();
                 return Err(node.unavailable("the model does not match its hash"));
@@ -161,7 +161,8 @@ impl Client {
 
     pub async fn operate(&self, operation: &Operation) -> Result<(), Error> {
         let id = rand::random();
-        self.retry(2 * self.silence(), |node| node.operate(id, operation)).await
+        let limit = if Node::may_move_a_model(operation) { Duration::MAX } else { 2 * self.silence() };
+        self.retry(limit, |node| node.operate(id, operation)).await
     }
 
     /// Returns the other studies that have trained on the same first model. `progress` is told how many bytes have
@@ -171,12 +172,11 @@ impl Client {
         study: &NewStudy,
         progress: impl Fn(u64) + Clone + Send + Sync + 'static,
     ) -> Result<Vec<Name>, Error> {
-        const SLOW_LINK_BYTES_PER_S: usize = 1 << 20;
-        let sending = Duration::from_secs((study.first_model.len() / SLOW_LINK_BYTES_PER_S) as u64);
-        self.retry(2 * self.silence() + sending, |node| node.start_study(study, progress.clone())).await
+        self.retry(Duration::MAX, |node| node.start_study(study, progress.clone())).await
     }
 
     /// Makes `attempt` at each node in turn, each for at most `limit`, until there is a verdict or the timeout runs out.
+    /// A request that [`Node`] limits itself needs no other limit than [`Duration::MAX`].
     pub async fn retry<'a, T, F>(
         &'a self,
         limit: Duration,
@@ -190,7 +190,7 @@ impl Client {
         };
         let (deadline, mut route, mut failures) = (Instant::now() + self.timeout, Route::new(nodes), 0);
         loop {
-            let trouble = match route.attempt_without_poll(|node| within(limit, node, attempt(node))).await {
+            let trouble = match route.attempt_without_poll(|node| node.within(limit, attempt(node))).await {
                 Ok(answer) => {
                     self.follow_the_cluster_if_due(nodes).await;
                     return Ok(answer);
@@ -315,12 +315,11 @@ async fn download(
     node: &Node,
     version: Version,
     bytes: &mut Vec<u8>,
-    silence: Duration,
     progress: impl Fn(u64),
 ) -> Result<(), Error> {
     let query = ModelQuery { version: version.number, offset: bytes.len() as u64, compact: false };
-    let mut download = within(silence, node, node.model(query)).await?;
-    while let Some(piece) = within(silence, node, download.next()).await? {
+    let mut download = node.model_patiently(query).await?;
+    while let Some(piece) = download.next().await? {
         bytes.extend_from_slice(&piece);
         progress(bytes.len() as u64);
         if bytes.len() as u64 > version.bytes {
@@ -328,12 +327,4 @@ async fn download(
         }
     }
     Ok(())
-}
-
-async fn within<T>(
-    limit: Duration,
-    node: &Node,
-    work: impl Future<Output = Result<T, Error>>,
-) -> Result<T, Error> {
-    timeout(limit, work).await.unwrap_or_else(|_| Err(node.unavailable("it does not answer")))
 }

@@ -1,7 +1,13 @@
-//! One attempt at one node. Nothing here has a time limit: callers know how long they can wait.
+//! One attempt at one node.
+//!
+//! Most requests have no time limit here, since callers know how long they can wait. The *patient* ones may take any
+//! time, as they move whole models. They fail once the node has been silent for too long.
+
+mod patient;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, iter};
 
 use bytes::Bytes;
@@ -9,7 +15,7 @@ use futures::stream;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use wardround_identity::{Certificate, Kit, Name, NodeAddress, Signed, SigningKey, codec};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
@@ -19,7 +25,7 @@ use wardround_protocol::{
     Act, AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ListedVersion, MessageQuery,
     ModelQuery, NewStudy, Offer, Operation, Order, OrderQuery, PADDING_BYTES, PADDING_HEADER, Poll, Problem,
     Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus, SpeedTest, Status, StatusQuery,
-    StudyQuery, Timing, Upload, UploadQuery, Version, VersionQuery, route,
+    Steering, StudyQuery, Timing, Upload, UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
@@ -42,6 +48,10 @@ pub struct Node {
 pub struct Download {
     node: Node,
     response: Response,
+    /// The first piece, if it has been read already.
+    first: Option<Bytes>,
+    /// The longest wait for a piece, in the reply to a patient request.
+    silence: Option<Duration>,
 }
 
 impl Node {
@@ -165,6 +175,12 @@ impl Node {
         self.start(self.http.get(self.at(route::MODEL)).query(&self.about).query(&query)).await
     }
 
+    /// Like [`Self::model`], but patient, since the node may first have to check the version in the archive.
+    pub async fn model_patiently(&self, query: ModelQuery) -> Result<Download, Error> {
+        let request = self.http.get(self.at(route::MODEL)).query(&self.about).query(&query);
+        self.start_patiently(request, self.timing.silence()).await
+    }
+
     /// The version with this number, or without one the newest that this node knows.
     pub async fn version(&self, number: Option<u64>) -> Result<Option<Version>, Error> {
         self.json(self.http.get(self.at(route::VERSION)).query(&self.about).query(&VersionQuery { number }))
@@ -212,14 +228,32 @@ impl Node {
         self.post(route::RENEW, &()).await
     }
 
+    /// It is patient only if the operation [may move a model](Self::may_move_a_model), so that no node can hold up its own
+    /// revocation with heartbeats.
     pub async fn operate(&self, id: u64, operation: &Operation) -> Result<(), Error> {
         let request = self.ordering(route::OPERATE, id, Act::of(operation)).await?;
-        self.start(request.body(codec::encode(operation))).await?.whole().await.map(drop)
+        let request = request.body(codec::encode(operation));
+        let reply = if Self::may_move_a_model(operation) {
+            self.start_patiently(request, self.time_to_act()).await?
+        } else {
+            self.start(request).await?
+        };
+        reply.whole().await.map(drop)
+    }
+
+    /// A restore may first have to fetch its version from the archive.
+    pub fn may_move_a_model(operation: &Operation) -> bool {
+        matches!(operation, Operation::Steer { act: Steering::Restore(_), .. })
+    }
+
+    /// How long the node may be silent about an operator's act.
+    fn time_to_act(&self) -> Duration {
+        2 * self.timing.silence()
     }
 
     /// Begins the request for an operator's act, with the signature that the cluster needs from format 7 on.
     async fn ordering(&self, route: &str, id: u64, act: Act) -> Result<RequestBuilder, Error> {
-        let origin: Option<Hash> = self.get(route::ORIGIN, &()).await?;
+        let origin: Option<Hash> = self.within(self.time_to_act(), self.get(route::ORIGIN, &())).await?;
         let signature = origin.map(|origin| self.key.sign(Order { origin, id, act }).signature);
         Ok(self.http.post(self.at(route)).query(&OrderQuery { id: Some(id), origin, signature }))
     }
@@ -232,26 +266,29 @@ impl Node {
         self.get(route::CLUSTER, &()).await
     }
 
-    /// Archives a few of the versions before this one, and returns the first that is not archived.
+    /// Archives a few of the versions before this one, and returns the first that is not archived. It is patient.
     pub async fn archive(&self, before: u64) -> Result<u64, Error> {
         let study = match &self.about.study {
             Some(named) => named.clone(),
             None => self
-                .status()
+                .within(self.time_to_act(), self.status())
                 .await?
                 .study
                 .ok_or_else(|| Error::Rejected("the study has not been started".into()))?,
         };
         let request = self.ordering(route::ARCHIVE, rand::random(), Act::Archive { study, before }).await?;
         let request = request.query(&self.about).body(codec::encode(&before));
-        codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
+        let reply = self.start_patiently(request, self.time_to_act()).await?;
+        codec::decode(&reply.whole().await?).map_err(|error| self.unavailable(error))
     }
 
+    /// It is patient.
     pub async fn backup(&self) -> Result<Download, Error> {
-        self.start(self.ordering(route::BACKUP, rand::random(), Act::of(&Operation::NoteBackup)).await?).await
+        let request = self.ordering(route::BACKUP, rand::random(), Act::of(&Operation::NoteBackup)).await?;
+        self.start_patiently(request, self.time_to_act()).await
     }
 
-    /// See [`Client::start_study`](crate::Client::start_study).
+    /// See [`Client::start_study`](crate::Client::start_study). It is patient.
     pub async fn start_study(
         &self,
         study: &NewStudy,
@@ -268,14 +305,30 @@ impl Node {
             .ordering(route::STUDY, rand::random(), act)
             .await?
             .body(Body::wrap_stream(stream::iter(pieces)));
-        codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
+        let reply = self.start_patiently(request, self.time_to_act()).await?;
+        codec::decode(&reply.whole().await?).map_err(|error| self.unavailable(error))
     }
 
     /// Sends any request, and tells a verdict from trouble.
     pub async fn start(&self, request: RequestBuilder) -> Result<Download, Error> {
+        let download = self.begin(request).await?;
+        self.judge(download.response.status(), download).await
+    }
+
+    pub(crate) async fn within<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        timeout(limit, work).await.unwrap_or_else(|_| Err(self.unavailable("it does not answer")))
+    }
+
+    async fn begin(&self, request: RequestBuilder) -> Result<Download, Error> {
         let response = self.http.send(request).await.map_err(|error| self.broken(&error))?;
-        let status = response.status();
-        let download = Download { node: self.clone(), response };
+        Ok(Download { node: self.clone(), response, first: None, silence: None })
+    }
+
+    async fn judge(&self, status: StatusCode, download: Download) -> Result<Download, Error> {
         if status.is_success() {
             return Ok(download);
         }
@@ -328,7 +381,15 @@ impl Node {
 impl Download {
     /// The next piece, or `None` at the end.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
-        self.response.chunk().await.map_err(|error| self.node.broken(&error))
+        if let Some(first) = self.first.take() {
+            return Ok(Some(first));
+        }
+        let Self { node, response, silence, .. } = self;
+        let piece = async { response.chunk().await.map_err(|error| node.broken(&error)) };
+        match silence {
+            Some(limit) => node.within(*limit, piece).await,
+            None => piece.await,
+        }
     }
 
     async fn whole(self) -> Result<Vec<u8>, Error> {

@@ -1,10 +1,13 @@
 //! Puts files on the disks of a majority, which must come before any entry that names them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use wardround_ledger::BootId;
+use parking_lot::Mutex;
+use wardround_ledger::{BootId, NodeId};
+use wardround_net::StallTimer;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::ClusterConfig;
 
@@ -12,14 +15,48 @@ use super::Files;
 use crate::log::LogView;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
-use crate::peers::{FileLabel, Peer};
+use crate::peers::{FileLabel, Peer, time_to_push};
 
-/// Returns the boots in which a majority of the replicas have all of `files` on disk.
+/// Is told how many bytes of a file have gone out to a peer.
+type OnProgress = Arc<dyn Fn(NodeId, usize) + Send + Sync>;
+
+/// Returns the boots in which a majority of the replicas have all of `files` on disk. It never gives up.
 pub async fn keep_on_majority(
     log: &LogView,
     gossip: &Gossip,
     store: &Files,
     files: &[(FileLabel, Bytes)],
+) -> io::Result<Vec<BootId>> {
+    keep(log, gossip, store, files, Arc::new(|_, _| {})).await
+}
+
+/// Like [`keep_on_majority`], for a caller that is waiting. It gives up once no peer has got further than before for
+/// longer than a push may stall, so transfers that keep breaking do not pass for progress.
+pub async fn keep_on_majority_unless_stalled(
+    log: &LogView,
+    gossip: &Gossip,
+    store: &Files,
+    label: FileLabel,
+    bytes: Bytes,
+) -> io::Result<Vec<BootId>> {
+    let timer = StallTimer::start(time_to_push(bytes.len(), log.timing) + log.timing.silence());
+    let (moving, furthest) = (timer.clone(), Mutex::new(BTreeMap::new()));
+    let on_progress = move |peer, sent| {
+        let mut furthest = furthest.lock();
+        if furthest.get(&peer) < Some(&sent) {
+            furthest.insert(peer, sent);
+            moving.note_progress();
+        }
+    };
+    timer.run(keep(log, gossip, store, &[(label, bytes)], Arc::new(on_progress))).await?
+}
+
+async fn keep(
+    log: &LogView,
+    gossip: &Gossip,
+    store: &Files,
+    files: &[(FileLabel, Bytes)],
+    on_progress: OnProgress,
 ) -> io::Result<Vec<BootId>> {
     let here = async {
         for (label, bytes) in files {
@@ -31,7 +68,7 @@ pub async fn keep_on_majority(
         loop {
             let cluster_config = log.ledger().cluster_config().clone();
             tokio::select! {
-                storing_nodes = keep_elsewhere(log, gossip, &cluster_config, files) => return Ok(storing_nodes),
+                storing_nodes = keep_elsewhere(log, gossip, &cluster_config, files, &on_progress) => return Ok(storing_nodes),
                 () = log.past_revision(cluster_config.revision) => {}
             }
         }
@@ -46,6 +83,7 @@ async fn keep_elsewhere(
     gossip: &Gossip,
     cluster_config: &ClusterConfig,
     files: &[(FileLabel, Bytes)],
+    on_progress: &OnProgress,
 ) -> Vec<BootId> {
     if is_planted(Bug::OneCopy) && log.ledger().studies().iter().next().is_some() {
         let ledger = log.ledger();
@@ -59,15 +97,16 @@ async fn keep_elsewhere(
             (replicas.len() / 2 + 1).saturating_sub(replicas.iter().filter(|&&id| has_it(id)).count());
         let others: Vec<_> =
             gossip.peers.all().filter(|peer| replicas.contains(&peer.id) && !has_it(peer.id)).collect();
-        storing_nodes.extend(spread(gossip, &others, needed, |peer| keep_at(peer, files)).await);
+        storing_nodes.extend(spread(gossip, &others, needed, |peer| keep_at(peer, files, on_progress)).await);
     }
     storing_nodes
 }
 
-async fn keep_at(peer: &Peer, files: &[(FileLabel, Bytes)]) -> io::Result<BootId> {
+async fn keep_at(peer: &Peer, files: &[(FileLabel, Bytes)], on_progress: &OnProgress) -> io::Result<BootId> {
     let mut boot_ids = BTreeSet::new();
     for (label, bytes) in files {
-        boot_ids.insert(peer.keep_file(*label, bytes.clone()).await?);
+        let (id, on_progress) = (peer.id, on_progress.clone());
+        boot_ids.insert(peer.keep_file(*label, bytes.clone(), move |sent| on_progress(id, sent)).await?);
     }
     boot_ids
         .pop_first()

@@ -9,12 +9,13 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::http::header::CONTENT_LENGTH;
-use axum::http::{Request, Response, request};
+use axum::http::{Request, Response, StatusCode, request};
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FusedFuture};
+use futures::{FutureExt, StreamExt};
 use http_body::{Frame, SizeHint};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
 use wardround_net::{Client, reqwest};
 
 use super::pipe::{Inbox, Segment};
@@ -46,7 +47,9 @@ struct Arriving {
     left: Option<u64>,
     has_ended: bool,
     /// A client keeps its connection open for as long as it holds the reply.
-    _connection: Option<Outbox>,
+    _connection: Option<Arc<Outbox>>,
+    /// The rest of a request, which goes on while its reply brings heartbeats.
+    _sending: JoinSet<io::Result<()>>,
 }
 
 /// Sends a request from the machine that is running. See [`wardround_net::simulate`].
@@ -66,25 +69,31 @@ pub fn call(client: &Client, request: reqwest::Request) -> BoxFuture<'static, io
 
 async fn exchange(route: Route, head: request::Parts, body: Body) -> io::Result<reqwest::Response> {
     let (id, [to_server, Inbox { mut segments, .. }]) = env::with(|env| env.open_exchange(route));
-    let outbox = Outbox::new(id, route, Direction::Request);
+    let outbox = Arc::new(Outbox::new(id, route, Direction::Request));
     let is_duplicated = env::with(|env| env.chance(env.weather_for(route.traffic).duplication));
     let mut copy = is_duplicated.then(|| (head.clone(), Vec::new()));
     let incoming = Incoming::new(id, route, head, body.size_hint().exact(), to_server);
     outbox.write(Segment::Request(incoming.into()));
-    let send_body = async {
+    let connection = outbox.clone();
+    let send_body = async move {
         outbox.write_body(body, |piece| copy.iter_mut().for_each(|(_, bytes)| bytes.extend(piece))).await?;
         if let Some((head, bytes)) = copy {
             env::with(|env| env.duplicate(route, head, bytes.into()));
         }
         io::Result::Ok(())
     };
+    let mut send_body = send_body.boxed().fuse();
     let first = tokio::select! {
         biased;
-        Err(error) = send_body => return Err(error),
+        Err(error) = &mut send_body => return Err(error),
         first = segments.recv() => first,
     };
     let Some(Segment::Reply(head, len)) = first else { return Err(reset()) };
-    let body = Arriving { segments, left: len, has_ended: false, _connection: Some(outbox) };
+    let mut _sending = JoinSet::new();
+    if head.status == StatusCode::ACCEPTED && !send_body.is_terminated() {
+        _sending.spawn(send_body);
+    }
+    let body = Arriving { segments, left: len, has_ended: false, _connection: Some(connection), _sending };
     Ok(Response::from_parts(*head, reqwest::Body::wrap(body)).into())
 }
 
@@ -116,7 +125,13 @@ impl Incoming {
         let certificate = self.head.extensions.remove().expect("every caller shows a certificate");
         self.head.extensions.insert(handshake::identify_client(&certificate, self.route));
         let Inbox { segments, closed } = self.inbox;
-        let body = Arriving { segments, left: self.len, has_ended: false, _connection: None };
+        let body = Arriving {
+            segments,
+            left: self.len,
+            has_ended: false,
+            _connection: None,
+            _sending: JoinSet::new(),
+        };
         let handler = async {
             let response = wiretap::serve(router, Request::from_parts(self.head, Body::new(body))).await;
             let (head, body) = response.into_parts();
