@@ -156,7 +156,7 @@ paths:
         - {name: number, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 1}
       responses:
         "200":
-          description: Null if it is not saved.
+          description: Null if it is not saved yet. A number that a restore from a backup has skipped is rejected.
           content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Version"}, {type: "null"}]}}}
         "403": {$ref: "#/components/responses/Refused"}
         "422": {$ref: "#/components/responses/Rejected"}

@@ -145,6 +145,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A slow link stopped a transfer for good](bug-slow-links.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
 - [After a power cut, damage to a log's last record passed for a torn write](bug-power-cut-hides-damage.md)
+- [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
+- [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
 - [An aggregator could have honest sites convicted with a false file of shares](bug-aggregator-frames-holders.md)
 - [An aggregator could use up a replica's memory and open files](bug-aggregator-fills-memory.md)
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
@@ -164,6 +166,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Replicas whose logs were missing erased their audit logs and reported ready](bug-missing-logs.md)
 - [Replicas whose logs were missing followed one that lagged](bug-missing-logs-follow-a-laggard.md)
 - [Saved models predicted only NaN, because a running variance was negative](bug-negative-variance.md)
+- [Sites and readers may not be told that a restore changed history](bug-restore-unnoticed.md)
+- [The dashboard and `report` can show false figures](bug-false-figures.md)
+- [The documented key rotation fails after a restore](bug-restore-rotation-fails.md)
 - [The epsilon for patients was false by default](bug-patient-epsilon.md)
 - [The hidden values of a masked array were counted](bug-masked-arrays.md)
 - [The kit of a spare node or an aggregator could delete versions and stop every replica](bug-kits-without-a-vote.md)
@@ -173,6 +178,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
 - [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
+- [`cluster restore` refuses a folder whose `log` is a new volume](bug-restore-refuses-new-volume.md)
 - [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
 - [`study amend` claimed success, and left a stopped study finished](bug-amend-stopped.md)
 - [`task.submit(None)` counted as an update of zeros](bug-submit-none.md)
@@ -209,8 +215,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
-- [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
-- [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
 - [After a restore, one colluder can get an outlier's update](bug-clipped-differently.md)
 - [An agent hangs when nobody reads its log](bug-agent-blocks-on-its-log.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
@@ -239,9 +243,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [Pooled figures can be wrong, and nothing says so](bug-pooled-figures.md)
 - [Silent sockets from one address delay every new connection](bug-silent-sockets.md)
-- [Sites and readers may not be told that a restore changed history](bug-restore-unnoticed.md)
-- [The dashboard and `report` can show false figures](bug-false-figures.md)
-- [The documented key rotation fails after a restore](bug-restore-rotation-fails.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Tied weights drift apart until the study stops](bug-tied-weights.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)

@@ -10,4 +10,4 @@
 
 The argument does not cover logs that are each damaged in a *different* record. A replica sets its whole log aside for one bad record, although two good copies of every record may then exist. Keeping the good records and fetching the others would need a new format for the log, and has not been tried.
 
-**The test.** `test_every_saved_version_outlasts_the_loss_of_all_disks` in [`test_open_restores.py`](../python/tests/test_open_restores.py), and `test_a_cluster_goes_on_after_every_replicas_log_was_damaged` in [`test_open_disks.py`](../python/tests/test_open_disks.py).
+**The test.** `test_every_saved_version_outlasts_the_loss_of_all_disks` in [`test_restores.py`](../python/tests/test_restores.py), and `test_a_cluster_goes_on_after_every_replicas_log_was_damaged` in [`test_open_disks.py`](../python/tests/test_open_disks.py).

@@ -1,11 +1,11 @@
 # After a restore, a private study understates its epsilon, and the audit log never verifies again
 
-**This bug is open.**
-
 **How it shows.** An independent review found it (C6). If a backup is taken while a round of a study with `[privacy]` has accepted uploads, the restored cluster counts one upload too few for those sites. `audit verify` then fails at the next `saved` line, for every study. Each hospital's own budget is kept at the site, and is not affected.
 
 **The cause.** `resume_from_backup` aborts the open round without counting its uploads, which the end of any other round does.
 
-**The planned fix.** Count them there. That works for existing backups too. Until then, pause a private study and let its round end before you take a backup.
+**The fix.** It counts them now, by the same function as the end of any other round. That works for existing backups too.
 
-**The test.** `test_the_log_of_a_private_study_verifies_after_a_backup_from_the_middle_of_a_round_is_restored` in [`test_open_restores.py`](../python/tests/test_open_restores.py). It passes with a trial of the fix.
+**The test.** `test_the_log_of_a_private_study_verifies_after_a_backup_from_the_middle_of_a_round_is_restored` in [`test_restores.py`](../python/tests/test_restores.py).
+
+**The cost.** None. The log cannot know of uploads that came after the backup, so for those only each hospital's own budget is exact.

@@ -533,6 +533,7 @@ The last sweep had no leftover shares, and two failures, seeds 4000668 and 40704
 - **Not mended: a site did not stop after a restore** (`a_backup_is_restored_and_sites_that_saw_more_stop_until_their_hospitals_accept_it`). The test then passed 72 of 72 runs alone, so the cause comes from reading.
   A node tells a site that the cluster is behind it only at the end of a held poll, and only by the round's number. If the restored cluster has begun a round of that number by then, the site takes its invitation for an old one and ignores it.
   It uploads nothing, and stops at the next invitation. But none comes while the other sites have stopped. Round numbers that never repeat after a restore would close this.
+  That guess was wrong, and [the real cause](bug-restore-unnoticed.md) has since been mended.
 
 After the two mends, at `051d3c1`, seeds 8000000 to 8001199 passed. So did a short run of the independent check, with nine faults of nodes and 177 versions (`python bench/promises/run.py local DIR --seed 31 --faults 8`).
 

@@ -974,3 +974,12 @@ These were expected failures, and have changed beyond losing their marks.
 |---|---|
 | `test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version`, `test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags`, `a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_torn_write` | They are no longer expected to fail. The faults are the same, and each now also asserts that the node stops, and why |
 | `test_a_first_model_gets_through_a_slow_link_that_keeps_moving` | Its set-up moved into a function that two new tests share. The sizes, rates and timeout are the same. |
+
+## Restoring a backup
+
+| Test | Change |
+|---|---|
+| `a_cluster_restored_from_a_backup_keeps_its_record_and_waits_for_the_roots_waiver` | It went back to version 0 before the waiver, which [gave out a lost number](bug-restore-reuses-numbers.md). It now expects that to be rejected, goes back after the waiver, and checks the record of opened sums both before and after. |
+| `test_a_reader_that_saw_a_lost_version_is_told` | It passed whenever the command failed, or no hash differed. It now requires three commands to fail, to name the lost version and to show nothing. |
+| `test_a_running_site_that_saw_a_lost_version_stops_although_no_round_can_start`, and the test of the dashboard | They wait for the event, and not for 10 s or 5 s. The dashboard must be right as soon as it shows the newest version. |
+| `test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_study` | It took backups until one's audit log ran past its ledger by chance. It now always puts a later export into the backup. |

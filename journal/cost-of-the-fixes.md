@@ -36,6 +36,7 @@ Where going on could lose or reveal something, the system now waits.
 ## Compatibility
 
 - Release 0.3.0 does not talk to the nodes, agents or commands of 0.2.0, so this upgrade is not a rolling one. It reads all that 0.2.0 stored.
+- After `cluster restore`, [the numbers of versions and rounds have 16 digits](bug-restore-reuses-numbers.md) and a gap. Trainers must take schedules and seeds from `task.step`.
 - Most fixes to the ledger need format 7, and so `wardround cluster finish-upgrade`.
 - With the patient as the unit, [a trainer must limit each patient's time](bug-patient-epsilon.md) and say so.
 - With the patient as the unit, [each patient gets a process of its own](bug-long-native-calls.md). That takes 2 to 40 ms for each, and rules out GPUs, JAX and TensorFlow.

@@ -24,7 +24,7 @@ def main() -> None:
     # The agent lowers this claim to the study's max_samples.
     for task in wardround.connect(samples=10**9):
         recipe = Recipe(**task.settings)
-        trained = train(task.weights, recipe.batches(records, site, task.version), recipe)
+        trained = train(task.weights, recipe.batches(records, site, task.step), recipe)
         task.submit(distort(task.weights, trained, FACTORS[attack]))
 
 

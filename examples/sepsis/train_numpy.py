@@ -16,7 +16,7 @@ def main() -> None:
         sample = recipe.sample(records)
         scores = network.predict(task.weights, sample.inputs)
         task.evaluate(sample.labels, scores, network.loss(sample.labels, scores))
-        batches = until_stopped(recipe.batches(records, site, task.version), task)
+        batches = until_stopped(recipe.batches(records, site, task.step), task)
         task.submit(train(task.weights, batches, recipe))
 
 

@@ -28,8 +28,8 @@ def main() -> None:
     records, site = from_command_line(__doc__)
     for task in wardround.connect(samples=len(records)):
         recipe = Recipe(**task.settings)
-        step_s = median_s * slowness(seed, site, task.version) / recipe.steps
-        batches = list(paced(recipe.batches(records, 1000 * seed + site, task.version), step_s, task, way))
+        step_s = median_s * slowness(seed, site, task.step) / recipe.steps
+        batches = list(paced(recipe.batches(records, 1000 * seed + site, task.step), step_s, task, way))
         start, weights = task.weights, train(task.weights, batches, recipe)
         if way == "normalized" and batches:
             scale = MEAN_WORK * recipe.steps / len(batches)

@@ -35,7 +35,7 @@ def main() -> None:
             inputs, labels = tensors(recipe.sample(records))
             logits = model(inputs)
             task.evaluate(labels, logits.sigmoid(), cross_entropy(logits, labels))
-        train(model, recipe.batches(records, site, task.version), recipe, task)
+        train(model, recipe.batches(records, site, task.step), recipe, task)
         task.submit(model.state_dict())
 
 

@@ -21,7 +21,7 @@ TRAINER = """
 import os, sys, time, wardround
 site = os.environ["SITE"]
 for task in wardround.connect(samples=10):
-    print(f"given version {task.version}", file=sys.stderr, flush=True)
+    print(f"given version {task.version} at step {task.step}", file=sys.stderr, flush=True)
     while os.path.exists(f"hold-{site}") and not task.cancelled:
         time.sleep(0.05)
     if not os.path.exists(f"skip-{site}"):

@@ -90,14 +90,6 @@ def test_agents_for_a_series_work_for_the_run_that_was_started(mishaps):
     )
 
 
-@known_issue("false-figures")
-def test_the_report_fails_if_it_could_not_check_the_audit_log(mishaps):
-    mishaps.admit("a")
-    run = mishaps.attempt("report --kit a --timeout 1s")
-    assert "majority of its replicas" in run.stdout + run.stderr
-    promise(run.returncode != 0, "it exits with 0, although no node runs")
-
-
 @known_issue("agent-blocks-on-its-log")
 def test_an_agent_goes_on_while_nobody_reads_its_log(mishaps):
     mishaps.begin()

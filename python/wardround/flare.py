@@ -101,7 +101,7 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
             task = self._task
             as_torch = self._params == "pytorch" or (self._params is None and "torch" in sys.modules)
             weights = task.state_dict() if as_torch else task.weights
-            self._received = FLModel(params=weights, current_round=task.version, meta=dict(task.settings))
+            self._received = FLModel(params=weights, current_round=task.step, meta=dict(task.settings))
         return self._received
 
     def send(self, model: FLModel, clear_cache: bool = True) -> None:

@@ -61,7 +61,7 @@ class ClientAppAdapter:
         keys = (f"{prefix}.parameters", f"{prefix}.config") if self._wraps_client_fn else ("arrays", "config")
         arrays = ArrayRecord({name: Array(task.weights[name]) for name in order})
         content = RecordDict({keys[0]: arrays, keys[1]: ConfigRecord(_flatten(config(task)))})
-        metadata = Metadata(0, "", 0, 0, "", str(task.version + 1), time.time(), DEFAULT_TTL, kind)
+        metadata = Metadata(0, "", 0, 0, "", str(task.step + 1), time.time(), DEFAULT_TTL, kind)
         try:
             reply = self._app(Message(content=content, metadata=metadata), context)
         except KeyError as error:

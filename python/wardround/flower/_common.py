@@ -61,7 +61,7 @@ class Options:
 def config(task: Task) -> Config:
     """Flower's strategies call the round `server-round`, and its older examples `server_round`."""
     time_left = {} if task.time_left is None else {"time_left": task.time_left}
-    return {**task.settings, "server-round": task.version + 1, "server_round": task.version + 1, **time_left}
+    return {**task.settings, "server-round": task.step + 1, "server_round": task.step + 1, **time_left}
 
 
 def report(task: Task, metrics: Config, records: int | None) -> None:

@@ -163,6 +163,7 @@ fn documents() -> Samples {
         Aborted { round, reason },
         Strict { round },
         Understated { round },
+        VersionsLost { after, version },
         SpotCheckRequested { by },
         InquestOpened { round, cause },
         Answered { round, site },

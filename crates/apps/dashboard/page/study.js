@@ -7,6 +7,9 @@ const LEAST_BARS = 12;
 const MOST_ROWS = 6;
 const MOST_COUNTS = 25;
 
+// After a restore from a backup, a version's number begins with the time, and its last six digits go on counting.
+const stepOf = (version) => (version < 1e12 ? version : version % 1e6);
+
 /** A link to each study, if there are several. */
 export function drawStudies({ studies, status }) {
   const link = ({ name, version, rounds, level, state }) =>
@@ -63,7 +66,7 @@ export function drawMetrics({ status, history }) {
   fill("metrics", table(["Name", "Value"], names.map((name) => [name, describeFigure(named[name])]), ""));
   const [name, figure] = [choice.value, named[choice.value]];
   const counts = figure?.histogram?.counts ?? figure?.feature?.histogram;
-  const points = history.curve.filter((point) => Object.hasOwn(point.named, name)).map((point) => [point.version, point.named[name]]);
+  const points = history.curve.filter((point) => Object.hasOwn(point.named, name)).map((point) => [stepOf(point.version), point.named[name]]);
   if (counts?.length) {
     const chart = new Chart("metric-chart", integers(-0.5, counts.length - 0.5), integers(0, 1.15 * Math.max(1, ...counts)));
     counts.forEach((records, cell) => chart.bar("training", [cell - 0.4, cell + 0.4], [0, records], `Bin ${cell}: ${count(records)}`));
@@ -141,12 +144,12 @@ export function drawParticipation({ sites }) {
 }
 
 function drawCurve(id, names, { curve }) {
-  const series = names.map((name) => curve.filter((point) => point[name] !== null).map((point) => [point.version, point[name]]));
+  const series = names.map((name) => curve.filter((point) => point[name] !== null).map((point) => [stepOf(point.version), point[name]]));
   const values = series.flat().map(([, value]) => value);
   if (!values.length) return Chart.empty(id, "Nothing yet. Trainers report it with task.evaluate().");
   const [least, most] = [Math.min(...values), Math.max(...values)];
   const room = Math.max(0.08 * (most - least), 0.005);
-  const chart = new Chart(id, integers(0, curve.at(-1).version), numbers(Math.max(0, least - room), most + room));
+  const chart = new Chart(id, integers(0, stepOf(curve.at(-1).version)), numbers(Math.max(0, least - room), most + room));
   names.forEach((name, index) => chart.line(name, series[index]));
   chart.show(`${names.join(" and ")} by version`);
 }

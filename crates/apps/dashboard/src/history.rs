@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
-use wardround_identity::{Name, Time};
-use wardround_protocol::{AbortReason, Event, InquestCause, Line, Refusal};
+use wardround_identity::{Digest, Name, Time};
+use wardround_protocol::{AbortReason, AllianceEvent, Event, InquestCause, Line, Refusal};
 
 use crate::thinned::Thinned;
 
@@ -16,6 +16,7 @@ const MAX_INQUESTS: usize = 32;
 #[derive(Default)]
 pub struct Histories {
     pub lines_read: u64,
+    last_line: Option<Digest>,
     /// The lines that name no study are under `None`, so that refusals are shown before the first study too.
     by_study: BTreeMap<Option<Name>, History>,
 }
@@ -78,9 +79,17 @@ impl Histories {
     /// A line of a kind that only a later release knows is counted and passed over.
     pub fn read(&mut self, line: &[u8]) {
         self.lines_read += 1;
+        self.last_line = Some(Digest::of(line));
         if let Ok(Line { at, study, event, .. }) = serde_json::from_slice(line) {
+            if event == Event::Alliance(AllianceEvent::ClusterRestored) {
+                self.by_study.values_mut().for_each(History::note_restore);
+            }
             self.by_study.entry(study).or_default().follow(at, &event);
         }
+    }
+
+    pub fn ends_with(&self, line: &[u8]) -> bool {
+        self.last_line == Some(Digest::of(line))
     }
 
     pub fn of(&self, study: Option<Name>) -> History {
@@ -89,6 +98,12 @@ impl Histories {
 }
 
 impl History {
+    /// A backup leaves the open inquests out. And the round numbers jump, so the chart of the rounds begins again.
+    fn note_restore(&mut self) {
+        self.inquests.iter_mut().for_each(|inquest| inquest.open = false);
+        self.rounds.clear();
+    }
+
     fn follow(&mut self, at: Time, event: &Event) {
         self.follow_study(at, event);
         self.follow_round(at, event);

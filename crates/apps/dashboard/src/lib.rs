@@ -98,15 +98,40 @@ impl Dashboard {
 
     async fn follow_audit_log(&self) -> Result<Infallible, Error> {
         loop {
-            let query = AuditQuery { from: self.history.lock().lines_read, unsigned: true };
-            let visit = |line: &[u8]| {
-                self.history.lock().read(line);
-                ControlFlow::<()>::Continue(())
-            };
-            if let Err(refusal @ Error::Refused { .. }) = self.client.each_audit_line(query, visit).await {
+            if let Err(refusal @ Error::Refused { .. }) = self.catch_up().await {
                 return Err(refusal);
             }
             sleep(self.client.timing().prompt_answer()).await;
         }
+    }
+
+    /// Reads the new lines. If the last one that was read is gone, as after a restore, it reads the whole log afresh.
+    async fn catch_up(&self) -> Result<(), Error> {
+        if !self.read_on(&self.history).await? {
+            let afresh = Mutex::default();
+            self.read_on(&afresh).await?;
+            *self.history.lock() = afresh.into_inner();
+        }
+        Ok(())
+    }
+
+    /// Returns false, and reads nothing, unless the log still has the last line that `history` has read.
+    async fn read_on(&self, history: &Mutex<Histories>) -> Result<bool, Error> {
+        let lines_read = history.lock().lines_read;
+        let mut is_same_log = lines_read == 0;
+        let visit = |line: &[u8]| {
+            let mut history = history.lock();
+            if is_same_log {
+                history.read(line);
+            } else if history.ends_with(line) {
+                is_same_log = true;
+            } else {
+                return ControlFlow::Break(());
+            }
+            ControlFlow::Continue(())
+        };
+        let query = AuditQuery { from: lines_read.saturating_sub(1), unsigned: true };
+        _ = self.client.each_audit_line(query, visit).await?;
+        Ok(is_same_log)
     }
 }

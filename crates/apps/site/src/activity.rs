@@ -19,7 +19,7 @@ use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::{
     ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, Refusal, SiteEvent, SiteEvents,
-    SiteMessage, SpeedTest, Upload, UploadQuery, WithdrawalCause,
+    SiteMessage, SpeedTest, Upload, UploadQuery, Version, WithdrawalCause,
 };
 
 use crate::{Link, ModelPieces, UploadPieces};
@@ -157,6 +157,10 @@ impl<L: Link> Link for Recorded<L> {
 
     async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
         self.link.consistency(query).await
+    }
+
+    async fn version(&self, number: u64) -> Result<Option<Version>, Error> {
+        self.link.version(number).await
     }
 
     async fn renew(&self) -> Result<Certificate, Error> {

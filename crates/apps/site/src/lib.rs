@@ -14,7 +14,7 @@ mod samples;
 
 pub use agent::{
     ACCUSATION, Agent, RECEIPTS_FILE, SpendingHold, Stopped, accept_restore, is_state_folder, memory_on,
-    stored_memory,
+    receipts_before_restores, stored_memory,
 };
 pub use wardround_client::failover::{Link, ModelPieces, UploadPieces};
 pub use wardround_site_machine as machine;

@@ -9,6 +9,7 @@ mod commands;
 mod confinement;
 mod plain_words;
 mod session;
+mod shown_model;
 mod spent_by_the_log;
 mod state_folders;
 

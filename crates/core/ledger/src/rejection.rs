@@ -119,4 +119,9 @@ pub enum Rejection {
     OrderSpent,
     #[error("{0}")]
     BeyondLimits(String),
+    #[error(
+        "the cluster was restored from a backup, and the next number may have been given out; first apply the root's \
+         waiver that `wardround status` asks for, which gives the newest version a new number"
+    )]
+    WaiverComesFirst,
 }

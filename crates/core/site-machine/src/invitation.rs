@@ -24,7 +24,7 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
     (charter.hyperparameters.check_trainer_settings(&invitation.trainer_settings))
         .map_err(Misbehaviour::SettingsAgainstCharter)?;
     let base = invitation.base;
-    require(base.number > 0 || base.hash == charter.first_model, Misbehaviour::WrongFirstModel)?;
+    require(base.step() > 0 || base.hash == charter.first_model, Misbehaviour::WrongFirstModel)?;
     let (bytes, signed) = (base.bytes, charter.model_bytes);
     require(bytes == signed, Misbehaviour::WrongModelSize { bytes, signed })?;
     Ok(Invited { study: charter.digest(), invitation })

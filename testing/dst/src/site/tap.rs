@@ -8,7 +8,7 @@ use wardround_merkle::Hash;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
     ClusterConfig, Confirm, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, Refusal, Release, SiteEvents,
-    SiteMessage, SpeedTest, Upload, UploadQuery,
+    SiteMessage, SpeedTest, Upload, UploadQuery, Version,
 };
 use wardround_secagg::{Secret, Share};
 use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
@@ -72,6 +72,10 @@ impl Link for Tap {
 
     async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
         self.node.consistency(query).await
+    }
+
+    async fn version(&self, number: u64) -> Result<Option<Version>, Error> {
+        self.node.version(Some(number)).await
     }
 
     async fn renew(&self) -> Result<Certificate, Error> {

@@ -10,7 +10,7 @@ use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::{
     ClusterConfig, ConsistencyQuery, Context, ModelQuery, Offer, Poll, Receipt, SiteEvent, SiteEvents,
-    SiteMessage, SpeedTest, Stage, Upload, UploadQuery,
+    SiteMessage, SpeedTest, Stage, Upload, UploadQuery, Version,
 };
 use wardround_secagg::Secret;
 use wardround_site::{Link, ModelPieces, UploadPieces};
@@ -130,6 +130,10 @@ impl Link for Watched {
 
     async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
         self.actor.aloud(self.node.consistency(query)).await.map_err(|error| self.actor.heedless(error))
+    }
+
+    async fn version(&self, number: u64) -> Result<Option<Version>, Error> {
+        self.actor.aloud(self.node.version(Some(number))).await.map_err(|error| self.actor.heedless(error))
     }
 
     async fn renew(&self) -> Result<Certificate, Error> {

@@ -129,6 +129,14 @@ async fn find(call: &Call, number: Option<u64>) -> Reply<Option<(Digest, Version
     if let Some(found) = look(call.certain_study().await?) {
         return Ok(Some(found));
     }
+    let is_lost =
+        |(study, number)| call.log.ledger().studies().get(study).is_some_and(|it| it.is_lost(number));
+    if let Some((_, number)) = call.certain_study().await?.zip(number).filter(|&asked| is_lost(asked)) {
+        return Err(Failure::Rejected(format!(
+            "there is no version {number}: if there was one, it was lost when the cluster was restored from a backup. \
+             `wardround model list` shows the versions"
+        )));
+    }
     call.log.barrier().await?;
     Ok(look(call.certain_study().await?))
 }

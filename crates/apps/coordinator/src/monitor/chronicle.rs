@@ -94,6 +94,9 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
                 "the retry rule no longer protects these sites, since its deadline has passed"
             )
         }
+        Event::VersionsLost { after, version } => {
+            info!(seq, study, after, version, "went on above the versions that the backup lacks")
+        }
         Event::StudyFinished { version } => info!(seq, study, version, "finished the study"),
         Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RetryAllowed { .. } => {
             tallies.restart_wait(study)

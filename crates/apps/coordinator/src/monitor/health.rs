@@ -69,7 +69,7 @@ impl Monitor {
             unfinished: Vec::new(),
             charter: study.map(|study| study.digest),
             version: study.map_or(0, |study| study.newest().number),
-            rounds: study.map_or(0, |study| study.settings.rounds),
+            rounds: study.map_or(0, |study| study.last_version()),
             round: cursor.round,
             stage: cursor.stage,
             invited: round.map_or(0, Round::invited) as u32,
@@ -148,7 +148,7 @@ impl Monitor {
     fn bytes_to_come(&self) -> u64 {
         let keeps_all = self.log.keeps_versions();
         let to_come = |study: &Study| {
-            study.settings.rounds.saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
+            study.last_version().saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
         };
         let ledger = self.log.ledger();
         let running = ledger.studies().iter().filter(|study| keeps_all && !study.finished);

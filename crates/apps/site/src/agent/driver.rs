@@ -23,6 +23,7 @@ use wardround_protocol::{
 use wardround_trainer::Trainer;
 
 use super::evidence::{ACCUSATION, Evidence};
+use super::history::Seen;
 use super::kept_upload::KeptUpload;
 use super::left_out::LeftOut;
 use super::policy_filter::PolicyFilter;
@@ -249,7 +250,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     fn poll(&mut self, site: &Site) {
         let poll = Poll { resting: self.policy_filter.is_resting(site), ..site.poll() };
         let (nodes, hold) = (self.nodes.clone(), self.hold);
-        self.spawn(async move { Ok(Some(Input::SiteEvents(nodes.site_events(poll, hold).await?))) });
+        let seen =
+            Seen { round: poll.after.round, version: site.last_base(), receipts: self.receipts.clone() };
+        let evidence = self.evidence.clone();
+        self.spawn(async move {
+            let site_events = nodes.site_events(poll, hold).await?;
+            seen.check(site_events.cursor.round, &nodes, &evidence).await?;
+            Ok(Some(Input::SiteEvents(site_events)))
+        });
     }
 
     fn send(&mut self, message: SiteMessage) {

@@ -15,7 +15,7 @@ impl LeftOut {
     /// Call it at each invitation. `reached` is how far the site got in the round before, or `Idle` if it withdrew, and
     /// `last_accepted` is the round of its newest receipt.
     pub fn note_invitation(&mut self, invitation: &Invitation, reached: Work, last_accepted: u64) {
-        let missed = self.count(invitation.round, invitation.base.number, reached, last_accepted);
+        let missed = self.count(invitation.round, invitation.base.step(), reached, last_accepted);
         // Each warning comes twice as late as the one before, so that short rounds do not fill the log.
         if missed.is_multiple_of(LEFT_OUT_IN_A_ROW) && (missed / LEFT_OUT_IN_A_ROW).is_power_of_two() {
             warn!("this site was too late for its last {missed} versions. {}", advice(reached));

@@ -90,6 +90,12 @@ impl Receipts {
         self.last_round.load(Relaxed)
     }
 
+    /// The receipt that came last.
+    pub async fn last(&self) -> Option<Receipt> {
+        let book = self.book.clone();
+        blocking(move || book.lock().last.clone()).await
+    }
+
     pub async fn keep(&self, verified: Verified) -> Result<(), Stopped> {
         self.last_round.fetch_max(verified.round, Relaxed);
         let book = self.book.clone();
@@ -151,6 +157,22 @@ async fn check(
         None => format!("it signed an audit log of {} lines, and now has fewer", new.size),
     };
     Err(evidence.keep(what, serde_json::json!({ "older": older, "newer": newer, "consistency": proof })))
+}
+
+/// Stops the site unless the log still has this receipt's line. The line is the last under the receipt's checkpoint, so
+/// the proof that leads there from one line fewer holds its hash.
+pub(super) async fn check_still_logged(
+    receipt: &Receipt,
+    nodes: &Nodes<impl Link>,
+    evidence: &Evidence,
+) -> Result<(), Stopped> {
+    let size = receipt.checkpoint.body.size;
+    let proof = proof(nodes, ConsistencyQuery { old_size: size.saturating_sub(1), new_size: size }).await?;
+    if proof.as_ref().is_some_and(|proof| proof.contains(&Hash::of_leaf(receipt.line.as_bytes()))) {
+        return Ok(());
+    }
+    let what = format!("it signed an audit log of {size} lines, and no longer has the last of them");
+    Err(evidence.keep(what, serde_json::json!({ "receipt": receipt, "consistency": proof })))
 }
 
 /// `None` if a node that is up to date says that the log is not that long. One that lags is merely unavailable.

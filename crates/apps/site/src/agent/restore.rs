@@ -1,12 +1,15 @@
 //! Lets a site run again after it stopped over a changed history.
 
-use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use wardround_disk::Disk;
 use wardround_identity::Time;
 
 use super::{evidence, kept_upload, receipts, store};
+
+/// How the names of the files begin that are kept from a lost history.
+const KEPT: &str = "before-restore-";
 
 /// Makes the site forget the history that it saw. The hospital calls this when that history is gone for a good reason:
 /// the coordinator was restored from a backup, or the history came from a stolen node. The site's evidence and receipts
@@ -18,7 +21,7 @@ pub fn accept_restore(disk: &Disk) -> io::Result<[PathBuf; 2]> {
         ));
     }
     let [kept_receipts, kept_evidence] =
-        [receipts::FILE, evidence::FILE].map(|name| format!("before-restore-{}-{name}", Time::now().0));
+        [receipts::FILE, evidence::FILE].map(|name| format!("{KEPT}{}-{name}", Time::now().0));
     disk.remove(store::FILE)?;
     disk.remove(kept_upload::FILE)?;
     disk.open_or_create(receipts::FILE)?;
@@ -28,4 +31,16 @@ pub fn accept_restore(disk: &Disk) -> io::Result<[PathBuf; 2]> {
     disk.rename(evidence::FILE, &kept_evidence)?;
     disk.sync_dir()?;
     Ok([kept_evidence, kept_receipts].map(|name| disk.path().join(name)))
+}
+
+/// The files of receipts that [`accept_restore`] has set aside in this state folder.
+pub fn receipts_before_restores(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if name.starts_with(KEPT) && name.ends_with(receipts::FILE) {
+            files.push(folder.join(name));
+        }
+    }
+    Ok(files)
 }

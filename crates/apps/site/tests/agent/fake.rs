@@ -285,6 +285,10 @@ impl Link for FakeNode {
         tree.consistency_proof(query.old_size, query.new_size).map_err(|_| broken())
     }
 
+    async fn version(&self, number: u64) -> Result<Option<Version>, Error> {
+        unreachable!("no round number jumps here, so nobody asks for version {number}")
+    }
+
     async fn renew(&self) -> Result<Certificate, Error> {
         self.arrive(Request::Renew).await?;
         Ok(self.cluster.key.issue(

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
+use wardround_coordinator::backup;
 use wardround_identity::{
     Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, RoundTrip, Signed,
     Terms, Time,
@@ -234,8 +235,12 @@ fn rotate_key(dir: &Path, nodes: Vec<u64>, export: &Path, out: &Path, output: Ou
 }
 
 /// The checkpoint on which an export ends, and the time on that line.
+///
+/// A backup's audit log may run past its ledger, and a restore drops those lines. So for a backup, it is the last
+/// checkpoint that a restore keeps.
 fn last_checkpoint(export: &Path, root: &PublicKey) -> Result<(Checkpoint, Time)> {
-    let read = |file| BufReader::new(file).lines().try_fold(String::new(), |_, line| line);
+    let lines = backup::signed_lines_of(export)?.map_or(usize::MAX, |lines| lines as usize);
+    let read = |file| BufReader::new(file).lines().take(lines).try_fold(String::new(), |_, line| line);
     let last =
         File::open(export).and_then(read).with_context(|| format!("cannot read {}", export.display()))?;
     let Ok(Line { at, event: Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }), .. }) =

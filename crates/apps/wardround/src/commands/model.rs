@@ -6,9 +6,10 @@ use anyhow::Result;
 use serde_json::json;
 use wardround_program::files;
 use wardround_program::output::{self, Output};
-use wardround_protocol::ListedVersion;
+use wardround_protocol::{ListedVersion, Version};
 
 use crate::session::StudySession;
+use crate::shown_model::check_and_record;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -34,8 +35,11 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 }
 
 async fn list(session: StudySession, output: Output) -> Result<()> {
-    let (_, client) = session.open().await?;
+    let (study, client) = session.open().await?;
     let versions = client.versions().await?;
+    if let Some(&ListedVersion { version: number, hash, bytes, .. }) = versions.last() {
+        check_and_record(session.session.kit_dir(), &study, &client, Version { number, hash, bytes }).await?;
+    }
     session.session.remember(&client)?;
     let mut text = format!("{:>7}  {:>12}  {:<7}  BLAKE3", "version", "bytes", "kept in");
     for ListedVersion { version, hash, bytes, archived } in &versions {
@@ -48,6 +52,7 @@ async fn list(session: StudySession, output: Output) -> Result<()> {
 async fn get(session: StudySession, version: Option<u64>, out: PathBuf, output: Output) -> Result<()> {
     let (study, client) = session.open().await?;
     let version = client.version(version).await?;
+    check_and_record(session.session.kit_dir(), &study, &client, version).await?;
     session.session.remember(&client)?;
     let bar = output::progress(format!("version {}", version.number), Some(version.bytes));
     files::write(&out, &client.model_with_progress(version, |bytes| bar.set_position(bytes)).await?)?;

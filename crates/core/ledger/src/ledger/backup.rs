@@ -48,6 +48,10 @@ impl Backup {
         self.ledger.audit_frontier()
     }
 
+    pub fn signed_audit_size(&self) -> u64 {
+        self.ledger.signed_audit_size()
+    }
+
     /// The same on any machine and at any time, so its lines repeat the time of the backup's last.
     pub fn restore(self, authority: &Authority) -> (Ledger, Vec<String>) {
         let Self { mut ledger, open_rounds } = self;
@@ -70,15 +74,25 @@ impl Backup {
 impl Ledger {
     /// Records when a restored cluster formed. One backup can be restored twice, to the same state, and this time tells
     /// the two apart for the root's waiver.
-    pub(super) fn note_cluster_formed(&mut self, audit: &mut Audit) {
-        let mut was_restored = false;
-        for restored_at in self.studies.iter_mut().filter_map(|study| study.opened_sums.restored_at.as_mut())
-        {
-            (*restored_at, was_restored) = (audit.at, true);
+    pub(super) fn note_restored_cluster_formed(&mut self, audit: &mut Audit) {
+        for study in self.studies.iter_mut() {
+            study.opened_sums.restored_at = Some(audit.at);
+            study.skip_lost_rounds(audit.at);
         }
-        if was_restored {
+        if self.has_format_7() {
+            self.restored_at = Some(audit.at);
+        }
+        if self.has_format_7() || self.studies.iter().next().is_some() {
             audit.record(AllianceEvent::RestoredClusterFormed);
             self.set_origin(audit);
+        }
+    }
+
+    /// A study that was signed before the restore may have been started after the backup, and have given out numbers.
+    pub(super) fn skip_numbers_of_a_lost_start(&self, new: &mut Study, audit: &mut Audit) {
+        if let Some(restored_at) = self.restored_at.filter(|&at| new.charter.body.signed_at < at) {
+            let name = new.name().clone();
+            audit.about(Some(&name), |audit| new.skip_lost_numbers(restored_at, audit));
         }
     }
 }

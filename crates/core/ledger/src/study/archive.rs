@@ -1,16 +1,12 @@
-//! Which of a study's versions the nodes no longer keep, and what of the study a backup holds.
+//! Which of a study's versions the nodes no longer keep.
 
 use wardround_identity::Name;
-use wardround_protocol::{AbortReason, Event};
+use wardround_protocol::Event;
 
 use super::Study;
 use crate::audit::Audit;
 use crate::nodes::Nodes;
 use crate::{BootId, Outcome, Rejection};
-
-/// How far a restored study's round numbers jump. Sites that outlived the backup joined rounds that it does not know
-/// of, and a number is never used twice.
-const ROUNDS_SKIPPED: u64 = 1_000_000;
 
 impl Study {
     pub(crate) fn archive(
@@ -42,25 +38,5 @@ impl Study {
         }
         self.recalled = self.version(version).map(|version| version.hash);
         Outcome::Done
-    }
-
-    /// Drops what no backup holds, and returns the number of the round that was under way. That round and the open
-    /// inquests are left out because they hold shares, and what came of shares.
-    pub(crate) fn strip_for_backup(&mut self) -> Option<u64> {
-        (self.compact_step, self.recalled, self.inquests) = Default::default();
-        self.round.take().map(|round| round.number())
-    }
-
-    /// Goes on in a new cluster. `open_round` was under way when the backup was made.
-    ///
-    /// Sums may have been opened on the newest model after the backup, and the retry rule cannot know which. So no
-    /// round starts until the root has signed a waiver.
-    pub(crate) fn resume_from_backup(&mut self, open_round: Option<u64>, audit: &mut Audit) {
-        if let Some(round) = open_round {
-            audit.record(Event::Aborted { round, reason: AbortReason::Operator });
-            self.between_rounds(audit);
-        }
-        self.opened_sums.restored_at = Some(audit.at);
-        self.last_round += ROUNDS_SKIPPED;
     }
 }

@@ -58,7 +58,7 @@ impl Study {
             inquiry.claims.values().all(|claim| claim.bounds.is_some_and(|bounds| bounds.is_tight()));
         let Some(record) = Record::new(round, inquiry) else { return };
         if cause == InquestCause::Garbage {
-            let version = self.newest().number;
+            let version = self.newest().step();
             self.strict_mode.note_failure(number, version, has_tight_bounds);
         } else if asks_about_update {
             self.strict_mode.spot_check_requested = false;

@@ -57,7 +57,7 @@ impl Study {
             return if self.finished { Err(Rejection::Finished) } else { Ok(()) };
         }
         // Any site can forge the evaluation that reaches a target, so that must not be the last word.
-        if self.finished && self.newest().number >= settings.rounds {
+        if self.finished && self.newest().number >= self.last_version_after(settings.rounds) {
             return Err(Rejection::Finished);
         }
         settings.check_amendment(&self.settings, &self.charter.body).map_err(Rejection::InvalidStudy)?;
@@ -85,6 +85,9 @@ impl Study {
         }
         if version != self.newest().number + 1 {
             return Err(Rejection::Overtaken { newest: self.newest().number });
+        }
+        if self.has_format_7 && self.opened_sums.restored_at.is_some() {
+            return Err(Rejection::WaiverComesFirst);
         }
         if self.is_archived(earlier) {
             return Err(Rejection::Archived(from_version));

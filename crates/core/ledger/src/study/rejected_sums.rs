@@ -29,7 +29,7 @@ const LONGEST_REST_VERSIONS: u64 = 64;
 impl Study {
     /// The sites that now take turns to sit out.
     pub fn implicated(&self) -> impl Iterator<Item = &Name> {
-        let is_benched = self.newest().number < self.rejected_sums.until_version;
+        let is_benched = self.newest().step() < self.rejected_sums.until_version;
         self.rejected_sums.implicated.iter().filter(move |_| is_benched)
     }
 }

@@ -74,7 +74,7 @@ impl Study {
 
     /// Whether the newest version has had a sum of garbage that nothing explains.
     pub(crate) fn is_searching(&self) -> bool {
-        self.search.0.last().is_some_and(|sum| sum.version == self.newest().number)
+        self.search.0.last().is_some_and(|sum| sum.version == self.newest().step())
     }
 
     /// The sites that were in every sum of garbage. A saved version clears nobody, since a site may attack only at times.

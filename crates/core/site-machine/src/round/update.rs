@@ -148,7 +148,7 @@ impl Round {
         let masks = ring_index.masks(secrets, context, &format);
         let work = match (format, trained) {
             (UploadFormat::Learned(encoding), Contents::Plain(trained)) => {
-                let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
+                let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.step());
                 let rounding = Rounding { seed, split_key: secrets.split_key() };
                 let charter = self.invited.charter();
                 let reporter = Reporter {

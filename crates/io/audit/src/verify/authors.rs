@@ -272,6 +272,7 @@ impl Authors {
             | Event::Recalibrated { .. }
             | Event::Strict { .. }
             | Event::Understated { .. }
+            | Event::VersionsLost { .. }
             | Event::InquestOpened { .. }
             | Event::Answered { .. }
             | Event::Suspended { .. }

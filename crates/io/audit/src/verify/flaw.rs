@@ -172,6 +172,8 @@ pub enum Flaw {
     ForgedWaiver,
     #[error("a round starts in a cluster that was restored from a backup, without the root's waiver")]
     WaiverMissing,
+    #[error("a `versions_lost` line is missing after a restore, is out of place, or has the wrong numbers")]
+    WrongGap,
     #[error("sites lose the retry rule's protection before the charter's deadline for the retry has passed")]
     BeforeDeadline,
     #[error(

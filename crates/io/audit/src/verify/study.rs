@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
+use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
     AbortReason, Charter, Conviction, Event, Line, PrivacySpent, Restoration, RetryWaiver, Settings, Upload,
 };
@@ -38,7 +39,9 @@ pub(super) struct Study {
     /// Set while the study is running.
     quorum: Option<u32>,
     /// The versions' hashes, by number.
-    models: Vec<Digest>,
+    models: BTreeMap<u64, Digest>,
+    /// The number that the next line must give to the newest model, because the cluster was restored.
+    pub due_number: Option<u64>,
     /// For each round, the `seq` of the line that began it.
     rounds: BTreeMap<u64, u64>,
     open: Option<Round>,
@@ -64,7 +67,8 @@ impl Study {
             digest: charter.digest(),
             first_settings: settings.clone(),
             quorum: Some(settings.quorum),
-            models: vec![charter.first_model],
+            models: [(0, charter.first_model)].into(),
+            due_number: None,
             charter,
             rounds: BTreeMap::new(),
             open: None,
@@ -76,7 +80,8 @@ impl Study {
 
     /// The number and the hash of the newest version.
     pub fn newest(&self) -> (u64, Digest) {
-        (self.models.len() as u64 - 1, *self.models.last().expect("a study starts with version 0"))
+        let (&number, &hash) = self.models.last_key_value().expect("a study starts with version 0");
+        (number, hash)
     }
 
     #[deny(clippy::wildcard_enum_match_arm)]
@@ -85,7 +90,15 @@ impl Study {
         if has_format_7 && let Event::Sealed { round, .. } | Event::Opened { round } = line.event {
             self.round(round)?.check_none_is_shut_out()?;
         }
+        let due_number = self.due_number.take();
+        ensure(due_number.is_some() == matches!(line.event, Event::VersionsLost { .. }), Flaw::WrongGap)?;
         match line.event {
+            Event::VersionsLost { after, version } => {
+                let (newest, hash) = self.newest();
+                ensure((after, Some(version)) == (newest, due_number), Flaw::WrongGap)?;
+                self.models.insert(version, hash);
+                self.retries.restore(version, after);
+            }
             Event::Convicted { site, conviction } => self.convict(site, &conviction, roster, root_key)?,
             Event::Amended { settings, .. } => self.amend(&settings)?,
             Event::Restored { version, from_version, hash, signature, .. } => {
@@ -117,7 +130,7 @@ impl Study {
                 self.retries.open(deadline_start);
             }
             Event::RetryDeadlineRestarted => self.retries.restart_deadline(deadline_start),
-            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
+            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key, has_format_7)?,
             Event::RetryDeadlinePassed { sites } => {
                 let deadline_s = self.charter.answer_deadline_s;
                 self.open.as_ref().map_or(Ok(()), |round| Err(Flaw::RoundAbandoned(round.number)))?;
@@ -207,16 +220,18 @@ impl Study {
         let study = self.digest;
         let signed = Signed { body: Restoration { study, from_version, version }, signature };
         signed.verify(root_key).or(Err(Flaw::ForgedRestoration))?;
-        ensure(
-            usize::try_from(from_version).ok().and_then(|index| self.models.get(index)) == Some(&hash),
-            Flaw::NeverSaved(hash),
-        )?;
-        self.models.push(hash);
+        ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
+        self.models.insert(version, hash);
         self.retries.restore(version, from_version);
         Ok(())
     }
 
-    fn waive(&mut self, waiver: &Signed<RetryWaiver>, root_key: &PublicKey) -> Result<(), Flaw> {
+    fn waive(
+        &mut self,
+        waiver: &Signed<RetryWaiver>,
+        root_key: &PublicKey,
+        has_format_7: bool,
+    ) -> Result<(), Flaw> {
         let (newest, _) = self.newest();
         let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
         ensure((waiver.study, waiver.version) == (self.digest, newest), Flaw::ForgedWaiver)?;
@@ -224,7 +239,10 @@ impl Study {
         if waiver.is_for_the_same_sites() {
             self.retries.allow_the_same_sites();
         }
-        self.retries.restored_at.take_if(|restored_at| waiver.after_backup == Some(*restored_at));
+        if let Some(restored_at) = self.retries.restored_at.filter(|&at| waiver.after_backup == Some(at)) {
+            self.due_number = version_after_restore(newest, restored_at).filter(|_| has_format_7);
+            self.retries.restored_at.take_if(|_| !has_format_7 || self.due_number.is_some());
+        }
         Ok(())
     }
 
@@ -240,8 +258,7 @@ impl Study {
         let least = self.between_rounds(base_version)?;
         ensure(quorum >= least, Flaw::QuorumLowered { least, found: quorum })?;
         let max_rounds = self.charter.max_rounds;
-        // The charter's first model is among the models, and does not count.
-        ensure(self.models.len() as u64 <= max_rounds, Flaw::TooManyVersions(max_rounds))?;
+        ensure(step_of(base_version) < max_rounds, Flaw::TooManyVersions(max_rounds))?;
         ensure(self.retries.restored_at.is_none(), Flaw::WaiverMissing)?;
         // A number used twice would let the first round's signatures be replayed in the second.
         ensure(self.last_round() < Some(round), Flaw::RoundReused(round))?;
@@ -271,7 +288,7 @@ impl Study {
         let (newest, newest_hash) = self.newest();
         ensure(version == newest + 1, Flaw::WrongVersion { expected: newest + 1, found: version })?;
         ensure(parent == newest_hash, Flaw::WrongParent)?;
-        self.models.push(hash);
+        self.models.insert(version, hash);
         self.retries.save(version);
         Ok(())
     }

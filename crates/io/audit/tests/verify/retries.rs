@@ -125,6 +125,30 @@ fn a_restored_cluster_starts_no_round_without_a_waiver_for_that() {
 }
 
 #[test]
+fn in_format_7_a_restored_study_must_log_its_gap_and_go_on_above_it() {
+    let formed = Time(START + 500);
+    let version = wardround_protocol::numbering::version_after_restore(1, formed).unwrap();
+    let lost = |after, version| vec![Event::VersionsLost { after, version }];
+    let wrong =
+        [vec![], lost(0, version), lost(1, version + 1), [lost(1, version), lost(1, version)].concat()];
+    // The story's next round trains on version 1, which is no longer the newest.
+    let right = (lost(1, version), Flaw::WrongVersion { expected: version, found: 1 });
+    for (gap, expected) in wrong.map(|gap| (gap, Flaw::WrongGap)).into_iter().chain([right]) {
+        let waiver = RetryWaiver { after_backup: Some(formed), ..waiver("a") };
+        let story = in_format_7(retry("a b c e", |story| {
+            let restored = [AllianceEvent::ClusterRestored, AllianceEvent::RestoredClusterFormed];
+            restored.map(Event::Alliance).into_iter().chain([allowed(story, waiver)]).chain(gap).collect()
+        }));
+        let lines = story.lines_with(|line| {
+            if line.event == Event::Alliance(AllianceEvent::RestoredClusterFormed) {
+                line.at = formed;
+            }
+        });
+        assert_eq!(story.verify(&text(&lines)).err().map(|(_, flaw)| flaw), Some(expected));
+    }
+}
+
+#[test]
 fn the_deadline_exempts_a_site_only_once_it_has_passed_and_only_from_aborted_sums() {
     for (waited_ms, expected) in [(2_000, None), (1_000, Some(Flaw::BeforeDeadline))] {
         let mut story = retry("a b c d e", |_| vec![overdue("d")]);

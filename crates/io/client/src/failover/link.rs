@@ -10,7 +10,7 @@ use wardround_merkle::Hash;
 use wardround_net::reqwest::Body;
 use wardround_protocol::{
     ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, SiteEvents, SiteMessage, SpeedTest,
-    Upload, UploadQuery,
+    Upload, UploadQuery, Version,
 };
 
 use crate::{Error, Node};
@@ -44,6 +44,9 @@ pub trait Link: Sized + Send + Sync + 'static {
     fn model(&self, query: ModelQuery) -> impl Future<Output = Result<ModelPieces, Error>> + Send;
 
     fn consistency(&self, query: ConsistencyQuery) -> impl Future<Output = Result<Vec<Hash>, Error>> + Send;
+
+    /// The version with this number, if the cluster has saved it.
+    fn version(&self, number: u64) -> impl Future<Output = Result<Option<Version>, Error>> + Send;
 
     fn renew(&self) -> impl Future<Output = Result<Certificate, Error>> + Send;
 
@@ -91,6 +94,10 @@ impl Link for Node {
 
     async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
         Node::consistency(self, query).await
+    }
+
+    async fn version(&self, number: u64) -> Result<Option<Version>, Error> {
+        Node::version(self, Some(number)).await
     }
 
     async fn renew(&self) -> Result<Certificate, Error> {

@@ -26,7 +26,7 @@ const IN_A_KIT: [&str; 11] = [
     "state-folders.jsonl",
 ];
 /// A study's name follows each of these.
-const IN_A_KIT_FOR_EACH_STUDY: [&str; 2] = ["approved-", "seen-version-"];
+const IN_A_KIT_FOR_EACH_STUDY: [&str; 3] = ["approved-", "seen-version-", crate::shown_model::SHOWN];
 const IN_A_STATE_FOLDER: [&str; 9] = [
     ".lock",
     "activity.jsonl",

@@ -10,7 +10,7 @@ use wardround_audit::Evidence;
 use wardround_identity::{Digest, Kit, Name, Time};
 use wardround_protocol::{Event, Line, Receipt, Refusal, WithdrawalCause};
 use wardround_site::activity::{Act, Activity, Entry};
-use wardround_site::{RECEIPTS_FILE, is_state_folder};
+use wardround_site::{RECEIPTS_FILE, is_state_folder, receipts_before_restores};
 
 #[derive(Default, Serialize)]
 pub struct Study {
@@ -56,6 +56,8 @@ pub enum Outcome {
         reason: Refusal,
     },
     Accepted,
+    /// The cluster was then restored from an earlier backup, so its log cannot say what became of the update.
+    AcceptedBeforeRestore,
     Voided,
     Aborted,
     Counted {
@@ -72,6 +74,13 @@ impl Study {
         }
         self.state_folders.push(folder.into());
         unless_missing(Activity::read(folder))?.into_iter().flatten().for_each(|entry| self.note(&entry));
+        for file in receipts_before_restores(folder)? {
+            let receipts = fs::read(file)?;
+            let lines = receipts.split(|&byte| byte == b'\n');
+            for (round, at) in lines.filter_map(|text| acceptance(text, &kit.name())) {
+                self.round(round, at).outcome = Outcome::AcceptedBeforeRestore;
+            }
+        }
         let receipts = unless_missing(fs::read(folder.join(RECEIPTS_FILE)))?.unwrap_or_default();
         // A running agent may be in the middle of the last line.
         for text in receipts.split_inclusive(|&byte| byte == b'\n').filter(|text| text.ends_with(b"\n")) {
@@ -84,6 +93,14 @@ impl Study {
             }
         }
         Ok(())
+    }
+
+    /// Takes a `cluster_restored` line. The next line aborts the round that was under way, but the lost cluster may have
+    /// saved it. An acceptance that comes later in the log has a line of its own, which [`Self::learn`] then takes.
+    pub fn note_restore(&mut self) {
+        for round in self.rounds.values_mut().filter(|round| round.outcome == Outcome::Accepted) {
+            round.outcome = Outcome::AcceptedBeforeRestore;
+        }
     }
 
     /// Takes a line about this study from an audit log that has been verified.

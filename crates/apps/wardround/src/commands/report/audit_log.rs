@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use wardround_audit::{Evidence, verify};
 use wardround_identity::{Name, Time};
-use wardround_protocol::Line;
+use wardround_protocol::{AllianceEvent, Event, Line};
 
 use super::account::Study;
 use crate::commands::audit::each_line;
@@ -45,10 +45,11 @@ pub async fn check(
     file.rewind()?;
     for text in BufReader::new(file).lines() {
         // Only the withheld lines do not parse.
-        if let Ok(line @ Line { study: Some(name), .. }) = &serde_json::from_str(&text?)
-            && let Some(study) = studies.get_mut(name)
-        {
-            study.learn(line, &kit.name());
+        let Ok(line) = serde_json::from_str::<Line>(&text?) else { continue };
+        if line.event == Event::Alliance(AllianceEvent::ClusterRestored) {
+            studies.values_mut().for_each(Study::note_restore);
+        } else if let Some(study) = line.study.as_ref().and_then(|name| studies.get_mut(name)) {
+            study.learn(&line, &kit.name());
         }
     }
     Ok(AuditCheck::Verified {

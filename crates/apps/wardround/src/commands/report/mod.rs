@@ -23,7 +23,9 @@ use crate::session::Session;
 use crate::state_folders;
 
 #[derive(clap::Args)]
-#[command(after_help = "It exits 1 if a receipt or the audit log does not verify.")]
+#[command(
+    after_help = "It exits 1 if a receipt or the audit log does not verify, or if the log cannot be fetched."
+)]
 pub struct Args {
     #[command(flatten)]
     session: Session,
@@ -60,10 +62,16 @@ pub async fn run(Args { session, state, audit, offline, rounds }: Args, output: 
     }
     // A folder that was used again belongs to the study that used it last.
     let known = state_folders::in_kit(kit_dir)?.into_iter().map(|known| (known.study, known.folder));
-    let mut folders = BTreeMap::new();
+    let (mut folders, mut displaced) = (BTreeMap::new(), Vec::new());
     for (study, folder) in known.chain(state) {
         studies.entry(study.clone()).or_default();
-        folders.insert(folder.canonicalize().unwrap_or(folder), study);
+        let folder = folder.canonicalize().unwrap_or(folder);
+        displaced.extend(folders.insert(folder.clone(), study).map(|earlier| (earlier, folder)));
+    }
+    for (study, folder) in displaced {
+        if !folders.values().any(|user| *user == study) {
+            studies.entry(study).or_default().missing_state_folders.push(folder);
+        }
     }
     // The receipts are read before the log is, which must therefore hold them all.
     let mut evidence = Evidence::since_epoch(kit.epoch());
@@ -84,6 +92,10 @@ pub async fn run(Args { session, state, audit, offline, rounds }: Args, output: 
     ensure!(
         is_sound,
         "a receipt or the audit log does not verify; keep the state folders, and tell the alliance's auditor"
+    );
+    ensure!(
+        offline || !matches!(report.audit_log, AuditCheck::NotChecked { .. }),
+        "the audit log could not be fetched; try again, or give --offline"
     );
     Ok(())
 }

@@ -41,7 +41,13 @@ fn describe_study(name: &Name, study: &Study, lists_rounds: bool) -> String {
         row("records", folder.display().to_string());
     }
     for folder in &study.missing_state_folders {
-        row("records", format!("{} is gone; if it was moved, give --state {name}=DIR", folder.display()));
+        row(
+            "records",
+            format!(
+                "{} is gone, or now serves another study; if it was moved, give --state {name}=DIR",
+                folder.display()
+            ),
+        );
     }
     let times = study.rounds.values().map(|round| round.began);
     let Some((first, last)) = times.clone().min().zip(times.max()) else {
@@ -80,6 +86,9 @@ fn in_words(outcome: Outcome) -> String {
         }
         Outcome::Refused { reason } => format!("refused, because {reason}"),
         Outcome::Accepted => "accepted".into(),
+        Outcome::AcceptedBeforeRestore => {
+            "accepted before a restore, and perhaps counted in a lost version".into()
+        }
         Outcome::Voided => "accepted, and then dropped by the coordinator".into(),
         Outcome::Aborted => "accepted in a round that was aborted".into(),
         Outcome::Counted { .. } => "counted in a saved version".into(),

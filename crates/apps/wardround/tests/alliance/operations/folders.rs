@@ -147,6 +147,16 @@ async fn new_volumes_count_as_empty_folders() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_is_restored_into_a_folder_whose_log_is_a_new_volume() {
+    let mut cluster = cluster_with_a_backup().await;
+    retire_folders(&mut cluster).await;
+    fs::create_dir_all(data(&cluster, 1).join("log/lost+found")).unwrap();
+    let restore = "cluster restore backup --kit node-1 --data data-1";
+    cluster.office.run(restore).await;
+    cluster.office.fails(restore, "is not empty").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replicas_whose_logs_are_all_missing_keep_their_audit_logs_and_found_no_cluster() {
     let mut cluster = cluster_with_a_backup().await;
     kill_all(&mut cluster).await;

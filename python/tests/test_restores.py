@@ -1,4 +1,4 @@
-"""Open bugs with `cluster restore`. `journal/bug-NAME.md` has the cause of each."""
+"""What sites, readers and figures show after `cluster restore`."""
 
 import json
 import re
@@ -10,7 +10,7 @@ from agent import ROOT
 from alliance import NODES, SITES, command
 from cluster import wait_for
 from known_issue import known_issue, promise
-from mishaps import Mishaps, hashes, within
+from mishaps import Mishaps
 from watched import fetch
 
 # It is given each model and sends no update, so it has no receipt by which it could notice a restore.
@@ -73,18 +73,38 @@ def renamed(before: dict[int, str], after: dict[int, str]) -> list[int]:
     return [number for number in before if after.get(number, before[number]) != before[number]]
 
 
-@known_issue("restore-reuses-numbers")
 def test_a_versions_number_never_names_a_second_model(history):
     numbers = renamed(history.lost.versions, history.mishaps.versions())
-    promise(not numbers, f"versions {numbers} now have other hashes")
+    assert not numbers, f"versions {numbers} now have other hashes"
 
 
-@known_issue("restore-unnoticed")
 def test_a_reader_that_saw_a_lost_version_is_told(history):
-    run = history.mishaps.attempt("--json model list --kit reader --timeout 300s")
-    if run.returncode == 0:
-        numbers = renamed(history.lost.versions, hashes(json.loads(run.stdout)))
-        promise(not numbers, f"it is given other hashes for versions {numbers}, and no warning")
+    for line in ("model list", "model get --out got", "model get --version 1 --out got"):
+        run = history.mishaps.attempt(f"{line} --kit reader --timeout 300s")
+        assert run.returncode != 0 and f"shown version {max(history.lost.versions)} " in run.stderr
+        assert not run.stdout and not (history.mishaps.folder / "got").exists()
+    history.mishaps.forget_versions("reader")
+    assert history.mishaps.versions("reader") == history.mishaps.versions()
+
+
+def test_the_lost_numbers_are_logged_and_the_versions_on_both_sides_of_them_are_served(history):
+    mishaps = history.mishaps
+    (gap,), versions = mishaps.audit("versions_lost"), mishaps.versions()
+    assert gap["after"] == 1 and gap["version"] > max(history.lost.versions)
+    assert list(versions) == [0, 1, *range(gap["version"], max(versions) + 1)]
+    assert versions[gap["version"]] == versions[1]
+    for number in (1, gap["version"], max(versions)):
+        assert mishaps.operate(f"model get --version {number} --out fetched")["hash"] == versions[number]
+    assert "lost" in mishaps.attempt("model get --version 2 --out fetched --kit operator").stderr
+    assert mishaps.status()["rounds"] == gap["version"] + 999
+    assert mishaps.operate("cluster backup second-backup")["versions"] == len(versions)
+    mishaps.run("audit verify second-backup/audit.jsonl --kit operator")
+
+
+def test_a_trainers_step_goes_on_from_the_backup_while_its_version_jumps(history):
+    (gap,) = history.mishaps.audit("versions_lost")
+    logs = "".join(history.mishaps.log(site) for site in SITES)
+    assert f"given version {gap['version'] + 1} at step 2\n" in logs
 
 
 @known_issue("every-copy-lost")
@@ -94,21 +114,18 @@ def test_every_saved_version_outlasts_the_loss_of_all_disks(history):
     promise(not gone, f"versions {gone}, which no backup holds, are gone")
 
 
-@known_issue("false-figures")
 def test_a_dashboard_that_ran_through_a_restore_shows_the_figures_of_the_audit_log(history):
     logged = levels(history.mishaps)
     wait_for(lambda: max(logged) in history.view(), "the dashboard to show the newest version")
-    promise(within(5, lambda: history.view() == logged), f"it shows {history.view()}, and not {logged}")
+    assert history.view() == logged
 
 
-@known_issue("false-figures")
 def test_the_report_does_not_deny_updates_that_were_counted_in_lost_versions(history):
     rounds = history.mishaps.run("report --kit a --timeout 300s")["studies"]["test"]["rounds"]
     outcomes = {line["round"]: rounds[str(line["round"])]["outcome"] for line in history.lost.saved}
-    promise("not_accepted" not in outcomes.values(), f"the site was counted in each of {outcomes}")
+    assert "not_accepted" not in outcomes.values(), f"the site was counted in each of {outcomes}"
 
 
-@known_issue("restore-unnoticed")
 def test_a_site_that_saw_a_lost_version_stops_although_it_returns_after_the_numbers_have_caught_up(history):
     mishaps = history.mishaps
     tasks = len(mishaps.given(ONLOOKER))
@@ -116,19 +133,38 @@ def test_a_site_that_saw_a_lost_version_stops_although_it_returns_after_the_numb
     mishaps.operate("study resume")
     wait_for(lambda: mishaps.has_exited(ONLOOKER) or len(mishaps.given(ONLOOKER)) > tasks, "the site to act")
     mishaps.operate("study pause")
-    promise(mishaps.has_exited(ONLOOKER), "it trains on the new history, without its hospital's consent")
+    assert mishaps.has_exited(ONLOOKER), "it trains on the new history, without its hospital's consent"
 
 
-@known_issue("restore-unnoticed")
 def test_a_running_site_that_saw_a_lost_version_stops_although_no_round_can_start(mishaps):
     lose_versions(mishaps)
     mishaps.end(*SITES)
     mishaps.restore()
-    wait_for(lambda: mishaps.has_exited(ONLOOKER) or mishaps.status()["sites_online"], "the site to return")
-    promise(within(10, lambda: mishaps.has_exited(ONLOOKER)), "it goes on polling the restored cluster")
+    wait_for(lambda: mishaps.has_exited(ONLOOKER), "the site to stop")
+    mishaps.run(f"enrol accept-restore --state {ONLOOKER}.state")
 
 
-@known_issue("restore-reuses-numbers")
+def test_a_site_stops_over_a_lost_receipt_alone_and_a_site_that_lost_nothing_goes_on(mishaps):
+    mishaps.begin(quorum=len(SITES), expected_training_s=40)
+    mishaps.advance(1)
+    mishaps.operate("cluster backup backup")
+    first, *others = SITES
+    for site in others:
+        mishaps.write(f"hold-{site}")
+    mishaps.allow(1)
+    receipts = mishaps.folder / f"{first}.state/receipts.jsonl"
+    last_round = mishaps.audit("saved")[-1]["round"]
+    wait_for(lambda: f'\\"round\\":{last_round + 1},' in receipts.read_text(), "a receipt of the next round")
+    mishaps.restore()
+    wait_for(lambda: mishaps.has_exited(first), "the site to stop")
+    for site in others:
+        (mishaps.folder / f"hold-{site}").unlink()
+    mishaps.waive()
+    mishaps.advance_after_restore(1)
+    stopped = [site for site in SITES if list((mishaps.folder / f"{site}.state").glob("before-restore-*"))]
+    assert stopped == [first]
+
+
 def test_no_round_number_is_used_twice_although_one_backup_is_restored_twice(mishaps):
     mishaps.begin()
     mishaps.operate("cluster backup backup")
@@ -138,10 +174,9 @@ def test_no_round_number_is_used_twice_although_one_backup_is_restored_twice(mis
     used = mishaps.audit("saved")[-1]["round"]
     mishaps.restore()
     last = mishaps.status()["round"]
-    promise(last >= used, f"round {used} has been played, and the next is {last + 1}")
+    assert last >= used, f"round {used} has been played, and the next is {last + 1}"
 
 
-@known_issue("restore-understates-epsilon")
 def test_the_log_of_a_private_study_verifies_after_a_backup_from_the_middle_of_a_round_is_restored(mishaps):
     mishaps.write("validate.sh", "while [ -e hold ]; do touch held; sleep 0.1; done")
     mishaps.write("hold")
@@ -161,22 +196,18 @@ def test_the_log_of_a_private_study_verifies_after_a_backup_from_the_middle_of_a
         "audit.jsonl", mishaps.attempt("audit export --kit operator --timeout 300s", check=True).stdout
     )
     verdict = mishaps.attempt("audit verify audit.jsonl --kit operator")
-    assert verdict.returncode == 0 or "privacy budget" in verdict.stderr, verdict.stderr
-    promise(verdict.returncode == 0, verdict.stderr)
+    assert verdict.returncode == 0, verdict.stderr
 
 
-@known_issue("restore-rotation-fails")
 def test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_study(mishaps):
     anchor = re.search(r"--checkpoint /backups/sepsis/([\w.]+)", (ROOT / "docs/operations.md").read_text())[1]
-    mishaps.begin(rounds=100_000)
-    mishaps.operate("study resume")
-
-    def runs_past_its_ledger() -> bool:
-        lines = mishaps.operate("cluster backup backup")["audit_lines"]
-        return len((mishaps.folder / "backup/audit.jsonl").read_text().splitlines()) > lines + 1
-
-    # One of the first few backups does so today.
-    within(120, runs_past_its_ledger)
+    mishaps.begin()
+    mishaps.operate("cluster backup backup")
+    # As if the study had saved a version between the copying of the ledger and that of the audit log.
+    mishaps.advance(1)
+    mishaps.write(
+        "backup/audit.jsonl", mishaps.attempt("audit export --kit operator --timeout 300s", check=True).stdout
+    )
     mishaps.end(*SITES)
     mishaps.lose(*NODES)
     mishaps.run(
@@ -186,5 +217,31 @@ def test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_
         mishaps.run(f"enrol accept-rotation rotation.json --kit node-{node}")
     mishaps.restore()
     step_6 = mishaps.attempt("cluster rotate-key rotation.json --kit operator --timeout 300s")
-    assert step_6.returncode == 0 or "checkpoint" in step_6.stderr, step_6.stderr
-    promise(step_6.returncode == 0, step_6.stderr)
+    assert step_6.returncode == 0, step_6.stderr
+
+
+def test_a_study_that_was_started_after_the_backup_uses_no_number_again(mishaps):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.operate("cluster backup backup")
+    mishaps.enrol_sites(SITES)
+    mishaps.start_study(rounds=2, spot_check_rate=0)
+    mishaps.start_agents(*SITES)
+    mishaps.wait_for_version(2)
+    lost = mishaps.audit("saved")[-1]
+    wait_for(lambda: all(map(mishaps.has_exited, SITES)), "the agents to finish")
+    mishaps.restore()
+    for site in SITES:
+        mishaps.operate(f"roster add {site}.admission")
+    mishaps.operate("study start study.toml --charter charter.json")
+    status = mishaps.status()
+    assert status["version"] > lost["version"] and status["round"] > lost["round"]
+    mishaps.start_agents(*SITES)
+    wait_for(lambda: all(map(mishaps.has_exited, SITES)), "the agents to stop")
+    for site in SITES:
+        mishaps.run(f"enrol accept-restore --state {site}.state")
+    mishaps.start_agents(*SITES)
+    wait_for(lambda: mishaps.status()["finished"], "the study to finish")
+    assert mishaps.status()["version"] == status["rounds"] == status["version"] + 2
+    mishaps.operate("cluster backup second-backup")
+    mishaps.run("audit verify second-backup/audit.jsonl --kit operator")

@@ -1,0 +1,108 @@
+//! The numbers of rounds and versions after a restore from a backup.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::{Backup, Command, Outcome};
+use wardround_protocol::release::formats;
+use wardround_protocol::{Event, Operation, Stage, Steering};
+
+use crate::retries::{save_a_version, waiver_after_backup};
+use crate::rig::*;
+
+#[test]
+fn no_number_is_used_twice_whichever_backups_are_restored_in_whatever_order() {
+    let mut rig = Rig::new();
+    let mut backups = vec![Backup::of(&rig.ledger)];
+    save_a_version(&mut rig);
+    backups.push(Backup::of(&rig.ledger));
+    for backup in [0, 0, 2, 1, 4, 0] {
+        let before = (rig.round(), rig.version());
+        restore(&mut rig, &backups[backup]);
+        assert!(rig.round() > before.0);
+        waive(&mut rig);
+        assert!(rig.version() > before.1);
+        save_a_version(&mut rig);
+        backups.push(Backup::of(&rig.ledger));
+    }
+    let saved = Vec::from_iter(rig.events.iter().filter_map(|event| match *event {
+        Event::Saved { version, .. } => Some(version),
+        _ => None,
+    }));
+    assert_eq!((saved.len(), BTreeSet::from_iter(&saved).len()), (7, 7));
+}
+
+#[test]
+fn the_gap_is_logged_and_counts_towards_neither_a_pause_nor_the_end_of_the_study() {
+    let mut rig = Rig::new();
+    save_a_version(&mut rig);
+    rig.steer(Steering::Pause { at_version: 2 });
+    let (backup, newest) = (Backup::of(&rig.ledger), rig.ledger.study().unwrap().newest());
+    restore(&mut rig, &backup);
+    waive(&mut rig);
+    let version = rig.version();
+    assert_eq!(*rig.last_event(), Event::VersionsLost { after: 1, version });
+    let study = rig.ledger.study().unwrap();
+    assert_eq!((study.version(1), study.newest().hash), (Some(newest), newest.hash));
+    assert!(study.is_lost(2) && study.is_lost(version - 1) && !study.is_lost(version + 1));
+    assert!(!study.paused() && !study.finished);
+
+    save_a_version(&mut rig);
+    assert!(rig.ledger.study().unwrap().paused());
+    rig.steer(Steering::Resume);
+    let left = rig.ledger.study().unwrap().settings.rounds - 2;
+    for _ in 0..left {
+        rig.play_until(Stage::Keys);
+        rig.play_until(Stage::Ended);
+    }
+    let study = rig.ledger.study().unwrap();
+    assert!(
+        study.finished && study.last_version() == version + 1 + left && rig.version() == study.last_version()
+    );
+}
+
+#[test]
+fn a_study_that_the_backup_lacks_uses_new_numbers_when_it_is_started_again() {
+    let mut rig = Rig::without_study(6, 4);
+    let backup = Backup::of(&rig.ledger);
+    assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
+    save_a_version(&mut rig);
+    let lost = (rig.round(), rig.version());
+    restore(&mut rig, &backup);
+    assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
+    assert!(rig.round() > lost.0 && rig.version() > lost.1);
+    assert_eq!(rig.ledger.study().unwrap().newest().step(), 0);
+}
+
+#[test]
+fn a_backup_of_format_6_gets_new_numbers_only_if_the_format_is_raised_before_the_waiver() {
+    for is_raised in [false, true] {
+        let mut rig = Rig::in_format_6(6, 4);
+        let backup = Backup::of(&rig.ledger);
+        restore(&mut rig, &backup);
+        if is_raised {
+            assert_eq!(rig.operate(Operation::RaiseFormat(7)), Outcome::Done);
+        }
+        waive(&mut rig);
+        assert_eq!((rig.version() > 0, rig.round() > 1_000_000), (is_raised, is_raised));
+    }
+}
+
+/// Forms a new cluster from the backup, a second later.
+fn restore(rig: &mut Rig, backup: &Backup) {
+    rig.ledger = backup.clone().restore(&rig.authority).0;
+    rig.now = rig.now + Duration::from_secs(1);
+    rig.apply(Command::Found {
+        format: formats().newest,
+        replicas: [0, 1, 2].into(),
+        aggregators: [].into(),
+    });
+    for boot_id in boot_ids(&[0, 1, 2]) {
+        rig.apply(Command::Join { boot_id, replaces: None });
+    }
+}
+
+fn waive(rig: &mut Rig) {
+    assert_eq!(rig.steer(Steering::AllowRetry(waiver_after_backup(rig))), Outcome::Done);
+}
