@@ -154,6 +154,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
 - [Interrupting a patient inside a PyTorch checkpoint could spoil all later gradients](bug-interruption-leaves-a-hook.md)
+- [Local tensors survived a restore, and lost digits](bug-local-tensors.md)
 - [One failing site made a small study retry for ever, and `status` named nobody](bug-retry-livelock.md)
 - [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
 - [One long call into native code outlasted a patient's time limit](bug-long-native-calls.md)
@@ -174,6 +175,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The kit of a spare node or an aggregator could delete versions and stop every replica](bug-kits-without-a-vote.md)
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
+- [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
 - [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)
@@ -231,7 +233,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Honest sites can be clipped beyond what the charter asks for](bug-unfair-clipping.md)
 - [In a retry, a later upload can take the place of one that has a receipt](bug-receipt-displaced.md)
 - [In some studies a saved step is further than 1e-3 from the true mean](bug-inexact-steps.md)
-- [Local tensors survive a restore, and lose digits](bug-local-tensors.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [One census gives a node each hospital's exact count](bug-census-counts.md)
 - [One flipped bit in the archive loses a version](bug-archive-has-one-copy.md)
@@ -244,7 +245,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Pooled figures can be wrong, and nothing says so](bug-pooled-figures.md)
 - [Silent sockets from one address delay every new connection](bug-silent-sockets.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
-- [Tied weights drift apart until the study stops](bug-tied-weights.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Two studies from one model give a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted can be lost](bug-accepted-updates-lost.md)

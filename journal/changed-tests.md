@@ -983,3 +983,7 @@ These were expected failures, and have changed beyond losing their marks.
 | `test_a_reader_that_saw_a_lost_version_is_told` | It passed whenever the command failed, or no hash differed. It now requires three commands to fail, to name the lost version and to show nothing. |
 | `test_a_running_site_that_saw_a_lost_version_stops_although_no_round_can_start`, and the test of the dashboard | They wait for the event, and not for 10 s or 5 s. The dashboard must be right as soon as it shows the newest version. |
 | `test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_study` | It took backups until one's audit log ran past its ledger by chance. It now always puts a later export into the backup. |
+
+## Local tensors and tied weights
+
+The three expected failures moved to `test_special_tensors.py`. Each keeps its scenario, and now asserts exact values. The binding test gained a fourth study, which has gone back, so that it sees the invitation's new field.

@@ -1,52 +1,10 @@
-"""Open bugs that spoil a saved step or local tensors. `journal/bug-NAME.md` has the cause of each."""
+"""Open bugs that spoil a saved step. `journal/bug-NAME.md` has the cause of each."""
 
 import numpy as np
 
 from cluster import wait_for
 from known_issue import known_issue, promise
 from scripted import error
-
-
-@known_issue("local-tensors")
-def test_a_restore_undoes_the_local_tensors_too(scripted):
-    scripted.open("""
-        new["w"] += 1e-3 * draw(1000, task.version, site)
-        new["own"] += 1000 if task.version == 1 else 1
-    """)
-    scripted.play(3, {"w": np.zeros(1000, np.float32), "own": np.zeros(1, np.float32)}, local=["own"])
-    scripted.run(
-        "study sign-restore charter.json --from-version 1 --at-version 3 --root root --out back.json"
-    )
-    scripted.operate("study restore back.json")
-    sites = " ".join(f"--site {site}" for site in scripted.sites)
-    scripted.run(f"study sign-waiver charter.json --at-version 4 {sites} --root root --out waiver.json")
-    scripted.operate("study allow-retry waiver.json")
-    scripted.advance(1)
-    [given] = scripted.noted("given", 4, 0)["own"]
-    promise(given in (0, 1), f"it was 0 at first and 1 at version 1, and the trainer is given {given}")
-
-
-@known_issue("local-tensors")
-def test_a_site_gets_back_exactly_the_local_tensors_that_it_submitted(scripted):
-    scripted.open("""
-        new["w"] += 1e-3 * draw(1000, task.version, site)
-        new["own.seed"], new["own.variance"] = [123456789012], [1e-9]
-    """)
-    local = {"own.seed": np.ones(1, np.int64), "own.variance": np.ones(1, np.float32)}
-    scripted.play(2, {"w": np.zeros(1000, np.float32)} | local, local=["own*"])
-    submitted, given = scripted.noted("new", 0, 0), scripted.noted("given", 1, 0)
-    changed = {name: given[name] for name in local if given[name] != submitted[name]}
-    promise(not changed, f"it got back {changed}")
-
-
-@known_issue("tied-weights")
-def test_tied_weights_stay_equal(scripted):
-    """As in PyTorch's `load_state_dict`, both names are loaded into one tensor, and the last wins."""
-    scripted.open('new["embedding"] = new["head"] = new["head"] + 1e-3 * draw(20000, task.version, site)')
-    shared = np.random.default_rng(0).normal(0, 0.02, 20000).astype(np.float32)
-    scripted.play(6, {"embedding": shared, "head": shared}, optimizer={"learning_rate": 3.16})
-    gaps = [np.abs(np.subtract(*scripted.model(version).values())).max() for version in (1, 6)]
-    promise(not any(gaps), f"the copies differ by {gaps[0]:.0e} at version 1, and {gaps[1]:.0e} at version 6")
 
 
 @known_issue("inexact-steps")

@@ -10,6 +10,7 @@ import re
 import sys
 from collections.abc import Iterator
 from copy import deepcopy
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -49,12 +50,12 @@ def tasks_alone(samples: int) -> Iterator[Task]:
 
 
 def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> Iterator[Task]:
-    model = Model(first.copy(), first.has_order, _frozen(study, first))
+    model = replace(first, tensors=first.copy(), frozen=_frozen(study, first))
     for version in range(rounds):
         recipient = _Recipient(model, version + 1)
         settings = deepcopy(study.get("settings", {}))
         # There is no deadline, because time passes at a breakpoint.
-        base = Model(model.copy(), model.has_order, model.frozen)
+        base = replace(model, tensors=model.copy())
         task = Task(
             recipient,
             base,
@@ -97,9 +98,10 @@ class _Recipient:
     def __init__(self, model: Model, round: int) -> None:
         self._tensors = model.tensors
         self._unfrozen = sorted(model.unfrozen())
+        self._ties = model.ties
         self._round = round
 
-    def send(self, kind: str, *payload: NDArray[np.float32], **fields: Any) -> None:
+    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
         if kind == "wrong_shape":
             raise ValueError(f"the weights do not fit the model: {fields['message']}")
         if kind == "evaluation" and fields["loss"] is not None:
@@ -118,6 +120,9 @@ class _Recipient:
                 raise ValueError(f"`{name}` holds NaN or infinity; check the inputs and the learning rate")
             old = self._tensors[name]
             self._tensors[name] = np.asarray(old + step.reshape(old.shape), old.dtype)
+        for copy, source in self._ties.items():
+            if copy in update and source in update:
+                self._tensors[copy] = self._tensors[source]
         moves = {name: float(np.abs(step).max(initial=0)) for name, step in update.items()}
         # An integer, such as batch normalization's count of batches, would hide how far the weights moved.
         furthest = max(moves, key=lambda name: (self._tensors[name].dtype.kind == "f", moves[name]))

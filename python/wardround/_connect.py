@@ -53,7 +53,8 @@ def _next_task(link: Link, turns: Turns, samples: int) -> Task | None:
             return None
         deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
         file = link.read(message["bytes"])
-    model = dataclasses.replace(parse(file), frozen=frozenset(message.get("frozen", ())))
+    frozen, local = frozenset(message.get("frozen", ())), frozenset(message.get("local", ()))
+    model = dataclasses.replace(parse(file), frozen=frozen, local=local)
     settings = json.loads(message["settings"] or "{}")
     privacy = Privacy(**message["privacy"]) if message.get("privacy") else None
     if privacy and privacy.unit == "patient":

@@ -10,7 +10,7 @@ import json
 import os
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._tensors import Weights, is_bfloat16, to_array
+from ._ties import find_ties
 
 
 def load_model(path: str | os.PathLike[str]) -> Weights:
@@ -28,9 +29,12 @@ def load_model(path: str | os.PathLike[str]) -> Weights:
 def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None:
     """Writes NumPy arrays or a PyTorch `state_dict` as a study's first model.
 
-    Every later version keeps these names, shapes and types, and this order.
+    Every later version keeps these names, shapes and types, and this order. Names that share their memory,
+    as tied weights do, stay equal in every version.
     """
     header: dict[str, Any] = {"__metadata__": {_ORDER: json.dumps(list(weights))}}
+    if ties := find_ties(weights):
+        header["__metadata__"][_TIES] = json.dumps(ties)
     stored = {name: _store(name, value) for name, value in weights.items()}
     if not any(array.size for _, array in stored.values()):
         raise ValueError("the model has no parameters; pass its tensors by name, such as net.state_dict()")
@@ -58,6 +62,12 @@ class Model:
     """Whether the file records the order of `tensors`. If not, they are sorted by name, 2 before 10."""
     frozen: frozenset[str] = frozenset()
     """The names of the tensors that the study does not train."""
+    local: frozenset[str] = frozenset()
+    """The names of the tensors that stay at this site."""
+    ties: Mapping[str, str] = field(default_factory=dict)
+    """For each tensor that is a copy of another, the name of that source."""
+    bfloat16: frozenset[str] = frozenset()
+    """The names of the tensors that the file has in that type."""
 
     def unfrozen(self) -> Weights:
         return {name: array for name, array in self.tensors.items() if name not in self.frozen}
@@ -78,14 +88,17 @@ def read(path: str | os.PathLike[str]) -> Model:
 def parse(file: bytes | bytearray) -> Model:
     start = 8 + int.from_bytes(file[:8], "little")
     header = json.loads(file[8:start])
-    order = json.loads((header.pop("__metadata__", None) or {}).get(_ORDER, "[]"))
+    metadata = header.pop("__metadata__", None) or {}
+    order, ties = json.loads(metadata.get(_ORDER, "[]")), json.loads(metadata.get(_TIES, "{}"))
     has_order = sorted(order) == sorted(header)
     data = memoryview(file)[start:]
     names = order if has_order else sorted(header, key=_numbers_by_value)
-    return Model({name: _view(header[name], data) for name in names}, has_order)
+    bfloat16 = frozenset(name for name in names if header[name]["dtype"] == "BF16")
+    return Model({name: _view(header[name], data) for name in names}, has_order, ties=ties, bfloat16=bfloat16)
 
 
 _ORDER = "wardround.order"
+_TIES = "wardround.tied"
 _TYPES = {
     "F64": "<f8",
     "F32": "<f4",

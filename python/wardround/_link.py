@@ -9,7 +9,6 @@ import socket
 from collections.abc import Iterator
 from typing import Any, Protocol
 
-import numpy as np
 from numpy.typing import NDArray
 
 PROTOCOL = "1"
@@ -23,7 +22,7 @@ class AgentError(RuntimeError):
 class Recipient(Protocol):
     """Where a task sends its results: the agent, or its stand-in when a script runs alone."""
 
-    def send(self, kind: str, *payload: NDArray[np.float32], **fields: Any) -> None: ...
+    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None: ...
 
     def has_news(self) -> bool: ...
 
@@ -61,7 +60,7 @@ class Link:
             os.dup2(nothing.fileno(), 0)
         return cls(agent)
 
-    def send(self, kind: str, *payload: NDArray[np.float32], **fields: Any) -> None:
+    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
         with _agent_present():
             self._socket.sendall(json.dumps({"kind": kind, **fields}, allow_nan=False).encode() + b"\n")
             for values in payload:

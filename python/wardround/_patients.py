@@ -155,6 +155,11 @@ def _clipped(gradient: Mapping[str, Any], model: Model, clip: float) -> Weights:
     for name, part in parts.items():
         if name not in model.tensors or part.shape != model.tensors[name].shape:
             raise ValueError(f"the model has no tensor `{name}` of the shape {part.shape}")
+    # A step makes a copy from its source, whose gradient is the sum over all the tensor's uses.
+    for copy, source in model.ties.items():
+        if copy in parts and source not in model.frozen:
+            parts[source] = parts.pop(copy) + parts.get(source, 0)
+    parts = {name: np.asarray(part) for name, part in parts.items()}
     norm = _norm(parts.values())
     if not math.isfinite(norm):
         raise ValueError("a gradient holds NaN or infinity")

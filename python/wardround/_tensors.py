@@ -28,7 +28,7 @@ def to_array(value: Any) -> NDArray[Any]:
     """An array for an array, a number or a PyTorch tensor on any device. bfloat16 is widened, exactly."""
     if np.ma.is_masked(value := _with_masks(value)):
         raise ValueError("it is a masked array with missing values; fill them in first")
-    if _is_torch(value):
+    if is_torch(value):
         value = value.detach().cpu()
         value = (value.float() if is_bfloat16(value) else value).numpy()
     array = np.asarray(value)
@@ -62,6 +62,6 @@ def _with_masks(value: Any) -> Any:
     return value
 
 
-def _is_torch(value: Any) -> bool:
+def is_torch(value: Any) -> bool:
     torch = sys.modules.get("torch")
     return torch is not None and isinstance(value, torch.Tensor)

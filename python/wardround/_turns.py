@@ -19,7 +19,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from ._link import AgentError, Link
@@ -74,7 +73,7 @@ class Turn:
     turns: Turns
     number: int
 
-    def send(self, kind: str, *payload: NDArray[np.float32], **fields: Any) -> None:
+    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
         with self.turns._record.locked():
             number, phase = self.turns._record.read()
             if number != self.number:

@@ -38,7 +38,40 @@ def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float
         )
     if problems:
         raise WrongShapeError(", and ".join(problems))
-    return [_difference(name, old[name], new.get(name, old[name])) for name in sorted(old)]
+    new = _with_ties(model, new)
+    steps = {name: _difference(name, old[name], new.get(name, old[name])) for name in sorted(old)}
+    for copy, source in model.ties.items():
+        if copy in old and source in old and not np.array_equal(steps[copy], steps[source], equal_nan=True):
+            raise WrongShapeError(
+                f"`{copy}` and `{source}` differ, but were one tensor when the first model was saved (tie "
+                "them in the trainer too, or save a first model in which each has its own memory)"
+            )
+    return list(steps.values())
+
+
+def local_bytes(model: Model, new: Mapping[str, Any]) -> list[NDArray[Any]]:
+    """The local tensors among weights that `update` has accepted, in the file's types and sorted by name."""
+    new, tensors = _with_ties(model, new), []
+    for name in sorted(model.local):
+        dtype, values = model.tensors[name].dtype, to_array(new.get(name, model.tensors[name]))
+        if dtype.kind != "f" and values.dtype.kind == "f":
+            values = np.rint(values)
+        with np.errstate(all="ignore"):
+            stored = np.array(values, dtype, order="C", ndmin=1)
+        if not (np.isfinite(stored) == np.isfinite(values) if dtype.kind == "f" else stored == values).all():
+            raise WrongShapeError(f"`{name}` has a value that {dtype} cannot hold")
+        if name in model.bfloat16:
+            # It is the upper half of a float32, rounded to the nearest.
+            bits = stored.view(np.uint32)
+            stored = ((bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype("<u2")
+        tensors.append(stored)
+    return tensors
+
+
+def _with_ties(model: Model, new: Mapping[str, Any]) -> Mapping[str, Any]:
+    """A tied tensor that is given under one of its names is given under all."""
+    sources = {source: new[copy] for copy, source in model.ties.items() if copy in new} | dict(new)
+    return {copy: sources[source] for copy, source in model.ties.items() if source in sources} | sources
 
 
 def no_update(model: Model, given: Mapping[str, Any]) -> list[NDArray[np.float32]]:

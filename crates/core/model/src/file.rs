@@ -10,6 +10,7 @@ use safetensors::tensor::TensorView;
 use safetensors::{Dtype, SafeTensorError, SafeTensors};
 
 use crate::layout::{STATISTICS_KEY, Statistic};
+use crate::ties::{self, TIES_KEY};
 use crate::{DType, Layout, Tensor};
 
 /// A parsed safetensors file. It shares the file's bytes, so parsing and cloning copy no weights.
@@ -50,6 +51,11 @@ pub enum ModelError {
          \"mean\", \"variance\" or \"possible_variance\" ({0}); correct it or remove it"
     )]
     Statistics(serde_json::Error),
+    #[error(
+        "`{TIES_KEY}` in the file's metadata must be a JSON object that gives each copy's name the name of its source, \
+         which has the same shape and type and is no copy itself; correct it or remove it"
+    )]
+    Ties,
 }
 
 impl Model {
@@ -69,8 +75,11 @@ impl Model {
                 return Err(ModelError::UnsupportedType { name, dtype: info.dtype.to_string() });
             };
             let noted = notes.get(&name).copied();
-            tensors.push(Tensor { name, shape: info.shape.clone(), dtype, noted });
+            tensors.push(Tensor { name, shape: info.shape.clone(), dtype, noted, copy_of: None });
             ranges.push(data_start + info.data_offsets.0..data_start + info.data_offsets.1);
+        }
+        if let Some(text) = metadata.metadata().as_ref().and_then(|entries| entries.get(TIES_KEY)) {
+            ties::note(&mut tensors, text)?;
         }
         let layout = Layout::new(tensors);
         if layout.parameters() == 0 {
@@ -190,6 +199,13 @@ impl Model {
             parts.push(values);
         }
         Self::parse(parts.concat()).expect("the tensors are those of a file that was parsed before")
+    }
+
+    /// Gives each [tied](ties) tensor in `file`, which is laid out as this one, the values of its source.
+    pub(crate) fn copy_tied_tensors(&self, file: &mut [u8]) {
+        for (copy, source) in self.layout.ties() {
+            file.copy_within(self.ranges[source].clone(), self.ranges[copy].start);
+        }
     }
 
     pub(crate) fn tensor_bytes(&self, index: usize) -> &[u8] {

@@ -15,6 +15,8 @@ pub struct Task {
     pub round: u64,
     /// The whole file, in a view of the tensors that the trainer may change. Those that it leaves out are frozen.
     pub model: Model,
+    /// The names of the tensors in `model` that stay at this site.
+    pub local: Vec<String>,
     /// The study's settings for trainers, as a JSON object.
     pub settings_json: String,
     /// What is left of the round's time box, counted from the moment at which the trainer is called. See [`Task::time_allowed`].
@@ -44,4 +46,6 @@ pub struct Trained {
     pub update: Vec<f32>,
     /// How the task's model, before training, did on this site's records.
     pub evaluation: Option<Evaluation>,
+    /// The new bytes of the task's local tensors, in layout order. Without them, their part of `update` has to do.
+    pub local: Option<Vec<u8>>,
 }

@@ -37,6 +37,16 @@ pub struct Invitation {
     pub expected_training_ms: u64,
     /// A JSON object that the charter's hyperparameters allow. It is handed to the trainer as it is.
     pub trainer_settings: String,
+    /// Each time that the study went back, oldest first. A site's local tensors go back with it.
+    #[serde(with = "crate::format::since_format_7")]
+    pub returns: Vec<Return>,
+}
+
+/// A version that is a copy of an earlier one. It undoes the training between the two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Return {
+    pub version: u64,
+    pub from_version: u64,
 }
 
 /// A site's answer to an invitation: the fresh key to which shares may be encrypted.
@@ -203,7 +213,14 @@ impl WithdrawalCause {
 
 impl Invitation {
     pub fn digest(&self) -> Digest {
-        Digest::of_value("wardround invitation v1", self)
+        let Self { round, charter, base, quorum, expected_training_ms, trainer_settings, returns } = self;
+        let terms = (round, charter, base, quorum, expected_training_ms, trainer_settings);
+        // An invitation that was logged in format 6 has no returns, and must keep its digest.
+        if returns.is_empty() {
+            Digest::of_value("wardround invitation v1", &terms)
+        } else {
+            Digest::of_value("wardround invitation v2", &(terms, returns))
+        }
     }
 }
 

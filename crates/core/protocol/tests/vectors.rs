@@ -77,6 +77,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         quorum: 3,
         expected_training_ms: 600_000,
         trainer_settings: r#"{"steps":20}"#.into(),
+        returns: Vec::new(),
     };
     let context = Context {
         study,

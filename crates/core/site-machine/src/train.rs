@@ -43,6 +43,7 @@ impl TrainJob {
             spare_words: layout.most_upload_words() + invitation.charter.body.metrics.named_words()
                 - layout.parameters(),
             model,
+            local: Vec::new(),
         })
     }
 

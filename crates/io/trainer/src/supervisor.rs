@@ -184,7 +184,9 @@ impl Supervisor {
         }
         let (layout, metrics) = (task.model.layout().clone(), task.metrics.clone());
         let unit = task.privacy.map(|terms| terms.unit);
-        let answer = running.reader.answer(&layout, &metrics, task.spare_words, unit);
+        let local = task.local.iter().filter_map(|name| task.model.tensor(name));
+        let local_bytes = local.map(|(_, bytes)| bytes.len()).sum();
+        let answer = running.reader.answer(&layout, &metrics, task.spare_words, local_bytes, unit);
         let instruct = async {
             // If a write fails, the reading side finds out why.
             let _ = running.writer.task(task, given).await;

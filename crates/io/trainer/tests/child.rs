@@ -276,6 +276,7 @@ fn task() -> Task {
         version: 3,
         round: 5,
         model,
+        local: Vec::new(),
         settings_json: "{}".into(),
         time_left: None,
         least_time: Duration::ZERO,

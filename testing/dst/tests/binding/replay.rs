@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_identity::Digest;
 use wardround_model::UpdateLimits;
-use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, Stage, Steering};
+use wardround_protocol::{KeepUp, Restoration, SiteEvent, SiteEvents, Stage, Steering};
 use wardround_secagg::RingIndex;
 use wardround_secagg::encoding::{Calibration, Weights};
 use wardround_site::machine::{Effect, Input, TrainJob};
@@ -74,7 +74,15 @@ impl Recording {
         with_packings.plot.trusts_honest_proofs = true;
         with_packings.steer(Steering::SpotCheck);
         with_packings.save(2);
-        [alliance, with_median, with_packings].into_iter().flat_map(Self::of).collect()
+
+        // Only a study that has gone back lists its returns.
+        let mut gone_back = Alliance::new(5, STUDY);
+        gone_back.plot.trusts_honest_proofs = true;
+        let (study, root) = (gone_back.study(), wardround_fixtures::root());
+        gone_back.steer(Steering::Restore(root.sign(Restoration { study, from_version: 0, version: 1 })));
+        gone_back.steer(Steering::SpotCheck);
+        gone_back.save(2);
+        [alliance, with_median, with_packings, gone_back].into_iter().flat_map(Self::of).collect()
     }
 
     fn of(alliance: Alliance) -> Vec<Self> {

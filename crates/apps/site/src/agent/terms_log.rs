@@ -26,8 +26,15 @@ impl TermsLog {
 
 /// Lists all that an invitation says of the operator's choices, by the names in `study.toml`.
 fn settings(invitation: &Invitation) -> [(&'static str, String); 3] {
-    let Invitation { round: _, charter: _, base: _, quorum, expected_training_ms, trainer_settings } =
-        invitation;
+    let Invitation {
+        round: _,
+        charter: _,
+        base: _,
+        returns: _,
+        quorum,
+        expected_training_ms,
+        trainer_settings,
+    } = invitation;
     [
         ("quorum", quorum.to_string()),
         ("expected_training_s", (*expected_training_ms as f64 / 1e3).to_string()),

@@ -106,6 +106,7 @@ impl Play {
             quorum: QUORUM,
             expected_training_ms: 0,
             trainer_settings,
+            returns: Vec::new(),
         };
         let approved = invitation.charter.body.digest();
         let sites = kits.iter().map(|kit| boot(kit, approved, Memory::default(), 10)).collect();
@@ -261,7 +262,7 @@ impl Play {
         if let Some(terms) = self.invitation.charter.body.privacy {
             return self.noised(Noise::draw(&terms).add(&[value; NOISED_PARAMETERS], &mut rand::rng()));
         }
-        let trained = Trained { update: vec![value; PARAMETERS], evaluation: None };
+        let trained = Trained { update: vec![value; PARAMETERS], evaluation: None, local: None };
         Input::Trained { round: self.invitation.round, base: self.model.clone(), trained }
     }
 

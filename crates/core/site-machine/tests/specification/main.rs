@@ -102,8 +102,10 @@ impl Study {
 
         play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(formed, site))]);
         // The words of an evaluation on no records are all zero.
-        let (round, trained) =
-            (play.invitation.round, Trained { update, evaluation: Evaluation::new(0, None).ok() });
+        let (round, trained) = (
+            play.invitation.round,
+            Trained { update, evaluation: Evaluation::new(0, None).ok(), local: None },
+        );
         play.step(site, Input::Trained { round, base: play.model.clone(), trained });
         let upload = play.sent.uploads[&site].bytes.as_ref().unwrap();
         assert_eq!(upload.len(), 4 * expected.len());

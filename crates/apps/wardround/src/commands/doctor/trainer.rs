@@ -60,6 +60,7 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
         version: 0,
         round: 0,
         model: charter.tensors.unfrozen(first_model.clone()),
+        local: Vec::new(),
         settings_json: settings.trainer_settings.clone(),
         time_left,
         least_time: Duration::from_millis(charter.least_training_ms),

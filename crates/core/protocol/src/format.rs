@@ -1,11 +1,11 @@
-//! Lets one ledger type be stored in format 6 and in format 7.
+//! Lets one type in the ledger be stored in format 6 and in format 7.
 //!
 //! Postcard names no fields, so a field that format 7 adds must take no bytes at all in a snapshot of format 6. Serde
 //! cannot pass the format down to each field, so [`in_format`] keeps it in a variable of the thread meanwhile.
 
 use std::cell::Cell;
 
-use wardround_protocol::release::FORMAT_7;
+use crate::release::FORMAT_7;
 
 thread_local! {
     static HAS_FIELDS_OF_FORMAT_7: Cell<bool> = const { Cell::new(true) };
@@ -29,7 +29,7 @@ pub fn in_format<T>(format: Option<u32>, code: impl FnOnce() -> T) -> T {
 /// log entry does not say its format, so a type that is part of one gets a new variant instead.
 ///
 /// The value is wrapped in a tuple of one. That adds no bytes, and lets the test of the samples see the value's type.
-pub(crate) mod since_format_7 {
+pub mod since_format_7 {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use super::HAS_FIELDS_OF_FORMAT_7;

@@ -1,0 +1,90 @@
+"""Local tensors are kept exactly and go back with the study, and tied weights stay equal."""
+
+import numpy as np
+import pytest
+
+import wardround
+from agent import Agent
+from scripted import error
+
+
+@pytest.mark.parametrize(("from_version", "expected"), [(1, 0), (2, 1001)])
+def test_a_restore_undoes_the_local_tensors_too(scripted, from_version, expected):
+    """A site keeps only two files. So it has none for version 1, and goes back to the first model's value."""
+    scripted.open("""
+        new["w"] += 1e-3 * draw(1000, task.version, site)
+        new["own"] += 1000 if task.version == 1 else 1
+    """)
+    scripted.play(3, {"w": np.zeros(1000, np.float32), "own": np.zeros(1, np.float32)}, local=["own"])
+    signing = "--at-version 3 --root root --out back.json"
+    scripted.run(f"study sign-restore charter.json --from-version {from_version} {signing}")
+    scripted.operate("study restore back.json")
+    sites = " ".join(f"--site {site}" for site in scripted.sites)
+    scripted.run(f"study sign-waiver charter.json --at-version 4 {sites} --root root --out waiver.json")
+    scripted.operate("study allow-retry waiver.json")
+    scripted.advance(2)
+    assert [scripted.noted("given", version, 0)["own"] for version in (4, 5)] == [expected, expected + 1]
+
+
+def test_a_site_gets_back_exactly_the_local_tensors_that_it_submitted(scripted):
+    scripted.open("""
+        new["w"] += 1e-3 * draw(1000, task.version, site)
+        new["own.seed"], new["own.variance"], new["own.flag"] = [2**62 + 1], [1e-9], False
+    """)
+    local = {"own.seed": np.ones(1, np.int64), "own.variance": np.ones(1, np.float32)}
+    local["own.flag"] = np.array(True)
+    scripted.play(2, {"w": np.zeros(1000, np.float32)} | local, local=["own*"])
+    submitted, given = scripted.noted("new", 0, 0), scripted.noted("given", 1, 0)
+    assert {name: given[name] for name in local if given[name] != submitted[name]} == {}
+
+
+def test_a_local_tensor_of_bfloat16_is_rounded_as_by_pytorch(tmp_path):
+    import torch
+
+    wardround.save_model({"own": torch.zeros(1000, dtype=torch.bfloat16)}, tmp_path / "model")
+    script = "for task in wardround.connect(samples=1): task.submit({'own': np.arange(1000.0) - 300})"
+    with Agent.running(script) as agent:
+        agent.give(tmp_path / "model", local=["own"])
+        sent = agent.stream.read(agent.receive()["bytes"])
+    assert sent == (torch.arange(1000.0) - 300).bfloat16().view(torch.int16).numpy().tobytes()
+
+
+def test_a_local_value_that_its_type_cannot_hold_is_refused(tmp_path):
+    wardround.save_model({"own": np.zeros(1, np.uint8)}, tmp_path / "model")
+    with Agent.running("for task in wardround.connect(samples=1): task.submit({'own': [256]})") as agent:
+        agent.give(tmp_path / "model", local=["own"])
+        assert "uint8 cannot hold" in agent.receive()["message"]
+
+
+def test_tied_weights_stay_equal(scripted):
+    """As in PyTorch's `load_state_dict`, both names are loaded into one tensor, and the last wins."""
+    scripted.open('new["embedding"] = new["w"] = new["w"] + 1e-3 * draw(20000, task.version, site)')
+    shared = np.random.default_rng(0).normal(0, 0.02, 20000).astype(np.float32)
+    scripted.play(6, {"embedding": shared, "w": shared}, optimizer={"learning_rate": 3.16})
+    for version in (1, 6):
+        np.testing.assert_array_equal(*scripted.model(version).values())
+        assert error(scripted.step(version), 3.16 * scripted.mean_update(version)) < 1e-3
+
+
+@pytest.mark.parametrize(("values", "answer"), [([1.0, 2.0], "wrong_shape"), ([0.0, 0.0], "update")])
+def test_tied_weights_that_a_trainer_moves_apart_are_refused_unless_they_were_a_constant(
+    tmp_path, values, answer
+):
+    wardround.save_model(dict.fromkeys("ab", np.array(values)), tmp_path / "model")
+    script = "for task in wardround.connect(samples=1): task.submit({'a': [3, 4], 'b': [5, 6]})"
+    with Agent.running(script) as agent:
+        agent.give(tmp_path / "model")
+        assert agent.receive()["kind"] == answer
+
+
+def test_a_patients_gradient_of_a_tied_weight_goes_to_the_name_from_which_the_step_is_made(tmp_path):
+    import torch
+
+    wardround.save_model(dict.fromkeys("ab", torch.zeros(1)), tmp_path / "model")
+    script = """
+        for task in wardround.connect(samples=1):
+            task.submit_gradients([0], lambda _: {"a": [0.25], "b": [0.5]}, seconds_each=60)
+    """
+    with Agent.running(script) as agent:
+        agent.give(tmp_path / "model", privacy={"unit": "patient", "clip": 1.0, "max_samples": 1})
+        assert agent.update().tolist() == [-0.75, 0]
