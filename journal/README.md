@@ -184,6 +184,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
 - [`study amend` claimed success, and left a stopped study finished](bug-amend-stopped.md)
 - [`task.submit(None)` counted as an update of zeros](bug-submit-none.md)
+- [`wardround dev` could leave its processes behind](bug-dev-leaves-processes.md)
+- [`wardround dev` deleted a file that was written during a run under a name like its own](bug-dev-deletes-look-alikes.md)
 - [`wardround dev` deleted the user's own folders](bug-dev-deletes-files.md)
 
 ## Bugs that are open
@@ -254,5 +256,3 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Without noise, a value that only one site moved shows in the sum, and so does an update on a grid of its own](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
 - [`study restore` can leave a study waiting for a waiver](bug-going-back-needs-a-waiver.md)
-- [`wardround dev` can leave its processes behind](bug-dev-leaves-processes.md)
-- [`wardround dev` deletes a file that was written during a run under a name like its own](bug-dev-deletes-look-alikes.md)

@@ -1,11 +1,9 @@
-# `wardround dev` can leave its processes behind
+# `wardround dev` could leave its processes behind
 
-**This bug is open.**
+**How it showed.** An independent review found it (H11). After SIGHUP or SIGKILL, its nodes, agents and trainers went on running.
 
-**How it shows.** An independent review found it (H11). After SIGHUP or SIGKILL, its nodes, agents and trainers go on running.
+**The cause.** It stopped them only on SIGINT and SIGTERM.
 
-**The cause.** It stops them only on SIGINT and SIGTERM.
+**The fix.** They now run in the process group of the same kind of watchdog that ends a trainer with its agent. It kills them however `dev` ends.
 
-**The planned fix.** Handle SIGHUP too. For SIGKILL, use the kind of watchdog that ends a trainer with its agent.
-
-**The test.** `test_dev_leaves_no_node_behind` in [`test_open_deployment.py`](../python/tests/test_open_deployment.py), for both signals.
+**The test.** `test_dev_leaves_no_process_behind_however_it_ends`, in `make pytest/trials`, for both signals. **The cost** is that Ctrl-Z stops only `dev` itself.

@@ -1,11 +1,8 @@
 """Open bugs in the documented deployment. `journal/bug-NAME.md` has the cause of each."""
 
-import contextlib
 import fcntl
-import json
 import os
 import re
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -108,32 +105,3 @@ def test_an_agent_goes_on_while_nobody_reads_its_log(mishaps):
     has_gone_on = within(10, lambda: mishaps.status()["version"] == goal)
     assert agent.poll() is None
     promise(has_gone_on, "it waits to write a line, and sends no update")
-
-
-@known_issue("dev-leaves-processes")
-@pytest.mark.parametrize("ending", [signal.SIGHUP, signal.SIGKILL], ids=["hang_up", "kill"])
-def test_dev_leaves_no_node_behind(tmp_path, ending):
-    wardround.save_model({"w": np.ones(4, np.float32)}, tmp_path / SMALLEST_STUDY["model"])
-    words = command(f"dev --dir trial --sites 3 --study {study.write(tmp_path, SMALLEST_STUDY)}")
-    streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-    dev = subprocess.Popen(words, cwd=tmp_path, start_new_session=True, **streams)
-    layout, nodes = tmp_path / "trial/cluster.json", []
-    try:
-        wait_for(layout.exists, "the cluster to start")
-        nodes = [node["pid"] for node in json.loads(layout.read_text())["replicas"]]
-        dev.send_signal(ending)
-        promise(within(5, lambda: not any(map(is_running, nodes))), "its nodes still run")
-    finally:
-        for node in filter(is_running, nodes):
-            os.kill(node, signal.SIGKILL)
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(dev.pid, signal.SIGKILL)
-        dev.wait()
-
-
-def is_running(pid: int) -> bool:
-    """An orphan stays a zombie until init collects it, which in a container may be never."""
-    try:
-        return ") Z " not in Path(f"/proc/{pid}/stat").read_text()
-    except OSError:
-        return False

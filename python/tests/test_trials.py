@@ -113,6 +113,7 @@ def test_dev_deletes_no_file_that_was_put_beside_its_own_while_it_ran():
     mine = ["site-0/records.csv", "site-1/data/memory", "state-2/notes", "operator/waiver.json"]
     mine += ["site-0/approved-by-the-board.pdf", "state-2/local-best.safetensors"]
     mine += ["replica-1/cluster-notes", "replica-1/models/best.safetensors", "replica-1/audit/copy.jsonl"]
+    mine += ["state-2/local-face.safetensors", "site-0/budget-notes.jsonl", "operator/root.key"]
     with subprocess.Popen(command(DEV)) as dev:
         try:
             wait_for(lambda: Path("waiting").exists() and Path("trial/state-2").exists(), "the trainers")
@@ -126,6 +127,20 @@ def test_dev_deletes_no_file_that_was_put_beside_its_own_while_it_ran():
     aside = Path("trial/set-aside-1")
     kept = {str(path.relative_to(aside)): path.read_bytes() for path in aside.rglob("*") if path.is_file()}
     assert kept == dict.fromkeys(mine, b"mine")
+
+
+@pytest.mark.parametrize("ending", [signal.SIGHUP, signal.SIGKILL], ids=["hang_up", "kill"])
+def test_dev_leaves_no_process_behind_however_it_ends(tmp_path, ending):
+    prepare(during="open('training', 'w').close(); time.sleep(600)")
+    dev = subprocess.Popen(command(DEV), stdout=subprocess.DEVNULL)
+    try:
+        wait_for(Path("training").exists, "a trainer to work")
+        dev.send_signal(ending)
+        wait_for(lambda: not processes_in(tmp_path), "the nodes, agents and trainers to end")
+    finally:
+        for process in processes_in(tmp_path):
+            os.kill(int(process), signal.SIGKILL)
+        dev.wait()
 
 
 def test_dev_deletes_no_model_that_the_user_has_put_where_its_results_go():

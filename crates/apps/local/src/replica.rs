@@ -27,12 +27,17 @@ pub struct Replica {
 impl Replica {
     /// Starts the node, which is killed when the child is dropped. Its output is appended to `log`.
     pub fn spawn(&self) -> Result<Child> {
+        self.spawn_by(Command::spawn)
+    }
+
+    /// The same for a caller that starts its processes in a way of its own.
+    pub fn spawn_by(&self, start: impl FnOnce(&mut Command) -> std::io::Result<Child>) -> Result<Child> {
         let log = File::options().create(true).append(true).open(&self.log);
         let log = log.with_context(|| format!("cannot write {}", self.log.display()))?;
         let (program, arguments) = self.command.split_first().context("the replica has no command")?;
         let mut command = Command::new(program);
         command.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
-        command.spawn().with_context(|| format!("cannot start {program}"))
+        start(&mut command).with_context(|| format!("cannot start {program}"))
     }
 
     pub(crate) fn new(

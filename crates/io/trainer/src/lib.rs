@@ -10,6 +10,7 @@ mod failure;
 mod job;
 mod process;
 mod supervisor;
+mod watchdog;
 mod wire;
 
 pub use child::ChildTrainer;
@@ -17,6 +18,7 @@ pub use confinement::{Confinement, Method};
 pub use failure::Failure;
 pub use supervisor::Timeouts;
 pub use wardround_model::{Task, Trained};
+pub use watchdog::Watchdog;
 
 /// Turns a saved version into one site's update.
 pub trait Trainer: Send + 'static {

@@ -3,43 +3,29 @@
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::process::Stdio;
 use std::time::Duration;
 
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 
-use crate::Failure;
 use crate::wire::PROTOCOL;
+use crate::{Failure, Watchdog};
 
 /// A running trainer. Dropping this kills it, and everything that it started.
 pub(crate) struct Process {
     child: Child,
-    /// Leads the trainer's process group, and kills the group when its input closes. The kernel closes that
-    /// however the agent ends, so even a trainer stuck in native code cannot outlive a killed agent.
-    _watchdog: Child,
+    _watchdog: Watchdog,
 }
 
 impl Process {
     /// Starts `program` with a socket as its standard input, which wrappers such as shell scripts pass on.
     pub fn spawn(program: &OsString, args: &[OsString]) -> io::Result<(Self, UnixStream)> {
-        let watchdog = Command::new("/bin/sh")
-            .args(["-c", "trap '' HUP INT TERM; read _; kill -s KILL 0"])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .process_group(0)
-            .spawn()?;
-        let group = watchdog.id().and_then(|id| i32::try_from(id).ok()).ok_or(io::ErrorKind::NotFound)?;
+        let watchdog = Watchdog::start()?;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
-        let child = Command::new(program)
-            .args(args)
-            .env("WARDROUND_TRAINER", PROTOCOL.to_string())
-            .stdin(OwnedFd::from(theirs))
-            .process_group(group)
-            .kill_on_drop(true)
-            .spawn()?;
+        let mut command = Command::new(program);
+        command.args(args).env("WARDROUND_TRAINER", PROTOCOL.to_string()).stdin(OwnedFd::from(theirs));
+        let child = watchdog.spawn(&mut command)?;
         Ok((Self { child, _watchdog: watchdog }, UnixStream::from_std(ours)?))
     }
 

@@ -1,8 +1,7 @@
 //! Tells a run's own files from those that the user has put into its kits, data and state folders while it ran.
 //!
 //! Nodes and agents make their files as they go, so `dev` cannot record each one as it is made. A file that is missing
-//! from these lists is set aside at the next run, and not deleted. In them, `*` stands for any text, and `#` for
-//! numbers and hashes.
+//! from these lists is set aside at the next run, and not deleted. In them, `#` stands for numbers and hashes.
 
 use std::fs;
 use std::path::Path;
@@ -12,19 +11,10 @@ use wardround_site::policy::Policy;
 
 use super::sites::UNCONFINED;
 
-const IN_A_KIT: [&str; 11] = [
-    "budget-*.jsonl",
-    "certificate.pem",
-    "cluster-membership.json",
-    "cluster.key",
-    "cluster.toml",
-    "identity.key",
-    "milestone.json",
-    "root.key",
-    "root.pub",
-    "rotation.key",
-    "state-folders.jsonl",
-];
+const IN_EVERY_KIT: &[&str] = &["certificate.pem", "cluster.toml", "identity.key", "root.pub"];
+const IN_THE_ROOTS_FOLDER: &[&str] = &["cluster.toml", "root.key", "root.pub"];
+const IN_A_SITES_KIT: &[&str] = &["budget-records.jsonl", "state-folders.jsonl"];
+const IN_A_NODES_KIT: &[&str] = &["cluster-membership.json", "cluster.key", "milestone.json", "rotation.key"];
 /// A study's name follows each of these.
 const IN_A_KIT_FOR_EACH_STUDY: [&str; 3] = ["approved-", "seen-version-", crate::shown_model::SHOWN];
 const IN_A_STATE_FOLDER: [&str; 9] = [
@@ -68,17 +58,24 @@ pub fn is_wardrounds(folder: &Path, studies: &[Name], name: &Path) -> bool {
             is_among(&IN_A_STATE_FOLDER, file)
         }
         [_, Policy::FILE] => fs::read_to_string(folder.join(name)).is_ok_and(|text| text == UNCONFINED),
+        ["root", file] => is_among(IN_THE_ROOTS_FOLDER, file) || is_among(IN_A_NODES_KIT, file),
+        [kit, file] if kit.starts_with("site-") && is_among(IN_A_SITES_KIT, file) => true,
+        [kit, file] if kit.starts_with("node-") && is_among(IN_A_NODES_KIT, file) => true,
         [_, file] => match IN_A_KIT_FOR_EACH_STUDY.iter().find_map(|start| file.strip_prefix(start)) {
             Some(study) => study.parse().is_ok_and(|study| studies.contains(&study)),
-            None => is_among(&IN_A_KIT, file),
+            None => is_among(IN_EVERY_KIT, file),
         },
         _ => false,
     }
 }
 
 fn matches(pattern: &str, file: &str) -> bool {
-    let Some((start, end)) = pattern.split_once(['*', '#']) else { return pattern == file };
-    let is_numbers = |text: &str| text.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
+    let Some((start, end)) = pattern.split_once('#') else { return pattern == file };
     let middle = file.strip_prefix(start).and_then(|rest| rest.strip_suffix(end));
-    middle.is_some_and(|middle| pattern.contains('*') || is_numbers(middle))
+    middle.is_some_and(|middle| middle.split('-').all(is_number_or_hash))
+}
+
+/// A short run of hexadecimal digits may be a word, such as `face`.
+fn is_number_or_hash(text: &str) -> bool {
+    text.parse::<u64>().is_ok() || (text.len() >= 12 && text.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }

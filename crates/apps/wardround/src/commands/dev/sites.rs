@@ -19,6 +19,7 @@ use wardround_local::LocalAlliance;
 use wardround_protocol::Charter;
 use wardround_site::policy::{Policy, TrainerRules};
 use wardround_trainer::Method;
+use wardround_trainer::Watchdog;
 
 use crate::confinement::Plan;
 
@@ -54,6 +55,7 @@ impl Sites {
         charter: &Charter,
         trainer: &[String],
         folder: &Path,
+        watchdog: &Watchdog,
     ) -> Result<Self> {
         let (study, count) = (&charter.name, alliance.sites.len());
         let numbers =
@@ -75,7 +77,8 @@ impl Sites {
             command.arg("--state").arg(folder.join(format!("state-{site}")));
             command.arg("--").args(trainer.iter().map(fill));
             command.env("OMP_NUM_THREADS", env::var("OMP_NUM_THREADS").unwrap_or(threads.to_string()));
-            let agent = Agent::spawn(command, &log_path(folder, site)).context("cannot start a site")?;
+            let agent =
+                Agent::spawn(command, &log_path(folder, site), watchdog).context("cannot start a site")?;
             watchers.spawn(agent.watch(site, sender.clone()));
         }
         Ok(Self { numbers, folder: folder.into(), reports, _watchers: watchers })
@@ -136,7 +139,7 @@ const LONGEST_TRACEBACK_LINES: usize = 200;
 const LINES_WITHOUT_TRACEBACK: usize = 10;
 
 impl Agent {
-    fn spawn(mut command: Command, log: &Path) -> io::Result<Self> {
+    fn spawn(mut command: Command, log: &Path, watchdog: &Watchdog) -> io::Result<Self> {
         let (reader, writer) = io::pipe()?;
         // The reports need the agent's `info` lines, so a quieter filter of the user's must not apply.
         let filter = env::var("WARDROUND_LOG").unwrap_or("warn".into());
@@ -147,11 +150,11 @@ impl Agent {
             ("WARDROUND_LOG_FORMAT", "json"),
             ("PYTHONUNBUFFERED", "1"),
         ]);
-        command.stdin(Stdio::null()).stdout(writer.try_clone()?).stderr(writer).kill_on_drop(true);
+        command.stdin(Stdio::null()).stdout(writer.try_clone()?).stderr(writer);
         Ok(Self {
             log: File::create(log)?,
             output: BufReader::new(pipe::Receiver::from_owned_fd(reader.into())?),
-            child: command.spawn()?,
+            child: watchdog.spawn(&mut command)?,
             printed: VecDeque::new(),
             last_error: None,
         })
