@@ -1,4 +1,4 @@
-//! Copies a round's data to enough peers that it outlasts the loss of a minority of the nodes.
+//! Copies a round's data to enough replicas that it outlasts the loss of a minority of them, and of every aggregator.
 
 use std::io;
 
@@ -9,9 +9,9 @@ use crate::peers::Peer;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
 
-/// Has enough peers `keep` something that this node keeps too, and returns their boot ids with its own.
+/// Has enough replicas `keep` something that this node keeps too, and returns their boot ids with its own.
 ///
-/// The copies go to the next nodes by id, so that each node carries about as many as it makes. It never gives up, so
+/// The copies go to the next replicas by id, so that each carries about as many as it makes. It never gives up, so
 /// drop it when the copies are no longer wanted.
 pub async fn copy_to_peers<'a, F>(
     log: &LogView,
@@ -21,9 +21,10 @@ pub async fn copy_to_peers<'a, F>(
 where
     F: Future<Output = io::Result<BootId>>,
 {
-    let mut peers: Vec<_> = gossip.peers.all().collect();
+    let mut peers: Vec<_> = gossip.peers.replicas().collect();
     peers.sort_by_key(|peer| (peer.id < log.boot_id.node, peer.id));
-    let copies = log.ledger().cluster_config().copies() - 1;
+    let own_copy = usize::from(log.keeps_versions());
+    let copies = log.ledger().cluster_config().copies() - own_copy;
     let mut storing_nodes = spread(gossip, &peers, copies, keep).await;
     storing_nodes.push(log.boot_id);
     storing_nodes

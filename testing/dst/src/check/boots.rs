@@ -78,7 +78,7 @@ impl Boots {
         boots: impl IntoIterator<Item = &'a BootId>,
         config: &ClusterConfig,
     ) -> Finding {
-        let nodes = self.still_running(boots);
+        let nodes = &self.still_running(boots) - &config.aggregators;
         for replicas in electorates(config) {
             ensure!(2 * nodes.len() >= replicas.len(), "on nodes {nodes:?}, with replicas {replicas:?}");
         }

@@ -1,4 +1,5 @@
 //! A sealed round outlasts any crash: its batches are on a majority's disks before any site can hear of the seal.
+//! So does a receipt, because a node writes each batch before it promises to keep it.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,7 @@ pub struct Watch {
 
 impl Watch {
     pub fn look(&mut self, env: &Env) -> Finding {
+        accepted_batches_are_written(env)?;
         for line in env.history.new_lines(&mut self.lines_seen) {
             match line.event {
                 Event::Sealed { .. } => self.note_disks(env)?,
@@ -56,4 +58,18 @@ impl Watch {
         let is_lost = |&(node, losses): &(NodeId, u32)| env.nodes[&node].losses > losses;
         self.on_disk.values().any(|disks| disks.iter().all(is_lost))
     }
+}
+
+fn accepted_batches_are_written(env: &Env) -> Finding {
+    for (id, kept) in env.log.round().into_iter().flat_map(|round| round.batches()) {
+        for boot_id in &kept.storing_nodes {
+            let node = &env.nodes[&boot_id.node];
+            ensure!(
+                node.boot_id() != Some(*boot_id) || node.disk.durable_file(id).is_some(),
+                "node {} promised batch {id:.8} and has not written it",
+                boot_id.node
+            );
+        }
+    }
+    Ok(())
 }

@@ -1,4 +1,4 @@
-//! Adds whole uploads to this node's running sum, copies it to other nodes, and has the log accept it.
+//! Adds whole uploads to this node's running sum, stores it on enough replicas, and has the log accept it.
 //!
 //! A study has one batch under way at a time, which takes all the uploads that became whole during the last. So batches grow
 //! with the load, and each supersedes the one before: what is kept grows with nodes, not with sites.
@@ -241,7 +241,8 @@ impl Batcher {
 
     async fn keep(&self, label: BatchLabel, sum: Arc<Words>) -> Vec<BootId> {
         self.intake.batches.keep_proposed(&label, sum.clone());
-        copy_to_peers(&self.log, &self.gossip, |peer| peer.keep_batch(label, sum.share())).await
+        let copying = copy_to_peers(&self.log, &self.gossip, |peer| peer.keep_batch(label, sum.share()));
+        tokio::join!(copying, self.intake.store.until_written(&label.id, &self.intake.batches)).0
     }
 
     /// Uploads that got no verdict of their own stay staged for the next batch. Those that were absorbed are sent again.

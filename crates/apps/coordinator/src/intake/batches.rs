@@ -30,6 +30,10 @@ impl Batches {
         self.0.borrow().get(id).map(|held| held.sum.clone())
     }
 
+    pub fn with_round(&self, id: &Digest) -> Option<(RoundId, Arc<Words>)> {
+        self.0.borrow().get(id).map(|held| (held.round, held.sum.clone()))
+    }
+
     /// Changes when a batch comes or goes.
     pub fn changes(&self) -> watch::Receiver<BTreeMap<Digest, Held>> {
         self.0.subscribe()

@@ -1,4 +1,4 @@
-//! Keeps every accepted batch on enough nodes as they come and go.
+//! Keeps every accepted batch on enough replicas as they come and go.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -110,13 +110,18 @@ impl BatchReplication {
         }
     }
 
-    /// The nodes whose copies will soon be gone, or may never reach a disk.
+    /// The nodes whose copies do not count. They will soon be gone, may never reach a disk, or are an aggregator's.
     fn leavers(&self) -> Vec<u64> {
         let statuses = self.gossip.statuses().into_iter();
         let stopping = statuses.filter(|peer| peer.leaving || peer.sickness.is_some()).map(|peer| peer.id);
         let is_leaving = self.lifecycle.is_leaving() || self.lifecycle.sickness().is_some();
         let this = is_leaving.then_some(self.log.boot_id.node);
-        stopping.chain(this).chain(self.log.ledger().cluster_config().leaver()).collect()
+        let mut leavers = Vec::from_iter(stopping.chain(this));
+        let ledger = self.log.ledger();
+        let config = ledger.cluster_config();
+        leavers.extend(config.nodes().into_iter().filter(|&node| !config.keeps_versions(node)));
+        leavers.extend(config.leaver());
+        leavers
     }
 
     fn lacking(&self, study: Digest, storing_is_overdue: bool) -> Vec<Lacking> {

@@ -1,15 +1,16 @@
-//! The batches of a closed round, on this node's disk.
+//! The batches that this node has, on its disk.
 //!
-//! While uploads arrive, batches live only in memory, because each is soon superseded and sites can send again. Once
-//! the round is closed, each storing node writes its batches and tells the log, which seals the round when all are on enough
-//! disks. A node reads them back as it starts, so a sealed round outlasts a power cut of all nodes.
+//! A node writes each batch before it promises to keep it, and reads its batches back as it starts. So an upload with a
+//! receipt outlasts a power cut of all nodes. Once the round is closed, each node tells the log which batches it has on
+//! disk now, since some may have been copied or lost meanwhile. The log seals the round when all are on enough disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
-use parking_lot::Mutex;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::warn;
 use wardround_disk::Disk;
@@ -20,81 +21,83 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::RoundId;
 
 use super::batches::Batches;
-use super::words::{Pool, Words};
+use super::words::Pool;
 use crate::files;
 use crate::log::{Log, LogView};
 use crate::signals::StudySignals;
 
 pub struct Store {
     disk: Disk,
-    /// The files' names, by batch.
-    names: Mutex<BTreeMap<Digest, String>>,
-}
-
-/// A batch of a closed round that this node has, and that the log does not know to be on this node's disk.
-pub struct Unstored {
-    id: Digest,
-    round: RoundId,
-    sum: Arc<Words>,
+    /// The names of the files that are durable, by batch.
+    names: watch::Sender<BTreeMap<Digest, String>>,
 }
 
 /// Runs until the disk fails. The node must then stop, so that others take its batches over.
 pub async fn run(log: &Arc<Log>, store: &Arc<Store>, batches: &Batches) -> io::Error {
-    let store_batches = |signals: Arc<StudySignals>| {
-        let (log, store, batches) = (log.clone(), store.clone(), batches.clone());
-        async move { store_for_study(&signals, &log, &store, &batches).await }
-    };
-    log.signals().for_each_study(store_batches).await
-}
-
-async fn store_for_study(
-    signals: &StudySignals,
-    log: &Log,
-    store: &Arc<Store>,
-    batches: &Batches,
-) -> io::Error {
-    let (study, mut keeping, mut held) = (signals.study, signals.keeping(), batches.changes());
-    loop {
-        if let Err(error) = store_and_tell(log, study, store, batches).await
-            && !files::is_shortage(&error)
-        {
-            return error;
-        }
-        let unwanted = store.forget_all_but(batches);
-        if !unwanted.is_empty() {
-            let store = store.clone();
-            blocking(move || store.remove(&unwanted)).await;
-        }
-        let must_retry = !unstored(log, study, batches).is_empty();
-        tokio::select! {
-            _ = keeping.changed() => {}
-            _ = held.changed() => {}
-            () = sleep(log.timing.retry_pause()), if must_retry => {}
-        }
+    let tell = |signals| tell_the_log(signals, log.clone(), store.clone(), batches.clone());
+    tokio::select! {
+        error = follow_memory(log, store, batches) => error,
+        never = log.signals().for_each_study(tell) => never,
     }
 }
 
-pub fn unstored(log: &LogView, study: Digest, batches: &Batches) -> Vec<Unstored> {
+/// The batches of a closed round that this node has, and that the log does not know to be on this node's disk.
+pub fn unstored(log: &LogView, study: Digest, batches: &Batches) -> Vec<Digest> {
     let ledger = log.ledger();
     let Some(round) = ledger.round_of(study).filter(|round| round.is_closed()) else { return Vec::new() };
     let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.boot_id));
-    let at_hand = |id| Some(Unstored { id, round: round.id(), sum: batches.get(&id)? });
-    untold.filter_map(|(id, _)| at_hand(*id)).collect()
+    untold.map(|(id, _)| *id).filter(|id| batches.get(id).is_some()).collect()
 }
 
-async fn store_and_tell(log: &Log, study: Digest, store: &Arc<Store>, batches: &Batches) -> io::Result<()> {
-    let unstored = unstored(log, study, batches);
-    if unstored.is_empty() {
-        return Ok(());
+/// Writes each batch that comes into memory, and removes the file of each that goes. No request does this itself, since
+/// its caller may hang up.
+async fn follow_memory(log: &LogView, store: &Arc<Store>, batches: &Batches) -> io::Error {
+    let (mut held, mut under_way, mut jobs) = (batches.changes(), BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        let on_disk = BTreeSet::from_iter(store.names.borrow().keys().copied());
+        for &id in batches.ids().symmetric_difference(&on_disk).filter(|&&id| under_way.insert(id)) {
+            let (store, wanted) = (store.clone(), batches.with_round(&id));
+            jobs.push(async move {
+                let result = blocking(move || match wanted {
+                    Some((round, sum)) => store.write(round, id, sum.bytes()),
+                    None => {
+                        store.remove(id);
+                        Ok(())
+                    }
+                });
+                match result.await {
+                    Err(error) if files::is_shortage(&error) => sleep(log.timing.retry_pause()).await,
+                    other => other?,
+                }
+                Ok(id)
+            });
+        }
+        tokio::select! {
+            Some(ended) = jobs.next() => match ended {
+                Ok(id) => _ = under_way.remove(&id),
+                Err(error) => return error,
+            },
+            _ = held.changed() => {}
+        }
     }
-    let writes = unstored.into_iter().map(|Unstored { id, round, sum }| {
-        let store = store.clone();
-        blocking(move || store.write(round, id, sum.bytes()).map(|()| id))
-    });
-    let batches = try_join_all(writes).await?;
-    // If this does not reach the log, the batches are still unstored at the next look.
-    _ = log.propose(Command::Stored { study, storing_node: log.boot_id, batches }).await;
-    Ok(())
+}
+
+async fn tell_the_log(signals: Arc<StudySignals>, log: Arc<Log>, store: Arc<Store>, batches: Batches) -> io::Error {
+    let (study, mut keeping, mut names) = (signals.study, signals.keeping(), store.names.subscribe());
+    let untold = || Vec::from_iter(unstored(&log, study, &batches).into_iter().filter(|id| store.has(id)));
+    loop {
+        let batches = untold();
+        if !batches.is_empty() {
+            // If this does not reach the log, the batches are still untold at the next look.
+            _ = log.propose(Command::Stored { study, storing_node: log.boot_id, batches }).await;
+        }
+        let must_retry = !untold().is_empty();
+        tokio::select! {
+            _ = keeping.changed() => {}
+            _ = names.changed() => {}
+            () = sleep(log.timing.retry_pause()), if must_retry => {}
+        }
+    }
 }
 
 impl Store {
@@ -119,30 +122,39 @@ impl Store {
         }
         // The earlier boot may have been killed before it made a file's name durable.
         disk.sync_dir()?;
-        Ok(Self { disk, names: Mutex::new(names) })
+        Ok(Self { disk, names: watch::Sender::new(names) })
     }
 
-    /// Makes the batch durable, unless it is so already. The file's name holds a hash of the sum, because a batch's id
-    /// says nothing of its bytes and a flipped low bit would pass for a sound mean.
+    /// Waits until this batch is durable, or is no longer among the `batches` because the log has no use for it.
+    pub async fn until_written(&self, id: &Digest, batches: &Batches) {
+        let (mut names, mut held) = (self.names.subscribe(), batches.changes());
+        while !self.has(id) && batches.get(id).is_some() {
+            tokio::select! {
+                _ = names.changed() => {}
+                _ = held.changed() => {}
+            }
+        }
+    }
+
+    fn has(&self, id: &Digest) -> bool {
+        self.names.borrow().contains_key(id)
+    }
+
+    /// Makes the batch durable. The file's name holds a hash of the sum, because a batch's id says nothing of its bytes
+    /// and a flipped low bit would pass for a sound mean.
     fn write(&self, round: RoundId, id: Digest, sum: &[u8]) -> io::Result<()> {
-        if is_planted(Bug::BatchNotWritten) {
-            return Ok(());
-        }
-        if !self.names.lock().contains_key(&id) {
-            let name = format!("{}-{}-{id}-{}", round.study, round.number, Digest::of_large(sum));
+        let name = format!("{}-{}-{id}-{}", round.study, round.number, Digest::of_large(sum));
+        if !is_planted(Bug::BatchNotWritten) {
             self.disk.write_atomically(&name, sum)?;
-            self.names.lock().insert(id, name);
         }
+        self.names.send_modify(|names| _ = names.insert(id, name));
         Ok(())
     }
 
-    /// Returns the names of the files whose batches are no longer kept.
-    fn forget_all_but(&self, kept: &Batches) -> Vec<String> {
-        self.names.lock().extract_if(.., |id, _| kept.get(id).is_none()).map(|(_, name)| name).collect()
-    }
-
-    fn remove(&self, names: &[String]) {
-        for error in names.iter().filter_map(|name| self.disk.remove(name).err()) {
+    fn remove(&self, id: Digest) {
+        let mut name = None;
+        self.names.send_modify(|names| name = names.remove(&id));
+        if let Some(Err(error)) = name.map(|name| self.disk.remove(&name)) {
             warn!("a batch that is no longer needed stays on disk until the next start: {error}");
         }
     }
@@ -168,7 +180,7 @@ mod tests {
         [sound, damaged]
             .into_iter()
             .for_each(|id| store.write(RoundId { study: id, number: 1 }, id, &[0; 8]).unwrap());
-        std::fs::write(folder.path().join(&store.names.lock()[&damaged]), [1, 0, 0, 0, 0, 0, 0, 0]).unwrap();
+        std::fs::write(folder.path().join(&store.names.borrow()[&damaged]), [1, 0, 0, 0, 0, 0, 0, 0]).unwrap();
         drop(store);
         open(&after).unwrap();
         assert_eq!(after.ids(), [sound].into());

@@ -1,7 +1,7 @@
 //! The counted set is fixed, once and for good.
 //!
 //! A holder confirms only one set in a round, so a sealed round cannot do without any of its batches. The leader
-//! therefore first closes the round, the nodes store its batches on disk, and only then is it sealed.
+//! therefore first closes the round, the nodes say which of its batches are on their disks, and only then is it sealed.
 
 mod shares;
 
@@ -72,8 +72,8 @@ impl Round {
     }
 
     /// Whether the round is closed, and each of its batches is on more disks than may be lost.
-    pub(crate) fn is_ready_to_seal(&self, nodes: &Nodes) -> bool {
-        self.awaits_seal() && self.batches().all(|(_, kept)| nodes.outlast_minority(&kept.stored_by))
+    pub(crate) fn is_ready_to_seal(&self, nodes: &Nodes, has_format_7: bool) -> bool {
+        self.awaits_seal() && self.batches().all(|(_, kept)| nodes.outlast_minority(&kept.stored_by, has_format_7))
     }
 
     /// Seals a round that [is ready](Self::is_ready_to_seal). If a change of the roster has made its set unfit

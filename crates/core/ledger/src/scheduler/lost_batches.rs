@@ -14,16 +14,15 @@ pub(super) struct LostBatches {
 }
 
 impl LostBatches {
-    /// Decides what to do about a batch that no node reports. Before the seal, losing a batch only makes its sites send
-    /// again. After it the round is lost too, so a node that has the batch on disk gets the time that a site would get
-    /// to come back.
+    /// Decides what to do about a batch that no node reports. Losing it voids its receipts, and after the seal it costs
+    /// the round. So a node that may have it on disk gets the time that a site would get to come back.
     pub fn lost_batch(&mut self, round: &Round, context: &SchedulerContext, now: Duration) -> Option<Digest> {
         let SchedulerContext { liveness, waits, alarm, .. } = context;
         let unseen = || round.batches().filter(|(id, _)| !liveness.held.contains(id));
         self.unseen_since =
             unseen().map(|(id, _)| (*id, self.unseen_since.get(id).copied().unwrap_or(now))).collect();
         let wait = |kept| match kept {
-            _ if round.is_sealed() && is_on_a_silent_node(kept, liveness) => {
+            _ if is_on_a_silent_node(kept, liveness) => {
                 waits.abort_timeout.max(waits.unlisted_batch)
             }
             _ if has_live_storing_node(kept, liveness) => waits.unlisted_batch,
@@ -36,8 +35,7 @@ impl LostBatches {
 }
 
 fn is_on_a_silent_node(kept: &Kept, liveness: &Liveness) -> bool {
-    kept.stored_by
-        .iter()
+    (kept.storing_nodes.iter().chain(&kept.stored_by))
         .any(|storing_node| liveness.alive.iter().all(|alive| alive.node != storing_node.node))
 }
 

@@ -21,7 +21,7 @@ impl Study {
         shared: &mut Shared,
     ) -> Result<Outcome, Refusal> {
         let site = shared.roster.authorize(sender, shared.audit.at)?.membership.clone();
-        if matches!(&shares, ShareCheck::Stored { storing_nodes, .. } if !shared.nodes.outlast_minority(storing_nodes))
+        if matches!(&shares, ShareCheck::Stored { storing_nodes, .. } if !shared.nodes.outlast_minority(storing_nodes, self.has_format_7))
         {
             return Ok(Outcome::NotKept);
         }
@@ -45,7 +45,7 @@ impl Study {
         {
             self.decide_in_round(self.last_round, step, shared);
         }
-        if self.round.as_ref().is_some_and(|round| round.is_ready_to_seal(shared.nodes)) {
+        if self.round.as_ref().is_some_and(|round| round.is_ready_to_seal(shared.nodes, self.has_format_7)) {
             let rule = self.retry_rule(shared.roster);
             self.round.iter_mut().for_each(|round| round.seal(&rule, shared.audit));
         }

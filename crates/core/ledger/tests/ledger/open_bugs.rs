@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use wardround_fixtures::{CurrentStudy, founding};
-use wardround_ledger::{Batch, Command, Decision, Ledger, Outcome};
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{AbortReason, Settings, SiteMessage, Stage, Steering, Timing};
 
 use crate::retries::{open_and_abort, seals};
@@ -12,24 +12,6 @@ use crate::rig::*;
 /// Long enough that no least wait plays a part.
 const TIME_BOX: Duration = Duration::from_secs(100);
 const SHORT_BOX: Duration = Duration::from_secs(3);
-
-#[test]
-#[should_panic(expected = "known issue: accepted-updates-lost")]
-fn a_round_is_not_sealed_while_one_replica_and_one_aggregator_have_its_only_copies() {
-    let mut rig = with_aggregators([3, 4]);
-    rig.play_until(Stage::Upload);
-    let batch = Batch { storing_nodes: boot_ids(&[0, 1, 3]), ..rig.batch(0..QUORUM) };
-    rig.judge(&batch);
-    rig.order(Decision::Close);
-    for node in boot_ids(&[0, 3]) {
-        assert_eq!(rig.store(node), Outcome::Done);
-    }
-    let stage = rig.ledger.cursor().stage;
-    assert!(
-        stage == Stage::Upload,
-        "known issue: accepted-updates-lost: two nodes of five can lose the round"
-    );
-}
 
 #[test]
 #[should_panic(expected = "known issue: hung-trainer")]
@@ -154,22 +136,6 @@ fn timed(mut rig: Rig, time_box: Duration) -> Rig {
         ..rig.ledger.study().unwrap().settings.clone()
     };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
-    rig
-}
-
-/// The usual three replicas and study, in a cluster that was founded with these aggregators too.
-fn with_aggregators(added: [u64; 2]) -> Rig {
-    let mut rig = Rig::new();
-    let mut found = rig.entries[0].command.clone();
-    let Command::Found { aggregators, .. } = &mut found else { panic!("the log begins with its founding") };
-    aggregators.extend(added);
-    rig.ledger = Ledger::default();
-    rig.apply(found);
-    let sites = (0..=INVITED).map(|site| membership(site, &key(site))).collect();
-    for command in founding(&boot_ids(&[0, 1, 2, added[0], added[1]]), sites) {
-        rig.apply(command);
-    }
-    assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
     rig
 }
 

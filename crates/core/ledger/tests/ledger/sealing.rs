@@ -1,7 +1,7 @@
 //! A round is sealed only once its batches are on disk, so that a sealed round can always finish.
 
-use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{BootId, Command, Decision, Outcome, Verdict};
+use wardround_fixtures::{CurrentStudy, founding};
+use wardround_ledger::{Batch, BootId, Command, Decision, Ledger, Outcome, Verdict};
 use wardround_protocol::{Cursor, Event, Poll, SiteEvent, Stage};
 
 use crate::rig::*;
@@ -64,6 +64,53 @@ fn a_sealed_batch_is_waited_for_while_a_node_that_stored_it_may_yet_return() {
         (leader.sees_batches, leader.alive) = (false, nodes.iter().map(|&node| rig.restart(node)).collect());
         assert_eq!(leader.next(&rig), (wait_ms, Decision::Void(batch)));
     }
+}
+
+#[test]
+fn a_round_is_not_sealed_while_one_replica_and_one_aggregator_have_its_only_copies() {
+    let mut rig = with_aggregators([3, 4]);
+    rig.play_until(Stage::Upload);
+    let batch = Batch { storing_nodes: boot_ids(&[0, 1, 3]), ..rig.batch(0..QUORUM) };
+    rig.judge(&batch);
+    rig.order(Decision::Close);
+    for node in boot_ids(&[0, 3]) {
+        assert_eq!(rig.store(node), Outcome::Done);
+    }
+    assert_eq!(rig.ledger.cursor().stage, Stage::Upload);
+    rig.store(boot_id(1));
+    assert_eq!(rig.ledger.cursor().stage, Stage::Confirm);
+}
+
+#[test]
+fn no_receipt_is_given_while_one_replica_and_one_aggregator_have_the_only_copies() {
+    let mut rig = with_aggregators([3, 4]);
+    rig.play_until(Stage::Upload);
+    let batch = Batch { storing_nodes: boot_ids(&[0, 3]), ..rig.batch([0]) };
+    assert_eq!(rig.judge(&batch), [Verdict::Again]);
+}
+
+#[test]
+fn a_receipt_is_not_voided_while_a_node_that_wrote_its_batch_may_yet_return() {
+    let (mut rig, mut leader) = (closed(), Leader::new(0..INVITED));
+    let batch = *rig.ledger.round().unwrap().batches().next().unwrap().0;
+    (leader.sees_batches, leader.alive) = (false, [rig.restart(1), boot_id(2)].into());
+    assert_eq!(leader.next(&rig), (30_000, Decision::Void(batch)));
+}
+
+/// The usual three replicas and study, in a cluster that was founded with these aggregators too.
+fn with_aggregators(added: [u64; 2]) -> Rig {
+    let mut rig = Rig::new();
+    let mut found = rig.entries[0].command.clone();
+    let Command::Found { aggregators, .. } = &mut found else { panic!("the log begins with its founding") };
+    aggregators.extend(added);
+    rig.ledger = Ledger::default();
+    rig.apply(found);
+    let sites = (0..=INVITED).map(|site| membership(site, &key(site))).collect();
+    for command in founding(&boot_ids(&[0, 1, 2, added[0], added[1]]), sites) {
+        rig.apply(command);
+    }
+    assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
+    rig
 }
 
 fn closed() -> Rig {
