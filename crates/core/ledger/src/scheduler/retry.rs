@@ -47,7 +47,8 @@ impl<'a> SchedulerContext<'a> {
         let can_resend =
             |site: &Name| self.presence(round, site) == Some(true) && !intake.leaving.contains_key(site);
         let mut accepted = self.named(|site| intake.accepted.contains_key(site));
-        accepted.sort_by_key(|site| !can_resend(site));
+        // A site that an earlier choice kept is kept again, before one that has uploaded since.
+        accepted.sort_by_key(|site| (!can_resend(site), !intake.was_voided(site)));
         let is_feasible = |kept: &BTreeSet<&Name>| {
             let mut voided =
                 intake.batches.values().filter(|batch| batch.sites.iter().any(|site| !kept.contains(site)));

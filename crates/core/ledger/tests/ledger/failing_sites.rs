@@ -90,7 +90,6 @@ fn a_retry_that_cannot_count_all_its_sites_counts_as_many_as_the_rule_allows() {
 
 /// Nine were opened, and one has withdrawn, so the rule allows six. Seven are accepted in one batch, and an eighth is at work.
 #[test]
-#[should_panic(expected = "known issue: receipt-displaced")]
 fn a_site_that_a_retry_keeps_is_not_displaced_while_it_sends_again() {
     let (mut rig, mut leader) = retry_in_a_long_time_box(9, 0..9);
     rig.send_withdrawals(8..9).accept(0..7);
@@ -100,12 +99,18 @@ fn a_site_that_a_retry_keeps_is_not_displaced_while_it_sends_again() {
     rig.accept(kept[1..].iter().copied());
     let newcomer = rig.batch(7..8);
     rig.judge(&newcomer);
-    let decision = leader.within(Duration::from_secs(5), &rig);
-    assert!(
-        decision.is_none(),
-        "known issue: receipt-displaced: {decision:?} before site {} has sent again",
-        kept[0]
-    );
+    assert_eq!(leader.within(Duration::from_secs(5), &rig), None);
+    rig.accept([kept[0]]);
+    assert_eq!(leader.next(&rig).1, Decision::LeaveOut(names(&[7])));
+}
+
+#[test]
+fn a_site_that_never_sends_its_voided_upload_again_does_not_hold_the_retry() {
+    let (mut rig, mut leader) = retry_in_a_long_time_box(9, 0..9);
+    rig.send_withdrawals(8..9).accept(0..7);
+    rig.order(Decision::LeaveOut(names(&[6])));
+    rig.accept((1..6).chain([7]));
+    assert_eq!(leader.next(&rig).1, Decision::Close);
 }
 
 fn retry_in_a_long_time_box(sites: usize, opened: std::ops::Range<usize>) -> (Rig, Leader) {
