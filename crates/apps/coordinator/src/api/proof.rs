@@ -35,7 +35,8 @@ pub async fn hear(call: &Call, examiners: &Examiners, sender: Name, proof: Inque
     let queue = examiners.queues.of(proof.study());
     let permit =
         queue.then(examiners.cores.clone().acquire_owned()).await.expect("the semaphore is never closed");
-    let log = call.log.clone();
+    // A site must not escape a finding by hanging up.
+    let (log, _judging) = (call.log.clone(), call.outlive_hang_up());
     let examined = blocking(move || {
         let _permit = permit;
         let examination = log.ledger().examination(&sender, &proof)?;

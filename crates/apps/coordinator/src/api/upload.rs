@@ -67,6 +67,8 @@ pub async fn receive(
         call.judge(|ledger| ledger.screen_upload(&site, round)).await?;
         return Err(offer_again());
     };
+    // An upload that has arrived in full is owed a verdict. One that breaks off ends the request.
+    let _judging = call.outlive_hang_up();
     let verdict = tokio::select! {
         biased;
         verdict = slot.verdict() => verdict,

@@ -82,7 +82,12 @@ async fn follow_memory(log: &LogView, store: &Arc<Store>, batches: &Batches) -> 
     }
 }
 
-async fn tell_the_log(signals: Arc<StudySignals>, log: Arc<Log>, store: Arc<Store>, batches: Batches) -> io::Error {
+async fn tell_the_log(
+    signals: Arc<StudySignals>,
+    log: Arc<Log>,
+    store: Arc<Store>,
+    batches: Batches,
+) -> io::Error {
     let (study, mut keeping, mut names) = (signals.study, signals.keeping(), store.names.subscribe());
     let untold = || Vec::from_iter(unstored(&log, study, &batches).into_iter().filter(|id| store.has(id)));
     loop {
@@ -180,7 +185,8 @@ mod tests {
         [sound, damaged]
             .into_iter()
             .for_each(|id| store.write(RoundId { study: id, number: 1 }, id, &[0; 8]).unwrap());
-        std::fs::write(folder.path().join(&store.names.borrow()[&damaged]), [1, 0, 0, 0, 0, 0, 0, 0]).unwrap();
+        std::fs::write(folder.path().join(&store.names.borrow()[&damaged]), [1, 0, 0, 0, 0, 0, 0, 0])
+            .unwrap();
         drop(store);
         open(&after).unwrap();
         assert_eq!(after.ids(), [sound].into());

@@ -22,9 +22,7 @@ impl LostBatches {
         self.unseen_since =
             unseen().map(|(id, _)| (*id, self.unseen_since.get(id).copied().unwrap_or(now))).collect();
         let wait = |kept| match kept {
-            _ if is_on_a_silent_node(kept, liveness) => {
-                waits.abort_timeout.max(waits.unlisted_batch)
-            }
+            _ if is_on_a_silent_node(kept, liveness) => waits.abort_timeout.max(waits.unlisted_batch),
             _ if has_live_storing_node(kept, liveness) => waits.unlisted_batch,
             _ => waits.lost_batch,
         };
