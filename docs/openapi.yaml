@@ -550,7 +550,7 @@ paths:
         "404": {$ref: "#/components/responses/Missing"}
         "503": {$ref: "#/components/responses/Unavailable"}
     put:
-      summary: Have the node keep a batch in memory
+      summary: Have the node keep a batch on its disk
       tags: [peer]
       x-roles: [node]
       parameters:

@@ -151,10 +151,12 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An aggregator could use up a replica's memory and open files](bug-aggregator-fills-memory.md)
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
 - [An old process that outlasted a restart of all the replicas could lose versions](bug-forgotten-process.md)
+- [An upload whose sender hung up got no audit line](bug-refusal-after-hang-up.md)
 - [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
 - [Interrupting a patient inside a PyTorch checkpoint could spoil all later gradients](bug-interruption-leaves-a-hook.md)
 - [Local tensors survived a restore, and lost digits](bug-local-tensors.md)
+- [In a retry, a later upload could take the place of one that had a receipt](bug-receipt-displaced.md)
 - [One failing site made a small study retry for ever, and `status` named nobody](bug-retry-livelock.md)
 - [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
 - [One long call into native code outlasted a patient's time limit](bug-long-native-calls.md)
@@ -178,6 +180,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
+- [Updates that were accepted could be lost](bug-accepted-updates-lost.md)
 - [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
 - [`cluster restore` refuses a folder whose `log` is a new volume](bug-restore-refuses-new-volume.md)
@@ -226,14 +229,12 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An aggregator that lies can spoil or poison a round's sum](bug-spoiled-sum.md)
 - [An aggregator's false projections can bench an honest site](bug-false-projections.md)
 - [An archive that hangs stops all studies, and a slow one cannot be restored from](bug-slow-archive.md)
-- [An upload whose sender hung up gets no audit line](bug-refusal-after-hang-up.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Each new leader starts a round's deadlines again](bug-deadlines-restart.md)
 - [FedAdam and FedYogi start unlike the paper that we cite](bug-fedadam-start.md)
 - [Four steps of the documented deployment fail](bug-deployment-fails.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Honest sites can be clipped beyond what the charter asks for](bug-unfair-clipping.md)
-- [In a retry, a later upload can take the place of one that has a receipt](bug-receipt-displaced.md)
 - [In some studies a saved step is further than 1e-3 from the true mean](bug-inexact-steps.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [One census gives a node each hospital's exact count](bug-census-counts.md)
@@ -249,7 +250,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Two studies from one model give a hospital's exact update](bug-two-studies.md)
-- [Updates that were accepted can be lost](bug-accepted-updates-lost.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [With one replica gone, a restart of another stops all studies](bug-restart-with-one-gone.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)

@@ -1,11 +1,17 @@
-# Updates that were accepted can be lost
+# Updates that were accepted could be lost
 
-**This bug is open.**
+**How it showed.** An independent review found two cases. With three replicas and two aggregators, the loss of one replica's disk and one aggregator's could abort a sealed round as `batch_lost` (K13). And if all nodes restarted before a round closed, its receipts were voided (P12, K35). A site that had gone offline since could not send its update again.
 
-**How it shows.** An independent review found two cases. With three replicas and two aggregators, the loss of one replica's disk and one aggregator's can abort a sealed round as `batch_lost` (K13). And if all nodes restart before a round closes, its receipts are voided (P12, K35). A site that has gone offline since cannot send its update again. The audit log records both, and no saved model is at risk.
+**The cause.** A batch needed only one more copy than the number of *replicas* that may fail, and aggregators counted as copies. Batches were [only in memory](keeping-uploads.md) until the round closed.
 
-**The cause.** A batch needs only one more copy than the number of *replicas* that may fail, and aggregators count as copies. Batches are in memory until the round closes.
+**The fix.**
 
-**The planned fix.** Before the seal, store each batch on a majority of the replicas. Write each batch to disk before its receipts are given. An earlier measurement put the second at [5% of a round and 21 times the writes](keeping-uploads.md).
+- A node writes and syncs each batch before it promises to keep it, and so before the batch's receipts. One task keeps the disk equal to the batches in memory, so a caller that hangs up leaves no file behind.
+- Copies of batches and of encrypted shares go only to replicas. From format 7 on, the ledger counts no other copy.
+- The leader used to void a batch 3 s after its storing nodes fell silent. One that is restarting still has the batch, so it now gets the wait that it already got after the seal, which is at least 30 s.
 
-**The test.** `a_round_is_not_sealed_while_one_replica_and_one_aggregator_have_its_only_copies` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs), and `test_a_receipt_outlasts_a_restart_of_all_nodes` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py).
+**The tests.** `test_a_receipt_outlasts_a_restart_of_all_nodes` in [`test_verdicts.py`](../python/tests/test_verdicts.py), and the last three tests of [the ledger's `sealing.rs`](../crates/core/ledger/tests/ledger/sealing.rs).
+The deterministic simulation now checks at each step that every accepted batch is durable on the nodes that promised it.
+
+**The cost.** Each batch is now written on two replicas, or three of five, with two syncs for each copy: the file's and its folder's. Before, only each node's last batch of a round was. A batch is as large as an upload.
+A receipt waits for those writes, and a slower disk makes fewer and larger batches. If every copy of a batch really is gone with its node, the round waits 30 s or more, where it waited 3 s.

@@ -987,3 +987,12 @@ These were expected failures, and have changed beyond losing their marks.
 ## Local tensors and tied weights
 
 The three expected failures moved to `test_special_tensors.py`. Each keeps its scenario, and now asserts exact values. The binding test gained a fourth study, which has gone back, so that it sees the invitation's new field.
+## Receipts that outlast a restart
+
+These follow [the fix for lost updates](bug-accepted-updates-lost.md) and [that for refusals after a hang-up](bug-refusal-after-hang-up.md).
+
+| Change | Why |
+|---|---|
+| Two tests in the ledger's `waits.rs` expected a batch to be voided after 3 s (30 s on a slow network) while its storing nodes were silent. They expect the same times once those nodes have come back without it | A silent node now has the batch on its disk. `a_receipt_is_not_voided_while_a_node_that_wrote_its_batch_may_yet_return` holds the silent case to its exact wait |
+| The simulation's script `lost-upload` also takes the batches from every disk | A crash alone no longer loses the upload, so the script no longer reached the withdrawal that its test demands |
+| The test of a refusal after a hang-up no longer sends a second, patient upload | That upload only marked when the line was overdue. The test now waits for the line itself, and checks that no verdict came before the hang-up |

@@ -30,6 +30,8 @@ Where going on could lose or reveal something, the system now waits.
 | [A read-only kit is used](bug-read-only-kit.md) while no majority of the replicas runs | `status`, `study list` and the `model` commands fail |
 | [A transfer between nodes takes over 30 s](bug-slow-links.md) | It is also made to one more peer |
 | [A replica is on the wrong data folder](bug-wrong-folder.md), or [two of three have lost their logs](bug-missing-logs-follow-a-laggard.md) | They stay out until an operator acts |
+| [A site whose receipt was voided](bug-receipt-displaced.md) stays online and does not send again | The round waits for it as for an upload that has begun |
+| [Every node that had a batch is silent](bug-accepted-updates-lost.md) before the seal | The round waits at least 30 s for one of them, and not 3 s |
 | [The cluster grows to five replicas](bug-growth-splits-the-log.md) | The other four must be running |
 | [No replica can run its `--validate` command](bug-broken-validation-rejects.md) | The round waits |
 

@@ -53,3 +53,5 @@ keeps the members' bytes until it knows. If the batch is turned down, it adds th
 ever saved: `wardround sim --any 76` lost ten rounds running. So after a `batch_lost` abort, that version's retries also fsync their batches, and a node reads them back as it starts. Other rounds write nothing.
 
 This fallback has since been deleted: every round now [stores its last batches before the seal](storing-before-the-seal.md).
+
+The decision itself was reversed in release 0.3.0. A restart of all nodes voided receipts, so [every batch is now written before them](bug-accepted-updates-lost.md).

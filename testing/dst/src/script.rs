@@ -29,7 +29,7 @@ pub enum Script {
     CrashInAReplacement,
     /// After a replacement, all nodes lose power. One alone has the newest entry, and its kit does not list the newcomer.
     UnknownNewcomer,
-    /// Just after a site's upload is accepted, every node crashes, and so does that site, which loses its copy.
+    /// Just after a site's upload is accepted, every node crashes and loses its batches, and that site loses its copy.
     LostUpload,
     /// The seed's own plan and storm, but a site loses its copy of its upload in every crash.
     UploadsLostInCrashes,
@@ -191,7 +191,8 @@ impl Env {
             Event::Accepted { site, .. } => self.cast.number_of(site),
             _ => None,
         })?;
-        (1..=self.plan.nodes).for_each(|id| self.crash(Party::Node(id), aftermath));
+        let batches = Vec::from_iter(self.log.round()?.batches().map(|(id, _)| *id));
+        batches.into_iter().for_each(|batch| self.lose_everywhere(batch, aftermath));
         self.crash(Party::Site(site), aftermath);
         self.sites[site].disk.lose_file("masked-upload");
         Some(())

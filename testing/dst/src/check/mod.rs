@@ -48,7 +48,7 @@ pub enum Promise {
     Chain,
     /// An accepted upload outlasts any minority of nodes.
     BatchesKept,
-    /// A sealed round's batches are on a majority's disks, and it is not aborted for their loss while one of those is left.
+    /// A round's accepted batches are on a majority's disks, and a sealed round is not aborted for their loss while one of those is left.
     SealKept,
     /// A cohort's encrypted shares are on a majority's disks.
     SharesKept,

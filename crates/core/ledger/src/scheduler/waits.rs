@@ -62,7 +62,7 @@ pub(super) struct Waits {
     /// The longest that the other waits stand still in an outage. There is a limit because the sites that are gone may
     /// never return, and a lower quorum takes effect only between rounds.
     pub outage: Duration,
-    /// The wait for a batch whose storing nodes are all gone: time for a node that copied it from them to say so. A
+    /// The wait for a batch whose storing nodes have all come back without it: time for a node that copied it from them to say so. A
     /// file of shares that no node has gets the same.
     pub lost_batch: Duration,
     /// The wait for a batch that a living storing node does not list: time for the slowest report to arrive.

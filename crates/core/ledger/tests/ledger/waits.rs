@@ -161,7 +161,7 @@ fn a_network_ten_times_as_slow_gets_ten_times_as_long_for_keys_batches_and_confi
     assert_eq!(leader().next(&Rig::at(Stage::Confirm)).0, 10 * ABORT_TIMEOUT);
     let (mut rig, mut leader) = (Rig::at(Stage::Upload), leader());
     let batch = rig.accept([0]);
-    (leader.sees_batches, leader.alive) = (false, boot_ids(&[2]).into_iter().collect());
+    (leader.sees_batches, leader.alive) = (false, [0, 1, 2].map(|node| rig.restart(node)).into());
     assert_eq!(leader.next(&rig), (30_000, Decision::Void(batch)));
 }
 
@@ -243,10 +243,10 @@ fn a_round_with_enough_shares_is_never_given_up() {
 }
 
 #[test]
-fn a_batch_whose_storing_nodes_are_gone_is_voided_and_not_sealed() {
+fn a_batch_whose_storing_nodes_came_back_without_it_is_voided_and_not_sealed() {
     let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
     let batch = rig.accept(0..QUORUM);
-    (leader.sees_batches, leader.alive) = (false, boot_ids(&[2]).into_iter().collect());
+    (leader.sees_batches, leader.alive) = (false, [0, 1, 2].map(|node| rig.restart(node)).into());
     rig.order(leader.next(&rig).1);
     assert_eq!(rig.ledger.cursor().stage, Stage::Upload);
     assert_eq!(leader.next(&rig), (3_000, Decision::Void(batch)));
