@@ -17,10 +17,11 @@ use tokio::runtime::Handle;
 
 /// Counts the [`Judging`] values of one request.
 #[derive(Clone, Default)]
-pub struct DueVerdicts(Arc<Arc<()>>);
+pub struct DueVerdicts(Arc<Judging>);
 
 /// Keeps its request's handler running. All that is awaited meanwhile must end by itself.
-pub struct Judging(#[allow(dead_code, reason = "held for its drop")] Arc<()>);
+#[derive(Default)]
+pub struct Judging(Arc<()>);
 
 /// A handler that moves to a task of its own if it is dropped while a verdict is due.
 struct Handler<T: 'static> {
@@ -37,11 +38,11 @@ pub async fn outlive(mut request: Request, next: Next) -> Response {
 
 impl DueVerdicts {
     pub fn add(&self) -> Judging {
-        Judging(Arc::clone(&self.0))
+        Judging(self.0.0.clone())
     }
 
     fn any(&self) -> bool {
-        Arc::strong_count(&*self.0) > 1
+        Arc::strong_count(&self.0.0) > 1
     }
 }
 
