@@ -154,9 +154,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An upload whose sender hung up got no audit line](bug-refusal-after-hang-up.md)
 - [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
+- [In a retry, a later upload could take the place of one that had a receipt](bug-receipt-displaced.md)
 - [Interrupting a patient inside a PyTorch checkpoint could spoil all later gradients](bug-interruption-leaves-a-hook.md)
 - [Local tensors survived a restore, and lost digits](bug-local-tensors.md)
-- [In a retry, a later upload could take the place of one that had a receipt](bug-receipt-displaced.md)
 - [One failing site made a small study retry for ever, and `status` named nobody](bug-retry-livelock.md)
 - [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
 - [One long call into native code outlasted a patient's time limit](bug-long-native-calls.md)

@@ -14,4 +14,6 @@
 The deterministic simulation now checks at each step that every accepted batch is durable on the nodes that promised it.
 
 **The cost.** Each batch is now written on two replicas, or three of five, with two syncs for each copy: the file's and its folder's. Before, only each node's last batch of a round was. A batch is as large as an upload.
+We counted them with `strace` in three rounds of 100 sites with 2 million parameters, no training time and three replicas. The nodes wrote 52 copies, which is 416 MB and 104 syncs, where the last batches alone are 18 copies, 144 MB and 36 syncs.
+That is a sixth of the bytes uploaded. In a full-size round, [an earlier trial](keeping-uploads.md) of this design wrote 9.4 GB, where the last batches are 480 MB.
 A receipt waits for those writes, and a slower disk makes fewer and larger batches. If every copy of a batch really is gone with its node, the round waits 30 s or more, where it waited 3 s.

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from alliance import NODES, SITES
+from alliance import SITES
 from cluster import wait_for
 from known_issue import known_issue, promise
 from mishaps import within

@@ -6,7 +6,7 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use axum::extract::Request;
 use axum::middleware::Next;
@@ -50,7 +50,10 @@ impl<T> Future for Handler<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<T> {
-        self.future.as_mut().expect("only the drop takes the future").poll_unpin(context)
+        let output = ready!(self.future.as_mut().expect("it has not ended").poll_unpin(context));
+        // A streamed answer may hold a `Judging` after the handler has ended.
+        self.future = None;
+        Poll::Ready(output)
     }
 }
 
