@@ -4,9 +4,9 @@
 
 **The causes.** A restored version gets a new, higher number, and a site loaded its newest file of local tensors up to that number. Local tensors went from the trainer to the agent as float32 differences.
 
-**The fix.** The invitation lists each time that the study went back, and from which version. A site loads its newest file that the round's version descends from, or else the first model's values. The list is bound into the masks, like the rest of the invitation.
+**The fix.** The invitation lists each time that the study went back, by `study restore` or to a backup, and from which version. A site loads its newest file that the round's version descends from, or else the first model's values. The list is bound into the masks, like the rest of the invitation.
 The Python package now sends the bytes of the local tensors, and refuses a value that their type cannot hold.
 
-**The tests.** The first four in [`test_special_tensors.py`](../python/tests/test_special_tensors.py), and `a_version_descends_from_no_training_that_a_return_has_undone`.
+**The tests.** The first five in [`test_special_tensors.py`](../python/tests/test_special_tensors.py), and `a_version_descends_from_no_training_that_a_return_has_undone`.
 
 **The cost.** The list needs format 7, and has only the restores made since. The trainer has a new message, `local`. One that does not send it, such as the package of 0.2.0, still works and still loses digits.

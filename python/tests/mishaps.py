@@ -109,12 +109,12 @@ class Mishaps(Alliance):
         self.run(f"study sign-waiver charter.json {terms} --root root --out waiver.json")
         self.operate("study allow-retry waiver.json")
 
-    def advance_after_restore(self, versions: int) -> None:
-        """The hospital of each of the usual sites accepts the restore once its agent has stopped."""
+    def advance_after_restore(self, versions: int, sites=SITES) -> None:
+        """The hospital of each of these sites accepts the restore once its agent has stopped."""
         goal = self.allow(versions)
 
         def has_arrived() -> bool:
-            for site in filter(self.has_exited, SITES):
+            for site in filter(self.has_exited, sites):
                 self.run(f"enrol accept-restore --state {site}.state")
                 self.start_agents(site)
             return self.status()["version"] >= goal

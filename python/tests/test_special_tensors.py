@@ -26,6 +26,21 @@ def test_a_restore_undoes_the_local_tensors_too(scripted, from_version, expected
     assert [scripted.noted("given", version, 0)["own"] for version in (4, 5)] == [expected, expected + 1]
 
 
+def test_local_tensors_from_after_a_restored_backup_are_not_used(scripted):
+    scripted.open("""
+        new["w"] += 1e-3 * draw(1000, task.version, site)
+        new["own"] += 1
+    """)
+    scripted.play(1, {"w": np.zeros(1000, np.float32), "own": np.zeros(1, np.float32)}, local=["own"])
+    scripted.operate("cluster backup backup")
+    scripted.advance(1)
+    scripted.restore()
+    scripted.waive()
+    scripted.advance_after_restore(1, scripted.sites)
+    first_after = sorted(scripted.versions())[-2]
+    assert scripted.noted("given", first_after, 0)["own"] == 1
+
+
 def test_a_site_gets_back_exactly_the_local_tensors_that_it_submitted(scripted):
     scripted.open("""
         new["w"] += 1e-3 * draw(1000, task.version, site)

@@ -2,7 +2,7 @@
 
 use wardround_identity::Time;
 use wardround_protocol::numbering::{LAST_STEP_AFTER_A_RESTORE, first_after_restore, version_after_restore};
-use wardround_protocol::{AbortReason, Event, Version};
+use wardround_protocol::{AbortReason, Event, Return, Version};
 
 use super::Study;
 use crate::audit::Audit;
@@ -71,6 +71,7 @@ impl Study {
         };
         audit.record(Event::VersionsLost { after: newest.number, version: number });
         self.versions.push(Version { number, ..newest });
+        self.returns.push(Return { version: number, from_version: newest.number });
         self.opened_sums.note_renumbered();
     }
 }
