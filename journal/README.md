@@ -144,6 +144,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A second `report` or `evaluate` replaced the first in silence](bug-second-report.md)
 - [A slow link stopped a transfer for good](bug-slow-links.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
+- [A trained vector that looked like a running variance could miss the optimizer's step](bug-vector-like-a-variance.md)
 - [After a power cut, damage to a log's last record passed for a torn write](bug-power-cut-hides-damage.md)
 - [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
 - [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
@@ -153,10 +154,14 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An old process that outlasted a restart of all the replicas could lose versions](bug-forgotten-process.md)
 - [An upload whose sender hung up got no audit line](bug-refusal-after-hang-up.md)
 - [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
+- [FedAdam and FedYogi started unlike the paper that we cite](bug-fedadam-start.md)
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
 - [In a retry, a later upload could take the place of one that had a receipt](bug-receipt-displaced.md)
+- [Honest sites could be clipped beyond what the charter asks for](bug-unfair-clipping.md)
+- [In some studies a saved step was further than 1e-3 from the true mean](bug-inexact-steps.md)
 - [Interrupting a patient inside a PyTorch checkpoint could spoil all later gradients](bug-interruption-leaves-a-hook.md)
 - [Local tensors survived a restore, and lost digits](bug-local-tensors.md)
+- [One census gave a node each hospital's exact count](bug-census-counts.md)
 - [One failing site made a small study retry for ever, and `status` named nobody](bug-retry-livelock.md)
 - [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
 - [One long call into native code outlasted a patient's time limit](bug-long-native-calls.md)
@@ -217,7 +222,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A stranger can grow the audit log without limit](bug-stranger-flood.md)
 - [A study that ends at its target can deliver a model that misses it](bug-target-missed.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
-- [A trained vector that looks like a running variance can miss the optimizer's step](bug-vector-like-a-variance.md)
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
 - [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
@@ -231,13 +235,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An archive that hangs stops all studies, and a slow one cannot be restored from](bug-slow-archive.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Each new leader starts a round's deadlines again](bug-deadlines-restart.md)
-- [FedAdam and FedYogi start unlike the paper that we cite](bug-fedadam-start.md)
 - [Four steps of the documented deployment fail](bug-deployment-fails.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
-- [Honest sites can be clipped beyond what the charter asks for](bug-unfair-clipping.md)
-- [In some studies a saved step is further than 1e-3 from the true mean](bug-inexact-steps.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
-- [One census gives a node each hospital's exact count](bug-census-counts.md)
 - [One flipped bit in the archive loses a version](bug-archive-has-one-copy.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)

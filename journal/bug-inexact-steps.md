@@ -1,20 +1,23 @@
-# In some studies a saved step is further than 1e-3 from the true mean
+# In some studies a saved step was further than 1e-3 from the true mean
 
-**This bug is open.**
+**How it showed.** Independent reviews found these cases. In each, the step was saved and nothing warned of it.
 
-**How it shows.** Independent reviews found these cases. In each, the step is saved and nothing warns of it.
-
-| Finding | The case, and its error | The cause | The planned fix |
+| Finding | The case, and its error | The cause | The fix |
 |---|---|---|---|
-| A9 | A `max_abs_update` of 1e15 gives an error of over 20 times the step | The scale follows from the limit, and two words are never judged too coarse | Refuse limits above about 1e6 at signing |
-| K11 | A site with a huge weight drops out of round 1: 2.8% | The same, since the scale also follows from the cohort's weight | Cap `max_samples` at signing, or abort such a round |
-| A17 | Whole numbers in a float32 tensor: 3% | They look like bfloat16, and get that format's noise | Let the trainer state its format |
-| K11 | A float32 trainer has a bfloat16 file: the noise is 28 times the update | The noise follows the coarser format | Refuse that pairing |
-| A18 | A float64 model near convergence: up to 26% | Updates are sent as float32 | Send float64 |
-| A19 | FedAdam with a `tau` of 1e-9 on a packed model: 1.6% | The optimizer magnifies the rounding of small elements | Do not pack when `tau` is below about 1e-5 |
-| K11 | Only an outlier moves a packed tensor: 0.28% | Outliers have no say in the packing | Repeat the round with two words |
-| A23 | A tensor that nobody moved has its −0.0 changed to 0.0, which is harmless | The compact step adds zero to it | Copy what did not move |
+| A9 | A `max_abs_update` of 1e15 gave an error of over 20 times the step | The scale follows from the limit, and two words were never judged too coarse | Limits above 1e6, or 1e12 by name, are not signed. A sum that is too coarse in two words is refused as `limit_too_wide` |
+| K11 | A site with a huge weight dropped out of round 1: 2.8% | The same, since the scale also follows from the cohort's weight | The same refusal, which names `max_samples` too |
+| A17 | Whole numbers in a float32 tensor: 3% | They look like bfloat16, and get that format's noise | The site withdraws, and asks for an integer tensor. Without the noise, the sum would show its counts |
+| K11 | A float32 trainer had a bfloat16 file: the noise was 28 times the update | The noise follows the coarser format | The site withdraws if the noise would be larger than the update, and asks for a float32 file |
+| A18 | A float64 model near convergence: up to 26% | Updates were rounded to float32 | The trainer also sends its agent what that rounding took off, and the agent adds it back |
+| A19 | FedAdam with a `tau` of 1e-9 on a packed model: 1.6% | The optimizer magnifies the rounding of small elements | The leader estimates the error of the optimizer's step, and repeats the round with two words |
+| K11 | Only an outlier moved a packed tensor: 0.28% | Outliers send no report on a tensor, so their rounding was not counted | It is counted, and the round is repeated with two words |
+| A23 | A tensor that nobody moved had its −0.0 changed to 0.0 | The compact step added zero to it | A weight that does not move keeps its bits |
 
-**The aim.** In each case we will meet the promise, or refuse the study or the round with a reason that names the setting. The tests accept either.
+The plan for A19 was to stop packing below some `tau`. But what matters is `tau` beside the rounding, so the error is estimated in each round.
 
-**The tests.** Four tests in [`test_open_steps.py`](../python/tests/test_open_steps.py), two in [`encoding/extremes.rs`](../crates/core/secagg/tests/encoding/extremes.rs), one in [`encoding/digits.rs`](../crates/core/secagg/tests/encoding/digits.rs) and one in [`compact.rs`](../crates/core/model/tests/compact.rs).
+**What is not refused.** Two words may be off by up to 1e-9 in each element, however small the step. Many networks have a tensor whose gradient is zero but for rounding, such as the bias of an attention layer's keys, and it must not stop a study.
+A tensor whose whole sum is zero is taken for one that nobody moved. The limits at signing are there so that an ordinary update is not rounded away altogether.
+
+**The tests.** [`test_accuracy.py`](../python/tests/test_accuracy.py) has A9, A17, A18 and A19, with real trainers and a float64 reference. The others are in [`encoding/extremes.rs`](../crates/core/secagg/tests/encoding/extremes.rs), [`encoding/digits.rs`](../crates/core/secagg/tests/encoding/digits.rs) and [`compact.rs`](../crates/core/model/tests/compact.rs).
+
+**The cost.** A study that is refused must be signed again with other settings. A tiny `tau` costs a large model a round now and then, and doubles most of its uploads. A float64 tensor takes twice the bytes between the trainer and its agent, in a new kind of message. Uploads are as long as before.

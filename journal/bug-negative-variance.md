@@ -31,4 +31,4 @@ With the note in the header, such a study keeps its layout, and no protocol or f
 - A numbered bias that began at 0.01 was taken for a possible variance, and one of its FedAdam steps was 41% off. In a list of tensors, a variance must now follow a vector of its own shape.
 
 The tests are `test_noise_takes_no_numbered_variance_below_zero` and `test_a_numbered_bias_that_starts_above_zero_gets_the_optimizers_step`, in `python/tests/test_batch_norm.py`.
-[A trained vector that does follow one](bug-vector-like-a-variance.md) is still held back.
+[A trained vector that does follow one](bug-vector-like-a-variance.md) was still held back, until signing began to ask which it is.

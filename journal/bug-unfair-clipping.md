@@ -1,15 +1,16 @@
-# Honest sites can be clipped beyond what the charter asks for
+# Honest sites could be clipped beyond what the charter asks for
 
-**This bug is open.**
+**How it showed.** Independent reviews found three cases. The tests of the first two [had been loosened](changed-tests.md).
 
-**How it shows.** Independent reviews found three cases. The tests of the first two [had been loosened](changed-tests.md).
-
-| Finding | What happens | The cause | The planned fix |
+| Finding | What happened | The cause | The fix |
 |---|---|---|---|
-| A8, K11 | A sum that clipped an outlier is lost, and all updates then grow. Every site is clipped, and the saved step is 95% off | The bounds must stay fixed until the next version, or two sums would reveal the outlier's update | Save no round that clips more sites than the charter allows for |
-| Among the loosened tests | A site is clipped although it is only 2.5 times as large as the next | An outlier must be four times as large as all but `2c` sites, where the promise once said `c`. Here `c` is the number of colluders. The simulator's check has the same rule | Compare with all but `c` again, without letting a hostile trainer [cause more repeats](bug-repeats-on-purpose.md) |
-| K11 | Forged size reports on one tensor have an honest site cut, round after round, until a spot check | Only a large change in the reports on the whole update opens an inquest | Open one whenever a clip mark has no matching report |
+| A8, K11 | A sum that clipped an outlier was lost, and all updates then grew. Every site was clipped, and the saved step was 95% off | The bounds must stay fixed until the next version, or two sums would reveal the outlier's update | A round that would clip more than `colluders` sites ends unopened, as `bounds_fixed`. A waiver for every site of the lost sum lets the bounds give way |
+| Among the loosened tests | A site was clipped although it was only 2.5 times as large as the next | An outlier had to be four times as large as all but `2c` sites, where the promise once said `c`. Here `c` is the number of colluders | It is `c` again, in the simulator's check too. The others are compared with the outlier's own size and not with the bound, so a site that is far beyond an honest giant still costs no repeat |
+| K11 | Forged size reports on one tensor had an honest site cut, round after round, until a spot check | Only a large change in the reports on the whole update opened an inquest | A clip mark that no report explains opens one too. A site that overflows sends a second mark, so that an outlier's report cannot explain its first |
 
-**The aim.** Only the clipping that the charter asks for is saved.
+In the last case the first such sum is still saved. Any site can send a false mark without being named, so refusing it would let that site stop the study.
 
-**The tests.** Three tests in [`encoding/repeats.rs`](../crates/core/secagg/tests/encoding/repeats.rs), and `forged_reports_that_have_an_honest_site_cut_open_an_inquest` in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs).
+**The tests.** `test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_the_root_waives_them` in [`test_accuracy.py`](../python/tests/test_accuracy.py), three tests in [`encoding/repeats.rs`](../crates/core/secagg/tests/encoding/repeats.rs), and the last two in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs).
+
+**The cost.** After such a lost sum, rounds are repeated until the updates fit or the root signs. If only one site may collude, two honest giants are enough for that, and so are one and a hostile trainer. With `clip_norm = "none"` in a packed model, one hostile site is.
+A hostile trainer just above the bound, beside an honest site just below it, now causes a repeat. A false mark costs an inquest.

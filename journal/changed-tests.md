@@ -996,3 +996,17 @@ These follow [the fix for lost updates](bug-accepted-updates-lost.md) and [that 
 | Two tests in the ledger's `waits.rs` expected a batch to be voided after 3 s (30 s on a slow network) while its storing nodes were silent. They expect the same times once those nodes have come back without it | A silent node now has the batch on its disk. `a_receipt_is_not_voided_while_a_node_that_wrote_its_batch_may_yet_return` holds the silent case to its exact wait |
 | The simulation's script `lost-upload` also takes the batches from every disk | A crash alone no longer loses the upload, so the script no longer reached the withdrawal that its test demands |
 | The test of a refusal after a hang-up no longer sends a second, patient upload | That upload only marked when the line was overdue. The test now waits for the line itself, and checks that no verdict came before the hang-up |
+## Inexact steps and unfair clipping
+
+These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfair-clipping.md), [FedAdam's start](bug-fedadam-start.md) and [vectors that look like variances](bug-vector-like-a-variance.md).
+
+| Test | The change |
+|---|---|
+| `an_outlier_is_clipped_alike_in_every_opened_sum`, `fixed_bounds_last_for_one_version_even_if_all_sites_exceed_them`, `one_colluder_cannot_release_the_fixed_bounds_of_a_very_small_study`, `a_forger_cannot_hide_that_a_sum_clipped_an_outlier` | They required that a round which clips more than `c` sites is saved. They now require that it ends unopened, with the bounds unchanged. The outlier must still be clipped alike. |
+| `honest_sites_get_past_a_fixed_bound_also_after_a_restore_and_in_a_strict_round` | It required that two sites are clipped where one may be. It now begins with `a_waiver_gets`, and requires the refusal, and an unclipped step after the waiver. |
+| `a_rows_high_bits_are_ignored_since_no_inquest_can_prove_them_and_a_huge_count_is_garbage` | The verdict must be the honest one, except that it now opens an inquest. |
+| `a_packed_tensor_that_only_an_outlier_moves_is_accurate` | It was expected to fail, and allowed no repeat. It now requires exactly one, which is the fix. |
+| The other expected failures of these bugs | They accepted a refusal or an accurate step, and now require one of the two. The whole numbers are drawn from a wider range, so that they are not refused for being few. |
+| The simulator's rule that an outlier is four times the rest | Stricter. The rest is all but the `c` largest again. |
+| `two_steps_match_the_papers_formulas`, and the reference optimizer in `bench/promises` | The second moment starts at the square of `tau`. The limits are the same. |
+| `test_noise_takes_no_numbered_variance_below_zero` | Its study names the variance, or it would not be signed. |

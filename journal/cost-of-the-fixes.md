@@ -36,9 +36,13 @@ Where going on could lose or reveal something, the system now waits.
 | [Every node that had a batch is silent](bug-accepted-updates-lost.md) before the seal | The round waits at least 30 s for one of them, and not 3 s |
 | [The cluster grows to five replicas](bug-growth-splits-the-log.md) | The other four must be running |
 | [No replica can run its `--validate` command](bug-broken-validation-rejects.md) | The round waits |
+| [A sum that clipped a site is lost, and more than `colluders` sites then exceed its bounds](bug-unfair-clipping.md) | Rounds are repeated until the updates fit, or the root signs a waiver |
+| [One word is too coarse](bug-inexact-steps.md) for an outlier's tensor or for a tiny `tau` | A round, and some versions with two words |
+| [Two words are too coarse, or a site's noise would spoil its update](bug-inexact-steps.md) | The study saves nothing until it is signed again with other settings |
 
 ## Compatibility
 
+- A study with [a very wide `max_abs_update`](bug-inexact-steps.md) is not signed. Nor is one whose optimizer or noise makes it matter [which vectors are variances](bug-vector-like-a-variance.md), until `running_variances` says.
 - Release 0.3.0 does not talk to the nodes, agents or commands of 0.2.0, so this upgrade is not a rolling one. It reads all that 0.2.0 stored.
 - After `cluster restore`, [the numbers of versions and rounds have 16 digits](bug-restore-reuses-numbers.md) and a gap. Trainers must take schedules and seeds from `task.step`.
 - Most fixes to the ledger need format 7, and so `wardround cluster finish-upgrade`.

@@ -11,7 +11,6 @@ import wardround.flower
 from alliance import SMALLEST_STUDY
 from batch_norm_site import Client
 from cluster import Cluster
-from known_issue import known_issue, promise
 from test_privacy import HOSPITAL, SHORT_ROUNDS
 
 SITES, ROUNDS = 3, 3
@@ -52,10 +51,10 @@ def last_version(folder, first: list[np.ndarray], **keys) -> wardround.Weights:
     return wardround.simulate(command, keys, dir=folder / "trial", quiet=True).model
 
 
-def error_of_one_step(folder, before: np.ndarray) -> float:
+def error_of_one_step(folder, before: np.ndarray, **keys) -> float:
     """The sites leave the tensor `1` above zero, and the server's learning rate takes it below."""
     first = [before, np.full(4, 0.004), np.zeros(4)]
-    saved = last_version(folder, first, optimizer={"name": "FedAvg", "learning_rate": 2.0})["1"]
+    saved = last_version(folder, first, optimizer={"name": "FedAvg", "learning_rate": 2.0}, **keys)["1"]
     return float(np.abs((saved - 0.004) / (2 * STEP) - 1).max())
 
 
@@ -63,13 +62,15 @@ def test_a_numbered_bias_that_starts_above_zero_gets_the_optimizers_step(tmp_pat
     assert error_of_one_step(tmp_path, before=np.ones((4, 4))) < 1e-3
 
 
-@known_issue("vector-like-a-variance")
 def test_a_numbered_scale_that_looks_like_a_variance_gets_the_optimizers_step(tmp_path):
-    error = error_of_one_step(tmp_path, before=np.array([-1, 1, -1, 1]))
-    promise(error < 1e-3, f"its step is off by {error:.0%}")
+    before = np.array([-1, 1, -1, 1])
+    with pytest.raises(Exception, match="running_variances"):
+        error_of_one_step(tmp_path / "unsaid", before)
+    assert error_of_one_step(tmp_path, before, running_variances=[]) < 1e-3
 
 
 def test_noise_takes_no_numbered_variance_below_zero(tmp_path):
     """The layer is pretrained and has no counter, as in Keras."""
     layer = [np.linspace(-1, 1, 64)] * 3 + [np.logspace(-4, 0, 64)]
-    assert last_version(tmp_path, layer, privacy=HOSPITAL, **SHORT_ROUNDS)["3"].min() >= 0
+    keys = SHORT_ROUNDS | {"privacy": HOSPITAL, "running_variances": ["3"]}
+    assert last_version(tmp_path, layer, **keys)["3"].min() >= 0

@@ -5,7 +5,7 @@ Frozen tensors are not part of it.
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -80,6 +80,18 @@ def no_update(model: Model, given: Mapping[str, Any]) -> list[NDArray[np.float32
         if name in given and not np.array_equal(old, given[name]):
             raise WrongShapeError(f"none were passed, but `{name}` has changed; submit task.weights")
     return update(model, {}, partial=True)
+
+
+def remainders(model: Model, new: Mapping[str, Any]) -> Iterator[tuple[str, NDArray[np.float32]]]:
+    """What rounding to float32 takes off the update of each float64 tensor, if anything."""
+    new = _with_ties(model, new)
+    for name, old in model.unfrozen().items():
+        if old.dtype == np.float64 and name in new and name not in model.local:
+            with np.errstate(all="ignore"):
+                exact = np.subtract(to_array(new[name]), old, dtype=np.float64)
+                remainder = np.ascontiguousarray(exact - exact.astype(np.float32), np.float32)
+            if remainder.any():
+                yield name, remainder
 
 
 def _difference(name: str, old: NDArray[Any], value: object) -> NDArray[np.float32]:

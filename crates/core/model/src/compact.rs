@@ -98,7 +98,8 @@ fn round_block(old: &[u8], new: &mut [u8], packed: &mut [u8; PACKED_BYTES]) {
     apply_block(new, packed);
 }
 
-/// One rounded product and one rounded sum, which every IEEE 754 machine gets alike. A weight that would overflow stays.
+/// One rounded product and one rounded sum, which every IEEE 754 machine gets alike. A weight that would overflow stays,
+/// and one that does not move keeps its bits, which adding zero to -0.0 would change.
 #[multiversion(targets("x86_64+avx2"))]
 fn apply_block(values: &mut [u8], packed: &[u8; PACKED_BYTES]) {
     let ([scale], rows) = (packed[..4].as_chunks().0, packed[4..].as_chunks::<{ 2 * LANES }>().0) else {
@@ -115,6 +116,6 @@ fn apply_block(values: &mut [u8], packed: &[u8; PACKED_BYTES]) {
     for (value, code) in values.as_chunks_mut().0.iter_mut().zip(codes) {
         let old = f32::from_le_bytes(*value);
         let new = old + (i32::from(code) - ZERO) as f32 * scale;
-        *value = if new.is_finite() { new } else { old }.to_le_bytes();
+        *value = if new.is_finite() && new != old { new } else { old }.to_le_bytes();
     }
 }

@@ -19,20 +19,54 @@ pub(crate) enum Floor {
 }
 
 impl Model {
+    /// Notes that of the vectors which may be running variances, just those with these `names` are. The error is a name
+    /// that no vector without negative values has.
+    pub fn with_variances(self, names: &[String]) -> Result<Self, &str> {
+        let mut notes = self.stated_or_found();
+        notes.retain(|_, note| *note != Statistic::PossibleVariance);
+        for name in names {
+            let fits = |(it, bytes): &(&Tensor, &[u8])| {
+                is_vector(it) && it.dtype.values(bytes).iter().all(|&value| value >= 0.0)
+            };
+            let (variance, _) = self.tensor(name).filter(fits).ok_or(name.as_str())?;
+            // Frameworks list a layer's running mean just before its variance.
+            if let Some((mean, _)) = neighbour(&self, name, -1).filter(|(it, _)| it.shape == variance.shape) {
+                notes.entry(mean.name.clone()).or_insert(Statistic::Mean);
+            }
+            notes.insert(name.clone(), Statistic::Variance);
+        }
+        Ok(self.with_notes(&notes))
+    }
+
     /// Notes in the header of a study's first model what the tensors' names do not say. `averaged` is the layout of the
     /// study's updates. If there is nothing to note, the file stays as it is.
     pub(crate) fn with_statistics_noted(self, averaged: &Layout) -> Self {
-        let tensors = self.layout().tensors().iter();
-        let before: BTreeMap<_, _> = tensors.filter_map(|it| Some((it.name.clone(), it.noted?))).collect();
-        let mut notes = if self.has_metadata(STATISTICS_KEY) { before.clone() } else { find(&self) };
+        let mut notes = self.stated_or_found();
         // Only a note takes a variance out of the packing. If its name did, the rounds of a study that an earlier
         // release began would change their layout half way.
         let variances = averaged.packable_tensors().filter(|tensor| tensor.is_variance());
         notes.extend(variances.map(|tensor| (tensor.name.clone(), Statistic::Variance)));
-        if notes == before {
-            return self;
-        }
-        self.with_metadata(STATISTICS_KEY, serde_json::to_string(&notes).expect("the keys are text"))
+        if notes == self.notes() { self } else { self.with_notes(&notes) }
+    }
+
+    fn stated_or_found(&self) -> BTreeMap<String, Statistic> {
+        if self.has_metadata(STATISTICS_KEY) { self.notes() } else { find(self) }
+    }
+
+    fn notes(&self) -> BTreeMap<String, Statistic> {
+        self.layout().tensors().iter().filter_map(|it| Some((it.name.clone(), it.noted?))).collect()
+    }
+
+    fn with_notes(&self, notes: &BTreeMap<String, Statistic>) -> Self {
+        self.with_metadata(STATISTICS_KEY, serde_json::to_string(notes).expect("the keys are text"))
+    }
+}
+
+impl Layout {
+    /// The names of the vectors that may be either running variances or trained.
+    pub fn possible_variances(&self) -> impl Iterator<Item = &str> {
+        let possible = self.tensors().iter().filter(|it| it.noted == Some(Statistic::PossibleVariance));
+        possible.map(|tensor| tensor.name.as_str())
     }
 }
 

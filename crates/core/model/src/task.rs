@@ -1,5 +1,6 @@
 //! What a site's trainer is given in a round, and what it gives back.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wardround_privacy::Privacy;
@@ -44,8 +45,12 @@ impl Task {
 pub struct Trained {
     /// New weights minus old, in layout order. Every value is finite.
     pub update: Vec<f32>,
+    pub remainders: Remainders,
     /// How the task's model, before training, did on this site's records.
     pub evaluation: Option<Evaluation>,
     /// The new bytes of the task's local tensors, in layout order. Without them, their part of `update` has to do.
     pub local: Option<Vec<u8>>,
 }
+
+/// What rounding to float32 took off each element of an update, by the names of its float64 tensors.
+pub type Remainders = BTreeMap<String, Vec<f32>>;

@@ -90,11 +90,10 @@ proptest! {
 
 /// Pruning with a mask leaves negative zeros.
 #[test]
-#[should_panic(expected = "known issue: inexact-steps")]
 fn a_large_tensor_that_nobody_moved_keeps_every_bit() {
     let mut old = draw(1, 0.02);
     old[0] = -0.0;
     let new = [&old[..LARGE], &draw(2, 0.02)[LARGE..]].concat();
     let changed = save(&old, &new).iter().zip(&new).filter(|(a, b)| a.to_bits() != b.to_bits()).count();
-    assert!(changed == 0, "known issue: inexact-steps: {changed} of its values changed");
+    assert!(changed == 0, "{changed} of its values changed");
 }

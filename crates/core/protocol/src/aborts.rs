@@ -69,7 +69,7 @@ fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
         WithdrawalCause::TrainerFailed => {
             "after a failure of the trainer, which the site's own log describes"
         }
-        WithdrawalCause::WrongShape => "with an update of the wrong shape",
+        WithdrawalCause::WrongShape => "with an update of the wrong shape or number format",
         WithdrawalCause::OutOfRange => {
             "with a NaN or a step beyond max_abs_update; the site's own log names the tensors and suggests limits"
         }

@@ -87,6 +87,7 @@ impl MaskJob {
         let (shape, bounds, encoded) = match self.work {
             Work::Learned { encoding, weight, rounding, base, trained, reporter } => {
                 let metrics = reporter.words(trained.evaluation.as_ref());
+                let base = base.with_remainders(&trained.remainders);
                 let encoded = encoding.encode(trained.update, &base, weight, &metrics, &rounding);
                 (encoding.shape(), encoding.bounds(weight), encoded)
             }

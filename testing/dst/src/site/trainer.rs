@@ -39,7 +39,7 @@ impl Trainer for RandomTrainer {
             let parameters = 0..task.model.layout().parameters();
             let update: Vec<_> = parameters.map(|_| env.rng.random_range(-size..size)).collect();
             env.sites[self.site].trained.insert((self.study, task.round), update.clone());
-            Ok(Trained { update, evaluation: None, local: None })
+            Ok(Trained { update, remainders: [].into(), evaluation: None, local: None })
         })
     }
 }

@@ -71,7 +71,7 @@ pub fn step(site: &mut Site, input: Input, rng: &mut StdRng) -> Vec<Effect> {
             let step =
                 |tensor: &Tensor| vec![if tensor.dtype.is_float() { 0.25 } else { 0.0 }; tensor.elements()];
             let update = base.layout().tensors().iter().flat_map(step).collect();
-            let trained = Trained { update, evaluation: None, local: None };
+            let trained = Trained { update, remainders: [].into(), evaluation: None, local: None };
             Err(Input::Trained { round, base, trained })
         }
         Effect::Mask(job) => Err(Input::Masked(job.run())),

@@ -13,7 +13,7 @@ use crate::world::World;
 
 /// A median is learned from a histogram whose buckets are half an octave wide.
 const MEDIAN_TOLERANCE: f64 = 1.42;
-/// An outlier is at least this many times as large as the rest, which is all sites but twice as many as may be outliers.
+/// An outlier is at least this many times as large as the rest, which is all sites but as many as may be outliers.
 const LEAST_OUTLIER: f64 = 4.0;
 
 /// It takes a study's versions in order, since each one's median sets the next one's clip.
@@ -93,7 +93,7 @@ impl<'a> Clipper<'a> {
 /// `norms` has all sites, the outliers among them.
 fn are_far_beyond_the_rest(outliers: &[f64], mut norms: Vec<f64>, allowed: usize) -> bool {
     norms.sort_by(|a, b| b.total_cmp(a));
-    let rest = norms.get(2 * allowed).copied().unwrap_or(0.0);
+    let rest = norms.get(allowed).copied().unwrap_or(0.0);
     outliers.iter().all(|&norm| norm >= 0.999 * LEAST_OUTLIER * rest)
 }
 
@@ -123,8 +123,9 @@ mod tests {
     use super::are_far_beyond_the_rest;
 
     #[test]
-    fn an_outlier_may_have_one_site_near_it_if_one_may_collude_and_not_two() {
-        assert!(are_far_beyond_the_rest(&[40.0], vec![1.0, 39.0, 40.0, 10.0], 1));
-        assert!(!are_far_beyond_the_rest(&[40.0], vec![1.0, 39.0, 40.0, 10.1], 1));
+    fn an_outlier_may_have_no_site_near_it_if_only_one_may_collude() {
+        assert!(are_far_beyond_the_rest(&[40.0], vec![1.0, 40.0, 10.0], 1));
+        assert!(!are_far_beyond_the_rest(&[40.0], vec![1.0, 40.0, 10.1], 1));
+        assert!(are_far_beyond_the_rest(&[40.0], vec![1.0, 39.0, 40.0, 10.0], 2));
     }
 }

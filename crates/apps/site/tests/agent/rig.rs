@@ -232,7 +232,7 @@ impl Trainer for FakeTrainer {
         self.until_free().await;
         let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();
         let update = vec![self.0.borrow().value.unwrap_or(PLANTED); task.model.layout().parameters()];
-        failure.map_or(Ok(Trained { update, evaluation: None, local: None }), Err)
+        failure.map_or(Ok(Trained { update, remainders: [].into(), evaluation: None, local: None }), Err)
     }
 
     async fn finish(&mut self) {

@@ -24,6 +24,11 @@ pub enum BadTensors {
          and epsilon would be untrue; freeze those tensors, or use unit = \"hospital\""
     )]
     LocalWithPatientUnit,
+    #[error(
+        "in running_variances, `{0}` is not the name of a vector without negative values in the first model; \
+         correct it or remove it"
+    )]
+    NoVariance(String),
 }
 
 impl StudyFile {
@@ -46,6 +51,10 @@ impl StudyFile {
         if !terms.local.is_empty() && self.privacy.is_some_and(|request| request.unit == Unit::Patient) {
             return Err(BadTensors::LocalWithPatientUnit);
         }
+        let model = match &self.running_variances {
+            Some(names) => model.with_variances(names).map_err(|name| BadTensors::NoVariance(name.into()))?,
+            None => model,
+        };
         let model = terms.arrange(model);
         Ok((terms, model))
     }

@@ -42,6 +42,10 @@ pub enum RepeatCause {
     TensorOverflow,
     TooCoarse,
     NoMedian,
+    /// The bounds would clip more than the charter allows, and may not give way. The calibration stays as it is.
+    BoundsFixed,
+    /// Even two words were too coarse for some tensor's mean. The calibration stays as it is.
+    LimitTooWide,
 }
 
 /// The part of a calibration that decided how an opened sum was clipped. It is small enough to keep for every version,
@@ -111,6 +115,11 @@ impl Calibration {
     /// How many versions are still to be made with two words for each parameter, because of [`Self::last_repeat`].
     pub fn unpacked_versions(&self) -> u32 {
         self.unpacked_versions
+    }
+
+    /// Ends the protection of the sites that an opened sum clipped. Only the alliance's root may ask for that.
+    pub fn let_bounds_give_way(&mut self) {
+        self.is_fixed = false;
     }
 
     /// The bounds at which sites clip. Call it on the calibration that [`Review::Open`](super::Review::Open) gives.
@@ -194,6 +203,17 @@ impl Median {
     }
 }
 
+impl RepeatCause {
+    /// The nearest cause that a log in format 6 can hold.
+    pub fn in_format_6(self) -> Self {
+        match self {
+            Self::BoundsFixed => Self::UpdatesGrew,
+            Self::LimitTooWide => Self::TooCoarse,
+            Self::UpdatesGrew | Self::TensorOverflow | Self::TooCoarse | Self::NoMedian => self,
+        }
+    }
+}
+
 impl fmt::Display for RepeatCause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
@@ -201,6 +221,15 @@ impl fmt::Display for RepeatCause {
             Self::TensorOverflow => "a tensor of some site's update was too large for one word",
             Self::TooCoarse => "one word was too coarse for the mean of some tensor",
             Self::NoMedian => "the median size of the updates had to be measured first",
+            Self::BoundsFixed => {
+                "it would have clipped more than clip_norm allows, and wider bounds would expose a site that an \
+                 aborted sum clipped; if this goes on, have the trainers take smaller steps, or have the root waive the \
+                 retry rule for every site of that sum with `wardround study sign-waiver`"
+            }
+            Self::LimitTooWide => {
+                "its step was too small to be encoded to 1e-3; if this goes on, sign a study with a lower \
+                 max_abs_update, or with a lower max_samples if a very large site dropped out"
+            }
         })
     }
 }

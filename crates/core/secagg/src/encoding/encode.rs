@@ -63,6 +63,16 @@ pub enum EncodeError {
     NotFinite { tensor: usize },
     #[error("an element of tensor {tensor} moved by {largest}, which is more than `max_abs_update` allows")]
     BeyondLimit { tensor: usize, largest: f32 },
+    #[error(
+        "the update is finer than the half precision of the model's file, so rounding would drown it; \
+         sign a study whose `model` is in float32"
+    )]
+    FinerThanFile,
+    #[error(
+        "tensor {tensor} holds whole numbers in a floating-point format, and the noise that hides them in a sum would \
+         spoil their mean; give it an integer type in the study's `model`, and name it in `max_abs_update`"
+    )]
+    WholeNumbers { tensor: usize },
 }
 
 impl Encoding {
@@ -84,6 +94,7 @@ impl Encoding {
         let measure = |(tensor, grid)| inputs.measure(tensor, grid, noises[tensor], &words);
         let measures: Vec<Measure> = self.grids.iter().enumerate().map(measure).collect();
         self.check_limits(&measures)?;
+        noise::check(&extents, &noises, &words, base)?;
         let (factors, reports, clipped) = self.clip_and_report(&measures);
 
         words.reserve_exact(self.words() - words.len());
@@ -97,7 +108,7 @@ impl Encoding {
         words.extend(extra);
         reports.into_iter().for_each(|class| append_report(class, &mut words));
         if clipped.is_outlier || !clipped.tensors.is_empty() {
-            let mut secret = [0; ROW_WORDS];
+            let mut secret = vec![0; if clipped.is_outlier { ROW_WORDS } else { 2 * ROW_WORDS }];
             inputs.split.apply(self.histogram_words().start, &mut secret);
             mark_as_clipped(&mut words[self.histogram_words()], &secret);
         }
@@ -214,8 +225,8 @@ impl<'a, B: BaseModel> Inputs<'a, B> {
     fn measure(&mut self, tensor: usize, grid: &Grid, noise: Noise, words: &[u32]) -> Measure {
         let (mut squares, mut largest, mut largest_bits) = (0.0, 0.0, 0);
         for piece in noise::pieces(grid.len()) {
-            self.load(tensor, grid, piece.clone());
-            let floats = &words[grid.high.clone()][piece];
+            let floats = &words[grid.high.clone()][piece.clone()];
+            self.load(tensor, grid, noise, piece, floats);
             largest_bits = largest_magnitude_bits(floats).max(largest_bits);
             let found = measure(floats, &self.old, &self.random, noise);
             (squares, largest) = (squares + found.0, greater(largest, found.1));
@@ -235,8 +246,8 @@ impl<'a, B: BaseModel> Inputs<'a, B> {
     ) {
         let (before, after) = words.split_at_mut(grid.high.end);
         for piece in noise::pieces(grid.len()) {
-            self.load(tensor, grid, piece.clone());
             let high = &mut before[grid.high.start..][piece.clone()];
+            self.load(tensor, grid, noise, piece.clone(), high);
             if let Some(limbs) = &grid.low {
                 // The limbs are still zero, so they can hold the split's random words meanwhile.
                 let low = &mut after[limbs.start - grid.high.end..][piece.clone()];
@@ -250,12 +261,15 @@ impl<'a, B: BaseModel> Inputs<'a, B> {
         }
     }
 
-    fn load(&mut self, tensor: usize, grid: &Grid, piece: Range<usize>) {
+    fn load(&mut self, tensor: usize, grid: &Grid, noise: Noise, piece: Range<usize>, floats: &[u32]) {
         self.old.resize(piece.len(), 0.0);
         self.base.read(tensor, piece.start, &mut self.old);
         self.random.clear();
         self.random.resize(piece.len(), 0);
         self.dither.apply(grid.high.start + piece.start, &mut self.random);
+        if let Some(remainders) = self.base.remainders(tensor).filter(|_| noise.has_remainders()) {
+            noise.prepare(floats, &remainders[piece], &self.random, &mut self.old);
+        }
     }
 }
 

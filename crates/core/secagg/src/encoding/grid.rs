@@ -165,6 +165,19 @@ impl Grid {
         self.scale * f64::from(1u32 << self.limb_bits)
     }
 
+    /// A high estimate of the norm of the rounding errors in the sum of so many sites, in its finest steps.
+    ///
+    /// Unbiased rounding has a variance of at most 1/4, and few elements may stray several deviations from that.
+    /// Every site that moved the tensor is taken to have moved all of it.
+    pub fn error_in_steps(&self, movers: u32) -> f64 {
+        (f64::from(movers) / 4.0).sqrt() * (self.root() + 3.0)
+    }
+
+    /// The same in the mean of sites that have this `share` of the cohort's weight.
+    pub fn rounding_error(&self, movers: u32, share: f64) -> f64 {
+        self.error_in_steps(movers) / (self.steps_per_unit() * share)
+    }
+
     /// The largest norm of its high words at a site with all the weight, or 0 if the bound on the whole update covers them.
     pub fn norm_beyond_whole_scale(&self, scales: Scales) -> f64 {
         match self.packing {

@@ -9,6 +9,9 @@
 //! One site can cancel another's report with a negative one, and so hide that a sum clipped somebody. A site that a learned
 //! bound has clipped therefore also sends a *clip mark*: secret random bits in the high halves of the first row's words.
 //! Nobody can cancel bits that they do not know. Anyone can send a false mark, but that only holds the bounds still.
+//!
+//! A site that overflowed and is no outlier puts the same kind of mark in the second row too, its *overflow mark*. So an
+//! outlier's report cannot pass for the explanation of that site's clip mark.
 
 use super::classes::{Class, TOP_CLASS};
 use crate::histogram_rows::{CELLS, ROW_WORDS, cells};
@@ -26,14 +29,19 @@ pub(super) fn append_report(class: Class, words: &mut Vec<u32>) {
     words.extend((1..=ROW_WORDS).map(|word| u32::from(word == usize::from(class))));
 }
 
-/// Puts the clip mark in a site's rows.
-pub(super) fn mark_as_clipped(rows: &mut [u32], secret: &[u32; ROW_WORDS]) {
+/// Puts a mark in as many of a site's rows as `secret` covers.
+pub(super) fn mark_as_clipped(rows: &mut [u32], secret: &[u32]) {
     rows.iter_mut().zip(secret).for_each(|(word, secret)| *word |= secret << 16);
 }
 
 /// Whether the sum of some sites' rows holds a clip mark.
 pub(super) fn has_clip_mark(rows: &[u32]) -> bool {
     rows[..ROW_WORDS].iter().any(|word| word >> 16 != 0)
+}
+
+/// Whether the sum of some sites' rows holds an overflow mark.
+pub(super) fn has_overflow_mark(rows: &[u32]) -> bool {
+    rows.iter().skip(ROW_WORDS).take(ROW_WORDS).any(|word| word >> 16 != 0)
 }
 
 /// Reads the sum of `counted` sites' rows. The error has cells that their honest reports cannot add up to.

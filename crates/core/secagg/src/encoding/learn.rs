@@ -20,7 +20,7 @@ const LEAST_ROOM_TO_RISE: Class = 8;
 const LARGE_RISE: Class = 6;
 
 /// The relative error of a saved tensor is at most 1e-3. This is the most that its estimate may be.
-const TOLERATED_ERROR: f64 = 9.5e-4;
+pub const TOLERATED_ERROR: f64 = 9.5e-4;
 
 /// A round's size histograms.
 pub(super) struct Count<'a> {
@@ -31,6 +31,8 @@ pub(super) struct Count<'a> {
     pub counted: Weights,
     /// Some site says that a learned bound clipped it. Unlike the reports, this cannot be hidden by another site.
     pub has_clip_mark: bool,
+    /// Some site that is no outlier says that it was cut to fit a tensor's bound.
+    has_overflow_mark: bool,
     /// How many sites may be outliers, or may lie about their size, without moving the bound.
     pub tolerated: u32,
 }
@@ -61,7 +63,8 @@ impl<'a> Count<'a> {
         });
         let tolerated = encoding.clip_norm.outliers(colluders);
         let (whole, has_clip_mark) = (histograms[WHOLE_ROW], histograms::has_clip_mark(words));
-        Ok(Self { encoding, whole, tensors: tensors.collect(), counted, has_clip_mark, tolerated })
+        let (tensors, has_overflow_mark) = (tensors.collect(), histograms::has_overflow_mark(words));
+        Ok(Self { encoding, whole, tensors, counted, has_clip_mark, has_overflow_mark, tolerated })
     }
 
     /// How many sites were above the bound on the whole update.
@@ -73,6 +76,13 @@ impl<'a> Count<'a> {
     /// bounds are fixed. The reports do not show whether the same ones did so in different tensors, so this is the least.
     pub fn clipped_sites(&self) -> u32 {
         self.outliers() + self.tensors.iter().map(TensorReports::overflowed).max().unwrap_or(0)
+    }
+
+    /// Whether some site says that it was clipped, and the reports show no such site. Then its report was cancelled, or
+    /// its mark is false.
+    pub fn has_unexplained_mark(&self) -> bool {
+        let clipped = self.clipped_sites();
+        self.has_clip_mark && clipped == 0 || self.has_overflow_mark && clipped == self.outliers()
     }
 
     /// This round's calibration, for a round that may not be strict.
@@ -194,7 +204,12 @@ impl TensorReports<'_> {
 
     /// A high estimate of the norm of the rounding errors in the mean.
     pub fn rounding_error(&self) -> f64 {
-        self.error_in_steps() / (self.grid.steps_per_unit() * self.cohort.share(self.counted.total))
+        self.rounding_error_with(0)
+    }
+
+    /// The same if so many `outliers`, which send no report on a tensor, have moved it too.
+    pub fn rounding_error_with(&self, outliers: u32) -> f64 {
+        self.grid.rounding_error(self.sizes.above(0) + outliers, self.cohort.share(self.counted.total))
     }
 
     /// `signal` is a low estimate of the norm of this round's mean.
@@ -216,7 +231,7 @@ impl TensorReports<'_> {
         // The next grid allows for its own cohort's heaviest site, so leave out what this one's would explain.
         let share = (self.cohort.share(self.counted.total) / self.cohort.dependable_share()).min(1.0);
         let tolerated = TOLERATED_ERROR * share * self.expected_mean(signal);
-        let steps = self.error_in_steps() * self.grid.extent.limit / tolerated;
+        let steps = self.grid.error_in_steps(self.sizes.above(0)) * self.grid.extent.limit / tolerated;
         (0..u8::MAX).find(|&fineness| half_octaves(fineness.into()) >= steps).unwrap_or(u8::MAX)
     }
 
@@ -226,11 +241,5 @@ impl TensorReports<'_> {
         let (seen, heaviest) = (signal.min(median), self.counted.heaviest_share() * median);
         let if_unrelated = median / (2.0 * f64::from(self.counted.sites)).sqrt();
         (seen * seen - heaviest * heaviest).max(0.0).sqrt().max(seen.min(if_unrelated))
-    }
-
-    /// Unbiased rounding has a variance of at most 1/4, and few elements may stray several deviations from that.
-    /// Every site that moved the tensor is taken to have moved all of it.
-    fn error_in_steps(&self) -> f64 {
-        (f64::from(self.sizes.above(0)) / 4.0).sqrt() * (self.grid.root() + 3.0)
     }
 }

@@ -36,9 +36,10 @@ mod width;
 use std::ops::Range;
 
 pub use calibration::{Calibration, Clipping, RepeatCause};
-pub use decode::{Mean, Verdict};
+pub use decode::{Mean, Packed, Verdict};
 pub use encode::{Clipped, EncodeError, Encoded, Rounding};
 pub use format::UploadFormat;
+pub use learn::TOLERATED_ERROR;
 pub use noise::{BaseModel, ZeroModel};
 pub use noised::NoisedEncoding;
 pub use review::{Repeat, Review};

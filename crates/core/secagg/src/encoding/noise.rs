@@ -7,12 +7,20 @@
 
 use std::ops::Range;
 
+use super::EncodeError;
+use super::learn::TOLERATED_ERROR;
 use super::terms::{Extent, Format};
 
 /// The model on which an update was trained. A format's steps depend on the size of the new values.
 pub trait BaseModel {
     /// Fills `values` with those of the tensor that has this index, from its element `first` on.
     fn read(&self, tensor: usize, first: usize, values: &mut [f64]);
+
+    /// What rounding to float32 took off each element of the update of this tensor, if it is in float64 and the trainer
+    /// has said. Near convergence the sites' updates cancel, and these digits are much of their mean.
+    fn remainders(&self, _tensor: usize) -> Option<&[f32]> {
+        None
+    }
 }
 
 /// A model of zeros, for tests and measurements that have an update and no model.
@@ -29,6 +37,8 @@ impl BaseModel for ZeroModel {
 pub(super) struct Noise {
     spacing: Spacing,
     reach: f64,
+    /// The update includes its [remainders](BaseModel::remainders).
+    has_remainders: bool,
 }
 
 /// The distance between neighbouring numbers of a format.
@@ -49,14 +59,20 @@ const CONVINCING_ENDINGS: u32 = 4;
 
 /// The noise for each tensor of `update`, which holds floats: that of the coarsest format which its new values fill.
 pub(super) fn for_update(extents: &[Extent], update: &[u32], base: &impl BaseModel) -> Vec<Noise> {
-    let of_file = |extent: &Extent| Noise { spacing: Spacing::of(extent.format), reach: extent.reach() };
-    let mut noises: Vec<Noise> = extents.iter().map(of_file).collect();
+    let mut rest = update;
+    let of_file = |(tensor, extent): (usize, &Extent)| {
+        let update = rest.split_off(..extent.len).expect("the update has every tensor");
+        let has_remainders = extent.format == Format::Float64 && is_finer_than_float32(tensor, update, base);
+        Noise { spacing: Spacing::of(extent.format), reach: extent.reach(), has_remainders }
+    };
+    let mut noises: Vec<Noise> = extents.iter().enumerate().map(of_file).collect();
     let mut old = Vec::new();
     for coarse in [Format::Bfloat16, Format::Float16, Format::Float32].map(Spacing::of) {
         let (mut fitting, mut endings, mut rest) = (Vec::new(), 0, update);
         for (tensor, extent) in extents.iter().enumerate() {
             let update = rest.split_off(..extent.len).expect("the update has every tensor");
-            if !extent.is_real() || noises[tensor].spacing.at_one >= coarse.at_one {
+            let Noise { spacing, has_remainders, .. } = noises[tensor];
+            if !extent.is_real() || has_remainders || spacing.at_one >= coarse.at_one {
                 continue;
             }
             let found = pieces(extent.len).try_fold(0, |found, piece| {
@@ -79,6 +95,73 @@ pub(super) fn for_update(extents: &[Extent], update: &[u32], base: &impl BaseMod
     noises
 }
 
+/// Whether the trainer really works in float64. If its new values or its steps are float32 numbers, they need that
+/// format's noise, which is larger than their remainders.
+fn is_finer_than_float32(tensor: usize, update: &[u32], base: &impl BaseModel) -> bool {
+    let Some(remainders) = base.remainders(tensor).filter(|it| it.len() == update.len()) else {
+        return false;
+    };
+    let (float64, mut old) = (Spacing::of(Format::Float64), Vec::new());
+    let (mut has_fine_steps, mut has_fine_values) = (false, false);
+    for piece in pieces(update.len()) {
+        old.resize(piece.len(), 0.0);
+        base.read(tensor, piece.start, &mut old);
+        for ((&bits, &remainder), old) in update[piece.clone()].iter().zip(&remainders[piece]).zip(&old) {
+            let (update, remainder) = (value(bits), f64::from(remainder));
+            if !remainder.is_finite() || remainder.abs() > own_rounding(update) {
+                return false;
+            }
+            let new = old + update + remainder;
+            let slack = 2.0 * float64.near(old.abs() + update.abs()) + rounding_with_remainder(update);
+            has_fine_steps |= remainder.abs() > slack;
+            has_fine_values |= update != 0.0 && (new - f64::from(new as f32)).abs() > slack;
+        }
+    }
+    has_fine_steps && has_fine_values
+}
+
+/// Refuses an update whose noise would be more than the rounding of its trainer's own number format.
+///
+/// That is so if the file is in half precision and the trainer's steps are far finer. It is also so if only whole numbers
+/// fill a coarser format than the file's. Those are counts, and not the work of a trainer in that format.
+pub(super) fn check(
+    extents: &[Extent],
+    noises: &[Noise],
+    mut update: &[u32],
+    base: &impl BaseModel,
+) -> Result<(), EncodeError> {
+    let (mut in_half_precision, mut coarser_than_file) = (Vec::new(), Vec::new());
+    for (tensor, (extent, noise)) in extents.iter().zip(noises).enumerate() {
+        let update = update.split_off(..extent.len).expect("the update has every tensor");
+        if noise.spacing.at_one > Spacing::of(extent.format).at_one {
+            coarser_than_file.push((tensor, noise.sizes(tensor, update, base)));
+        } else if matches!(extent.format, Format::Bfloat16 | Format::Float16) {
+            in_half_precision.push((extent.limit, noise.sizes(tensor, update, base)));
+        }
+    }
+    // As in the norm of a whole update, each tensor is measured in units of its limit.
+    let excess = in_half_precision.iter().map(|(limit, it)| (it.noise - it.update) / (limit * limit));
+    if excess.sum::<f64>() > 0.0 {
+        return Err(EncodeError::FinerThanFile);
+    }
+    let spoiled = coarser_than_file.iter().find(|(_, it)| it.noise > TOLERATED_ERROR.powi(2) * it.update);
+    match spoiled {
+        Some(&(tensor, _)) if coarser_than_file.iter().all(|(_, it)| !it.has_fractions) => {
+            Err(EncodeError::WholeNumbers { tensor })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The sums of the squares of one tensor's update and of its likely noise.
+#[derive(Default)]
+struct Sizes {
+    update: f64,
+    noise: f64,
+    /// Some value that moved is no whole number now.
+    has_fractions: bool,
+}
+
 /// Cuts the elements of a tensor into pieces.
 pub(super) fn pieces(len: usize) -> impl Iterator<Item = Range<usize>> {
     (0..len).step_by(PIECE).map(move |first| first..len.min(first + PIECE))
@@ -86,12 +169,44 @@ pub(super) fn pieces(len: usize) -> impl Iterator<Item = Range<usize>> {
 
 impl Noise {
     /// One element of the update, given as the bits of a float, with the noise that the secret word `random` selects.
+    /// `old` is its old value, after [`Self::prepare`].
     #[inline(always)]
     pub fn add(self, update: u32, old: f64, random: u32) -> f64 {
         let update = value(update);
         let step = greater(self.spacing.near(old + update), own_rounding(update));
-        let noisy = update + centred(random) * step;
+        let noisy = update + if self.has_remainders { old } else { centred(random) * step };
         if update == 0.0 { 0.0 } else { -greater(-greater(noisy, -self.reach), -self.reach) }
+    }
+
+    /// In a tensor with remainders, replaces each of these `old` values by the element's remainder and noise. So the
+    /// loops that all other tensors run need no further input.
+    pub fn prepare(self, update: &[u32], remainders: &[f32], random: &[u32], old: &mut [f64]) {
+        for ((old, &random), (&bits, &remainder)) in
+            old.iter_mut().zip(random).zip(update.iter().zip(remainders))
+        {
+            let step = greater(self.spacing.near(*old + value(bits)), rounding_with_remainder(value(bits)));
+            *old = f64::from(remainder) + centred(random) * step;
+        }
+    }
+
+    pub fn has_remainders(self) -> bool {
+        self.has_remainders
+    }
+
+    fn sizes(self, tensor: usize, update: &[u32], base: &impl BaseModel) -> Sizes {
+        let (mut sizes, mut old) = (Sizes::default(), Vec::new());
+        for piece in pieces(update.len()) {
+            old.resize(piece.len(), 0.0);
+            base.read(tensor, piece.start, &mut old);
+            let elements = update[piece].iter().map(|&bits| value(bits)).zip(&old);
+            for (update, old) in elements.filter(|(update, _)| *update != 0.0) {
+                let (new, step) = (old + update, self.spacing.near(old + update));
+                sizes.update += update * update;
+                sizes.noise += step * step / 12.0;
+                sizes.has_fractions = sizes.has_fractions || (new - new.round()).abs() > own_rounding(update);
+            }
+        }
+        sizes
     }
 }
 
@@ -151,6 +266,11 @@ pub(super) fn greater(a: f64, b: f64) -> f64 {
 #[inline(always)]
 fn own_rounding(update: f64) -> f64 {
     power_of_two_in(update) * f64::from(f32::EPSILON)
+}
+
+/// The same with its remainder, which is a float32 too.
+fn rounding_with_remainder(update: f64) -> f64 {
+    own_rounding(update) * f64::from(f32::EPSILON)
 }
 
 /// The greatest power of two that does not exceed the magnitude of `value`, or 0.

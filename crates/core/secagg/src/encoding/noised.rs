@@ -66,6 +66,7 @@ impl NoisedEncoding {
             return garbage;
         }
         Verdict::Good(Mean {
+            packed: None,
             values: self.mean(sum, (f64::from(sites) * self.terms.scale()).recip()),
             extra: Vec::new(),
             next: Calibration::default(),

@@ -5,7 +5,8 @@
 //! come to an end. Each opens an inquest on the reports that caused it, which shuts out a site that forged them.
 //!
 //! Once a sum in which a bound clipped anybody has been opened, no report widens a bound until the next version. The inquest
-//! would come too late for that, since the next sum would already show what had been clipped off.
+//! would come too late for that, since the next sum would already show what had been clipped off. A round that those
+//! bounds would clip unfairly is then repeated as it is, until the updates fit or the root lets the bounds give way.
 
 use super::calibration::{Calibration, RepeatCause};
 use super::classes::Class;
@@ -64,13 +65,22 @@ impl Count<'_> {
         self.repeat_unpacked(RepeatCause::TooCoarse, row, calibration)
     }
 
+    /// Refuses the round, although no other calibration could do better.
+    pub fn repeat_as_it_is(&self, cause: RepeatCause, row: Option<usize>) -> Repeat {
+        Repeat { cause, next: self.after_opening(), rows: self.doubtful_rows(row) }
+    }
+
     fn repeat(&self) -> Option<Repeat> {
         let old = self.unchanged();
         if self.encoding.clip == Some(0.0) {
             let next = Calibration { median: Some(self.median()), trust: Some(self.reported()), ..old };
             return Some(self.repeat_with(RepeatCause::NoMedian, None, next));
         }
-        if !old.is_fixed && self.is_too_tight() {
+        if old.is_fixed && (self.is_too_tight() || self.clipped_sites() > self.tolerated) {
+            let fullest = self.tensors.iter().max_by_key(|tensor| tensor.overflowed());
+            return Some(self.repeat_as_it_is(RepeatCause::BoundsFixed, fullest.map(|tensor| tensor.row)));
+        }
+        if self.is_too_tight() {
             let (bound, trust) = (self.next_bound(), Some(self.reported()));
             let unpacked_versions = old.unpacked_versions.max(1);
             let next = Calibration { bound, trust, unpacked_versions, ..old.released() };
@@ -84,13 +94,11 @@ impl Count<'_> {
     }
 
     /// Whether the bound clipped more sites than the charter allows, or one that is not far beyond the others.
-    ///
-    /// The others are those left when twice the tolerated number is set aside. Otherwise a hostile site could cause
-    /// repeats by rising beside one honest site that is always large.
+    /// The others are those left when the tolerated number is set aside.
     fn is_too_tight(&self) -> bool {
-        let others: Class = self.whole.largest_without(2 * self.tolerated);
-        let is_unfair = self.outliers() > self.tolerated || others + OUTLIER_GAP > self.encoding.bound;
-        is_unfair && self.outliers() > 0
+        let others: Class = self.whole.largest_without(self.tolerated);
+        let least_outlier = self.whole.descending().take(self.outliers() as usize).last();
+        self.outliers() > self.tolerated || least_outlier.is_some_and(|class| class <= others + OUTLIER_GAP)
     }
 
     fn repeat_unpacked(&self, cause: RepeatCause, row: usize, calibration: Calibration) -> Repeat {

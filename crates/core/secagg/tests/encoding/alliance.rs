@@ -141,6 +141,16 @@ impl Alliance {
         Err(format!("20 repeats, and no version: {:?}", self.repeats))
     }
 
+    /// An attempt that fixed bounds would clip unfairly. It must end unopened, and leave the bounds as they are.
+    #[track_caller]
+    pub fn refuse(&mut self, trainers: impl Trainers) -> Attempt {
+        let attempt = self.attempt(trainers);
+        let Review::Repeat(repeat) = attempt.review() else { panic!("{:?}", attempt.review()) };
+        assert_eq!(repeat.cause, RepeatCause::BoundsFixed);
+        assert_eq!(repeat.next.clipping(), self.calibration.clipping());
+        attempt
+    }
+
     /// Opens a sum that is then not saved, as when validation rejects it or it is garbage.
     pub fn open_and_lose(&mut self, trainers: impl Trainers) -> Attempt {
         let attempt = self.attempt(trainers);

@@ -74,7 +74,7 @@ fn a_forger_cannot_hide_that_a_sum_clipped_an_outlier() {
     let word = &mut first.uploads[0].1.words[first.encoding.histogram_words().start + outliers_word];
     *word = word.wrapping_sub(1);
     alliance.calibration = after_review(&first);
-    let (second, _) = alliance.save(with_outlier(|site, _| if site == 0 { 1e3 } else { 1.0 }), |_| ());
+    let second = alliance.refuse(with_outlier(|site, _| if site == 0 { 1e3 } else { 1.0 }));
     assert_sent_alike(OUTLIER, &first, &second);
 }
 
@@ -226,7 +226,6 @@ fn one_trainer_beside_an_honest_outlier_costs_at_most_one_repeat() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: unfair-clipping")]
 fn forged_reports_that_have_an_honest_site_cut_open_an_inquest() {
     let mut alliance = calibrated(40, Large, ClipNorm::Outliers);
     let shift_down = shifting_down(&mut alliance);
@@ -238,5 +237,20 @@ fn forged_reports_that_have_an_honest_site_cut_open_an_inquest() {
         Verdict::Repeat(_) | Verdict::Garbage(_) => true,
     };
     let is_whole = *next.clipping_of(VICTIM) == Clipped::NOTHING;
-    assert!(is_whole || is_noticed, "known issue: unfair-clipping: the sum is saved, with no inquest");
+    assert!(is_whole || is_noticed, "the sum is saved, with no inquest");
+}
+
+/// The outlier's report would explain a clip mark, so the victim's must be one of another kind.
+#[test]
+fn a_forger_that_has_an_honest_site_cut_cannot_hide_behind_an_outlier() {
+    let mut alliance = calibrated(40, Large, ClipNorm::Outliers);
+    let shift_down = shifting_down(&mut alliance);
+    alliance.save(with_victim(), &shift_down);
+    let mut next = alliance.attempt(with_outlier(|site, _| if site == VICTIM { 2.0 } else { 1.0 }));
+    let (words, sum) = (next.encoding.histogram_words(), next.sum());
+    let own = &mut next.uploads[0].1.words[words.clone()][96..][..96];
+    own.iter_mut().zip(&sum[words][96..]).for_each(|(own, all)| *own = own.wrapping_sub(all & 0xffff));
+    let Review::Open(_) = next.review() else { panic!("{:?}", next.review()) };
+    assert_eq!(next.clipping_of(VICTIM).tensors, [0]);
+    assert!(!matches!(next.verdict(), Verdict::Good(mean) if !mean.has_large_change));
 }

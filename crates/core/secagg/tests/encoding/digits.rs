@@ -5,7 +5,9 @@
 
 use rand::prelude::*;
 use rand_distr::{Poisson, StandardNormal};
-use wardround_secagg::encoding::{BaseModel, Calibration, Encoding, Extent, Format, Terms, Weights};
+use wardround_secagg::encoding::{
+    BaseModel, Calibration, EncodeError, Encoding, Extent, Format, Terms, Weights,
+};
 
 use crate::alliance::any_calibration;
 use crate::world::{add_words, norm, rounding};
@@ -305,14 +307,35 @@ fn values_that_only_one_site_moved_are_hidden() {
 
 /// The saved version is rounded as coarsely, but a server's optimizer and a clipping norm see the noise before that.
 #[test]
-#[should_panic(expected = "known issue: inexact-steps")]
-fn an_update_that_is_finer_than_the_file_is_refused_or_not_drowned_in_its_noise() {
+fn an_update_that_is_finer_than_the_file_is_refused_and_not_drowned_in_its_noise() {
     let round = Round::new(Format::Bfloat16, BFLOAT16_STEP, |old, _| old + 1e-5);
-    if round.encoding().encode(round.updates[0].clone(), &round, LIGHT, &[], &rounding(0)).is_ok() {
-        let times = norm(round.sent_by(0).into_iter()) / norm(values(&round.updates[0]));
-        assert!(
-            times < 2.0,
-            "known issue: inexact-steps: the noise makes the update {times:.0} times as large"
-        );
+    let encoded = round.encoding().encode(round.updates[0].clone(), &round, LIGHT, &[], &rounding(0));
+    assert_eq!(encoded, Err(EncodeError::FinerThanFile));
+}
+
+/// The trainer's numbers or its steps are float32, so its remainders must not earn it float64's noise.
+#[test]
+fn a_float32_trainer_that_sends_remainders_is_still_hidden() {
+    struct WithRemainders<'a>(&'a Round, Vec<f32>);
+    impl BaseModel for WithRemainders<'_> {
+        fn read(&self, tensor: usize, first: usize, values: &mut [f64]) {
+            self.0.read(tensor, first, values);
+        }
+
+        fn remainders(&self, _: usize) -> Option<&[f32]> {
+            Some(&self.1)
+        }
+    }
+    let trainers: [fn(f64, f64) -> f64; 2] =
+        [|old, step| f64::from((old + step) as f32), |old, step| old + f64::from(step as f32)];
+    for train in trainers {
+        let mut round = Round::new(Format::Float64, 1e-15, |old, _| old);
+        let rng = &mut SmallRng::seed_from_u64(1);
+        let exact = Vec::from_iter(round.old.iter().map(|&old| train(old, 1e-3 * normal(rng)) - old));
+        round.updates[0] = exact.iter().map(|&it| it as f32).collect();
+        let base =
+            WithRemainders(&round, exact.iter().map(|&it| (it - f64::from(it as f32)) as f32).collect());
+        let encoded = round.encoding().encode(round.updates[0].clone(), &base, LIGHT, &[], &rounding(0));
+        assert!(encoded.unwrap().words == round.words(0));
     }
 }

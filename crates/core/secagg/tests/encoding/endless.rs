@@ -105,7 +105,7 @@ fn a_hostile_trainer_cannot_lean_on_an_honest_giant() {
 }
 
 #[test]
-fn honest_sites_get_past_a_fixed_bound_also_after_a_restore_and_in_a_strict_round() {
+fn a_waiver_gets_honest_sites_past_a_fixed_bound_also_after_a_restore_and_in_a_strict_round() {
     let trainers = one_tensor(|task| if task.site == 0 || task.site == 11 { 0.1 } else { 1e-4 });
     for size in [Small, Large] {
         let mut alliance = calibrated(size, ClipNorm::Outliers);
@@ -116,9 +116,11 @@ fn honest_sites_get_past_a_fixed_bound_also_after_a_restore_and_in_a_strict_roun
         let held = alliance.calibration.clone();
         for calibration in [held.clipping().calibration(), held.clone().strict(1), held] {
             alliance.calibration = calibration;
-            assert_eq!(alliance.save(trainers, |_| ()).1.clipped_sites, 2);
+            alliance.refuse(trainers);
+            alliance.calibration.let_bounds_give_way();
+            alliance.repeats.clear();
+            alliance.run(1, trainers).assert_clean(1);
         }
-        assert_eq!(alliance.repeats, []);
     }
 }
 

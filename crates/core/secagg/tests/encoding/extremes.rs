@@ -76,17 +76,15 @@ fn a_large_site_that_drops_out_of_a_round_without_a_bound_costs_no_accuracy() {
     assert!((f64::MIN_POSITIVE..1e-3).contains(&error_without_a_giant(100_000)));
 }
 
-/// The scales are set for the cohort's whole weight. Two words are never judged too coarse, since there is no third.
+/// The scales are set for the cohort's whole weight. There is no third word, so the round is refused.
 #[test]
-#[should_panic(expected = "known issue: inexact-steps")]
 fn no_inexact_step_is_saved_when_a_giant_drops_out_of_a_round_without_a_bound() {
     let error = error_without_a_giant(u32::MAX);
-    assert!(error < 1e-3, "known issue: inexact-steps: the error is {error:.1e}");
+    assert!(error < 1e-3, "the error is {error:.1e}");
 }
 
-/// An outlier has no say in the packing, or one broken trainer would double everyone's uploads.
+/// An outlier sends no report on a tensor, so only the opened sum shows that one word was too coarse.
 #[test]
-#[should_panic(expected = "known issue: inexact-steps")]
 fn a_packed_tensor_that_only_an_outlier_moves_is_accurate() {
     let mut alliance = Alliance::new([100; 8], Large, &LENGTHS);
     alliance.run(2, honest(|_, tensor| f32::from(tensor != 1)));
@@ -101,6 +99,6 @@ fn a_packed_tensor_that_only_an_outlier_moves_is_accurate() {
     let exact: Vec<f64> = trainers(task)[1].iter().map(|&value| share * f64::from(value)).collect();
     let errors = mean.values[LENGTHS[0]..].iter().zip(&exact).map(|(&mean, exact)| f64::from(mean) - exact);
     let error = norm(errors) / norm(exact.iter().copied());
-    assert!(alliance.repeats.is_empty(), "the outlier has cost a round");
-    assert!(error < 1e-3, "known issue: inexact-steps: the error is {error:.1e}");
+    assert!(alliance.repeats.len() == 1, "{:?}", alliance.repeats);
+    assert!(error < 1e-3, "the error is {error:.1e}");
 }

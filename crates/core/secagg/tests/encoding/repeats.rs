@@ -1,6 +1,6 @@
 //! No repeat shows one site's update: all sums that are opened on one model clip every site alike.
 
-use wardround_secagg::encoding::{Calibration, ClipNorm, Clipped, Doubled, RepeatCause, Review, Verdict};
+use wardround_secagg::encoding::{Calibration, ClipNorm, Doubled, RepeatCause, Review, Verdict};
 
 use crate::alliance::{Alliance, Attempt, LENGTHS, Task, Trainers, any_calibration, draws};
 use crate::world::Size::{self, Large, Small};
@@ -108,9 +108,13 @@ fn an_outlier_is_clipped_alike_in_every_opened_sum() {
                 fall
             }
         };
-        let (again, mean) = alliance.save(with_outlier(times), |_| ());
-        assert_sent_alike(OUTLIER, &first, &again);
-        assert_eq!(mean.clipped_sites, 1 + u32::from(owner > 1.0));
+        if owner > 1.0 {
+            assert_sent_alike(OUTLIER, &first, &alliance.refuse(with_outlier(times)));
+        } else {
+            let (again, mean) = alliance.save(with_outlier(times), |_| ());
+            assert_sent_alike(OUTLIER, &first, &again);
+            assert_eq!(mean.clipped_sites, 1);
+        }
     }
 }
 
@@ -121,12 +125,9 @@ fn fixed_bounds_last_for_one_version_even_if_all_sites_exceed_them() {
         let mut alliance = calibrated(8, Large, ClipNorm::Outliers);
         let first = alliance.open_and_lose(with_outlier(|_, _| 1.0));
         let trainers = with_outlier(|_, tensor| if changing.contains(&tensor) { 100.0 } else { 1.0 });
-        let (again, mean) = alliance.save(trainers, |_| ());
-        assert_sent_alike(OUTLIER, &first, &again);
-        let is_clipped = |&site: &usize| *again.clipping_of(site) != Clipped::NOTHING;
-        assert_eq!(mean.clipped_sites as usize, (0..8).filter(is_clipped).count());
+        assert_sent_alike(OUTLIER, &first, &alliance.refuse(trainers));
+        assert_sent_alike(OUTLIER, &first, &alliance.save(with_outlier(|_, _| 1.0), |_| ()).0);
 
-        alliance.error = 0.0;
         let (_, next) = alliance.save(trainers, |_| ());
         assert!(next.clipped_sites <= 1 && alliance.repeats.len() <= 1 && alliance.error < 1e-3);
     }
@@ -139,28 +140,25 @@ fn assert_that_no_honest_site_is_clipped_by_fixed_bounds(changing: &[usize]) {
     alliance.open_and_lose(with_outlier(|_, _| 1.0));
     alliance.try_to_save(with_outlier(|_, tensor| if changing.contains(&tensor) { 100.0 } else { 1.0 }));
     let Alliance { clipped, error, .. } = alliance;
-    assert!(clipped <= 1 && error < 1e-3, "known issue: unfair-clipping: {clipped} of 8 sites were clipped");
+    assert!(clipped <= 1 && error < 1e-3, "{clipped} of 8 sites were clipped");
 }
 
 #[test]
-#[should_panic(expected = "known issue: unfair-clipping")]
 fn fixed_bounds_give_way_or_nothing_is_saved_when_most_updates_exceed_them() {
     assert_that_no_honest_site_is_clipped_by_fixed_bounds(&[0, 1, 2, 3, 4]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: unfair-clipping")]
 fn fixed_bounds_give_way_or_nothing_is_saved_when_most_sites_exceed_one_tensors() {
     assert_that_no_honest_site_is_clipped_by_fixed_bounds(&[1]);
 }
 
 /// One site may collude, so an outlier must be four times as large as every other site.
 #[test]
-#[should_panic(expected = "known issue: unfair-clipping")]
 fn a_site_is_clipped_only_if_it_is_far_beyond_all_but_the_tolerated_number() {
     let mut alliance = calibrated(12, Small, ClipNorm::Outliers);
     alliance.run(1, honest(|site, _| [100.0, 40.0].get(site).copied().unwrap_or(1.0)));
-    assert!(alliance.clipped == 0, "known issue: unfair-clipping: it is only 2.5 times as large as the next");
+    assert!(alliance.clipped == 0, "it is only 2.5 times as large as the next");
 }
 
 /// Bounds are fixed only by a sum that clipped somebody, so an ordinary lost sum costs no accuracy.
@@ -178,7 +176,7 @@ fn after_a_lost_sum_that_clipped_nobody_the_bounds_still_give_way() {
 fn one_colluder_cannot_release_the_fixed_bounds_of_a_very_small_study() {
     let mut alliance = calibrated(4, Large, ClipNorm::Outliers);
     let first = alliance.open_and_lose(with_outlier(|_, _| 1.0));
-    let (again, _) = alliance.save(with_outlier(|site, _| if site == 0 { 1000.0 } else { 1.0 }), |_| ());
+    let again = alliance.refuse(with_outlier(|site, _| if site == 0 { 1000.0 } else { 1.0 }));
     assert_sent_alike(OUTLIER, &first, &again);
 }
 

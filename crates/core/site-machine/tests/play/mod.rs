@@ -262,7 +262,8 @@ impl Play {
         if let Some(terms) = self.invitation.charter.body.privacy {
             return self.noised(Noise::draw(&terms).add(&[value; NOISED_PARAMETERS], &mut rand::rng()));
         }
-        let trained = Trained { update: vec![value; PARAMETERS], evaluation: None, local: None };
+        let trained =
+            Trained { update: vec![value; PARAMETERS], remainders: [].into(), evaluation: None, local: None };
         Input::Trained { round: self.invitation.round, base: self.model.clone(), trained }
     }
 

@@ -104,7 +104,7 @@ impl Study {
         // The words of an evaluation on no records are all zero.
         let (round, trained) = (
             play.invitation.round,
-            Trained { update, evaluation: Evaluation::new(0, None).ok(), local: None },
+            Trained { update, remainders: [].into(), evaluation: Evaluation::new(0, None).ok(), local: None },
         );
         play.step(site, Input::Trained { round, base: play.model.clone(), trained });
         let upload = play.sent.uploads[&site].bytes.as_ref().unwrap();

@@ -1,0 +1,50 @@
+//! The studies that are not signed, because their steps could not be accurate.
+
+use wardround_model::Optimizer;
+
+use super::Definition;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Inaccurate {
+    #[error(
+        "max_abs_update is so wide that updates would be rounded away; set it to at most {WIDEST_DEFAULT:e}, \
+         or {WIDEST_BY_NAME:e} for the tensors that it names"
+    )]
+    WideLimit,
+    #[error(
+        "the first model does not show which of these vectors are running variances of batch normalization: {0:?}. \
+         This study's optimizer or noise may take a trained vector below zero, and must not take a variance there. \
+         Name the variances in `running_variances`, or write `running_variances = []` if there are none"
+    )]
+    PossibleVariances(Vec<String>),
+}
+
+/// A round with no learned bound has steps of about 1e-15 of the limit. A round whose step is too small for that is
+/// refused, but an update that is rounded away altogether would look like none.
+const WIDEST_DEFAULT: f32 = 1e6;
+/// The variance of a measure in large units needs more.
+const WIDEST_BY_NAME: f32 = 1e12;
+
+impl Definition {
+    pub(super) fn check_accuracy(&self) -> Result<(), Inaccurate> {
+        let limits = &self.charter.limits;
+        if limits.max_abs_update > WIDEST_DEFAULT || limits.by_name.values().any(|&it| it > WIDEST_BY_NAME) {
+            return Err(Inaccurate::WideLimit);
+        }
+        let averaged = self.charter.tensors.averaged_layout(self.first_model.layout());
+        let possible = Vec::from_iter(averaged.possible_variances().map(String::from));
+        if possible.is_empty() || self.steps_by_the_plain_mean() {
+            Ok(())
+        } else {
+            Err(Inaccurate::PossibleVariances(possible))
+        }
+    }
+
+    /// If it does, a variance and a trained vector take the same steps.
+    fn steps_by_the_plain_mean(&self) -> bool {
+        let hyperparameters = &self.charter.hyperparameters;
+        hyperparameters.optimizer == Optimizer::default()
+            && !hyperparameters.amendable.contains_key("optimizer.learning_rate")
+            && self.charter.privacy.is_none()
+    }
+}

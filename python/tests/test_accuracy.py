@@ -1,0 +1,73 @@
+"""A saved step is within 1e-3 of a float64 reference, or is refused with a reason that names the setting."""
+
+import numpy as np
+
+from cluster import wait_for
+from scripted import error
+
+SIGN = "study sign study.toml --root root --out charter.json"
+
+
+def wait_for_repeat(scripted, cause: str) -> str:
+    """Lets the study try for one more version, and returns what `status` says once that is refused."""
+    scripted.allow(1)
+    wait_for(lambda: any(line["cause"] == cause for line in scripted.audit("recalibrated")), "the refusal")
+    return scripted.attempt("status --kit operator", check=True).stdout
+
+
+def test_a_very_wide_limit_is_refused_at_signing_or_in_the_round(scripted):
+    scripted.open()
+    assert not scripted.sign(max_abs_update=1e15)
+    assert "max_abs_update is so wide" in scripted.attempt(SIGN).stderr
+    assert scripted.sign(max_abs_update={"default": 1.0, "w": 1e12})
+    scripted.launch()
+    assert "lower max_abs_update" in wait_for_repeat(scripted, "limit_too_wide")
+    assert scripted.status()["version"] == 0
+
+
+def test_whole_numbers_in_a_float32_tensor_are_refused(scripted):
+    scripted.open('new["w"] += np.random.default_rng(site).integers(1, 109, 200) - 60')
+    assert not scripted.saves(1, {"w": np.full(200, 150, np.float32)}, max_abs_update=1000.0)
+    assert any("give it an integer type" in scripted.log(site) for site in scripted.sites)
+
+
+def test_a_float64_step_is_accurate_when_the_updates_nearly_cancel(scripted):
+    """That is so near convergence, where each site still pulls towards its own optimum."""
+    scripted.open('new["w"] += 0.1 * [1, 0.7, -1.7][site] * draw(1000, 0) + 1e-7 * draw(1000, 1)')
+    scripted.play(2, {"w": np.zeros(1000)})
+    assert max(error(scripted.step(version), scripted.mean_update(version)) for version in (1, 2)) < 1e-3
+
+
+def test_fedadam_with_a_tiny_tau_is_accurate_on_a_packed_model(scripted):
+    """The rows differ in size, as an embedding's do."""
+    scripted.open("""
+        sizes = 1e-2 / np.arange(1, 1101)[:, None] ** 1.5
+        new["w"] += sizes * draw((1100, 1000), task.version, site)
+    """)
+    optimizer = {"name": "FedAdam", "tau": 1e-9, "learning_rate": 1e-4}
+    scripted.play(2, {"w": np.zeros((1100, 1000), np.float32)}, optimizer=optimizer)
+    first, second = 0, 1e-9**2
+    for version in (1, 2):
+        mean = scripted.mean_update(version)
+        first, second = 0.9 * first + 0.1 * mean, 0.99 * second + 0.01 * mean**2
+        assert error(scripted.step(version), 1e-4 * first / (np.sqrt(second) + 1e-9)) < 1e-3
+
+
+def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_the_root_waives_them(scripted):
+    """Round 2 clips one site, and its model is rejected. In the retry all updates have grown."""
+    scripted.write("check.sh", "if rm veto; then touch rejected; exit 1; fi")
+    scripted.node_options = "--validate 'sh check.sh'"
+    scripted.open("""
+        is_large = os.path.exists("rejected") or (task.version, site) == (1, 0)
+        new["w"] += (0.1 if is_large else 1e-4) * draw(1000, task.version, site)
+    """)
+    scripted.play(1)
+    scripted.write("veto")
+    assert "sign-waiver" in wait_for_repeat(scripted, "bounds_fixed")
+    assert scripted.status()["version"] == 1
+
+    sites = " ".join(f"--site {site}" for site in scripted.sites)
+    scripted.run(f"study sign-waiver charter.json --at-version 1 {sites} --root root --out waiver.json")
+    scripted.operate("study allow-retry waiver.json")
+    wait_for(lambda: scripted.status()["version"] == 2, "version 2")
+    assert error(scripted.step(2), scripted.mean_update(2)) < 1e-3
