@@ -143,6 +143,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A search for garbage that met a failing site retried for ever](bug-search-needs-failing-site.md)
 - [A second `report` or `evaluate` replaced the first in silence](bug-second-report.md)
 - [A slow link stopped a transfer for good](bug-slow-links.md)
+- [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
 - [A trained vector that looked like a running variance could miss the optimizer's step](bug-vector-like-a-variance.md)
 - [After a power cut, damage to a log's last record passed for a torn write](bug-power-cut-hides-damage.md)
@@ -216,7 +217,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A replica that is started empty beside an old disk can lose versions](bug-empty-folder-beside-old-disk.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A series stalls unless its runs are started in order](bug-series-stalls.md)
-- [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A slow disk gets a punctual site left out](bug-slow-site-disk.md)
 - [A stranger can grow the audit log without limit](bug-stranger-flood.md)

@@ -876,6 +876,23 @@ An independent check found these as strict, but for two, which it mended:
 In `fixed_bounds_last_for_one_version_...`, the number 8 was the bug itself. The outlier must still be sent alike, the next version must still be accurate, and the two expected failures notice if the same updates stop being clipped.
 The other expected failures accept a weaker attack than the old tests demanded. That hides no bug, since each asserts the promise.
 
+## The rule of `2c` is undone
+
+The simulator again compares an outlier with all but the `c` largest sites. Its unit test, which pinned the edge of the looser rule, now pins that of the stricter one. [The encoding was mended](bug-outlier-near-the-rest.md) to keep it.
+
+## Tests that used a site which took a question on trust
+
+[Such a site now keeps silent](bug-unchecked-question.md). These changes have not been checked independently yet.
+
+| Test | Change |
+|---|---|
+| The rig of `inquest` | A site keeps its masked upload across a reboot, as the agent does, unless a test takes it away. `vouch` reckons with a site's own weight |
+| `a_rebooted_site_considers_one_residue_and_never_signs_a_proof_that_fails` | It reached a failing proof through a false residue. It is split: a rebooted site catches that residue and refuses a second question, and `a_site_never_signs_a_proof_that_fails` narrows the site's stored bounds |
+| `a_site_that_has_lost_its_upload_answers_no_false_residue` | It takes the upload away itself, and tries three shifts |
+| `hostile`: `it_changes_one_part_of_a_proof_request_...` and `a_colluder_deals_an_honest_sites_mask_key_...` | They got past the check of the residue by a reboot. They now give the true residue, and expect the same |
+| `hostile`: `a_site_with_noise_that_has_lost_its_upload_considers_no_residue` | It required that a site without noise does answer. Now neither may |
+| The simulator's senders of hidden garbage | They proved what they could through a freshly booted site. They now make the same proof from their secrets |
+
 ## The log's mark follows the sync
 
 The store's `a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage` imitated a torn write by garbling a write that had finished, and so required [the bug](bug-runbook-loses-versions.md).

@@ -20,7 +20,7 @@ pub struct ProofJob {
 }
 
 pub(super) enum Task {
-    /// The claim's residue was checked against the upload, unless the site's disk had lost its bytes before the first proof request.
+    /// The claim's residue was checked against the upload.
     Answer { claim: Box<Claim>, counted: Vec<End> },
     /// `other` has signed `theirs`, and owns its key.
     Open { other: End, theirs: Digest },

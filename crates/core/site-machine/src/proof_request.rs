@@ -96,8 +96,8 @@ impl Prover {
             let residue = residue_of(bytes, &question, &case.secrets, own.ring_index, &absent)?;
             require(residue == proof_request.residue, Misbehaviour::FalseResidue)?;
             self.upload = None;
-        } else if case.is_noised && case.question.is_none() {
-            // Whether the site could answer a shifted residue would tell of its upload, which has little noise by itself.
+        } else if case.question.is_none() {
+            // Whether the site could answer a shifted residue would tell one bit of its update.
             return Ok(None);
         }
         let asked = Digest::of_value("wardround question v1", &(challenge, scope, proof_request.residue));

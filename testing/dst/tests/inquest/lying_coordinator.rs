@@ -71,6 +71,8 @@ fn a_site_answers_one_challenge_even_across_reboots() {
         let second =
             request_proof(&mut alliance, counted[0], |proof_request| proof_request.challenge.0[0] ^= 1);
         assert_eq!(second, Err(Misbehaviour::SecondChallenge.into()));
+        // The agent erases its upload once it has checked a question against it.
+        alliance.hospitals[counted[0]].kept_upload = None;
         alliance.hospitals[counted[0]].reboot();
     }
     assert_eq!(answer(request_proof(&mut alliance, counted[0], |_| ())).edges, first.edges);
@@ -88,27 +90,43 @@ fn a_false_residue_gets_no_answer_however_near_it_is() {
 }
 
 #[test]
-fn a_rebooted_site_considers_one_residue_and_never_signs_a_proof_that_fails() {
+fn a_rebooted_site_considers_one_residue_and_only_the_true_one() {
     let (mut alliance, counted) = spot_checked();
     alliance.hospitals[counted[0]].reboot();
     assert_eq!(
         request_proof(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 31)),
-        Err(NoProof::OutOfBounds)
+        Err(Misbehaviour::FalseResidue.into())
     );
-    alliance.hospitals[counted[0]].reboot();
-    let again = request_proof(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 30));
+    answer(request_proof(&mut alliance, counted[1], |_| ()));
+    alliance.hospitals[counted[1]].kept_upload = None;
+    alliance.hospitals[counted[1]].reboot();
+    let again = request_proof(&mut alliance, counted[1], |proof_request| nudge(proof_request, 1 << 30));
     assert_eq!(again, Err(Misbehaviour::SecondChallenge.into()));
 }
 
-/// The rig keeps no upload across a reboot. Whether the site can answer a shifted residue tells a bit of its update.
+/// An honest site's row is out of bounds only by a rare chance, so this narrows the bounds that it has stored.
 #[test]
-#[should_panic(expected = "known issue: unchecked-question")]
+fn a_site_never_signs_a_proof_that_fails() {
+    let (mut alliance, counted) = spot_checked();
+    let site = &mut alliance.hospitals[counted[0]];
+    let mut stored = serde_json::to_value(&site.stored).unwrap();
+    for case in stored["cases"].as_object_mut().unwrap().values_mut() {
+        case["bounds"]["elements"] = 1.into();
+    }
+    site.stored = serde_json::from_value(stored).unwrap();
+    site.reboot();
+    assert_eq!(request_proof(&mut alliance, counted[0], |_| ()), Err(NoProof::OutOfBounds));
+}
+
+/// Whether the site can answer a shifted residue would tell a bit of its update.
+#[test]
 fn a_site_that_has_lost_its_upload_answers_no_false_residue() {
     let (mut alliance, counted) = spot_checked();
-    alliance.hospitals[counted[0]].reboot();
-    let reaction = request_proof(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1));
-    let has_answered = reaction.is_ok_and(|proofs| !proofs.is_empty());
-    assert!(!has_answered, "known issue: unchecked-question: it answered, since the shift was small");
+    for (&site, by) in counted.iter().zip([0, 1, 1 << 31]) {
+        alliance.hospitals[site].kept_upload = None;
+        alliance.hospitals[site].reboot();
+        assert_eq!(request_proof(&mut alliance, site, |proof_request| nudge(proof_request, by)), Ok(vec![]));
+    }
 }
 
 #[test]

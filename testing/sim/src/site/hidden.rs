@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use wardround_identity::{Digest, Kit, Time};
+use wardround_identity::{Digest, Kit};
 use wardround_protocol::{
-    Answer, AnsweredEdge, InquestProof, PendingProofs, Placed, ProofRequest, Question, SiteEvents,
-    SiteMessage, Upload,
+    Answer, AnsweredEdge, InquestProof, Placed, ProofRequest, Question, SiteEvents, SiteMessage, Upload,
 };
-use wardround_secagg::inquest::Claim;
-use wardround_site::machine::{Effect, Identity, Input, Memory, Site};
+use wardround_secagg::Secrets;
+use wardround_secagg::inquest::{Claim, Edge, Smallness};
 
 use super::actor::Actor;
 use super::mischief::{encoding, encoding_in};
@@ -66,23 +65,25 @@ pub fn intercept(actor: &Arc<Actor>, site_events: &mut SiteEvents) {
     {
         // The agent erases the round's secrets as soon as it has these site events.
         let memory = wardround_site::stored_memory(&actor.host.folder.site_state(&actor.name));
-        let Some((kit, memory)) = state.kit.clone().zip(memory) else { continue };
-        let pending_proofs =
-            PendingProofs { proof_requests: vec![proof_request], ..PendingProofs::default() };
-        tokio::spawn(send_proof(
-            actor.clone(),
-            kit,
-            memory,
-            SiteEvents { pending_proofs: Some(pending_proofs), ..SiteEvents::nothing(site_events.cursor) },
-        ));
+        let round = proof_request.placement.context.round;
+        let secrets = memory.map(|memory| memory.secrets_for_inquest(round).cloned());
+        let Some((kit, secrets)) = state.kit.clone().zip(secrets) else { continue };
+        tokio::spawn(send_proof(actor.clone(), kit, secrets, proof_request));
     }
 }
 
-async fn send_proof(actor: Arc<Actor>, kit: Kit, memory: Memory, site_events: SiteEvents) -> Option<()> {
+async fn send_proof(
+    actor: Arc<Actor>,
+    kit: Kit,
+    secrets: Option<Secrets>,
+    request: ProofRequest,
+) -> Option<()> {
     let sender = Sender::new(actor.name.clone(), kit.clone(), actor.host.recorder.clone());
-    let bluff = bluff(&actor, &kit, site_events.pending_proofs.as_ref()?.proof_requests.first()?)?;
-    let proved = tokio::task::spawn_blocking(move || prove(&kit, memory, site_events)).await.ok()?;
-    let message = SiteMessage::Prove(proved.unwrap_or(bluff));
+    let bluff = bluff(&actor, &request)?;
+    let answer =
+        move || kit.key.sign(secrets.and_then(|secrets| prove(&kit, &secrets, &bluff)).unwrap_or(bluff));
+    let answer = tokio::task::spawn_blocking(answer).await.ok()?;
+    let message = SiteMessage::Prove(InquestProof::Answer(Box::new(answer)));
     for turn in actor.site.. {
         if sender.send(turn, &message).await {
             break;
@@ -92,20 +93,24 @@ async fn send_proof(actor: Arc<Actor>, kit: Kit, memory: Memory, site_events: Si
     Some(())
 }
 
-/// A site that has just booted has no bytes to compare, and so proves whatever is within its bounds.
-fn prove(kit: &Kit, memory: Memory, site_events: SiteEvents) -> Option<InquestProof> {
-    let study = site_events.pending_proofs.as_ref()?.proof_requests.first()?.placement.context.study;
-    let mut site =
-        Site::new(Identity { name: kit.name(), key: kit.key.clone(), root: kit.root }, study, memory, 1);
-    site.step(Input::SiteEvents(site_events), Time::now(), &mut rand::rng()).into_iter().find_map(|effect| {
-        match effect {
-            Effect::Prove(job) => job.run(&mut rand::rng()).ok(),
-            _ => None,
-        }
-    })
+/// The bluff with true edges and a true proof, if the garbage is within its bounds.
+fn prove(kit: &Kit, secrets: &Secrets, bluff: &Answer) -> Option<Answer> {
+    let Answer { question, own, claim, .. } = *bluff;
+    let (context, probe) = (question.context.as_bytes(), question.probe());
+    let others = || bluff.edges.iter().map(|edge| edge.other);
+    let edges = others().map(|other| secrets.edge(context, &probe, own.ring_index, other).ok());
+    let edges: Vec<Edge> = edges.collect::<Option<_>>()?;
+    let proof = Smallness::prove(question.binding(own).as_bytes(), &claim, &edges, &mut rand::rng())?;
+    let attest = |(other, edge): (_, &Edge)| {
+        let commitments = edge.commitments();
+        let signature = kit.key.sign(question.edge_claim(own, other, &commitments)).signature;
+        AnsweredEdge { other, commitments, signature }
+    };
+    Some(Answer { question, own, claim, edges: others().zip(&edges).map(attest).collect(), proof })
 }
 
-fn bluff(actor: &Actor, kit: &Kit, proof_request: &ProofRequest) -> Option<InquestProof> {
+/// An answer to the right question that proves nothing.
+fn bluff(actor: &Actor, proof_request: &ProofRequest) -> Option<Answer> {
     let (context, own) = (&proof_request.placement.context, &proof_request.placement.own);
     let (encoding, challenge) = (encoding_in(actor, context)?, proof_request.challenge);
     let question = Question {
@@ -128,12 +133,11 @@ fn bluff(actor: &Actor, kit: &Kit, proof_request: &ProofRequest) -> Option<Inque
         commitments: Default::default(),
         signature: [0; 64].into(),
     };
-    let answer = Answer {
+    Some(Answer {
         question,
         own: own.end(),
         claim,
         edges: counted.map(edge).collect(),
         proof: Default::default(),
-    };
-    Some(InquestProof::Answer(Box::new(kit.key.sign(answer))))
+    })
 }

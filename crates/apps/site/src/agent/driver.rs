@@ -234,7 +234,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Effect::Prove(job) => self.prove(*job),
             Effect::CannotProve { round } => warn!(
                 round,
-                "an inquest asks about a round of which the state folder holds nothing; ask the operator to reinstate the site"
+                "an inquest asks about a round whose upload or secrets the state folder lacks; ask the operator to reinstate the site"
             ),
             Effect::StopWork => self.round.work_stopped.cancel(),
             Effect::RoundOver => mem::take(&mut self.round).cancel(),

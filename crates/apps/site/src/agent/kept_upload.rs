@@ -64,7 +64,8 @@ impl KeptUpload {
         async move {
             if let Err(error) = blocking(move || shared.write_wanted()).await {
                 warn!(
-                    "the upload cannot be kept on disk, so a reboot would lose this round's training: {error}"
+                    "the upload cannot be kept on disk, so a reboot would lose this round's training, and leave \
+                     the site unable to answer an inquest: {error}"
                 );
             }
         }

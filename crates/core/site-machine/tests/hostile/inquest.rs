@@ -62,12 +62,13 @@ fn it_waits_for_a_reboot_before_it_names_a_false_residue() {
     assert_never_considered(&tell_victim(&mut play, Stage::Ended, None, Some(proof_request)));
 }
 
-/// The victim has lost its upload and so takes any residue on trust. Each of these lies has only one check to meet.
+/// Each of these lies has only one check to meet, since the residue is true.
 #[test]
 fn it_changes_one_part_of_a_proof_request_that_the_victim_would_answer() {
     let (mut play, formed) = Play::uploaded();
     let own = play.ring_index_of(&formed, VICTIM);
-    let counting = |counted| proof_request(&play, &formed, counted);
+    let residue = true_residue(&play, &formed);
+    let counting = |counted| ProofRequest { residue, ..proof_request(&play, &formed, counted) };
     let changed = |change: &dyn Fn(&mut ProofRequest)| {
         let mut proof_request = counting(vec![true; SITES]);
         change(&mut proof_request);
@@ -88,7 +89,6 @@ fn it_changes_one_part_of_a_proof_request_that_the_victim_would_answer() {
         ),
     ];
     let unchanged = changed(&|_| ());
-    play.reboot(VICTIM);
     for (proof_request, expected) in lies {
         let effects = tell_victim(&mut play, Stage::Upload, None, Some(proof_request));
         assert!(
@@ -113,9 +113,9 @@ fn a_colluder_deals_an_honest_sites_mask_key_and_disputes_its_edge_with_the_vict
     formed.context.ring = Ring::complete(SITES as u32);
     play.tell(VICTIM, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, VICTIM))]);
     play.train(VICTIM, 0.5);
-    play.reboot(VICTIM);
 
     let mut proof_request = proof_request(&play, &formed, vec![true; SITES]);
+    proof_request.residue = true_residue(&play, &formed);
     let (ProofRequest { challenge, scope, .. }, Context { study, round, .. }) =
         (proof_request.clone(), &formed.context);
     let (context, shape) = (formed.context.digest(), play.encoding(&formed).shape());
@@ -132,15 +132,14 @@ fn a_colluder_deals_an_honest_sites_mask_key_and_disputes_its_edge_with_the_vict
     );
 }
 
-/// Without noise such a site takes the residue on trust. With noise, the bit that this reveals would break its budget.
 #[test]
-fn a_site_with_noise_that_has_lost_its_upload_considers_no_residue() {
-    for (play, considers) in [(Play::new(), true), (Play::private(8.0, 10), false)] {
+fn a_site_that_has_lost_its_upload_considers_no_residue_with_noise_or_without() {
+    for play in [Play::new(), Play::private(8.0, 10)] {
         let (mut play, proof_request) = false_residue_in(play);
         play.reboot(VICTIM);
         let effects = tell_victim(&mut play, Stage::Ended, None, Some(proof_request));
-        assert_eq!(effects.iter().any(|effect| matches!(effect, Effect::Prove(_))), considers);
-        assert_eq!(effects.iter().any(|effect| matches!(effect, Effect::CannotProve { .. })), !considers);
+        assert!(!effects.iter().any(|effect| matches!(effect, Effect::Prove(_))));
+        assert!(effects.iter().any(|effect| matches!(effect, Effect::CannotProve { .. })));
     }
 }
 
@@ -165,6 +164,20 @@ fn false_residue_in(mut play: Play) -> (Play, ProofRequest) {
     play.upload_all(&formed);
     let proof_request = proof_request(&play, &formed, vec![true; SITES]);
     (play, proof_request)
+}
+
+/// The residue that the victim's upload has for [`proof_request`], if every site is counted.
+fn true_residue(play: &Play, formed: &Formed) -> Projection {
+    let ProofRequest { challenge, scope, placement, .. } = proof_request(play, formed, vec![true; SITES]);
+    let (context, shape) = (formed.context.digest(), play.encoding(formed).shape());
+    let Context { study, round, .. } = formed.context;
+    let probe = Question { study, round, context, challenge, shape, scope }.probe();
+    let secrets = play.stored[VICTIM].secrets_for_inquest(round).unwrap();
+    let masks =
+        secrets.own_masks(context.as_bytes(), placement.own.ring_index, shape.histogram_words().start);
+    let bytes = play.sent.uploads[&VICTIM].bytes.as_ref().unwrap();
+    let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes));
+    probe.residue_of_words(&words, &masks.negated())
 }
 
 /// A request to the victim with a false residue, about a counted set that every holder has signed.
