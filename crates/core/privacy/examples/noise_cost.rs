@@ -12,7 +12,8 @@ fn main() {
     let values = 20_000_000;
     for (unit, epsilon, versions) in [(Unit::Hospital, 8.0, 3000), (Unit::Patient, 3.0, 100)] {
         let request = Request { unit, epsilon, delta: 1e-6, clip: 1.0, uploads: None };
-        let size = StudySize { values, versions, invite: 300, honest_sites: 185, max_samples: 2700 };
+        let size =
+            StudySize { values, versions, invite: 300, honest_sites: 185, colluders: 15, max_samples: 2700 };
         let terms = Privacy::new(request, size).expect("these terms fit");
         let (update, began) = (vec![1e-4; values as usize], Instant::now());
         let noise = Noise::draw(&terms);

@@ -126,6 +126,7 @@ mod tests {
             versions: 80,
             invite: 100,
             honest_sites: 62,
+            colluders: 1,
             max_samples: 300,
         };
         Privacy::new(request, size).unwrap()

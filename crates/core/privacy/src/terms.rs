@@ -3,8 +3,8 @@
 //! Updates and noise are whole numbers of *steps*. The root signs the numbers of steps, and each site checks that they
 //! keep the promise.
 
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, iter};
 
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,7 @@ pub struct StudySize {
     pub invite: u32,
     /// The least quorum, less the colluders.
     pub honest_sites: u32,
+    pub colluders: u32,
     pub max_samples: u32,
 }
 
@@ -117,6 +118,11 @@ const LEAST_CREST: f64 = 32.0;
 
 /// The largest norm of a site's words that an inquest can tell from garbage.
 const INQUEST_NORM: f64 = (1u32 << 27) as f64;
+/// Neighbours who collude can pool their bounds in an inquest. If their norms add up to no more than this, they cannot
+/// share random words out among them. A strict round keeps to the same limit.
+const POOLED_NORM: f64 = (1u32 << 28) as f64;
+/// The scale is made coarser for that limit only while the sensitivity, and so the noise, stays within this many clips.
+const MOST_SENSITIVITY_FOR_POOLING: f64 = 1.05;
 /// An inquest allows for this many times the longest update. A coordinator could then not find a challenge on which a
 /// guessed update fails, however many it tries.
 const INQUEST_ROOM: f64 = 3.0;
@@ -125,9 +131,10 @@ const INQUEST_NOISE_ROOM: f64 = 1.25;
 
 impl Privacy {
     /// Chooses the scale and the noise. The scale is the coarsest that costs no accuracy, if that fits in a word.
+    /// If it costs little, the scale is also so coarse that an inquest convicts the colluders of random words.
     pub fn new(request: Request, size: StudySize) -> Result<Self, BadPrivacy> {
         let usual_uploads = size.versions.saturating_add(size.versions.div_ceil(20));
-        let mut terms = Self {
+        let terms = Self {
             unit: request.unit,
             epsilon: request.epsilon,
             delta: request.delta,
@@ -144,20 +151,29 @@ impl Privacy {
         // The margin covers the rounding of floats, when the cost of each upload is added up again.
         let per_upload = (1.0 - 1e-9) * Rho::within(terms.epsilon, terms.delta).0 / f64::from(terms.uploads);
         let noise_per_step = (2.0 * per_upload * f64::from(terms.honest_sites)).sqrt().recip();
-        let mut steps =
-            (FINE_STEPS_PER_ROOT * terms.root().max(256.0)).max(FINE_NOISE_STEPS / noise_per_step);
-        loop {
-            terms.clip_steps = steps as u32;
+        let fine = (FINE_STEPS_PER_ROOT * terms.root().max(256.0)).max(FINE_NOISE_STEPS / noise_per_step);
+        let with_steps = |steps: f64| {
+            let terms = Self { clip_steps: steps as u32, ..terms };
             let noise_steps = (noise_per_step * terms.sensitivity_steps()).ceil() as u32;
-            terms.noise_steps = noise_steps.max(LEAST_NOISE_STEPS);
-            if terms.sensitivity_steps() > MOST_SENSITIVITY * f64::from(terms.clip_steps) {
-                return Err(BadPrivacy::DoesNotFit);
-            }
-            if terms.fits() {
-                return Ok(terms);
-            }
-            steps *= 0.98;
-        }
+            Self { noise_steps: noise_steps.max(LEAST_NOISE_STEPS), ..terms }
+        };
+        let fitting = |most_sensitivity: f64| {
+            iter::successors(Some(fine), |steps| Some(0.98 * steps))
+                .map(with_steps)
+                .take_while(move |it| it.sensitivity_steps() <= most_sensitivity * f64::from(it.clip_steps))
+                .filter(Self::fits)
+        };
+        let is_cheap = |it: &Self| it.noise_steps > LEAST_NOISE_STEPS;
+        (fitting(MOST_SENSITIVITY_FOR_POOLING)
+            .find(|it| it.withstands_pooling(size.colluders))
+            .filter(is_cheap))
+        .or_else(|| fitting(MOST_SENSITIVITY).next())
+        .ok_or(BadPrivacy::DoesNotFit)
+    }
+
+    /// Whether an inquest convicts so many colluding neighbours if one of them sends random words.
+    pub fn withstands_pooling(&self, colluders: u32) -> bool {
+        f64::from(colluders) * self.inquest_norm() <= POOLED_NORM
     }
 
     /// Whether the terms keep their promise if `honest_sites` are in every sum. A site checks this at each invitation.

@@ -11,7 +11,10 @@ fn terms(
 ) -> Result<Privacy, BadPrivacy> {
     let request = Request { unit, epsilon, delta: 1e-6, clip: 1.0, uploads: Some(uploads) };
     let invite = honest_sites * 3 / 2 + 2;
-    Privacy::new(request, StudySize { values, versions: 1, invite, honest_sites, max_samples: 2700 })
+    Privacy::new(
+        request,
+        StudySize { values, versions: 1, invite, honest_sites, colluders: 15, max_samples: 2700 },
+    )
 }
 
 #[test]
@@ -50,6 +53,24 @@ fn the_largest_study_that_we_aim_at_fits_in_one_word_for_each_value() {
         let terms = terms(unit, epsilon, 20_000_000, uploads, 185).unwrap();
         assert!(terms.sensitivity_steps() < waste * f64::from(terms.clip_steps), "{terms:?}");
     }
+}
+
+#[test]
+fn the_bounds_of_fifteen_colluders_cannot_cover_a_word_in_a_model_of_moderate_size() {
+    for (unit, values) in
+        [Unit::Hospital, Unit::Patient].into_iter().flat_map(|it| [(it, 184), (it, 100_000)])
+    {
+        let terms = terms(unit, 3.0, values, 105, 185).unwrap();
+        assert!(terms.withstands_pooling(15), "{terms:?}");
+        assert!(terms.sensitivity_steps() <= 1.05 * f64::from(terms.clip_steps), "{terms:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: colluders-stop-noised-study")]
+fn the_bounds_of_fifteen_colluders_cannot_cover_a_word_in_the_largest_study_that_we_aim_at() {
+    let terms = terms(Unit::Patient, 3.0, 20_000_000, 105, 185).unwrap();
+    assert!(terms.withstands_pooling(15), "known issue: colluders-stop-noised-study: {terms:?}");
 }
 
 #[test]

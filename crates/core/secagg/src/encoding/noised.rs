@@ -109,7 +109,14 @@ mod tests {
     fn encoding() -> NoisedEncoding {
         let request =
             Request { unit: Unit::Hospital, epsilon: 1e4, delta: 1e-6, clip: 20.0, uploads: Some(1) };
-        let size = StudySize { values: 1002, versions: 1, invite: SITES, honest_sites: 4, max_samples: 1 };
+        let size = StudySize {
+            values: 1002,
+            versions: 1,
+            invite: SITES,
+            honest_sites: 4,
+            colluders: 1,
+            max_samples: 1,
+        };
         let extents =
             [(1000, 10.0, Format::Float32), (1, 1e-30, Format::Float32), (1, 100.0, Format::Integer)];
         let tensors = extents.map(|(len, limit, format)| Extent { len, limit, format });

@@ -145,6 +145,7 @@ impl Play {
             versions: 100,
             invite: SITES as u32,
             honest_sites: QUORUM - COLLUDERS,
+            colluders: 1,
             max_samples: 100,
         };
         let fixed_part = fixed_part_digest(&Default::default(), play.model.bytes());

@@ -103,6 +103,7 @@ pub fn run(args: &Args, output: Output) -> Result<()> {
         versions: 0,
         invite: args.invite,
         honest_sites: args.quorum - args.colluders(),
+        colluders: args.colluders(),
         max_samples: args.max_samples.unwrap_or(0),
     };
     let sites = args.sites.unwrap_or(args.invite + args.invite / 3);
