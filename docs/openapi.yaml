@@ -694,6 +694,9 @@ components:
         hash: {$ref: "#/components/schemas/Hash"}
         bytes: {$ref: "#/components/schemas/Count"}
         archived: {type: boolean}
+        spoiled_since:
+          description: Set if the version has an update for which its sender was convicted. It is the earliest version on its way that has one.
+          oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
     Status:
       description: Unless `in_touch`, all of it may be old. The study ends with version `rounds`.
       type: object
@@ -720,6 +723,15 @@ components:
         encoding: {$ref: "#/components/schemas/EncodingStatus"}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
+        spoiled:
+          description: Set if the newest version has an update for which its sender was convicted, since `version`. While `waits`, no round starts. Only operators and auditors are told the sites.
+          oneOf:
+            - type: object
+              properties:
+                version: {$ref: "#/components/schemas/Count"}
+                sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                waits: {type: boolean}
+            - {type: "null"}
         search_wait:
           description: Set while the study waits for an operator, because it cannot find the site that sends garbage. Only operators and auditors are told the suspects.
           oneOf:

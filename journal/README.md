@@ -146,6 +146,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
 - [A trained vector that looked like a running variance could miss the optimizer's step](bug-vector-like-a-variance.md)
+- [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
 - [After a power cut, damage to a log's last record passed for a torn write](bug-power-cut-hides-damage.md)
 - [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
 - [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
@@ -223,7 +224,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A study that ends at its target can deliver a model that misses it](bug-target-missed.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
-- [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
 - [After a restore, one colluder can get an outlier's update](bug-clipped-differently.md)

@@ -893,6 +893,14 @@ The simulator again compares an outlier with all but the `c` largest sites. Its 
 | `hostile`: `a_site_with_noise_that_has_lost_its_upload_considers_no_residue` | It required that a site without noise does answer. Now neither may |
 | The simulator's senders of hidden garbage | They proved what they could through a freshly booted site. They now make the same proof from their secrets |
 
+## Tests that went on from a spoiled version
+
+`a_site_that_forges_histograms_to_lift_a_bound_...` and `a_boost_that_the_sum_hides_is_caught_...` in `inquest/cheats.rs` saved further versions after a conviction for a saved round. [The study now waits there](bug-spoiled-version-built-on.md), so they require that wait, resume, and assert what they did before. This has not been checked independently yet.
+
+## Colluders in a study with noise
+
+`colluders_who_pool_their_bounds_in_a_study_with_noise_are_convicted` was an expected failure that asked for any conviction. It plays the same case, and now requires the sender's conviction after one lost round.
+
 ## The log's mark follows the sync
 
 The store's `a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage` imitated a torn write by garbling a write that had finished, and so required [the bug](bug-runbook-loses-versions.md).

@@ -164,6 +164,7 @@ fn documents() -> Samples {
         Strict { round },
         Understated { round },
         VersionsLost { after, version },
+        Spoiled { round, version, site },
         SpotCheckRequested { by },
         InquestOpened { round, cause },
         Answered { round, site },

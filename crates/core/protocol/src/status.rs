@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
-use crate::{Aborts, Coverage, EncodingStatus, Mode, RetryWait, SearchWait, Stage, Standing};
+use crate::{Aborts, Coverage, EncodingStatus, Mode, RetryWait, SearchWait, Spoiled, Stage, Standing};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +50,8 @@ pub struct Status {
     pub coverage: Option<Coverage>,
     /// Set while the study waits for an operator, because it cannot find the site that sends garbage.
     pub search_wait: Option<SearchWait>,
+    /// Set if the newest version has an update for which its sender was convicted.
+    pub spoiled: Option<Spoiled>,
     /// The sites' latest evaluation.
     pub metrics: Option<Metrics>,
     /// The study's sites that are in good standing, and those of them whose agent for this study is polling.
@@ -74,6 +76,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// What to tell the operator, if no round starts because the newest version has a convicted site's update.
+    pub fn spoiled_wait(&self) -> Option<String> {
+        self.spoiled.as_ref().filter(|spoiled| spoiled.waits).map(|spoiled| spoiled.advice(self.version))
+    }
+
     /// What to tell the operator, if the round's model waits for a leader that can validate it.
     pub fn validation_wait(&self) -> Option<String> {
         let leader_cannot = self.cannot_validate.iter().any(|unable| Some(unable.node) == self.leader);
@@ -95,6 +102,8 @@ pub struct ListedVersion {
     pub bytes: u64,
     /// Whether the nodes fetch it from the archive when it is asked for.
     pub archived: bool,
+    /// Set if it has an update for which its sender was convicted: the earliest version on its way that has one.
+    pub spoiled_since: Option<u64>,
 }
 
 /// How much of a study's privacy budget is spent, as far as the coordinator can tell.

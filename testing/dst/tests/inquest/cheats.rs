@@ -115,6 +115,21 @@ fn neighbours_who_pool_their_bounds_get_away_once_and_then_cost_a_round_each() {
     assert_clean(&mut alliance);
 }
 
+/// Four of twenty sites collude. One sends random words, and they share the blame out. With three sites
+/// to spare, the search for a spoiler would part them.
+#[test]
+fn colluders_who_pool_their_bounds_in_a_study_with_noise_are_convicted() {
+    let privacy = "[privacy]\nunit = 'patient'\nepsilon = 3\ndelta = 1e-6\nclip = 1.0";
+    let terms = "invite = 20\nquorum = 18\ncolluders = 4\nmax_samples = 20000";
+    let mut alliance = Alliance::new(20, &format!("{terms}\n{ALL_NEIGHBOURS}\n{privacy}"));
+    alliance.counts_all = true;
+    alliance.save(1);
+    alliance.plot = Plot::new(0..4, Garbage::PairedNoise, Defence::Pool);
+    alliance.plot.trusts_honest_proofs = true;
+    alliance.run_until(|alliance| !alliance.convicted().is_empty());
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![0]));
+}
+
 /// The review's attack F5.
 #[test]
 fn a_site_that_forges_histograms_to_lift_a_bound_is_shut_out_before_the_next_round_and_costs_none() {
@@ -122,7 +137,11 @@ fn a_site_that_forges_histograms_to_lift_a_bound_is_shut_out_before_the_next_rou
         [(Defence::Bluff, vec![3], vec![]), (Defence::Silence, vec![], vec![3])]
     {
         let mut alliance = small([3], Garbage::LiftedHistograms, defence);
-        alliance.save(3);
+        alliance.save(1);
+        if !convicted.is_empty() {
+            alliance.resume_once_spoiled();
+        }
+        alliance.save(2);
         assert!(
             alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::SizeChange })
         );
@@ -160,7 +179,8 @@ fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
     alliance.save(1);
     alliance.plot = Plot::new([3], Garbage::AdmittedBoost, Defence::Bluff);
     alliance.steer(Steering::SpotCheck);
-    alliance.save(2);
+    alliance.resume_once_spoiled();
+    alliance.save(1);
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (0, vec![3]));
     assert_eq!(
         alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::SpotCheck, .. })),

@@ -5,32 +5,14 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_protocol::{Event, Steering};
-use wardround_site::machine::Input;
 
 use crate::alliance::{Alliance, NOW};
-use crate::cheats::ALL_NEIGHBOURS;
 use crate::excuses::{SILENT, excuses, make_it_needed};
-use crate::hospital::STEP;
 use crate::plot::{Defence, Garbage, Plot};
 use crate::small_with;
-
-/// Four of twenty sites collude. One sends random words, and they share the blame out. With three sites
-/// to spare, the search for a spoiler would part them.
-#[test]
-#[should_panic(expected = "known issue: colluders-stop-noised-study")]
-fn colluders_who_pool_their_bounds_in_a_study_with_noise_are_convicted() {
-    let privacy = "[privacy]\nunit = 'patient'\nepsilon = 3\ndelta = 1e-6\nclip = 1.0";
-    let terms = "invite = 20\nquorum = 18\ncolluders = 4\nmax_samples = 20000";
-    let mut alliance = Alliance::new(20, &format!("{terms}\n{ALL_NEIGHBOURS}\n{privacy}"));
-    alliance.counts_all = true;
-    alliance.save(1);
-    alliance.plot = Plot::new(0..4, Garbage::PairedNoise, Defence::Pool);
-    alliance.plot.trusts_honest_proofs = true;
-    alliance.run_for(Duration::from_secs(60));
-    assert!(alliance.rounds_lost() > 0);
-    let is_ended = !alliance.convicted().is_empty();
-    assert!(is_ended, "known issue: colluders-stop-noised-study: the study waits, and nobody is convicted");
-}
+use crate::spoiled::{
+    save_and_count_spoiled_weights, weights, with_a_booster, with_a_booster_and_spot_checks,
+};
 
 /// A site that has lost its state cannot answer, so to the ledger it looks like this silent one.
 #[test]
@@ -47,45 +29,6 @@ fn a_suspect_that_the_quorum_needs_is_excused_once_the_deadline_for_its_answer_h
     assert!(excuses(&alliance) > 0, "known issue: suspect-without-state: the study waits for an operator");
 }
 
-const BOOSTER: usize = 3;
-
-/// Two large hospitals leave room in the sum for a small one that sends ten times its bound. Version 1 is sound.
-fn with_a_booster() -> Alliance {
-    let mut alliance = Alliance::new(20, "invite = 20\nquorum = 16\nspot_check_rate = 0");
-    alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(5000)));
-    alliance.counts_all = true;
-    alliance.save(1);
-    alliance.plot = Plot::new([BOOSTER], Garbage::AdmittedBoost, Defence::Bluff);
-    alliance
-}
-
-fn weights(alliance: &Alliance) -> Vec<f64> {
-    let (_, bytes) = alliance.model.tensors().next().unwrap();
-    bytes.as_chunks().0.iter().map(|&weight| f32::from_le_bytes(weight).into()).collect()
-}
-
-/// Saves a version, and counts the weights that moved by less or more than any honest site moves them.
-fn save_and_count_spoiled_weights(alliance: &mut Alliance) -> usize {
-    let before = weights(alliance);
-    alliance.save(1);
-    let steps = weights(alliance).into_iter().zip(before).map(|(new, old)| (new - old) / f64::from(STEP));
-    steps.filter(|step| !(0.45..1.55).contains(step)).count()
-}
-
-#[test]
-#[should_panic(expected = "known issue: spoiled-version-built-on")]
-fn a_version_with_the_update_that_convicts_its_sender_is_not_built_on() {
-    let mut alliance = with_a_booster();
-    alliance.steer(Steering::SpotCheck);
-    let spoiled = save_and_count_spoiled_weights(&mut alliance);
-    alliance.run_until(|alliance| alliance.convicted() == [BOOSTER]);
-    // A round that was under way at the conviction may still end.
-    let allowed = alliance.version() + 1;
-    alliance.run_for(Duration::from_secs(10));
-    let has_paused = spoiled == 0 || alliance.version() <= allowed;
-    assert!(has_paused, "known issue: spoiled-version-built-on: it has {spoiled} wrong weights");
-}
-
 #[test]
 #[should_panic(expected = "known issue: hidden-boost")]
 fn an_update_of_ten_times_the_bound_is_not_saved_unseen() {
@@ -93,6 +36,32 @@ fn an_update_of_ten_times_the_bound_is_not_saved_unseen() {
     let spoiled = save_and_count_spoiled_weights(&mut alliance);
     let is_seen = alliance.count(|event| matches!(event, Event::InquestOpened { .. })) > 0;
     assert!(spoiled == 0 || is_seen, "known issue: hidden-boost: {spoiled} weights are wrong");
+}
+
+/// An inquest after every version does not end the bug. This runs until the one into the boosted version can do no more.
+fn assert_marked_with_every_round_checked(garbage: Garbage, defence: Defence) {
+    let mut alliance = with_a_booster_and_spot_checks(1);
+    (alliance.plot.garbage, alliance.plot.defence, alliance.plot.trusts_honest_proofs) =
+        (garbage, defence, true);
+    let spoiled = save_and_count_spoiled_weights(&mut alliance);
+    let is_the_end = |event: &Event| {
+        matches!(event, Event::InquestClosed { round: 2 } | Event::Suspended { round: 2, .. })
+    };
+    alliance.run_until(|alliance| alliance.count(is_the_end) > 0);
+    let is_marked = alliance.ledger.study().unwrap().spoiled().is_some();
+    assert!(spoiled == 0 || is_marked, "known issue: hidden-boost: {spoiled} weights are wrong");
+}
+
+#[test]
+#[should_panic(expected = "known issue: hidden-boost")]
+fn with_every_round_checked_the_version_of_a_booster_that_keeps_silent_is_marked() {
+    assert_marked_with_every_round_checked(Garbage::AdmittedBoost, Defence::Silence);
+}
+
+#[test]
+#[should_panic(expected = "known issue: hidden-boost")]
+fn with_every_round_checked_a_version_with_twice_the_bound_is_marked() {
+    assert_marked_with_every_round_checked(Garbage::AdmittedOversized, Defence::Bluff);
 }
 
 /// The poison is half as large as the site's noise in each value, and points the same way in every round.

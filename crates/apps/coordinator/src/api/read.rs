@@ -84,6 +84,7 @@ pub async fn versions(call: Call) -> Reply<Json<Vec<ListedVersion>>> {
         hash,
         bytes,
         archived: number < study.archived_before,
+        spoiled_since: study.spoiled_since(number),
     };
     Ok(Json(study.versions.iter().map(list).collect()))
 }

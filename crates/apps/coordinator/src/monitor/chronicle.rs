@@ -86,6 +86,9 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::Convicted { site, conviction } => {
             warn!(seq, study, round = conviction.round, %site, "convicted a site")
         }
+        Event::Spoiled { round, version, site } => {
+            warn!(seq, study, round, version, %site, "a saved version has the update that convicted this site")
+        }
         Event::RetryDeadlinePassed { sites } => {
             warn!(
                 seq,

@@ -36,6 +36,7 @@ impl Monitor {
             (status.retry_wait, status.coverage) = (None, None);
             status.aborts.iter_mut().for_each(|aborts| aborts.failing.clear());
             status.search_wait.iter_mut().for_each(|wait| wait.suspects.clear());
+            status.spoiled.iter_mut().for_each(|spoiled| spoiled.sites.clear());
         }
         for study in self.log.ledger().studies().of_member(member) {
             status.studies.push(study.name().clone());
@@ -88,6 +89,7 @@ impl Monitor {
             coverage: study.and_then(|study| study.coverage(online_sites, self.training_kept(study.digest))),
             search_wait: study
                 .and_then(|study| study.search_wait(ledger.roster(), self.log.now(), is_online)),
+            spoiled: study.and_then(Study::spoiled),
             metrics: study.and_then(|study| study.metrics.clone()),
             sites_enrolled,
             sites_online,

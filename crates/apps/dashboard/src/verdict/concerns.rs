@@ -15,7 +15,8 @@ const MANY_CLIPPED_VERSIONS: u32 = 3;
 
 impl Scene<'_> {
     pub(super) fn concerns(&self) -> Vec<Concern> {
-        let stall = self.no_majority().or_else(|| self.retry_blocked()).or_else(|| self.too_few_sites());
+        let stall = self.no_majority().or_else(|| self.version_spoiled());
+        let stall = stall.or_else(|| self.retry_blocked()).or_else(|| self.too_few_sites());
         let stall = stall.or_else(|| self.search_failed()).or_else(|| self.overdue());
         let others = [
             self.aborts(),
@@ -35,6 +36,10 @@ impl Scene<'_> {
         let text = "No majority of the replicas is in touch, so nothing can be accepted or saved.";
         let level = if self.look.out_of_touch_for > self.look.timing.outage() { Critical } else { Warning };
         concern(!self.look.status.in_touch, level, "NoLeader", text.into())
+    }
+
+    fn version_spoiled(&self) -> Option<Concern> {
+        concern(true, Critical, "VersionSpoiled", self.look.status.spoiled_wait()?)
     }
 
     fn retry_blocked(&self) -> Option<Concern> {

@@ -86,7 +86,9 @@ impl Scene<'_> {
             _ if !status.in_touch => "Waiting for a majority of the replicas.".into(),
             Some(round) => self.round_waits_for(round),
             None if status.retry_blocked => "Waiting until a retry would expose no site.".into(),
-            None if status.search_wait.is_some() => "Waiting for an operator.".into(),
+            None if status.search_wait.is_some() || status.spoiled_wait().is_some() => {
+                "Waiting for an operator.".into()
+            }
             None if status.paused => "Waiting for `wardround study resume`.".into(),
             None => match status.quorum.saturating_sub(status.sites_online) {
                 0 => "The next round is about to begin.".into(),

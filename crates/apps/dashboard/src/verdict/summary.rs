@@ -21,6 +21,7 @@ impl Summary {
         let keeps_aborting = status.aborts.as_ref().is_some_and(|aborts| aborts.rounds >= MANY_ABORTS);
         let (level, state) = match status {
             Status { finished: true, .. } => (Level::Neutral, "finished"),
+            _ if status.spoiled_wait().is_some() => (Level::Critical, "version spoiled"),
             Status { paused: true, .. } => (Level::Neutral, "paused"),
             Status { retry_blocked: true, .. } => (Level::Critical, "retry blocked"),
             Status { search_wait: Some(_), .. } => (Level::Critical, "garbage unexplained"),

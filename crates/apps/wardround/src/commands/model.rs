@@ -42,9 +42,10 @@ async fn list(session: StudySession, output: Output) -> Result<()> {
     }
     session.session.remember(&client)?;
     let mut text = format!("{:>7}  {:>12}  {:<7}  BLAKE3", "version", "bytes", "kept in");
-    for ListedVersion { version, hash, bytes, archived } in &versions {
+    for ListedVersion { version, hash, bytes, archived, spoiled_since } in &versions {
         let place = if *archived { "archive" } else { "nodes" };
         text += &format!("\n{version:>7}  {bytes:>12}  {place:<7}  {hash}");
+        text.extend(spoiled_since.map(|first| format!("  spoiled since version {first}")));
     }
     output.print(&versions, text)
 }
@@ -53,14 +54,23 @@ async fn get(session: StudySession, version: Option<u64>, out: PathBuf, output: 
     let (study, client) = session.open().await?;
     let version = client.version(version).await?;
     check_and_record(session.session.kit_dir(), &study, &client, version).await?;
+    let listed = client.versions().await?.into_iter().find(|listed| listed.version == version.number);
+    let spoiled_since = listed.and_then(|listed| listed.spoiled_since);
     session.session.remember(&client)?;
     let bar = output::progress(format!("version {}", version.number), Some(version.bytes));
     files::write(&out, &client.model_with_progress(version, |bytes| bar.set_position(bytes)).await?)?;
     drop(bar);
+    if let Some(first) = spoiled_since {
+        tracing::warn!(
+            "this model is spoiled: since version {first}, it has an update whose sender was convicted for it; \
+             version {} has none",
+            first.saturating_sub(1)
+        );
+    }
     if output.json {
         println!(
             "{}",
-            json!({ "study": study, "version": version.number, "hash": version.hash, "file": out })
+            json!({ "study": study, "version": version.number, "hash": version.hash, "file": out, "spoiled_since": spoiled_since })
         );
     } else {
         // The model itself may have gone to /dev/stdout.

@@ -86,7 +86,9 @@ impl Study {
             Finding::Guilty(convictions) => {
                 for conviction in convictions.into_iter().filter(|c| record.concerns(&c.membership.body.name))
                 {
+                    let site = conviction.membership.body.name.clone();
                     roster.convict(conviction, audit);
+                    self.spoiled_versions.note_conviction(round, site, audit);
                     self.strict_mode.explain(round);
                 }
             }
@@ -113,6 +115,7 @@ impl Study {
             }
             stays_open
         });
+        self.spoiled_versions.forget_closed_inquests(|round| open.contains_key(&round));
         self.inquests.open = open;
     }
 }

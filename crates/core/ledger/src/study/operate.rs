@@ -31,8 +31,10 @@ impl Study {
     }
 
     fn resume(&mut self, by: &Name, audit: &mut Audit) {
-        // An operator who only ends a pause must not lose what a search has found.
-        if self.pause_at_version.take().is_some() || self.search_again() {
+        // Each order ends one wait. An operator who only ends a pause must not accept a spoiled version unawares, nor
+        // lose what a search has found.
+        let has_accepted = !self.paused() && self.accept_spoiled_versions();
+        if has_accepted || self.pause_at_version.take().is_some() || self.search_again() {
             audit.record(Event::Resumed { by: by.clone() });
         }
     }

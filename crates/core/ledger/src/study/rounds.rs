@@ -192,6 +192,9 @@ impl Study {
         if inquiry.as_ref().is_some_and(|inquiry| inquiry.cause == InquestCause::Understated) {
             shared.audit.record(Event::Understated { round: ended.number() });
         }
+        if self.has_format_7 && inquiry.is_some() {
+            self.spoiled_versions.note_examined(ended.number(), new.version.number);
+        }
         self.note_round_length(shared.audit.at.since(ended.began));
         self.add_version(ended.number(), sites, new, kept, shared.audit);
         self.after_round(ended, inquiry, shared)

@@ -273,6 +273,7 @@ impl Authors {
             | Event::Strict { .. }
             | Event::Understated { .. }
             | Event::VersionsLost { .. }
+            | Event::Spoiled { .. }
             | Event::InquestOpened { .. }
             | Event::Answered { .. }
             | Event::Suspended { .. }

@@ -184,6 +184,8 @@ pub enum Flaw {
     // Inquests.
     #[error("round {0} has not just ended with its seal confirmed, so there can be no inquest on it")]
     GroundlessInquest(u64),
+    #[error("version {0} is marked as spoiled, but no inquest into its round has convicted that site")]
+    GroundlessMark(u64),
     #[error("no inquest on round {0} is open")]
     InquestNotOpen(u64),
     #[error("{0} owes that inquest no answer")]

@@ -11,6 +11,10 @@ use super::flaw::{Flaw, ensure};
 pub(super) struct Inquests {
     /// The round that ended last, with its counted sites, if its sum was opened and no round has begun since.
     pub just_ended: Option<(u64, BTreeSet<Name>)>,
+    /// The round that was saved last, and its version.
+    pub last_saved: Option<(u64, u64)>,
+    /// The saved rounds that have had an inquest, each with its version.
+    examined: BTreeSet<(u64, u64)>,
     /// The sites that have yet to answer each round's inquest, each with whether it is suspended.
     owing: BTreeMap<u64, BTreeMap<Name, bool>>,
     /// The rounds whose inquests suspect sabotage.
@@ -22,12 +26,18 @@ impl Inquests {
         self.into_sabotage.extend((!cause.may_be_harmless()).then_some(round));
         let (_, sites) =
             self.just_ended.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
+        self.examined.extend(self.last_saved.filter(|&(saved, _)| saved == round));
         self.owing.insert(round, (&sites - convicted).into_iter().map(|site| (site, false)).collect());
         Ok(())
     }
 
     pub fn is_open(&self, round: u64) -> bool {
         self.owing.contains_key(&round)
+    }
+
+    /// Whether this round saved this version, and its inquest is open.
+    pub fn has_examined(&self, round: u64, version: u64) -> bool {
+        self.is_open(round) && self.examined.contains(&(round, version))
     }
 
     pub fn answer(&mut self, round: u64, site: Name) -> Result<(), Flaw> {

@@ -140,6 +140,7 @@ impl Study {
             Event::Saved { round, version, hash, parent, sites, epsilon_spent, .. } => {
                 self.round(round)?.save(&sites)?;
                 self.extend_chain(version, hash, parent)?;
+                self.inquests.last_saved = Some((round, version));
                 tally.saved += 1;
                 tally.counted += self.close_round();
                 ensure(epsilon_spent == self.epsilon_spent(), Flaw::WrongEpsilon)?;
@@ -151,6 +152,10 @@ impl Study {
                 tally.in_aborted_rounds += self.close_round();
             }
             Event::InquestOpened { round, cause } => self.inquests.open(round, cause, &roster.convicted)?,
+            Event::Spoiled { round, version, site } => {
+                let is_true = self.inquests.has_examined(round, version) && roster.convicted.contains(&site);
+                ensure(is_true, Flaw::GroundlessMark(version))?;
+            }
             Event::Excused { site } => self.inquests.let_off(site)?,
             Event::Answered { round, site } => self.inquests.answer(round, site)?,
             Event::Suspended { round, site } => self.inquests.suspend(round, site)?,

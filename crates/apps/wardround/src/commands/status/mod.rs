@@ -164,6 +164,7 @@ fn describe(status: &Status) -> String {
     let rows = [
         ("study", Some(study)),
         ("now", status.study.is_some().then(|| activity(status))),
+        ("spoiled", status.spoiled.as_ref().map(ToString::to_string)),
         ("aborts", status.aborts.as_ref().filter(|_| !status.finished).map(ToString::to_string)),
         ("mode", (status.mode == Mode::Strict).then(|| STRICT.into())),
         ("model", quality(status)),
@@ -200,6 +201,7 @@ pub fn activity(status: &Status) -> String {
         Stage::Confirm | Stage::Histograms | Stage::Unmask => status
             .validation_wait()
             .unwrap_or_else(|| format!("round {round}: unmasking the sum of {accepted} updates")),
+        Stage::Ended if let Some(wait) = status.spoiled_wait() => format!("waiting for an operator. {wait}"),
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
         Stage::Ended if status.sites_online >= *quorum => "between rounds".into(),
         Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),

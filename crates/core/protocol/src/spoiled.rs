@@ -1,0 +1,44 @@
+//! What people see of a version that has the update of a site which an inquest then convicted for that very upload.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
+
+/// The newest version is spoiled, or was built on one that is. Nothing is withdrawn for that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spoiled {
+    /// The earliest spoiled version that the newest rests on. The one before it has no such update.
+    pub version: u64,
+    /// The convicted sites whose updates the newest version has. Only operators and auditors are told, so others get an
+    /// empty list.
+    pub sites: Vec<Name>,
+    /// Whether no round starts until an operator restores an earlier version or resumes the study.
+    pub waits: bool,
+}
+
+impl Spoiled {
+    /// What ends the wait. `newest` is the newest version.
+    pub fn advice(&self, newest: u64) -> String {
+        format!(
+            "The newest version has the update of a convicted site. Undo it with \
+             `wardround study sign-restore --from-version {} --at-version {newest}` and then `wardround study restore`, \
+             or build on it with `wardround study resume`. See VersionSpoiled in docs/runbook.md.",
+            self.version.saturating_sub(1),
+        )
+    }
+}
+
+impl fmt::Display for Spoiled {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "since version {}, the model has an update whose sender was convicted for it",
+            self.version
+        )?;
+        if !self.sites.is_empty() {
+            write!(f, " ({})", Vec::from_iter(self.sites.iter().map(Name::as_str)).join(", "))?;
+        }
+        Ok(())
+    }
+}
