@@ -185,6 +185,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
 - [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
+- [The simulator passes a version with a boosted update](bug-simulator-passes-a-boost.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
 - [Updates that were accepted could be lost](bug-accepted-updates-lost.md)
@@ -211,7 +212,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
-- [A patched agent can exceed its bound unseen, and the simulator passes the result](bug-hidden-boost.md)
+- [A patched agent can exceed its bound unseen](bug-hidden-boost.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica can read gigabytes from an aggregator that it asks for a small model](bug-long-model-from-aggregator.md)
 - [A replica cannot vote while it installs a snapshot](bug-snapshot-blocks-vote.md)

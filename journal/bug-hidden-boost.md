@@ -1,4 +1,4 @@
-# A patched agent can exceed its bound unseen, and the simulator passes the result
+# A patched agent can exceed its bound unseen
 
 **This bug is open.**
 

@@ -17,6 +17,7 @@ mod studies;
 mod tree;
 
 pub use findings::Violation;
+pub use promises::retry::Retry;
 pub use run::{Run, Unreadable};
 pub use studies::{check_folder, check_studies};
 

@@ -256,7 +256,6 @@ fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() 
 
 /// Beside five large hospitals, a small site's boost fits in the sum. It is in the last round, which has no spot check.
 #[test]
-#[should_panic(expected = "known issue: hidden-boost")]
 fn the_simulator_does_not_pass_a_version_with_a_boosted_update() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = r#"
@@ -272,7 +271,48 @@ fn the_simulator_does_not_pass_a_version_with_a_boosted_update() {
     let (output, report) =
         play(&dir.path().join("scenario.toml"), &["--keep".as_ref(), &dir.path().join("run")]);
     assert_eq!(report["not_run"], serde_json::json!([]));
-    assert!(!output.status.success(), "known issue: hidden-boost: it found no violation");
+    assert!(!output.status.success());
+    assert!(
+        report["violations"][0].as_str().unwrap().starts_with("version 2 has the boost of"),
+        "{report:#}"
+    );
+}
+
+/// Every round is checked, and the operator resumes the study once `status` says that it waits.
+#[test]
+fn a_boost_that_a_spot_check_finds_marks_its_version_and_stops_the_study_until_it_is_resumed() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = r#"
+        seed = 1
+        study = { enrolled = 16, invited = 16, quorum = 15, rounds = 8, replicas = 1, colluders = 1 }
+        declared = { median_training_s = 60.0, max_abs_update = 1.0, max_samples = 100000 }
+        training = { median_s = 0.3, p99_over_median = 1.1 }
+        samples = { median = 100, sigma = 0.1, min = 10, giants = [100000, 100000, 100000, 100000, 100000] }
+        model = { tensors = [{ name = "dense", shape = [20000], dist = "normal", scale = 1e-4 }] }
+        garbage = [{ rounds = [2, 2], kinds = ["boosted_update"], count = 1 }]
+        expect = { saved_versions = 8, give_up_after_s = 600 }"#;
+    let (path, run) = (dir.path().join("scenario.toml"), dir.path().join("run"));
+    fs::write(&path, scenario).unwrap();
+    let (output, report) = play(&path, &["--keep".as_ref(), &run, "--set=spot_check_rate=1".as_ref()]);
+    assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// The garbage is in a sum of all five sites, so the sum of the four others would show what its sender sent.
+#[test]
+fn the_root_signs_the_waiver_that_a_study_with_no_sites_to_spare_needs() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = r#"
+        seed = 1
+        study = { enrolled = 5, invited = 5, quorum = 4, rounds = 2, replicas = 1, colluders = 1 }
+        declared = { median_training_s = 60.0 }
+        training = { median_s = 0.3, p99_over_median = 1.1 }
+        model = { tensors = [{ name = "w", shape = [500], dist = "normal", scale = 0.01 }] }
+        garbage = [{ round = 2, kinds = ["random_masked_payload"] }]
+        expect = { saved_versions = 2, give_up_after_s = 300 }"#;
+    let path = dir.path().join("scenario.toml");
+    fs::write(&path, scenario).unwrap();
+    let (_, audit) = pass_and_read(path.to_str().unwrap(), "audit/node-1.jsonl");
+    assert_eq!(audit.iter().filter(|line| line["kind"] == "retry_allowed").count(), 1);
 }
 
 fn pass(scenario: &str) -> Value {

@@ -10,7 +10,7 @@ pub mod masks;
 mod one_log;
 mod quorum;
 mod receipts;
-mod retry;
+pub mod retry;
 mod verdicts;
 mod versions;
 

@@ -5,6 +5,7 @@
 //! of zeros and ones, which takes more than thirty sets.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use crate::findings::{Findings, require};
 use crate::log::Event;
@@ -26,6 +27,41 @@ struct Era<'a> {
     /// How many of them had been opened when a version was last saved.
     outdated: usize,
     waived: BTreeSet<&'a str>,
+}
+
+/// A study that waits after aborted sums on one model, as the simulator's root sees it.
+#[derive(Default)]
+pub struct Retry {
+    pub opened: Vec<Vec<String>>,
+    pub waived: Vec<String>,
+    /// The sites that could be counted now.
+    pub usable: Vec<String>,
+}
+
+/// The most sets that are tried. A study with more has sites to spare.
+const MOST_SETS: usize = 20_000;
+
+impl Retry {
+    /// Whether there are sets of usable sites with these sizes, and every one of them would isolate somebody.
+    pub fn needs_a_waiver(&self, sizes: RangeInclusive<usize>) -> bool {
+        let opened = self.opened.iter().map(Vec::as_slice).collect();
+        let era = Era { opened, outdated: 0, waived: self.waived.iter().map(String::as_str).collect() };
+        // Each entry is a set, and the index from which more of its sites may be left out.
+        let (mut sets, mut tried) = (vec![(self.usable.clone(), 0)], 0);
+        for _ in 0..MOST_SETS {
+            let Some((set, first)) = sets.pop() else { return tried > 0 };
+            if sizes.contains(&set.len()) {
+                tried += 1;
+                if era.isolated_by(&set).is_none() {
+                    return false;
+                }
+            }
+            for index in (first..set.len()).filter(|_| set.len() > *sizes.start()) {
+                sets.push(([&set[..index], &set[index + 1..]].concat(), index));
+            }
+        }
+        false
+    }
 }
 
 pub fn check<'a>(run: &'a Run, found: &mut Findings) {
@@ -183,6 +219,22 @@ mod tests {
         assert!(last_isolates(&["abcdef", "abcdeg"]));
         assert!(!last_isolates(&["abcdef", "abcdef"]));
         assert!(!last_isolates(&["abcdef", "abc"]));
+    }
+
+    #[test]
+    fn a_waiver_is_needed_only_if_every_quorum_of_the_usable_sites_isolates_somebody() {
+        let sites = |letters: &str| Vec::from_iter(letters.chars().map(String::from));
+        let needs_a_waiver = |usable, waived, quorum| {
+            let retry =
+                Retry { opened: vec![sites("abcdefg")], waived: sites(waived), usable: sites(usable) };
+            retry.needs_a_waiver(quorum..=7)
+        };
+        assert!(needs_a_waiver("abcdef", "", 5));
+        assert!(!needs_a_waiver("abcdef", "", 4), "three sites can sit out");
+        assert!(!needs_a_waiver("abcdefg", "", 5), "the same sites can send again");
+        assert!(!needs_a_waiver("abcdefx", "", 5), "two can sit out for a newcomer");
+        assert!(!needs_a_waiver("abcdef", "g", 5), "it has one already");
+        assert!(!needs_a_waiver("abcd", "", 5), "no waiver would help");
     }
 
     #[test]

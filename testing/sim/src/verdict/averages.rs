@@ -1,5 +1,5 @@
 //! Checks each saved step against the float64 weighted mean of the updates that the audit log counts, after the
-//! clipping that the charter asks for.
+//! clipping that the charter asks for. An update beyond its bound may be in a step only if the log says so.
 
 use std::fs;
 
@@ -65,6 +65,14 @@ impl Averages {
             "the model has other tensors"
         );
         let mut counted = contributions.to(saved, world.network_in(&old).as_ref())?;
+        for (name, site) in saved.sites.iter().zip(&counted) {
+            // A site whose update is all zeros has nothing to boost.
+            let is_boost = site.is_boosted && site.update.whole(0).iter().any(|&value| value != 0.0);
+            if is_boost && !saved.spoiled_by.contains(name) {
+                let version = saved.version;
+                self.violations.push(format!("version {version} has the boost of {name}, and is not marked"));
+            }
+        }
         clipper.apply(saved, contributions.encoding(saved.round).as_ref(), &mut counted)?;
         for (index, ((_, old), (_, new))) in old.tensors().zip(new.tensors()).enumerate() {
             let tensor = &world.scenario.tensors[index];

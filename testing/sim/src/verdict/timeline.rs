@@ -32,6 +32,8 @@ pub struct Saved {
     pub round: u64,
     pub hash: Digest,
     pub sites: Vec<Name>,
+    /// The counted sites for which the audit log marks the version as spoiled.
+    pub spoiled_by: Vec<Name>,
     pub clipped_sites: u32,
     pub clip_norm: Option<f32>,
     /// By its audit line.
@@ -127,11 +129,17 @@ impl<'a> Timeline<'a> {
                 round,
                 hash,
                 sites,
+                spoiled_by: Vec::new(),
                 clipped_sites,
                 clip_norm,
                 proposed_us: proposed_us(&line),
                 seen_us,
             });
+        }
+        if let Event::Spoiled { version, site, .. } = &line.event
+            && let Some(saved) = self.saved.iter_mut().find(|saved| saved.version == *version)
+        {
+            saved.spoiled_by.push(site.clone());
         }
         self.lines.push((at_us, line));
     }

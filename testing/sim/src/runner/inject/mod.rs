@@ -1,7 +1,9 @@
 //! Carries out what the director sets off: faults at coordinators, strikes at sites, garbage, and upkeep.
+//! The operator also ends the waits that follow from them.
 
 mod credentials;
 pub mod faults;
+pub mod operator;
 pub mod senders;
 pub mod strikes;
 pub mod upkeep;
