@@ -142,8 +142,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A routine backup overwrote the only backup with an empty cluster](bug-backup-overwritten.md)
 - [A search for garbage that met a failing site retried for ever](bug-search-needs-failing-site.md)
 - [A second `report` or `evaluate` replaced the first in silence](bug-second-report.md)
-- [A slow link stopped a transfer for good](bug-slow-links.md)
 - [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
+- [A slow link stopped a transfer for good](bug-slow-links.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
 - [A trained vector that looked like a running variance could miss the optimizer's step](bug-vector-like-a-variance.md)
 - [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
@@ -158,8 +158,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
 - [FedAdam and FedYogi started unlike the paper that we cite](bug-fedadam-start.md)
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
-- [In a retry, a later upload could take the place of one that had a receipt](bug-receipt-displaced.md)
 - [Honest sites could be clipped beyond what the charter asks for](bug-unfair-clipping.md)
+- [In a retry, a later upload could take the place of one that had a receipt](bug-receipt-displaced.md)
 - [In some studies a saved step was further than 1e-3 from the true mean](bug-inexact-steps.md)
 - [Interrupting a patient inside a PyTorch checkpoint could spoil all later gradients](bug-interruption-leaves-a-hook.md)
 - [Local tensors survived a restore, and lost digits](bug-local-tensors.md)
@@ -184,8 +184,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The kit of a spare node or an aggregator could delete versions and stop every replica](bug-kits-without-a-vote.md)
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
-- [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [The simulator passes a version with a boosted update](bug-simulator-passes-a-boost.md)
+- [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
 - [Updates that were accepted could be lost](bug-accepted-updates-lost.md)

@@ -876,10 +876,6 @@ An independent check found these as strict, but for two, which it mended:
 In `fixed_bounds_last_for_one_version_...`, the number 8 was the bug itself. The outlier must still be sent alike, the next version must still be accurate, and the two expected failures notice if the same updates stop being clipped.
 The other expected failures accept a weaker attack than the old tests demanded. That hides no bug, since each asserts the promise.
 
-## The rule of `2c` is undone
-
-The simulator again compares an outlier with all but the `c` largest sites. Its unit test, which pinned the edge of the looser rule, now pins that of the stricter one. [The encoding was mended](bug-outlier-near-the-rest.md) to keep it.
-
 ## Tests that used a site which took a question on trust
 
 [Such a site now keeps silent](bug-unchecked-question.md). These changes have not been checked independently yet.

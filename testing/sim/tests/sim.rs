@@ -307,7 +307,7 @@ fn the_root_signs_the_waiver_that_a_study_with_no_sites_to_spare_needs() {
         declared = { median_training_s = 60.0 }
         training = { median_s = 0.3, p99_over_median = 1.1 }
         model = { tensors = [{ name = "w", shape = [500], dist = "normal", scale = 0.01 }] }
-        garbage = [{ round = 2, kinds = ["random_masked_payload"] }]
+        garbage = [{ round = 2, kinds = ["one_masked_element_corrupted_before_signing"] }]
         expect = { saved_versions = 2, give_up_after_s = 300 }"#;
     let path = dir.path().join("scenario.toml");
     fs::write(&path, scenario).unwrap();
