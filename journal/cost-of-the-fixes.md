@@ -26,7 +26,6 @@ Where going on could lose or reveal something, the system now waits.
 |---|---|
 | [A sum is opened and aborted](bug-retry-exemptions.md), or [a study goes back](bug-repeated-step-shows-records.md), with fewer than three sites to spare | The study may wait for a missing site, or for the root's waiver |
 | [A site sends garbage that no inquest can prove](bug-scaled-sums.md) | About 5 to 10 rounds, or a wait for the operator if too few sites can sit out |
-| [A site above the bound is within four times of one below it](bug-outlier-near-the-rest.md) | The round is repeated, and the site is not clipped |
 | [A site loses its masked upload and reboots](bug-unchecked-question.md) before an inquest asks about it | It is suspended until an operator reinstates it, or the quorum needs it |
 | [An inquest into a saved round convicts a site](bug-spoiled-version-built-on.md) | The study waits until an operator restores an earlier version or resumes |
 | [A study with noise is signed](bug-colluders-stop-noised-study.md) whose words were nearly as large as an inquest allows | Up to 5% more noise |
