@@ -14,7 +14,7 @@
 
 We did not ask the operator for the highest lost number, since nobody may know it. Going on above `max_rounds` would give shorter numbers, but the same ones at a second restore.
 
-**The tests.** In [`test_restores.py`](../python/tests/test_restores.py): `test_a_versions_number_never_names_a_second_model`, `test_no_round_number_is_used_twice_although_one_backup_is_restored_twice` and `test_a_study_that_was_started_after_the_backup_uses_no_number_again`. The ledger's [`restores.rs`](../crates/core/ledger/tests/ledger/restores.rs) restores six backups out of order.
+**The tests.** In [`test_restores.py`](../python/tests/test_restores.py): `test_a_versions_number_never_names_a_second_model`, `test_no_round_number_is_used_twice_although_one_backup_is_restored_twice` and `test_a_study_that_was_started_after_the_backup_uses_no_number_again`. The ledger's [`restores.rs`](../crates/core/ledger/tests/ledger/restores.rs) restores six backups out of order, and `a_gap_in_the_numbers_lets_no_step_be_made_again` tries a false gap on a site.
 
 **The cost.** After a restore, numbers have 16 digits. A trainer that takes a schedule or a 32-bit seed from `task.version` or `task.round` must use `task.step`. A restored study ends at step 999,999. The fix relies on the clock not being set back between two restores.
 It needs format 7, so a backup of 0.2.0 needs `cluster finish-upgrade` before the waiver.

@@ -59,7 +59,8 @@ impl Study {
 
     /// Gives the newest model a number above every version that was saved before this time.
     ///
-    /// A study of the backup does so only with the root's waiver, so that one which never goes on keeps the number of its last version.
+    /// A study of the backup does so only with the root's waiver, so that one which never goes on keeps the number of
+    /// its last version.
     pub(crate) fn skip_lost_numbers(&mut self, restored_at: Time, audit: &mut Audit) {
         // The study may have been started, or the format raised, since the cluster formed.
         self.skip_lost_rounds(restored_at);

@@ -157,6 +157,21 @@ fn a_version_that_goes_back_is_noticed() {
 }
 
 #[test]
+fn a_gap_in_the_numbers_lets_no_step_be_made_again() {
+    let after_a_restore = 1_798_804_800_000_000;
+    let mut play = Play::invited();
+    let seen = play.invitation.base;
+    let told = Version { number: after_a_restore + seen.number - 1, ..seen };
+    let effects = invite(&mut play, |invitation| (invitation.round, invitation.base) = (ROUND + 1, told));
+    assert_caught(&effects, Misbehaviour::VersionWentBack { seen, told });
+
+    let mut play = Play::invited();
+    let told = Version { number: after_a_restore + seen.number, hash: Digest::of(b"a fork"), ..seen };
+    let effects = invite(&mut play, |invitation| (invitation.round, invitation.base) = (ROUND + 1, told));
+    assert_caught(&effects, Misbehaviour::VersionChanged { seen, told });
+}
+
+#[test]
 fn a_version_that_changes_its_hash_is_noticed() {
     let mut play = Play::invited();
     let seen = play.invitation.base;
