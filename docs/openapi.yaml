@@ -721,6 +721,7 @@ components:
         aborts: {oneOf: [{$ref: "#/components/schemas/Aborts"}, {type: "null"}]}
         coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
         encoding: {$ref: "#/components/schemas/EncodingStatus"}
+        target_reached_by: {$ref: "#/components/schemas/MaybeCount"}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
         spoiled:
@@ -871,6 +872,16 @@ components:
         loss_millionths: {$ref: "#/components/schemas/MaybeCount"}
         auroc_millionths: {$ref: "#/components/schemas/MaybeCount"}
         auprc_millionths: {$ref: "#/components/schemas/MaybeCount"}
+        loss: {description: The loss with all its digits. It is absent if it is withheld and in format 6., type: number}
+        provenance:
+          description: The version that was evaluated, each figure's number of sites, and the most by which each area can be off. It is absent in format 6.
+          type: object
+          properties:
+            version: {$ref: "#/components/schemas/Count"}
+            counted_sites: {$ref: "#/components/schemas/Count"}
+            sites: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+            errors: {type: object, additionalProperties: {type: number}}
+            blurred: {type: boolean}
         named:
           description: >-
             Each metric that the charter names, or null if too few sites reported it. A figure has one key, which is its kind:

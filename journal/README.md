@@ -130,6 +130,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A leader that lacked `--validate` saved unchecked versions](bug-leader-without-validation.md)
 - [A new leader refused an honest holder's shares as malformed](bug-new-leader-blames-a-holder.md)
 - [A node could act in an operator's name or withdraw a site, and the audit log still verified](bug-unsigned-acts.md)
+- [A node could read a metric that only one hospital had records for](bug-lone-metric.md)
 - [A node on a new volume was said to be on the wrong data folder](bug-new-volume-not-empty.md)
 - [A node that caught up by a snapshot raised a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md)
 - [A read-only kit could show an older version as the newest](bug-read-only-kit.md)
@@ -145,6 +146,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
 - [A slow link stopped a transfer for good](bug-slow-links.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
+- [A study that ended at its target could deliver a model that missed it](bug-target-missed.md)
 - [A trained vector that looked like a running variance could miss the optimizer's step](bug-vector-like-a-variance.md)
 - [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
 - [After a power cut, damage to a log's last record passed for a torn write](bug-power-cut-hides-damage.md)
@@ -171,7 +173,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One replica on the wrong data folder erased saved versions on all replicas](bug-wrong-folder.md)
 - [One request could stop every replica, again at each restart](bug-command-stops-replicas.md)
 - [One site could nearly stop a study by exporting the audit log](bug-exports-stall-study.md)
+- [One site's false metrics could end a study](bug-false-metrics.md)
 - [One slow patient could switch off the gradients of all the others](bug-interruption-stops-gradients.md)
+- [Pooled figures could be wrong, and nothing said so](bug-pooled-figures.md)
 - [Removed nodes could form a second cluster](bug-removed-nodes-vote-again.md)
 - [Replicas whose logs were missing erased their audit logs and reported ready](bug-missing-logs.md)
 - [Replicas whose logs were missing followed one that lagged](bug-missing-logs-follow-a-laggard.md)
@@ -207,7 +211,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A hostile trainer can reach some of what its confinement is to hide](bug-trainer-escapes.md)
 - [A member can learn the names of studies that it is not in](bug-study-names.md)
 - [A model that kills the `--validate` command holds its round for ever](bug-model-kills-validation.md)
-- [A node can read a metric that only one hospital has records for](bug-lone-metric.md)
 - [A node that is cut off serves a revoked reader](bug-revoked-reader.md)
 - [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
@@ -222,7 +225,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A slow disk gets a punctual site left out](bug-slow-site-disk.md)
 - [A stranger can grow the audit log without limit](bug-stranger-flood.md)
-- [A study that ends at its target can deliver a model that misses it](bug-target-missed.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
@@ -242,11 +244,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One flipped bit in the archive loses a version](bug-archive-has-one-copy.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)
-- [One site's false metrics can end a study](bug-false-metrics.md)
 - [One sum can be one site's update](bug-one-site-sum.md)
 - [One sum shows every update that has few distinct values](bug-few-values.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
-- [Pooled figures can be wrong, and nothing says so](bug-pooled-figures.md)
 - [Silent sockets from one address delay every new connection](bug-silent-sockets.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)

@@ -1,11 +1,12 @@
-# A study that ends at its target can deliver a model that misses it
+# A study that ended at its target could deliver a model that missed it
 
-**This bug is open.**
+**How it showed.** An independent review found it (A11). A study with a target loss of 0.1 delivered a version whose loss was 0.25.
 
-**How it shows.** An independent review found it (A11). A study with a target loss of 0.1 delivered a version whose loss was 0.25.
+**The cause.** A round's figures measure the version that the round started from. The study ended once it had saved the next one, which nobody had measured.
 
-**The cause.** A round's figures measure the version that the round started from. The study ends once it has saved the next one, which nobody has measured.
+**The fix.** The new audit line `target_reached` names the version that was measured. `status` and the dashboard name it too, also after the study is stopped, and `dev` and `wardround.simulate` deliver it.
+The next version is still saved, since its sum has been opened. An AUROC or AUPRC must meet its target even if it is off by all of [its stated error](bug-pooled-figures.md).
 
-**The planned fix.** `dev` and `status` will name the version that reached the target, and `dev` will deliver it. Until then, fetch the version before the last.
+**The tests** are `test_a_study_that_ends_at_its_target_delivers_a_model_that_meets_it` in [`test_figures.py`](../python/tests/test_figures.py), and those of `cargo test --workspace --test ledger targets`.
 
-**The test.** `test_a_study_that_ends_at_its_target_delivers_a_model_that_meets_it` in [`test_open_figures.py`](../python/tests/test_open_figures.py).
+**The cost.** It needs format 7. `wardround model get` without `--version` still gives the newest version.

@@ -1031,3 +1031,17 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
 | The simulator's rule that an outlier is four times the rest | Stricter. The rest is all but the `c` largest again. |
 | `two_steps_match_the_papers_formulas`, and the reference optimizer in `bench/promises` | The second moment starts at the square of `tau`. The limits are the same. |
 | `test_noise_takes_no_numbered_variance_below_zero` | Its study names the variance, or it would not be signed. |
+## Pooled figures and targets
+
+| Test | The change |
+|---|---|
+| `test_a_study_stops_when_the_pooled_evaluation_reaches_its_target` | It is now `test_a_study_pauses_when_...`. It requires a `target_reached` line for version 2, and then stops the study. It expects the same figures. |
+| `a_figure_from_fewer_than_three_sites_is_withheld` | It required a figure from three sites beside one with no records, which is [the leak](bug-lone-metric.md). It now pools the three alone, and also checks that two sites' bare sum is withheld. |
+| `sums_means_and_histograms_are_pooled_by_name` | Its empty histogram, which is now silence, has one count. It round-trips the stored form in both formats. |
+| `four_thousand_enormous_sites_do_not_wrap` | Each site has 1,000,000 records in a class, and not 1,100,000, which it got only by being scaled down. `a_bin_that_overflows_its_word_withholds_the_areas` covers the larger number. The hashes of ties may wrap. |
+| `scores_become_histograms_and_a_bad_evaluation_costs_only_itself` | A bad score now leaves the loss in, so the test requires the loss and no scores. |
+| `a_site_that_missed_versions_or_lost_power_fetches_only_the_adapter` | It allowed an upload 8,000 bytes, of which the metrics took 4,180. They have grown, so it now allows 3,200 beside them. |
+| `test_scoring_a_model_uploads_only_the_metrics_and_passes_a_spot_check` | It allowed 955 words beside the 1,045 of the loss and the scores. It now allows 853 beside their 5,147. |
+| The dashboard's table of metrics, in `test_dashboard.py` | Stricter. It also expects the figure's version and sites. |
+| The site machine's `specification` | Its site had no records, and so sent zeros as metrics. It now has two records, and every word is still compared. |
+| The expected failures of `pooled-figures` and `lone-metric` | Stricter. The very large site must now be shown and exact, `status` must have no figures for a model that predicts NaN, and the lone figure is tried for each kind of metric. |

@@ -37,6 +37,9 @@ Where going on could lose or reveal something, the system now waits.
 | [A replica is on the wrong data folder](bug-wrong-folder.md), or [two of three have lost their logs](bug-missing-logs-follow-a-laggard.md) | They stay out until an operator acts |
 | [A site whose receipt was voided](bug-receipt-displaced.md) stays online and does not send again | The round waits for it as for an upload that has begun |
 | [Every node that had a batch is silent](bug-accepted-updates-lost.md) before the seal | The round waits at least 30 s for one of them, and not 3 s |
+| [A version reaches the study's target](bug-false-metrics.md) | The study pauses until an operator stops or resumes it |
+| [A site has no records for a metric](bug-lone-metric.md) | A small study usually loses that figure, and no target on it is reached |
+| [The scores lie too close together for their bins](bug-pooled-figures.md) | That round's AUROC and AUPRC. The finer bins add 16 kB to every upload |
 | [The cluster grows to five replicas](bug-growth-splits-the-log.md) | The other four must be running |
 | [No replica can run its `--validate` command](bug-broken-validation-rejects.md) | The round waits |
 | [A sum that clipped a site is lost, and more than `colluders` sites then exceed its bounds](bug-unfair-clipping.md) | Rounds are repeated until the updates fit, or the root signs a waiver |
@@ -51,4 +54,5 @@ Where going on could lose or reveal something, the system now waits.
 - Most fixes to the ledger need format 7, and so `wardround cluster finish-upgrade`.
 - With the patient as the unit, [a trainer must limit each patient's time](bug-patient-epsilon.md) and say so.
 - With the patient as the unit, [each patient gets a process of its own](bug-long-native-calls.md). That takes 2 to 40 ms for each, and rules out GPUs, JAX and TensorFlow.
+- An upgraded cluster [shows no AUROC or AUPRC](bug-pooled-figures.md) until its format is raised.
 - `answer_deadline_s` is still read, and has no effect.

@@ -50,7 +50,8 @@ class Agent:
         """The next message, with the floats that follow it under "floats"."""
         message = json.loads(self.stream.readline())
         count = sum(message.get(key, 0) for key in ("values", "positives", "negatives"))
-        return {**message, "floats": np.frombuffer(self.stream.read(4 * count), np.float32)}
+        dtype = np.dtype(np.float64 if message.get("float64") else np.float32)
+        return {**message, "floats": np.frombuffer(self.stream.read(dtype.itemsize * count), dtype)}
 
     def update(self) -> np.ndarray:
         message = self.receive()

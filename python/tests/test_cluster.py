@@ -309,7 +309,7 @@ def test_a_leader_failure_changes_no_bit_of_an_optimizers_result(model, optimize
     assert run("calm", kill=False) == run("failover", kill=True) != model.read_bytes()
 
 
-def test_a_study_stops_when_the_pooled_evaluation_reaches_its_target(model):
+def test_a_study_pauses_when_the_pooled_evaluation_reaches_its_target(model):
     # Within each site every positive outranks every negative, so only pooling gives less than 1.
     body = """
         for task in wardround.connect(samples=2):
@@ -320,6 +320,9 @@ def test_a_study_stops_when_the_pooled_evaluation_reaches_its_target(model):
     with running(
         model.parent, scripts(body), rounds=50, target={"auroc": 0.9}, exact_metrics=True
     ) as cluster:
+        wait_for(lambda: cluster.audit("target_reached"), "the target")
+        assert [line["version"] for line in cluster.audit("target_reached")] == [2]
+        cluster.steer("stop")
         finish(cluster)
         metrics = [line["metrics"] for line in cluster.audit("saved")]
     assert [figures["auroc_millionths"] for figures in metrics] == [666_667, 666_667, 1_000_000]

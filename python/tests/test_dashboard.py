@@ -57,7 +57,9 @@ def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(
         expect(page.locator("#arrivals")).to_contain_text("quorum 3time box 10 min")
         expect(page.locator("#loss polyline")).to_have_count(1)
         expect(page.locator("#metric-chart polyline")).to_have_count(1)
-        expect(page.locator("#metrics td")).to_have_text(["dice", "0.625"])
+        expect(page.locator("#metrics td")).to_have_text(
+            ["dice", "0.625", re.compile(r"version \d+, 3 of 3 sites")]
+        )
         expect(page.locator("#credentials")).to_contain_text("365 days")
 
         dead = cluster.kill_leader()

@@ -162,7 +162,7 @@ def test_scoring_a_model_uploads_only_the_metrics_and_passes_a_spot_check(allian
 
     rows = alliance.attempt("--json metrics --kit operator").stdout.splitlines()
     assert [json.loads(row)["total"] for row in rows] == [3 * 500_000.5] * 3
-    assert alliance.operate("status")["encoding"]["upload"]["words"] < 2000
+    assert alliance.operate("status")["encoding"]["upload"]["words"] < 6000
     assert not alliance.audit("convicted") and not alliance.audit("aborted")
     alliance.operate("model get --out last.safetensors")
     assert (alliance.folder / "last.safetensors").read_bytes() == first.read_bytes()

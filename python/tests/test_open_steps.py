@@ -4,6 +4,7 @@ import numpy as np
 
 from cluster import wait_for
 from known_issue import known_issue, promise
+from scripted import SMALL_STEPS
 
 
 @known_issue("ordinary-poison")
@@ -13,3 +14,12 @@ def test_an_update_with_its_signs_flipped_is_not_counted(scripted):
         wait_for(lambda: scripted.audit("inquest_closed"), "a spot check")
         share = np.linalg.norm(scripted.step(1)) / np.linalg.norm(scripted.update(1, 1))
         promise(share > 0.6 or scripted.audit("convicted"), f"it cut the step to {share:.0%}, unnoticed")
+
+
+@known_issue("ordinary-poison")
+def test_one_sites_false_loss_is_not_pooled(scripted):
+    lie = "task.evaluate(loss=0.7 if site else 0.0, records=100 if site else 10**6)"
+    scripted.open(f"{SMALL_STEPS}\n{lie}")
+    scripted.play(1)
+    loss = scripted.status()["metrics"]["loss"]
+    promise(loss > 0.4, f"the true loss is 0.7, and {loss} is shown")

@@ -28,13 +28,14 @@ class Result:
     """A finished study."""
 
     model: Weights = field(repr=False)
-    """The last version."""
+    """The last version, or the one that reached the study's `target`."""
     history: list[dict[str, Any]]
     """A row for each saved version, ready for `pandas.DataFrame`.
 
     It has `version`, `round`, `seconds`, `sites` and `clipped_sites`. Its `loss`, `auroc`, `auprc` and
     `records` are the sites' evaluation of the model that the round started from, or else `None`. So is
-    each of the study's `[metrics]`, under its name. `wardround.export` writes the rows to other tools.
+    each of the study's `[metrics]`, under its name. `provenance` has that model's `version`, each figure's
+    number of `sites`, and the `errors` of the two areas. `wardround.export` writes the rows to other tools.
     """
 
 

@@ -96,7 +96,7 @@ def _cells(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
 def _points(history: History) -> Iterator[tuple[str, float, int]]:
     for row in history:
         for name, value in _cells(row):
-            if name not in ("study", "version"):
+            if name not in ("study", "version") and not name.startswith("provenance/"):
                 yield name, float(value), row["version"] - 1
 
 

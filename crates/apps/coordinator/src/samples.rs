@@ -171,6 +171,7 @@ fn documents() -> Samples {
         Suspended { round, site },
         Excused { site },
         InquestClosed { round },
+        TargetReached { version },
         StudyFinished { version },
         Archived { from, before, location, by };
         except Event::Alliance(_)

@@ -27,7 +27,8 @@ export function drawFigures({ status, nodes, history }) {
   const saved = ended.filter((round) => round.version !== null);
   const perVersionMs = ended.reduce((sum, round) => sum + round.ended_ms, 0) / saved.length;
   const running = saved.length > 0 && !status.finished;
-  const auroc = history.curve.at(-1)?.auroc;
+  const auroc = status.metrics?.auroc_millionths / 1e6;
+  const hasAuroc = Number.isInteger(status.metrics?.auroc_millionths);
   const percent = (share) => (Number.isFinite(share) ? `${Math.round(100 * share)}%` : "–");
   const figure = (name, value, aside) =>
     html("div", { id: name.toLowerCase().replaceAll(" ", "-") }, html("dt", {}, name), html("dd", {}, value, html("small", {}, aside)));
@@ -41,7 +42,7 @@ export function drawFigures({ status, nodes, history }) {
     // Sites send no metrics in a study with differential privacy.
     status.privacy
       ? figure("Epsilon spent", status.privacy.epsilon_spent.toFixed(2), `of ${status.privacy.terms.epsilon}, for the ${status.privacy.terms.unit}`)
-      : figure("AUROC", auroc?.toFixed(3) ?? "–", "pooled"),
+      : figure("AUROC", hasAuroc ? auroc.toFixed(3) : "–", describeSource(status.metrics, "auroc") ?? "pooled"),
     figure("Time per version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
     figure("Nodes up", nodes.filter((node) => node.answers).length, `of ${nodes.length}, ${status.leader ? `node ${status.leader} leads` : "no leader"}`),
   );
@@ -63,7 +64,7 @@ export function drawMetrics({ status, history }) {
   if (String([...choice.options].map((option) => option.value)) !== String(names)) {
     choice.replaceChildren(...names.map((name) => html("option", {}, name)));
   }
-  fill("metrics", table(["Name", "Value"], names.map((name) => [name, describeFigure(named[name])]), ""));
+  fill("metrics", table(["Name", "Value", "Source"], names.map((name) => [name, describeFigure(named[name]), describeSource(status.metrics, name) ?? ""]), ""));
   const [name, figure] = [choice.value, named[choice.value]];
   const counts = figure?.histogram?.counts ?? figure?.feature?.histogram;
   const points = history.curve.filter((point) => Object.hasOwn(point.named, name)).map((point) => [stepOf(point.version), point.named[name]]);
@@ -81,6 +82,13 @@ export function drawMetrics({ status, history }) {
   } else {
     Chart.empty("metric-chart", "This metric has nothing to draw.");
   }
+}
+
+/** The version that a figure describes, and its number of sites. A cluster of format 6 does not log them. */
+function describeSource(metrics, name) {
+  const { version, sites, counted_sites } = metrics?.provenance ?? {};
+  if (!sites || !Object.hasOwn(sites, name)) return null;
+  return `version ${count(version)}, ${count(sites[name])} of ${count(counted_sites)} sites`;
 }
 
 function describeFigure(figure) {

@@ -120,12 +120,11 @@ impl History {
             }
             Event::Saved { version, ref metrics, .. } => {
                 let Some(metrics) = metrics else { return };
-                let figure = |millionths: Option<u64>| millionths.map(|value| value as f64 / 1e6);
                 self.curve.push(Point {
                     version: version.saturating_sub(1),
-                    auroc: figure(metrics.auroc_millionths.map(u64::from)),
-                    auprc: figure(metrics.auprc_millionths.map(u64::from)),
-                    loss: figure(metrics.loss_millionths),
+                    auroc: metrics.auroc(),
+                    auprc: metrics.auprc(),
+                    loss: metrics.loss(),
                     named: metrics
                         .named
                         .iter()

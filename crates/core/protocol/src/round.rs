@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
-use wardround_model::Layout;
+use wardround_model::{Evaluation, Layout};
 use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, UploadFormat, Weights};
 use wardround_secagg::{
     ByHolderIndex, ByRingIndex, DealTerms, EncryptedShares, HolderIndex, KeyProof, MaskKey, Ring, Secret,
@@ -40,6 +40,9 @@ pub struct Invitation {
     /// Each time that the study went back, oldest first. A site's local tensors go back with it.
     #[serde(with = "crate::format::since_format_7")]
     pub returns: Vec<Return>,
+    /// False in a round that began in format 6. Its uploads are as long as those of release 0.2.0.
+    #[serde(with = "crate::format::since_format_7")]
+    pub has_room_for_scores: bool,
 }
 
 /// A version that is a copy of an earlier one. It undoes the training between the two.
@@ -213,13 +216,22 @@ impl WithdrawalCause {
 
 impl Invitation {
     pub fn digest(&self) -> Digest {
-        let Self { round, charter, base, quorum, expected_training_ms, trainer_settings, returns } = self;
+        let Self {
+            round,
+            charter,
+            base,
+            quorum,
+            expected_training_ms,
+            trainer_settings,
+            returns,
+            has_room_for_scores,
+        } = self;
         let terms = (round, charter, base, quorum, expected_training_ms, trainer_settings);
-        // An invitation that was logged in format 6 has no returns, and must keep its digest.
-        if returns.is_empty() {
+        // An invitation that was logged in format 6 lacks the last two fields, and must keep its digest.
+        if returns.is_empty() && !has_room_for_scores {
             Digest::of_value("wardround invitation v1", &terms)
         } else {
-            Digest::of_value("wardround invitation v2", &(terms, returns))
+            Digest::of_value("wardround invitation v2", &(terms, returns, has_room_for_scores))
         }
     }
 }
@@ -282,6 +294,22 @@ impl Context {
     }
 
     /// How this round's updates become words, which also gives the length of its uploads.
+    pub fn format_under(
+        &self,
+        invitation: &Invitation,
+        layout: &Layout,
+    ) -> Result<UploadFormat, EncodingError> {
+        let charter = &invitation.charter.body;
+        Ok(match self.format(layout, charter)? {
+            UploadFormat::Learned(encoding) if !invitation.has_room_for_scores => {
+                let words = Evaluation::WORDS_IN_FORMAT_6 + charter.metrics.named_words();
+                UploadFormat::Learned(encoding.with_extra_words(words))
+            }
+            format => format,
+        })
+    }
+
+    /// The same for a round that is known to have begun in format 7.
     pub fn format(&self, layout: &Layout, charter: &Charter) -> Result<UploadFormat, EncodingError> {
         Ok(match charter.privacy {
             Some(terms) => {
@@ -292,11 +320,11 @@ impl Context {
         })
     }
 
-    /// The same for a study that is known to have no differential privacy.
+    /// The same for a study that is also known to have no differential privacy.
     pub fn encoding(&self, layout: &Layout, charter: &Charter) -> Result<Encoding, EncodingError> {
         let layout = charter.tensors.averaged_layout(layout);
         let encoding = layout.encoding(&charter.limits, &self.calibration, self.weights)?;
-        Ok(encoding.with_more_extra_words(charter.metrics.named_words()))
+        Ok(encoding.with_extra_words(Evaluation::WORDS + charter.metrics.named_words()))
     }
 }
 

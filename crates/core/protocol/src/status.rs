@@ -52,7 +52,10 @@ pub struct Status {
     pub search_wait: Option<SearchWait>,
     /// Set if the newest version has an update for which its sender was convicted.
     pub spoiled: Option<Spoiled>,
-    /// The sites' latest evaluation.
+    /// The version whose figures met the study's target. The study pauses there.
+    #[serde(default)]
+    pub target_reached_by: Option<u64>,
+    /// The sites' evaluation in the last saved round. It is of the version before the newest.
     pub metrics: Option<Metrics>,
     /// The study's sites that are in good standing, and those of them whose agent for this study is polling.
     pub sites_enrolled: u32,
@@ -79,6 +82,15 @@ impl Status {
     /// What to tell the operator, if no round starts because the newest version has a convicted site's update.
     pub fn spoiled_wait(&self) -> Option<String> {
         self.spoiled.as_ref().filter(|spoiled| spoiled.waits).map(|spoiled| spoiled.advice(self.version))
+    }
+
+    /// What to tell the operator, if the study is paused at its target.
+    pub fn target_wait(&self) -> Option<String> {
+        let version = self.target_reached_by.filter(|_| !self.finished)?;
+        Some(format!(
+            "version {version} has reached the target, by the sites' own figures. Fetch that version and check it. Then \
+             end the study with `wardround study stop`, or go on with `wardround study resume` or an amended [target]"
+        ))
     }
 
     /// What to tell the operator, if the round's model waits for a leader that can validate it.

@@ -93,6 +93,7 @@ fn each_mistake_is_named() {
         ("first.", "other.", "check the path"),
         ("first.safetensors", "study.toml", "first model"),
         ("= 1.0", "= 1.0\n[target]\nauroc = 80", "from 0 to 1"),
+        ("= 1.0", "= 1.0\n[target]\nloss = 1e-8", "at least 1e-6"),
         ("= 600", "= 600\nleast_training_s = 601", "from 0 to expected_training_s"),
         ("rounds = 100", "rounds = 100\nmax_rounds = 99", "above the signed max_rounds"),
         ("= 1.0", "= 1.0\n[amendable]\nsettings.batch = [1, 2]", "is no number in"),

@@ -67,7 +67,7 @@ async fn scores_become_histograms_and_a_bad_evaluation_costs_only_itself() {
     let expected = Evaluation::new(1, Some(0.5)).unwrap().with_scores([(1.0, true)]).unwrap();
     assert_eq!(train(&mut trainer).await.unwrap().evaluation, Some(expected));
     let second = train(&mut trainer).await.unwrap();
-    assert_eq!((second.update, second.evaluation), (vec![2.0], None));
+    assert_eq!((second.update, second.evaluation), (vec![2.0], Evaluation::new(1, Some(0.5)).ok()));
 }
 
 #[tokio::test]

@@ -100,6 +100,7 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::VersionsLost { after, version } => {
             info!(seq, study, after, version, "went on above the versions that the backup lacks")
         }
+        Event::TargetReached { version } => info!(seq, study, version, "a version has reached the target"),
         Event::StudyFinished { version } => info!(seq, study, version, "finished the study"),
         Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RetryAllowed { .. } => {
             tallies.restart_wait(study)

@@ -90,6 +90,7 @@ impl Monitor {
             search_wait: study
                 .and_then(|study| study.search_wait(ledger.roster(), self.log.now(), is_online)),
             spoiled: study.and_then(Study::spoiled),
+            target_reached_by: study.and_then(|study| study.target_reached_by),
             metrics: study.and_then(|study| study.metrics.clone()),
             sites_enrolled,
             sites_online,

@@ -82,6 +82,9 @@ impl Scene<'_> {
         let status = &self.look.status;
         match &self.look.progress {
             _ if status.study.is_none() => "Start one with `wardround study start`.".into(),
+            _ if let Some(version) = status.target_reached_by.filter(|_| status.finished) => {
+                format!("The study has ended. Version {version} is the one that reached its target.")
+            }
             _ if status.finished => format!("The study ended with version {}.", status.version),
             _ if !status.in_touch => "Waiting for a majority of the replicas.".into(),
             Some(round) => self.round_waits_for(round),
@@ -89,6 +92,7 @@ impl Scene<'_> {
             None if status.search_wait.is_some() || status.spoiled_wait().is_some() => {
                 "Waiting for an operator.".into()
             }
+            None if let Some(wait) = status.target_wait() => format!("Waiting, because {wait}."),
             None if status.paused => "Waiting for `wardround study resume`.".into(),
             None => match status.quorum.saturating_sub(status.sites_online) {
                 0 => "The next round is about to begin.".into(),

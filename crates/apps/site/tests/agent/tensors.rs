@@ -1,7 +1,7 @@
 //! Frozen tensors are downloaded once, and local tensors are neither uploaded nor lost.
 
 use wardround_identity::Digest;
-use wardround_model::{DType, Model, Optimizer, Tensor, TensorTerms};
+use wardround_model::{DType, Evaluation, Model, Optimizer, Tensor, TensorTerms};
 use wardround_protocol::{Version, WithdrawalCause, fixed_part_digest, layout_digest};
 
 use crate::play::Play;
@@ -57,7 +57,7 @@ fn stored(rig: &Rig, version: u64) -> Option<f32> {
 async fn a_site_that_missed_versions_or_lost_power_fetches_only_the_adapter() {
     let mut rig = rig();
     assert_eq!(downloaded(&mut rig).await, rig.play.model.bytes().len());
-    assert!(rig.state().bytes_in < 4 * BASE / 100);
+    assert!(rig.state().bytes_in - 4 * Evaluation::WORDS < 4 * BASE / 250);
     save(&mut rig, 5);
     assert_eq!(downloaded(&mut rig).await, 4 * ADAPTER);
     save(&mut rig, 1);

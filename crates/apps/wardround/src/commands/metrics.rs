@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::{Value, json};
 use wardround_identity::Name;
-use wardround_model::{Figure, Metrics};
+use wardround_model::{Figure, Metrics, Provenance, short_figure};
 use wardround_program::output::Output;
 use wardround_protocol::{Event, Line};
 
@@ -61,6 +61,7 @@ pub struct Row {
     auroc: Option<f64>,
     auprc: Option<f64>,
     records: Option<u64>,
+    provenance: Option<Provenance>,
     #[serde(flatten)]
     named: Named,
 }
@@ -83,6 +84,7 @@ impl Row {
             auroc: metrics.and_then(Metrics::auroc),
             auprc: metrics.and_then(Metrics::auprc),
             records: metrics.map(|metrics| metrics.records).filter(|&records| records > 0),
+            provenance: metrics.and_then(|metrics| metrics.provenance.clone()),
             named: Named(metrics.map(|metrics| metrics.named.clone()).unwrap_or_default()),
         })
     }
@@ -92,31 +94,53 @@ impl fmt::Display for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { study, version, seconds, sites, clipped_sites, .. } = self;
         write!(f, "{study}: version {version:<3} {seconds:>6.1} s  {sites} sites")?;
+        let provenance = self.provenance.as_ref();
         for (name, score) in [("loss", self.loss), ("AUROC", self.auroc), ("AUPRC", self.auprc)] {
-            if let Some(score) = score {
-                write!(f, "  {name} {score:.4}")?;
+            if let Some(text) = describe_score(name, score, provenance) {
+                write!(f, "  {text}")?;
             }
         }
         let is_long = |figure: &Option<Figure>| matches!(figure, Some(Figure::Feature { .. }));
         for (name, figure) in self.named.0.iter().filter(|(_, figure)| !is_long(figure)) {
-            write!(f, "  {}", describe(name, figure.as_ref()))?;
+            write!(f, "  {}", describe(name, figure.as_ref(), provenance))?;
         }
         if *clipped_sites > 0 {
             write!(f, "  ({clipped_sites} clipped)")?;
         }
         for (name, figure) in self.named.0.iter().filter(|(_, figure)| is_long(figure)) {
-            write!(f, "\n  {}", describe(name, figure.as_ref()))?;
+            write!(f, "\n  {}", describe(name, figure.as_ref(), provenance))?;
         }
         Ok(())
     }
 }
 
 /// A named metric and its figure, for people.
-pub fn describe(name: &str, figure: Option<&Figure>) -> String {
+pub fn describe(name: &str, figure: Option<&Figure>, provenance: Option<&Provenance>) -> String {
     match figure {
-        Some(figure) => format!("{name} {figure}"),
+        Some(figure) => format!("{name} {figure}{}", missing_sites(name, provenance)),
         None => format!("{name} withheld (too few sites reported it)"),
     }
+}
+
+/// The loss, the AUROC or the AUPRC, for people. `None` if the sites' sum has nothing about it.
+pub fn describe_score(label: &str, score: Option<f64>, provenance: Option<&Provenance>) -> Option<String> {
+    let name = label.to_lowercase();
+    let Some(score) = score else {
+        let is_too_coarse = provenance?.errors.contains_key(&name);
+        return is_too_coarse.then(|| format!("{label} withheld (the scores lie too close together)"));
+    };
+    let is_plain = score == 0.0 || (0.01..1e6).contains(&score.abs());
+    let number = if is_plain { format!("{score:.4}") } else { short_figure(score) };
+    Some(format!("{label} {number}{}", missing_sites(&name, provenance)))
+}
+
+/// Nothing for a figure that has every counted site.
+fn missing_sites(name: &str, provenance: Option<&Provenance>) -> String {
+    let words = provenance.and_then(|Provenance { sites, counted_sites, .. }| {
+        let sites = sites.get(name).filter(|&sites| sites < counted_sites)?;
+        Some(format!(" (only {sites} of {counted_sites} sites)"))
+    });
+    words.unwrap_or_default()
 }
 
 /// A row's named metrics. In JSON a sum or a mean is a plain number, and a histogram is an array of its shape.

@@ -34,7 +34,9 @@ impl Study {
         // Each order ends one wait. An operator who only ends a pause must not accept a spoiled version unawares, nor
         // lose what a search has found.
         let has_accepted = !self.paused() && self.accept_spoiled_versions();
-        if has_accepted || self.pause_at_version.take().is_some() || self.search_again() {
+        // A study that has finished goes on naming the version that reached its target.
+        let was_at_target = !self.finished && self.target_reached_by.take().is_some();
+        if has_accepted || self.pause_at_version.take().is_some() || was_at_target || self.search_again() {
             audit.record(Event::Resumed { by: by.clone() });
         }
     }
@@ -58,12 +60,15 @@ impl Study {
             // This may be a late copy of an amendment from before a stop, so it must not start the study again.
             return if self.finished { Err(Rejection::Finished) } else { Ok(()) };
         }
-        // Any site can forge the evaluation that reaches a target, so that must not be the last word.
+        // A study that was stopped, or that ended at its target in format 6, may go on.
         if self.finished && self.newest().number >= self.last_version_after(settings.rounds) {
             return Err(Rejection::Finished);
         }
         settings.check_amendment(&self.settings, &self.charter.body).map_err(Rejection::InvalidStudy)?;
         audit.record(Event::Amended { settings: settings.clone(), by: by.clone() });
+        if self.finished || settings.target != self.settings.target {
+            self.target_reached_by = None;
+        }
         (self.amendment, self.finished) = (Some(settings), false);
         if self.round.is_none() {
             self.between_rounds(audit);

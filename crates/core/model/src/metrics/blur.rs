@@ -41,7 +41,7 @@ impl Blur<'_> {
     /// A mean and its number of records. A share of the records, such as an accuracy, is blurred as two counts: the
     /// records that are in it, and the others. Any other mean keeps its value.
     pub fn mean(self, mean: f64, records: u64) -> (f64, u64) {
-        match as_count(mean * records as f64).filter(|&hits| hits <= records && self.secret.is_some()) {
+        match as_share(mean, records).filter(|_| self.secret.is_some()) {
             Some(hits) => {
                 let (hits, misses) = (self.count(0, hits), self.count(1, records - hits));
                 (hits as f64 / (hits + misses).max(1) as f64, hits + misses)
@@ -63,8 +63,17 @@ pub(super) fn resample(histogram: &[u64], total: u64, offset: f64) -> impl Itera
     })
 }
 
-/// The whole number that `value` is, to within the rounding of a trainer that works in float32.
+/// The whole number that `value` is, to within the rounding of a trainer that works in float32. The tolerance has a
+/// cap, or every large value would pass for a count.
 fn as_count(value: f64) -> Option<u64> {
-    let is_whole = (value - value.round()).abs() <= 1e-6 * value;
+    let is_whole = (value - value.round()).abs() <= (1e-6 * value).min(0.005);
     is_whole.then_some(value.round() as u64).filter(|&count| count < super::limbs::COUNT_LIMIT)
+}
+
+/// The number of records of which `mean` is the share. Among very many records, float32 cannot say that to within
+/// the cap of [`as_count`], so the share's own float32 is accepted too.
+fn as_share(mean: f64, records: u64) -> Option<u64> {
+    let nearest = (mean * records as f64).round();
+    let is_its_float32 = f64::from((nearest / records as f64) as f32) == mean;
+    as_count(if is_its_float32 { nearest } else { mean * records as f64 }).filter(|&hits| hits <= records)
 }

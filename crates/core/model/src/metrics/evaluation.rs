@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::limbs::{COUNT_LIMIT, COUNT_WORDS, TOTAL_WORDS, VALUE_LIMIT};
+use super::scores::{self, Scores};
 use super::terms::HEAD_WORDS;
 use super::{MetricKind, MetricTerms};
 
@@ -13,8 +14,7 @@ use super::{MetricKind, MetricTerms};
 #[derive(Clone, Default, PartialEq)]
 pub struct Evaluation {
     pub(super) loss: Option<Measurement>,
-    /// The histograms of the positive and of the negative records' scores.
-    pub(super) scores: Option<[Vec<u64>; 2]>,
+    pub(super) scores: Option<Scores>,
     pub(super) named: BTreeMap<String, Measurement>,
 }
 
@@ -34,9 +34,7 @@ pub struct Measurement {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EvaluationError {
-    #[error(
-        "the loss is negative, not a number or above a million a record; report a finite loss of 0 or more"
-    )]
+    #[error("the loss is not a number, or is above 1e19 in size; report a finite loss")]
     Loss,
     #[error("a score is not between 0 and 1; report probabilities, not logits")]
     Score,
@@ -49,21 +47,19 @@ pub enum EvaluationError {
 }
 
 impl Evaluation {
-    /// Bins in each of the two score histograms.
-    pub const BINS: usize = 512;
     /// The words of the loss and the scores, which every upload has. Those of the named metrics follow them.
     pub const WORDS: usize = HEAD_WORDS + COUNT_WORDS + TOTAL_WORDS + Self::SCORE_WORDS;
-    pub(super) const SCORE_WORDS: usize = HEAD_WORDS + 2 * Self::BINS;
+    /// The same in a round that began in format 6, whose room for the scores is too small to bound their error.
+    pub const WORDS_IN_FORMAT_6: usize = Self::WORDS - Self::SCORE_WORDS + Self::SCORE_WORDS_IN_FORMAT_6;
+    pub(super) const SCORE_WORDS_IN_FORMAT_6: usize = HEAD_WORDS + 2 * 512;
+    pub(super) const SCORE_WORDS: usize = HEAD_WORDS + scores::WORDS;
 
     /// An evaluation on `records` records, with the mean of their losses if it was measured.
-    ///
-    /// A site with no records has nothing to add to the loss or the scores, and counts as having reported both.
     pub fn new(records: u64, loss: Option<f64>) -> Result<Self, EvaluationError> {
         if records == 0 {
-            let (loss, scores) = (Some(Measurement::default()), Some(Self::no_scores()));
-            return Ok(Self { loss, scores, ..Self::default() });
+            return Ok(Self::default());
         }
-        if loss.is_some_and(|loss| !(0.0..=1e6).contains(&loss)) {
+        if loss.is_some_and(|loss| loss.is_nan() || loss.abs() >= VALUE_LIMIT) {
             return Err(EvaluationError::Loss);
         }
         if records >= COUNT_LIMIT {
@@ -79,7 +75,10 @@ impl Evaluation {
         scores: impl IntoIterator<Item = (f64, bool)>,
     ) -> Result<Self, EvaluationError> {
         for (score, positive) in scores {
-            self.scores.get_or_insert_with(Self::no_scores)[usize::from(!positive)][Self::bin(score)?] += 1;
+            if !(0.0..=1.0).contains(&score) {
+                return Err(EvaluationError::Score);
+            }
+            self.scores.get_or_insert_with(Scores::new).add(score, positive);
         }
         Ok(self)
     }
@@ -115,20 +114,6 @@ impl Evaluation {
 
     pub fn has_reported(&self, name: &str) -> bool {
         self.named.contains_key(name)
-    }
-
-    /// The bin of a probability: `floor(256 * (1 + z / (|z| + 8)))`, where `z` is its logit, held within ±1000.
-    /// Bins of equal width would lump together the low scores that a rare disease gives nearly everyone.
-    pub fn bin(score: f64) -> Result<usize, EvaluationError> {
-        if !(0.0..=1.0).contains(&score) {
-            return Err(EvaluationError::Score);
-        }
-        let logit = (score / (1.0 - score)).ln().clamp(-1000.0, 1000.0);
-        Ok(((1.0 + logit / (logit.abs() + 8.0)) * (Self::BINS / 2) as f64) as usize)
-    }
-
-    fn no_scores() -> [Vec<u64>; 2] {
-        [vec![0; Self::BINS], vec![0; Self::BINS]]
     }
 }
 

@@ -7,10 +7,12 @@ mod blur;
 mod evaluation;
 mod limbs;
 mod pooled;
+mod scores;
+pub mod stored;
 mod terms;
 mod words;
 
 pub use evaluation::{Evaluation, EvaluationError, Measurement};
-pub use pooled::{Figure, Metrics};
+pub use pooled::{Figure, Metrics, Provenance, short};
 pub use terms::{BadMetric, MetricKind, MetricTerms};
 pub use words::Reporter;

@@ -6,24 +6,47 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::limbs::{self, SQUARES_WORDS, TOTAL_WORDS, UNIT_BITS};
+use super::scores::{Areas, Estimate};
 use super::terms::HEAD_WORDS;
 use super::{Evaluation, MetricKind, MetricTerms};
 
 /// How the version that a round started from did on the counted sites' records.
+///
+/// These attributes give its form in JSON. Log entries and snapshots use [`stored`](super::stored).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Metrics {
     /// The sites and the records behind the loss or the scores. Both are 0 if there is neither.
     pub sites: u32,
     pub records: u64,
-    /// The mean over records.
+    /// The loss as format 6 has it. Read [`Self::loss`] instead.
     pub loss_millionths: Option<u64>,
-    /// `None` unless the scores cover both classes.
+    /// `None` unless the scores cover both classes, and fix it to within [`Self::MOST_AUROC_ERROR`].
     pub auroc_millionths: Option<u32>,
     /// Average precision.
     pub auprc_millionths: Option<u32>,
     /// Each metric that the charter names. It is `None` if too few sites reported it.
     #[serde(default)]
     pub named: BTreeMap<String, Option<Figure>>,
+    /// The mean over records. Format 6 has neither this nor the provenance.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provenance: Option<Provenance>,
+}
+
+/// What a round's figures describe, and how far they can be trusted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The version that the sites evaluated.
+    pub version: u64,
+    /// The sites whose updates the round counted.
+    pub counted_sites: u32,
+    /// How many of them are in each figure that is shown, by its name. The names include `loss`, `auroc` and `auprc`.
+    pub sites: BTreeMap<String, u32>,
+    /// How far the binning of the scores can have moved `auroc` and `auprc`. It is given for a withheld figure too.
+    pub errors: BTreeMap<String, f64>,
+    /// Whether each site blurred its counts first. That moves a figure by about its sampling error, beyond `errors`.
+    pub blurred: bool,
 }
 
 /// One named metric, pooled over the counted sites. Its numbers are finite.
@@ -56,36 +79,90 @@ impl Metrics {
     /// and with two, either could subtract its part and read the other's.
     pub const LEAST_SITES: u32 = 3;
 
-    /// Reads the sum of `counted` sites' words. `None` if there is nothing to show. Metrics never fail a round.
-    pub fn from_sum(mut words: &[u32], terms: &MetricTerms, counted: u32) -> Option<Self> {
+    /// An area is withheld if it could be off by more than this. The order within a bin matters more to the AUPRC.
+    pub const MOST_AUROC_ERROR: f64 = 0.01;
+    pub const MOST_AUPRC_ERROR: f64 = 0.02;
+
+    /// Reads the sum of `counted` sites' words about `version`. `None` if there is nothing to show. Metrics never fail a round.
+    pub fn from_sum(mut words: &[u32], terms: &MetricTerms, counted: u32, version: u64) -> Option<Self> {
+        let began_in_format_6 = words.len() == Evaluation::WORDS_IN_FORMAT_6 + terms.named_words();
         let mut next = |length: usize| open(words.split_off(..length)?, counted);
+        let mut provenance = Provenance {
+            version,
+            counted_sites: counted,
+            sites: BTreeMap::new(),
+            errors: BTreeMap::new(),
+            blurred: !terms.exact,
+        };
+
         let loss = next(MetricKind::Mean.words()).and_then(|(sites, mut words)| {
-            let (loss, records) = read_mean(&mut words).filter(|(loss, _)| *loss >= 0.0)?;
+            let (loss, records) = read_mean(&mut words)?;
+            provenance.sites.insert("loss".into(), sites);
             Some((sites, records, loss))
         });
-        let scores = next(Evaluation::SCORE_WORDS).map(|(sites, words)| {
-            let (positives, negatives) = words.split_at(Evaluation::BINS);
-            (sites, words.iter().copied().map(u64::from).sum(), areas(positives, negatives))
+        let scores = if began_in_format_6 {
+            next(Evaluation::SCORE_WORDS_IN_FORMAT_6);
+            None
+        } else {
+            next(Evaluation::SCORE_WORDS).and_then(|(sites, words)| Some((sites, Areas::read(words)?)))
+        };
+        let (auroc_millionths, auprc_millionths) = scores.as_ref().map_or((None, None), |(sites, areas)| {
+            (
+                provenance.area("auroc", *sites, areas.auroc, Self::MOST_AUROC_ERROR),
+                provenance.area("auprc", *sites, areas.auprc, Self::MOST_AUPRC_ERROR),
+            )
         });
         let figure = |(name, kind): (&String, &MetricKind)| {
-            (name.clone(), next(kind.words()).and_then(|(_, words)| Figure::read(kind, words)))
+            let figure = next(kind.words()).and_then(|(sites, words)| {
+                Figure::read(kind, words).inspect(|_| _ = provenance.sites.insert(name.clone(), sites))
+            });
+            (name.clone(), figure)
         };
         let named: BTreeMap<_, _> = terms.named.iter().map(figure).collect();
-        let extent = loss.map(|it| (it.0, it.1)).or(scores.map(|it| (it.0, it.1)));
+
+        let extent = loss.map(|it| (it.0, it.1)).or(scores.map(|(sites, areas)| (sites, areas.records)));
         let (sites, records) = extent.or((!named.is_empty()).then_some((0, 0)))?;
-        let areas = scores.and_then(|(_, _, areas)| areas);
+        let loss = loss.map(|(_, _, loss)| loss);
+        let loss_millionths =
+            loss.filter(|loss| (0.0..1e13).contains(loss)).map(|loss| (loss * MILLION).round() as u64);
+        let provenance = Some(provenance);
         Some(Self {
             sites,
             records,
-            loss_millionths: loss.map(|(_, _, loss)| (loss * MILLION).round() as u64),
-            auroc_millionths: areas.map(|(auroc, _)| (auroc * MILLION).round() as u32),
-            auprc_millionths: areas.map(|(_, auprc)| (auprc * MILLION).round() as u32),
+            loss_millionths,
+            auroc_millionths,
+            auprc_millionths,
             named,
+            loss,
+            provenance,
         })
     }
 
+    /// What a cluster of format 6 can log. It cannot say that a figure lacks some sites, so it withholds that figure.
+    pub fn in_format_6(mut self) -> Self {
+        let whole = |name: &str| self.has_every_site(name);
+        let named = self.named.iter().map(|(name, it)| (name.clone(), it.clone().filter(|_| whole(name))));
+        (self.loss_millionths, self.auroc_millionths, self.auprc_millionths, self.named) = (
+            self.loss_millionths.filter(|_| whole("loss")),
+            self.auroc_millionths.filter(|_| whole("auroc")),
+            self.auprc_millionths.filter(|_| whole("auprc")),
+            named.collect(),
+        );
+        Self { loss: None, provenance: None, ..self }
+    }
+
+    /// Whether the figure of this name is shown, and is known to cover every counted site.
+    pub fn has_every_site(&self, name: &str) -> bool {
+        self.provenance.as_ref().is_some_and(|it| it.sites.get(name) == Some(&it.counted_sites))
+    }
+
+    /// The most by which the figure of this name can be off, as far as that is known.
+    pub fn error(&self, name: &str) -> Option<f64> {
+        self.provenance.as_ref()?.errors.get(name).copied()
+    }
+
     pub fn loss(&self) -> Option<f64> {
-        self.loss_millionths.map(|loss| loss as f64 / MILLION)
+        self.loss.or(self.loss_millionths.map(|loss| loss as f64 / MILLION))
     }
 
     pub fn auroc(&self) -> Option<f64> {
@@ -94,6 +171,21 @@ impl Metrics {
 
     pub fn auprc(&self) -> Option<f64> {
         self.auprc_millionths.map(|auprc| f64::from(auprc) / MILLION)
+    }
+}
+
+impl Provenance {
+    /// Notes an area, and returns it in millionths unless it must be withheld.
+    fn area(&mut self, name: &str, sites: u32, estimate: Option<Estimate>, most_error: f64) -> Option<u32> {
+        let Estimate { value, error } = estimate?;
+        let millionths = (value * MILLION).round();
+        // The rounding counts too. The slack keeps the last bits of a float from making an exact figure look inexact.
+        let error = (error * MILLION + (millionths - value * MILLION).abs() - 1e-6).max(0.0).ceil() / MILLION;
+        self.errors.insert(name.into(), error);
+        (error <= most_error).then(|| {
+            self.sites.insert(name.into(), sites);
+            millionths as u32
+        })
     }
 }
 
@@ -157,7 +249,7 @@ impl fmt::Display for Figure {
 const MILLION: f64 = 1e6;
 
 /// A number with at least three significant digits.
-fn short(value: f64) -> String {
+pub fn short(value: f64) -> String {
     match value.abs() {
         size if size < 1e15 && size.fract() == 0.0 => format!("{value}"),
         0.01..1e6 => format!("{value:.4}"),
@@ -176,20 +268,4 @@ fn open(words: &[u32], counted: u32) -> Option<(u32, &[u32])> {
 fn read_mean(words: &mut &[u32]) -> Option<(f64, u64)> {
     let records = limbs::read_count(words).filter(|&records| records > 0)?;
     Some((limbs::from_units(&limbs::read(words, TOTAL_WORDS)?, UNIT_BITS) / records as f64, records))
-}
-
-/// AUROC and average precision, lowering the threshold a bin at a time. Records in one bin are in random order.
-fn areas(positives: &[u32], negatives: &[u32]) -> Option<(f64, f64)> {
-    let (mut hits, mut false_alarms, mut ordered_pairs, mut precisions) = (0.0, 0.0, 0.0, 0.0);
-    for (&positive, &negative) in positives.iter().zip(negatives).rev() {
-        let (positive, negative) = (f64::from(positive), f64::from(negative));
-        ordered_pairs += negative * (hits + positive / 2.0);
-        // The precision at the bin's middle record. That at its last would be biased low.
-        let (hits_there, ranked_there) =
-            (hits + positive / 2.0, hits + false_alarms + (positive + negative) / 2.0);
-        precisions += positive * (hits_there + 0.5) / (ranked_there + 0.5);
-        hits += positive;
-        false_alarms += negative;
-    }
-    (hits > 0.0 && false_alarms > 0.0).then(|| (ordered_pairs / (hits * false_alarms), precisions / hits))
 }

@@ -1,5 +1,7 @@
 //! The keys of `study.toml` that become the operator's [`Settings`].
 
+use std::ops::RangeInclusive;
+
 use super::{StudyFile, StudyFileError, TargetTable, dotted_entries};
 use crate::{Settings, Target};
 
@@ -73,14 +75,17 @@ impl Settings {
 
 impl TargetTable {
     fn validate(&self) -> Result<Target, StudyFileError> {
-        let millionths = |value: Option<f64>, most: f64| match value {
-            Some(value) if !(0.0..=most).contains(&value) => Err(StudyFileError::Target),
-            _ => Ok(value.map(|value| (value * 1e6).round() as u64)),
-        };
+        // A target between two millionths becomes the stricter one, so that whatever reaches it meets what was asked.
+        let millionths =
+            |value: Option<f64>, range: RangeInclusive<f64>, stricter: fn(f64) -> f64| match value {
+                Some(value) if value != 0.0 && !range.contains(&value) => Err(StudyFileError::Target),
+                Some(value) if (value * 1e6).round() / 1e6 == value => Ok(Some((value * 1e6).round() as u64)),
+                _ => Ok(value.map(|value| stricter(value * 1e6) as u64)),
+            };
         Ok(Target {
-            auroc_millionths: millionths(self.auroc, 1.0)?.map(|value| value as u32),
-            auprc_millionths: millionths(self.auprc, 1.0)?.map(|value| value as u32),
-            loss_millionths: millionths(self.loss, f64::MAX)?,
+            auroc_millionths: millionths(self.auroc, 0.0..=1.0, f64::ceil)?.map(|value| value as u32),
+            auprc_millionths: millionths(self.auprc, 0.0..=1.0, f64::ceil)?.map(|value| value as u32),
+            loss_millionths: millionths(self.loss, 1e-6..=f64::MAX, f64::floor)?,
         })
     }
 }

@@ -159,9 +159,9 @@ impl Encoding {
         self.shape().histogram_words()
     }
 
-    /// The same encoding with room for `more` extra words.
-    pub fn with_more_extra_words(self, more: usize) -> Self {
-        Self { extra_words: self.extra_words + more, ..self }
+    /// The same encoding with another number of extra words.
+    pub fn with_extra_words(self, extra_words: usize) -> Self {
+        Self { extra_words, ..self }
     }
 
     /// What an inquest needs to know of an upload's layout.

@@ -10,7 +10,7 @@ mod reference;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use wardround_identity::{Digest, Role, Terms, Time, codec};
-use wardround_model::{DType, Evaluation, Model, Tensor, Trained};
+use wardround_model::{DType, Evaluation, Model, Reporter, Tensor, Trained};
 use wardround_protocol::{Cohort, Committee, Context, Cursor, Deal, SiteEvent, Stage, layout_digest};
 use wardround_secagg::encoding::Rounding;
 use wardround_secagg::{Ring, RingIndex};
@@ -101,10 +101,9 @@ impl Study {
         reference.mask(&mut expected, first_histogram, place, &cohort);
 
         play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(formed, site))]);
-        // The words of an evaluation on no records are all zero.
         let (round, trained) = (
             play.invitation.round,
-            Trained { update, remainders: [].into(), evaluation: Evaluation::new(0, None).ok(), local: None },
+            Trained { update, remainders: [].into(), evaluation: Some(evaluation()), local: None },
         );
         play.step(site, Input::Trained { round, base: play.model.clone(), trained });
         let upload = play.sent.uploads[&site].bytes.as_ref().unwrap();
@@ -157,8 +156,21 @@ fn encoded(
     let seed = *Digest::of_value("wardround rounding seed v1", &named).as_bytes().first_chunk().unwrap();
     let rounding = Rounding { seed: u32::from_le_bytes(seed), split_key: reference.split_key().into() };
     let (encoding, weight) = (play.encoding(formed), play.sent.deals[&site].dealing.body.weight);
-    let encoded = encoding.encode(update, &play.model, weight, &[0; Evaluation::WORDS], &rounding).unwrap();
+    let reporter = Reporter {
+        terms: play.invitation.charter.body.metrics.clone(),
+        honest_sites: 0,
+        has_room_for_scores: true,
+        site_secret: play.kits[site].key.derive_secret("wardround metric blur v1"),
+        round_secret: reference.split_key().into(),
+    };
+    let metrics = reporter.words(Some(&evaluation()));
+    let encoded = encoding.encode(update, &play.model, weight, &metrics, &rounding).unwrap();
     (encoded.words, encoding.histogram_words().start)
+}
+
+/// It has both a loss and scores, since a silent site's words are drawn at random.
+fn evaluation() -> Evaluation {
+    Evaluation::new(2, Some(0.5)).unwrap().with_scores([(0.9, true), (0.1, false)]).unwrap()
 }
 
 fn reference(memory: &Memory) -> Reference {

@@ -279,6 +279,7 @@ impl Authors {
             | Event::Suspended { .. }
             | Event::Excused { .. }
             | Event::InquestClosed { .. }
+            | Event::TargetReached { .. }
             | Event::StudyFinished { .. }
             | Event::Alliance(_) => return None,
         };

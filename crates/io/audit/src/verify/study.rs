@@ -160,6 +160,7 @@ impl Study {
             Event::Answered { round, site } => self.inquests.answer(round, site)?,
             Event::Suspended { round, site } => self.inquests.suspend(round, site)?,
             Event::InquestClosed { round } => self.inquests.close(round)?,
+            Event::TargetReached { version } => _ = self.between_rounds(version.saturating_add(1))?,
             Event::StudyFinished { version } => {
                 self.between_rounds(version)?;
                 self.quorum = None;

@@ -14,7 +14,7 @@ use wardround_client::Client;
 use wardround_identity::Name;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{AuditQuery, Event, Line, NewStudy, Timing};
+use wardround_protocol::{AuditQuery, Event, Line, NewStudy, Operation, Steering, Timing};
 
 use super::folder::make_room_for_results;
 use super::sites::{Failure, Report, Sites};
@@ -81,7 +81,7 @@ impl Trial {
         self.require_quorum()
     }
 
-    /// Follows the running study to its end. Its history and its last version go in `folder`, under its name.
+    /// Follows the running study to its end. Its history and its model go in `folder`, under its name.
     pub async fn finish(mut self, folder: &Path) -> Result<()> {
         let [model, history] = make_room_for_results(folder, &self.study)?;
         let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
@@ -102,11 +102,12 @@ impl Trial {
         self.output.print(result, text)
     }
 
-    /// Prints each version as the audit log records it, and returns the number of the last.
+    /// Prints each version as the audit log records it, and returns the number of the last, or of the one that
+    /// reached the target.
     async fn follow(&mut self, mut history: File) -> Result<u64> {
         let (began, mut looks, mut next_line) =
             (Instant::now(), interval(Timing::default().retry_pause()), 0);
-        let mut last_printed = began;
+        let (mut last_printed, mut reached_target) = (began, None);
         loop {
             tokio::select! {
                 Some((site, report)) = self.sites.next() => {
@@ -130,7 +131,14 @@ impl Trial {
                         eprintln!("{}: round {round} was aborted{context} ({reason})", self.study);
                         self.aborts += 1;
                     }
-                    Event::StudyFinished { version } => return Ok(version),
+                    Event::TargetReached { version } => {
+                        // A real study waits here for its operator. In a trial all the sites are the user's own.
+                        eprintln!("{}: version {version} has reached the target", self.study);
+                        reached_target = Some(version);
+                        let stop = Operation::Steer { study: self.study.clone(), act: Steering::Stop };
+                        self.client.operate(&stop).await?;
+                    }
+                    Event::StudyFinished { version } => return Ok(reached_target.unwrap_or(version)),
                     _ => continue,
                 }
                 last_printed = Instant::now();

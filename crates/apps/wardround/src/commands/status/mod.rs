@@ -9,6 +9,7 @@ use console::Term;
 use serde::Serialize;
 use wardround_client::{Client, Error};
 use wardround_identity::Name;
+use wardround_model::Metrics;
 use wardround_program::output::{self, Output};
 use wardround_protocol::privacy::Privacy;
 use wardround_protocol::{ClusterStatus, Coverage, Mode, NodeStatus, PrivacySpent, Stage, Standing, Status};
@@ -189,7 +190,11 @@ fn describe(status: &Status) -> String {
 pub fn activity(status: &Status) -> String {
     let Status { round, invited, accepted, quorum, .. } = status;
     match status.stage {
-        _ if status.finished => "finished".into(),
+        _ if status.finished => match status.target_reached_by {
+            Some(version) => format!("finished; version {version} is the one that reached the target"),
+            None => "finished".into(),
+        },
+        _ if let Some(wait) = status.target_wait() => format!("paused, because {wait}"),
         _ if status.retry_blocked => match &status.retry_wait {
             Some(wait) => format!("held by the retry rule. {wait}"),
             None => "held by the retry rule, since a retry could expose a site; an operator can see for whom"
@@ -241,21 +246,36 @@ fn training(coverage: &Coverage) -> Option<String> {
 
 fn quality(status: &Status) -> Option<String> {
     let metrics = status.metrics.as_ref().filter(|metrics| metrics.sites > 0)?;
-    let figures = [
-        ("AUROC", metrics.auroc_millionths.map(u64::from)),
-        ("AUPRC", metrics.auprc_millionths.map(u64::from)),
-        ("loss", metrics.loss_millionths),
-    ];
-    let figures: String = figures
-        .into_iter()
-        .filter_map(|(name, value)| Some(format!("{name} {:.4}, ", value? as f64 / 1e6)))
-        .collect();
-    Some(format!("{figures}evaluated on {} records at {} sites", metrics.records, metrics.sites))
+    let provenance = metrics.provenance.as_ref();
+    let scores = [("AUROC", metrics.auroc()), ("AUPRC", metrics.auprc()), ("loss", metrics.loss())];
+    let describe = |(label, score)| Some(metrics::describe_score(label, score, provenance)? + ", ");
+    let figures: String = scores.into_iter().filter_map(describe).collect();
+    let mut text = format!("{figures}evaluated on {} records at {} sites", metrics.records, metrics.sites);
+    if let Some(provenance) = provenance {
+        text = format!("version {}: {text}", provenance.version);
+    }
+    let error = |&(label, score): &(&str, Option<f64>)| {
+        let error = score.and(metrics.error(&label.to_lowercase()))?;
+        Some(format!("the {label} by at most {:.4}", (error * 1e4).ceil() / 1e4))
+    };
+    let errors = Vec::from_iter(scores.iter().filter_map(error));
+    if !errors.is_empty() {
+        text += &format!("\n         binning the scores moved {}", errors.join(" and "));
+    }
+    if provenance.is_some_and(|it| it.blurred) {
+        text += "\n         the sites blur their counts, which moves each figure by about its sampling error";
+    }
+    Some(text)
 }
 
 fn named_metrics(status: &Status) -> Option<String> {
-    let named = status.metrics.iter().flat_map(|metrics| &metrics.named);
-    let lines = Vec::from_iter(named.map(|(name, figure)| metrics::describe(name, figure.as_ref())));
+    let Metrics { named, provenance, .. } = status.metrics.as_ref()?;
+    let describe =
+        |(name, figure): (&String, &Option<_>)| metrics::describe(name, figure.as_ref(), provenance.as_ref());
+    let mut lines = Vec::from_iter(named.iter().map(describe));
+    if let Some(provenance) = provenance.as_ref().filter(|_| !named.is_empty()) {
+        lines.push(format!("(of version {}, at {} sites)", provenance.version, provenance.counted_sites));
+    }
     (!lines.is_empty()).then(|| lines.join("\n         "))
 }
 
