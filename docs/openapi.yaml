@@ -329,7 +329,7 @@ paths:
       requestBody: {description: "A `NewStudy`.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: A majority has its first model. The body lists the other studies that have trained on that model.
+          description: A majority has its first model.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "422": {$ref: "#/components/responses/Rejected"}

@@ -175,6 +175,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One site could nearly stop a study by exporting the audit log](bug-exports-stall-study.md)
 - [One site's false metrics could end a study](bug-false-metrics.md)
 - [One slow patient could switch off the gradients of all the others](bug-interruption-stops-gradients.md)
+- [One sum could be one site's update](bug-one-site-sum.md)
+- [One sum showed every update that has few distinct values](bug-few-values.md)
 - [Pooled figures could be wrong, and nothing said so](bug-pooled-figures.md)
 - [Removed nodes could form a second cluster](bug-removed-nodes-vote-again.md)
 - [Replicas whose logs were missing erased their audit logs and reported ready](bug-missing-logs.md)
@@ -192,6 +194,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
+- [Two studies from one model gave a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted could be lost](bug-accepted-updates-lost.md)
 - [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
@@ -244,13 +247,10 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One flipped bit in the archive loses a version](bug-archive-has-one-copy.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)
-- [One sum can be one site's update](bug-one-site-sum.md)
-- [One sum shows every update that has few distinct values](bug-few-values.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [Silent sockets from one address delay every new connection](bug-silent-sockets.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
-- [Two studies from one model give a hospital's exact update](bug-two-studies.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [With one replica gone, a restart of another stops all studies](bug-restart-with-one-gone.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)

@@ -1,11 +1,15 @@
-# One sum shows every update that has few distinct values
+# One sum showed every update that has few distinct values
 
-**This bug is open.**
+**How it showed.** Independent reviews found it (K3, V10). Ten hospitals each took one step of sign descent, and one of them read 95% of the others' signs from a single version. Quantized updates, and one step of a fresh Adam, were as open.
 
-**How it shows.** Independent reviews found it (K3, V10). Ten hospitals each took one step of sign descent, and one of them read 95% of the others' signs from a single version. Quantized updates, and one step of a fresh Adam, are as open.
+**The cause.** The weights are public, so each combination of the sites' values gives a different sum. No noise within the promised accuracy hides that. The agent recognized such an update, but warned once and sent it.
 
-**The cause.** The weights are public, so each combination of the sites' values gives a different sum. No noise within the promised accuracy hides that. The agent recognizes such an update, but warns once and sends it.
+**The fix.** The agent withdraws with the cause `few_values`, unless the charter has `accepted_risks = ["few_values"]`. Its log, `status` and `wardround doctor` say what to change.
 
-**The planned fix.** The agent will withdraw, unless the charter allows such updates. What it cannot recognize [remains](bug-values-show-in-sum.md).
+A tensor whose values all move by the same amount, or to the same value, is sent. Its sum is one number, so it tells no more than a tensor with one element, and the attack has no combinations to tell apart. Trial trainers often send such updates.
 
-**The test.** `test_one_version_does_not_give_every_sites_signs` in [`test_open_sums.py`](../python/tests/test_open_sums.py).
+What the agent cannot recognize [remains](bug-values-show-in-sum.md).
+
+**The tests.** `test_a_site_sends_no_signs` and the test after it in [`test_one_sum.py`](../python/tests/test_one_sum.py).
+
+**The cost.** A trainer that the time box stops after one step of a fresh Adam loses its part in that round. The withdrawal is one more that [a crafted model could make depend on the records](bug-telling-withdrawal.md).

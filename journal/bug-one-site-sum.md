@@ -1,16 +1,24 @@
-# One sum can be one site's update
+# One sum could be one site's update
 
-**This bug is open.**
+**How it showed.** An independent review found these cases (V5, V10).
 
-**How it shows.** An independent review found these cases (V5, V10).
-
-- All trainers but one submit the weights unchanged, as trainers that are stopped before their first step do. The version is then the last one's update.
-- One site has 4,000 records and three others have 3. The version has a cosine of 0.999999 with the large site's update.
-- A site that declares no samples counts towards the quorum. The Python package refuses to declare none, but the agent accepts it from other trainers.
-- With `invite = 300` and `quorum = 17`, the default is 15 colluders. That leaves two honest sites in a sum.
+- All trainers but one submitted the weights unchanged, as trainers that are stopped before their first step do. The version was then the last one's update.
+- One site had 4,000 records and three others had 3. The version had a cosine of 0.999999 with the large site's update.
+- A site that declared no samples counted towards the quorum. The Python package refuses to declare none, but the agent accepted it from other trainers.
+- With `invite = 300` and `quorum = 17`, the default was 15 colluders. That left two honest sites in a sum.
 
 **The cause.** The quorum counts sites, and not what each adds to the sum.
 
-**The planned fix.** Abort a round unopened if only one or two sites moved, which the size histograms show, or if one site has nine tenths of the weight. The reason will name the trainer or the setting to change. A site with no samples will not count, and by default at most a third of the quorum may collude.
+**The fix.** The leader [judges the size histograms and the weights](../crates/core/secagg/src/encoding/exposure.rs) before it opens the updates, and `status` says what to change.
 
-**The tests.** The first four tests in [`test_open_sums.py`](../python/tests/test_open_sums.py).
+- If only one or two sites moved, the round is aborted as `too_few_moved`. A hostile site could feign that by cancelling the others' size reports, so an inquest on those reports follows.
+- If one site has nine tenths of the weight, it is aborted as `one_site_outweighs`. The leader does not close such a round while sites that are at work could mend it. Any site can claim the greatest weight, so that site gets a miss, and the leader soon does without it if the quorum can.
+- A site with no samples withdraws before it deals. In a study with noise it takes part, since it adds its noise and must not show that it has no records.
+- By default at most a third of the quorum may collude.
+
+A cluster in format 6 logs both aborts as `too_few_uploads`, and holds no inquest. The rules bound the leak and do not end it: a site with 85% of the weight is still most of its sum, and a tiny update counts as a move.
+They are the leader's rules. A coordinator that lies [has better attacks](../docs/threat-model.md#what-sums-reveal) anyway.
+
+**The tests.** [`test_one_sum.py`](../python/tests/test_one_sum.py).
+
+**The cost.** Such a study keeps aborting until its trainers or its `max_samples` are changed. With a spare site, a heavy site costs four rounds for each version, and is never counted.

@@ -1045,3 +1045,18 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
 | The dashboard's table of metrics, in `test_dashboard.py` | Stricter. It also expects the figure's version and sites. |
 | The site machine's `specification` | Its site had no records, and so sent zeros as metrics. It now has two records, and every word is still compared. |
 | The expected failures of `pooled-figures` and `lone-metric` | Stricter. The very large site must now be shown and exact, `status` must have no figures for a model that predicts NaN, and the lone figure is tried for each kind of metric. |
+
+## Two studies from one model, and sums that show one site
+
+| Test | Change |
+|---|---|
+| `starting_a_study_from_a_model_that_was_trained_on_before_warns` | It is now `…_is_refused`, and expects a refusal for the same two models for which it expected a warning. |
+| The four expected failures of [two studies](bug-two-studies.md), now in `test_same_model.py` | They no longer try the subtraction. They assert the refusal and its advice, and that no upload is accepted. The second model's file now has other bytes than the first's. |
+| The five expected failures of [one site's sum](bug-one-site-sum.md) and [few values](bug-few-values.md), now in `test_one_sum.py` | They assert that no sum is opened, and what `status` advises. The heavy site has exactly nine tenths of the weight, where it had 99.8%. |
+| `the_default_colluders_leave_room_for_a_small_quorum` | It expected 6 colluders in a quorum of 8, which was the bug. It expects 2. |
+| `a_variance_that_decays_evenly_sets_off_no_warning_of_few_values` | Its update had one value, which now passes in any tensor. It has two, and expects the same. A new test covers updates of one value. |
+| `test_an_agent_warns_once_of_an_update_whose_values_are_few` | Its update had one value. `test_it_sends_them_with_one_warning_if_the_charter_accepts_the_risk` takes its place with signs, and expects the same one warning in two rounds. |
+| `test_it_warns_of_a_fresh_adam_that_takes_only_one_step` | The warning is now a problem, and stays a warning if the charter accepts the risk. It tests both. |
+| `test_clipping_a_repeat_and_doubled_uploads_show_everywhere_that_people_look` | One of its sites sends signs, so its charter accepts that risk. It asserts the same. |
+| `a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round` | Its rig dropped a random upload in each round. Without one of its two giants, the other had 97% of the weight, which now rightly costs a round. All uploads arrive, and it asserts the same. |
+| The rigs that start several studies from one model, in `ledger`, `alliance`, the seeds and the simulator | The later charters accept that risk. In `bench/promises`, and in one test of `ledger`, each study has a first model of its own. They assert the same. |

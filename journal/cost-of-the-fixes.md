@@ -29,6 +29,9 @@ Where going on could lose or reveal something, the system now waits.
 | [A site loses its masked upload and reboots](bug-unchecked-question.md) before an inquest asks about it | It is suspended until an operator reinstates it, or the quorum needs it |
 | [An inquest into a saved round convicts a site](bug-spoiled-version-built-on.md) | The study waits until an operator restores an earlier version or resumes |
 | [A study with noise is signed](bug-colluders-stop-noised-study.md) whose words were nearly as large as an inquest allows | Up to 5% more noise |
+| [A study would train on another's model](bug-two-studies.md) | It needs new weights, or a charter that accepts the risk |
+| [Under three sites move, or one has nine tenths of the weight](bug-one-site-sum.md) | That round. A heavy site costs four rounds for each version and is then left out, or stops a study whose quorum needs it |
+| [An update has few distinct values](bug-few-values.md) | That site's part in the round, unless the charter accepts the risk |
 | [A counted site is revoked](bug-revoked-site-counted.md) between the seal and the opening | That round |
 | [An agent restarts before it has masked](bug-restored-masks.md) | Its part in that round, and the round if the quorum needs it |
 | [An agent with a privacy budget starts](bug-restored-kit.md) | It reads the audit log before it uploads, which needs a majority of the replicas |
@@ -55,4 +58,6 @@ Where going on could lose or reveal something, the system now waits.
 - With the patient as the unit, [a trainer must limit each patient's time](bug-patient-epsilon.md) and say so.
 - With the patient as the unit, [each patient gets a process of its own](bug-long-native-calls.md). That takes 2 to 40 ms for each, and rules out GPUs, JAX and TensorFlow.
 - An upgraded cluster [shows no AUROC or AUPRC](bug-pooled-figures.md) until its format is raised.
+- A charter with `accepted_risks` needs format 7. An agent that withdraws for a cause that 0.2.0 lacked raises its state folder to format 2, which 0.2.0 does not open.
+- [Each agent hashes the values of every model that it trains on](bug-two-studies.md), and adds a line to a file in its kit. `study start` reads one model of each other study, and no longer prints `same_model_as`.
 - `answer_deadline_s` is still read, and has no effect.

@@ -126,13 +126,3 @@ def test_a_hospital_sees_each_change_of_settings_and_can_withdraw(alliance):
         assert words in log
     assert "changed quorum" not in log
     assert "approved no study" in complaint(alliance, AGENT.format(""))
-
-
-def test_an_agent_warns_once_of_an_update_whose_values_are_few(alliance):
-    alliance.start_nodes()
-    alliance.enrol()
-    # The trainer moves every weight by the same step, in each of two rounds.
-    alliance.start_study(parameters=1000)
-    alliance.start_sites()
-    alliance.finish()
-    assert alliance.log("a").count("the update has only a few distinct values in `w`") == 1

@@ -104,7 +104,7 @@ for task in wardround.connect(samples=100):
 def test_clipping_a_repeat_and_doubled_uploads_show_everywhere_that_people_look(page, tmp_path):
     model = {"trunk": np.zeros(1_100_000, np.float32), "head": np.zeros(20_000, np.float32)}
     wardround.save_model(model, tmp_path / STUDY["model"])
-    terms = STUDY | {"rounds": 6, "invite": 4, "quorum": 4}
+    terms = STUDY | {"rounds": 6, "invite": 4, "quorum": 4, "accepted_risks": ["few_values"]}
     with Cluster(tmp_path, study.write(tmp_path, terms), 4) as cluster:
         cluster.ask("study", "pause", "--at-version", "5")
         for site in range(4):

@@ -192,8 +192,15 @@ def test_it_finds_a_trainer_that_fails_steps_too_far_or_is_slow(healthy, work, e
         healthy.write_study()
 
 
-@pytest.mark.parametrize(("steps", "expected"), [(1, {"trainer_few_values": "warning"}), (10, {})])
-def test_it_warns_of_a_fresh_adam_that_takes_only_one_step(healthy, steps, expected):
+@pytest.mark.parametrize(
+    ("steps", "risks", "expected"),
+    [
+        (1, [], {"trainer_few_values": "problem"}),
+        (1, ["few_values"], {"trainer_few_values": "warning"}),
+        (10, [], {}),
+    ],
+)
+def test_it_warns_of_a_fresh_adam_that_takes_only_one_step(healthy, steps, risks, expected):
     script = f"""
         import torch, wardround
         for task in wardround.connect(samples=1):
@@ -206,7 +213,7 @@ def test_it_warns_of_a_fresh_adam_that_takes_only_one_step(healthy, steps, expec
             task.submit({{"w": weights}})
     """
     (healthy.folder / "adam.py").write_text(textwrap.dedent(script))
-    healthy.write_study(parameters=1000)
+    healthy.write_study(parameters=1000, accepted_risks=risks)
     try:
         assert examine(healthy, f"--kit a --study-file study.toml -- {sys.executable} adam.py") == expected
     finally:

@@ -148,7 +148,10 @@ impl Env {
                 .then_some("round: saved after every storing node of a sealed batch restarted"),
             Command::Decide {
                 decision:
-                    Decision::Recalibrate(..) | Decision::Investigate(..) | Decision::Abort(AbortReason::Garbage),
+                    Decision::Recalibrate(..)
+                    | Decision::Investigate(..)
+                    | Decision::KeepClosed(..)
+                    | Decision::Abort(AbortReason::Garbage),
                 ..
             } => study?.can_review_histograms().then_some("round: ended by its size histograms"),
             Command::Stored { storing_node, batches: stored, .. } => batches

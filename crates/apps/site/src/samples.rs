@@ -5,6 +5,7 @@ use wardround_samples::{Maker, Samples, assert_every_type_is_sampled, variants};
 
 use crate::activity::{Act, Entry};
 use crate::agent::store::Owner;
+use crate::agent::training::used_models::UsedModel;
 use crate::budget::record;
 use crate::machine::Memory;
 
@@ -34,6 +35,7 @@ fn samples() {
         .binary::<(Owner, Memory)>("memory")
         .json_from("activity", acts.map(as_an_entry))
         .json::<record::Line>("budget line")
+        .json::<UsedModel>("used model")
         .check();
     // A person writes the policy, and its own tests hold it to the hospital's guide.
     assert_every_type_is_sampled(&[samples], &["apps/site", "core/site-machine"], &["site::policy::"]);

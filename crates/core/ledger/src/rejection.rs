@@ -124,4 +124,14 @@ pub enum Rejection {
          waiver that `wardround status` asks for, which gives the newest version a new number"
     )]
     WaiverComesFirst,
+    #[error(
+        "the study {0} trains or has trained on this model, and the difference of two studies' steps can be one \
+         hospital's update. Sign a study that starts from new random weights or from the last version of a finished \
+         study, or one with accepted_risks = [\"same_model\"]"
+    )]
+    SameModel(Name),
+    #[error(
+        "a charter with accepted_risks needs the cluster's newest format; run `wardround cluster finish-upgrade`"
+    )]
+    RisksInFormat6,
 }

@@ -98,11 +98,22 @@ fn the_check_and_the_encoding_refuse_the_same_updates() {
 }
 
 #[test]
-fn a_variance_that_decays_evenly_sets_off_no_warning_of_few_values() {
-    let warns = |name| {
-        let ones = 1f32.to_le_bytes().repeat(10_000);
-        let model = wardround_model::Model::from_tensors([(Tensor::new(name, [10_000], DType::F32), ones)]);
-        model.unwrap().few_values(&limits(&[]), &[-0.271; 10_000]).is_some()
-    };
-    assert!(warns("bn.weight") && !warns("bn.running_var"));
+fn a_variance_that_decays_in_a_few_ways_is_not_taken_for_few_values() {
+    let has_few = |name| has_few_values(name, |_| 1.0, |index| [-0.271, -0.19][index % 2]);
+    assert!(has_few("bn.weight") && !has_few("bn.running_var"));
+}
+
+#[test]
+fn a_tensor_that_moves_as_one_is_not_taken_for_few_values_but_one_that_differs_anywhere_is() {
+    let old = |index| (index as f32).sin();
+    assert!(!has_few_values("w", old, |index| (old(index) + 0.01) - old(index)));
+    assert!(!has_few_values("w", old, |index| 0.3 - old(index)));
+    assert!(has_few_values("w", old, |index| if index == 9_999 { -0.01 } else { 0.01 }));
+    assert!(has_few_values("w", old, |index| if index % 3 == 0 { 0.0 } else { 0.01 }));
+}
+
+fn has_few_values(name: &str, old: impl Fn(usize) -> f32, step: impl Fn(usize) -> f32) -> bool {
+    let old = Vec::from_iter((0..10_000).flat_map(|index| old(index).to_le_bytes()));
+    let model = wardround_model::Model::from_tensors([(Tensor::new(name, [10_000], DType::F32), old)]);
+    model.unwrap().few_values(&limits(&[]), &Vec::from_iter((0..10_000).map(step))).is_some()
 }

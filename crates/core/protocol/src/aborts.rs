@@ -34,7 +34,7 @@ impl fmt::Display for Aborts {
             let plural = if sites == 1 { "" } else { "s" };
             write!(f, " {sites} site{plural} withdrew from it {}.", why_withdrawn(cause))
         })?;
-        if self.failing.is_empty() {
+        if self.failing.is_empty() || self.last_reason == AbortReason::OneSiteOutweighs {
             return Ok(());
         }
         let named = Vec::from_iter(self.failing.iter().take(MOST_NAMED).map(Name::as_str)).join(", ");
@@ -60,6 +60,14 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::Garbage => "its sum was not one that honest sites could have made",
         AbortReason::RejectedByValidation => "the validation command rejected its model",
         AbortReason::SiteShutOut => "one of its sites was revoked or convicted before its sum was opened",
+        AbortReason::TooFewMoved => {
+            "only one or two sites changed the model, so its sum would have shown their updates; have the other \
+             trainers take at least one step, with a longer expected_training_s if they run out of time"
+        }
+        AbortReason::OneSiteOutweighs => {
+            "one site had nine tenths of the weight, so its sum would have shown that site's update; count more \
+             sites, or sign a study with a lower max_samples"
+        }
         AbortReason::Operator => "an operator ordered that",
     }
 }
@@ -76,5 +84,14 @@ fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
         WithdrawalCause::UpdateLost => "after losing the update in a restart",
         WithdrawalCause::KeysLost => "after losing the round's keys",
         WithdrawalCause::CoordinatorMisbehaved => "after seeing the coordinator break the protocol",
+        WithdrawalCause::SameModel => {
+            "after training on the same model in another study; start from new weights, or sign a study with \
+             accepted_risks = [\"same_model\"]"
+        }
+        WithdrawalCause::FewValues => {
+            "with an update of only a few distinct values, such as signs; have the trainer take more steps and send \
+             its weights as they are, or sign a study with accepted_risks = [\"few_values\"]"
+        }
+        WithdrawalCause::NoSamples => "because the trainer declared no samples",
     }
 }

@@ -88,6 +88,10 @@ pub enum AbortReason {
     Operator,
     /// A sealed site was revoked, convicted or given a new key before the sum was opened.
     SiteShutOut,
+    /// Only one or two of the counted sites changed the model, so the sum would have shown their updates.
+    TooFewMoved,
+    /// One counted site had nine tenths of the weight, so the sum would have been nearly its update.
+    OneSiteOutweighs,
 }
 
 /// The body of every error response, as `application/problem+json`.

@@ -205,9 +205,20 @@ pub enum WithdrawalCause {
     KeysLost,
     /// The coordinator said something that the protocol forbids.
     CoordinatorMisbehaved,
+    /// The site has trained on this model in another study, and the two sums could be subtracted.
+    SameModel,
+    /// The update had so few distinct values that it could be read from the sum.
+    FewValues,
+    /// The trainer declared no samples, so the site would only have padded the quorum.
+    NoSamples,
 }
 
 impl WithdrawalCause {
+    /// The cause that a log of format 6 can hold.
+    pub fn in_format_6(self) -> Self {
+        if self > Self::CoordinatorMisbehaved { Self::TrainerFailed } else { self }
+    }
+
     /// Whether the site no longer has the round's secrets, and so cannot answer as a holder either.
     pub fn erases_secrets(self) -> bool {
         matches!(self, Self::KeysLost | Self::CoordinatorMisbehaved)

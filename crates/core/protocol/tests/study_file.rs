@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use wardround_identity::Time;
+use wardround_identity::{Time, codec};
 use wardround_model::{DType, Model, Tensor, UpdateLimits};
 use wardround_protocol::{Charter, Definition, Settings, StudyFile, StudyFileError};
 use wardround_secagg::encoding::ClipNorm;
@@ -35,8 +35,44 @@ fn the_smallest_study_gets_its_defaults() {
 }
 
 #[test]
-fn the_default_colluders_leave_room_for_a_small_quorum() {
-    assert_eq!(define(&SMALLEST.replace("invite = 12", "invite = 300"), 0.0).unwrap().charter.colluders, 6);
+fn the_default_colluders_are_at_most_a_third_of_the_quorum() {
+    assert_eq!(define(&SMALLEST.replace("invite = 12", "invite = 300"), 0.0).unwrap().charter.colluders, 2);
+}
+
+#[test]
+fn accepted_risks_are_signed_and_survive_both_encodings() {
+    let plain = define(SMALLEST, 0.0).unwrap().charter;
+    let mut digests = BTreeSet::from([plain.digest()]);
+    for risks in ["'same_model'", "'few_values'", "'same_model', 'few_values'"] {
+        let charter = define(&format!("{SMALLEST}accepted_risks = [{risks}]"), 0.0).unwrap().charter;
+        assert!(digests.insert(charter.digest()));
+        assert_eq!(codec::decode(&codec::encode(&charter)), Ok(charter.clone()));
+        assert_eq!(
+            serde_json::from_str::<Charter>(&serde_json::to_string(&charter).unwrap()).unwrap(),
+            charter
+        );
+    }
+    assert!(!serde_json::to_string(&plain).unwrap().contains("accepted_risks"));
+}
+
+/// Both charters have the same bytes, so the root's signature would hold for the one that shows a hospital no risk.
+#[test]
+fn a_charters_text_cannot_hide_an_accepted_risk_in_its_deadline() {
+    let mut hidden = define(SMALLEST, 0.0).unwrap().charter;
+    hidden.answer_deadline_s |= 1 << 63 | 1 << 48;
+    assert_eq!(
+        hidden.digest(),
+        define(&format!("{SMALLEST}accepted_risks = ['same_model']"), 0.0).unwrap().charter.digest()
+    );
+    assert!(serde_json::from_str::<Charter>(&serde_json::to_string(&hidden).unwrap()).is_err());
+}
+
+#[test]
+fn runs_share_a_model_only_with_noise_or_the_accepted_risk() {
+    let series = |more: &str| define(&format!("{SMALLEST}runs = 2\n{more}"), 0.0);
+    assert!(matches!(series(""), Err(StudyFileError::RunsShareAModel(1, 2))));
+    series("accepted_risks = ['same_model']").unwrap();
+    series("privacy = { unit = 'hospital', epsilon = 3, delta = 1e-6, clip = 1 }").unwrap();
 }
 
 #[test]

@@ -59,6 +59,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
             ..Hyperparameters::default()
         },
         answer_deadline_s: 86_400,
+        accepted_risks: Default::default(),
         members: Default::default(),
         series: None,
     });

@@ -165,13 +165,12 @@ impl Client {
         self.retry(limit, |node| node.operate(id, operation)).await
     }
 
-    /// Returns the other studies that have trained on the same first model. `progress` is told how many bytes have
-    /// gone out.
+    /// `progress` is told how many bytes have gone out.
     pub async fn start_study(
         &self,
         study: &NewStudy,
         progress: impl Fn(u64) + Clone + Send + Sync + 'static,
-    ) -> Result<Vec<Name>, Error> {
+    ) -> Result<(), Error> {
         self.retry(Duration::MAX, |node| node.start_study(study, progress.clone())).await
     }
 

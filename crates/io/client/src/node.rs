@@ -243,7 +243,7 @@ impl Node {
 
     /// A restore may first have to fetch its version from the archive.
     pub fn may_move_a_model(operation: &Operation) -> bool {
-        matches!(operation, Operation::Steer { act: Steering::Restore(_), .. })
+        matches!(operation, Operation::Steer { act: Steering::Restore(_) | Steering::Amend(_), .. })
     }
 
     /// How long the node may be silent about an operator's act.
@@ -293,7 +293,7 @@ impl Node {
         &self,
         study: &NewStudy,
         progress: impl Fn(u64) + Send + 'static,
-    ) -> Result<Vec<Name>, Error> {
+    ) -> Result<(), Error> {
         const PIECE_BYTES: usize = 256 << 10;
         let bytes = Bytes::from(codec::encode(study));
         let pieces = (0..bytes.len()).step_by(PIECE_BYTES).map(move |sent| {

@@ -17,6 +17,7 @@ use wardround_identity::{Approval, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
+use wardround_protocol::release::STATE_FORMATS;
 use wardround_protocol::{
     KeepUp, Poll, SiteEvent, SiteEvents, SiteMessage, Withdrawal, WithdrawalCause, Work,
 };
@@ -34,6 +35,7 @@ use super::store::Store;
 use super::terms_log::TermsLog;
 use super::training::Training;
 use super::training::uplink::Uplink;
+use super::training::used_models::UsedModels;
 use super::update_log;
 use super::upload::Uploader;
 use crate::machine::{Charge, Effect, Input, MaskJob, Misbehaviour, Outgoing, ProofJob, Site, TrainJob};
@@ -44,6 +46,7 @@ pub(super) struct Driver<T, L> {
     policy_filter: PolicyFilter,
     terms_log: TermsLog,
     left_out: LeftOut,
+    disk: Disk,
     store: Store,
     kept_upload: KeptUpload,
     receipts: Receipts,
@@ -68,6 +71,7 @@ pub(super) struct Records {
     pub receipts: Receipts,
     pub evidence: Evidence,
     pub spending: Spending,
+    pub used_models: Option<UsedModels>,
     /// The state folder, for the model's frozen and local tensors.
     pub disk: Disk,
 }
@@ -94,7 +98,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         records: Records,
         trainer: T,
     ) -> Self {
-        let Records { store, kept_upload, receipts, evidence, spending, disk } = records;
+        let Records { store, kept_upload, receipts, evidence, spending, used_models, disk } = records;
         let uplink = Uplink::default();
         Self {
             hold: nodes.timing.delayed_answer(),
@@ -103,11 +107,18 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             policy_filter,
             terms_log: TermsLog::default(),
             left_out: LeftOut::default(),
+            disk: disk.clone(),
             store,
             kept_upload,
             receipts,
             evidence,
-            training: Arc::new(Mutex::new(Training::new(trainer, uplink.clone(), spending.clone(), disk))),
+            training: Arc::new(Mutex::new(Training::new(
+                trainer,
+                uplink.clone(),
+                spending.clone(),
+                disk,
+                used_models,
+            ))),
             spending,
             uplink,
             tasks: JoinSet::new(),
@@ -148,6 +159,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             let was_masked = matches!(input, Input::Masked(_));
             let effects;
             (site, effects) = self.step(site, input).await;
+            self.raise_format_for(&effects)?;
             self.keep_upload(&effects).await;
             for effect in effects {
                 match effect {
@@ -265,6 +277,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             self.nodes.note_work(round, Work::Idle);
             if cause == WithdrawalCause::KeysLost {
                 warn!(round, "sitting the round out: its keys were lost with the state folder");
+            } else if cause == WithdrawalCause::NoSamples {
+                warn!(round, ?cause, "withdrawing from the round: the trainer declared no samples");
             }
         }
         let (nodes, answered) = (self.nodes.clone(), CancellationToken::new());
@@ -320,6 +334,18 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             update_log::report(&masked, &layout);
             Ok(Some(Input::Masked(masked)))
         });
+    }
+
+    /// Marks the state folder before it takes a cause of withdrawal that release 0.2.0 could not read.
+    fn raise_format_for(&self, effects: &[Effect]) -> Result<(), Stopped> {
+        for effect in effects {
+            if let Effect::Send(SiteMessage::Withdraw(Withdrawal { cause, .. })) = effect
+                && cause.in_format_6() != *cause
+            {
+                self.disk.raise_format(STATE_FORMATS.newest)?;
+            }
+        }
+        Ok(())
     }
 
     /// Puts a new upload on disk before the record that names it. A site that stopped between the two in the other order

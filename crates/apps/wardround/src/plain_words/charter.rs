@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wardround_identity::{Digest, Name};
 use wardround_model::{MetricTerms, TensorTerms, UpdateLimits};
-use wardround_protocol::{Charter, Hyperparameters, Members, Series};
+use wardround_protocol::{Charter, Hyperparameters, Members, Risk, Series};
 use wardround_secagg::encoding::ClipNorm;
 
 use super::privacy;
@@ -34,7 +34,11 @@ pub fn describe(charter: &Charter) -> String {
         series,
         privacy,
         metrics,
+        accepted_risks,
     } = charter;
+    let risks = String::from_iter(
+        accepted_risks.iter().map(|&risk| format!("\n- ACCEPTED RISK: {}", describe_risk(risk))),
+    );
     let (members, series) =
         (describe_members(members), series.as_ref().map(describe_series).unwrap_or_default());
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
@@ -64,8 +68,9 @@ pub fn describe(charter: &Charter) -> String {
             format!(
                 "- A hospital's update is masked. Within one round, it is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
                  - Within that round, this holds even if the coordinator lies and {colluders} hospital(s) collude with it. Those know their own part of the sum.\n\
-                 - The sum still shows weights that only one hospital moves. It can also show an update that has only a few distinct values, such as signs. \
-                 The agent warns in its log if it sends one of those.\n\
+                 - The sum still shows weights that only one hospital moves. It would also show an update that has only a few distinct values, such as signs. \
+                 The agent withdraws if it recognizes one, unless that risk is accepted below.\n\
+                 - No sum is opened in which only one or two hospitals moved the model, or in which one has nine tenths of the weight.\n\
                  - The study adds no noise, so this does not hold across rounds. A coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
                  That can give it the hospital's exact update, and an update can reveal patients' records. \
                  The agent cannot prevent this. It warns in its log whenever it uploads again for the same model.\n\
@@ -76,8 +81,8 @@ pub fn describe(charter: &Charter) -> String {
                  Otherwise the study waits. The nodes have seen the failed sum, and so has any program with which the operator checks new models.\n\
                  - Only the root can allow a repeat that may expose the hospitals that it names. It can also let the study go back to an earlier version. After that, or if the model moves slowly, \
                  an operator could work out one hospital's update by comparing versions.\n\
-                 - If another study has trained on this study's first model, such as a pilot, the two first steps can be subtracted. \
-                 That gives anyone who reads both studies the update of a hospital that took part in only one of them. Ask the alliance whether this model is new.\n\
+                 - The agent trains on no model that it has trained on in another study, unless one of the two charters accepts that risk. \
+                 It cannot recognize a model that is only nearly the same.\n\
                  - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average."
             ),
             format!(
@@ -102,7 +107,7 @@ pub fn describe(charter: &Charter) -> String {
          {series}{members}\n\
          \n\
          Privacy\n\
-         {protection}\n\
+         {protection}{risks}\n\
          \n\
          Metrics\n\
          {metrics}\n\
@@ -121,6 +126,19 @@ pub fn describe(charter: &Charter) -> String {
         digest = charter.digest(),
         tensors = describe_tensors(tensors, *fixed_part),
     )
+}
+
+fn describe_risk(risk: Risk) -> &'static str {
+    match risk {
+        Risk::SameModel => {
+            "The study may train on the same model as another study, such as a pilot. Anyone who reads both can then \
+             subtract their steps, and get the update of a hospital that took part in only one of them."
+        }
+        Risk::FewValues => {
+            "The agent sends an update even if it has only a few distinct values, such as signs. Anyone who reads the \
+             versions may then be able to read this hospital's whole update from a single one."
+        }
+    }
 }
 
 fn describe_metrics(MetricTerms { named, exact }: &MetricTerms) -> String {

@@ -266,10 +266,12 @@ async fn cluster_of<const N: usize>(sites: [&str; N]) -> Cluster {
     cluster
 }
 
-/// Writes `{study}.toml` with these further terms, signs it as `{study}.json`, and has the sites approve it.
+/// Writes `{study}.toml` with these further terms, signs it as `{study}.json`, and has the sites approve it. All
+/// these studies start from one model.
 async fn sign(cluster: &Cluster, study: &str, terms: &str, sites: &[&str]) {
     let office = &cluster.office;
-    office.write(&format!("{study}.toml"), office.read("study.toml").replace("sepsis", study) + terms);
+    let shared = office.read("study.toml").replace("sepsis", study) + "accepted_risks = ['same_model']\n";
+    office.write(&format!("{study}.toml"), shared + terms);
     office.run(&format!("study sign {study}.toml --root root --out {study}.json")).await;
     for site in sites {
         office.run(&format!("approve {study}.json --kit {site}")).await;

@@ -54,7 +54,10 @@ impl Study {
             | AbortReason::RetryRule
             | AbortReason::WindowRule => ended.defaulters(has_format_7).collect(),
             AbortReason::TooFewConfirmations | AbortReason::TooFewShares => ended.failed_holders(),
+            // Any site can claim the greatest weight, so later rounds must be able to do without it.
+            AbortReason::OneSiteOutweighs => Vec::from_iter(ended.heaviest_accepted()),
             AbortReason::BadShares
+            | AbortReason::TooFewMoved
             | AbortReason::BatchLost
             | AbortReason::SharesLost
             | AbortReason::Recalibrate

@@ -70,7 +70,8 @@ impl Study {
                 | Decision::Recalibrate(..)
                 | Decision::Abort(..)
                 | Decision::BlameDealers(..)
-                | Decision::Investigate(..) => Outcome::NoOp,
+                | Decision::Investigate(..)
+                | Decision::KeepClosed(..) => Outcome::NoOp,
             },
             _ => Outcome::NoOp,
         }
@@ -97,7 +98,9 @@ impl Study {
             Decision::Close => round.close(&rule),
             Decision::Open(held) => self.open(held, shared),
             Decision::Save(new) => self.save(new, shared),
-            Decision::Recalibrate(_, _, inquiry) | Decision::Investigate(inquiry)
+            Decision::Recalibrate(_, _, inquiry)
+            | Decision::Investigate(inquiry)
+            | Decision::KeepClosed(inquiry)
                 if round.completed_pass() != Some(inquiry.after) =>
             {
                 Outcome::NoOp
@@ -110,6 +113,9 @@ impl Study {
             }
             Decision::Investigate(inquiry) => {
                 self.abort_with(number, AbortReason::Garbage, Some(inquiry), shared)
+            }
+            Decision::KeepClosed(inquiry) => {
+                self.abort_with(number, AbortReason::TooFewMoved, Some(inquiry), shared)
             }
             Decision::BlameDealers(evidence) => {
                 round.convict_wrong_dealers(evidence, shared.roster, shared.audit);

@@ -73,7 +73,12 @@ fn a_leader_cannot_invite_a_site_that_the_charter_does_not_name() {
     let mut rig = Rig::new();
     let named = Vec::from_iter((1..=QUORUM).map(name));
     let members = Members { sites: Some(named.iter().cloned().collect()), readers: None };
-    let charter = Charter { name: called("stroke"), members, ..study(&rig, "sepsis").charter.body.clone() };
+    let charter = Charter {
+        name: called("stroke"),
+        first_model: Digest::of(b"stroke"),
+        members,
+        ..study(&rig, "sepsis").charter.body.clone()
+    };
     assert_eq!(start(&mut rig, root().sign(charter), |_| {}), Outcome::Done);
     rig.decide(Decision::Invite((0..=QUORUM + 1).map(name).collect()));
     assert!(matches!(rig.last_event(), Event::Invited { sites, .. } if *sites == named));

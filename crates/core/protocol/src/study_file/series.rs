@@ -1,5 +1,6 @@
 //! The key `runs` of `study.toml`, which makes one file define a [`Series`] of studies.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use wardround_identity::Time;
@@ -20,9 +21,16 @@ impl StudyFile {
         let mut first = self.of_run(1)?.define_study(now)?;
         let (hash, fixed_part) = (first.charter.first_model, first.charter.fixed_part);
         let mut first_models = vec![FirstModel { hash, fixed_part }];
+        let model_use = first.charter.model_use();
+        let mut runs_by_values = BTreeMap::from([(first.first_model.hash_of_values(), 1)]);
         for run in 2..=runs {
-            let Charter { first_model, layout, fixed_part, model_bytes, .. } =
-                self.of_run(run)?.define_study(now)?.charter;
+            let definition = self.of_run(run)?.define_study(now)?;
+            if let Some(earlier) = runs_by_values.insert(definition.first_model.hash_of_values(), run)
+                && !model_use.may_follow(model_use)
+            {
+                return Err(StudyFileError::RunsShareAModel(earlier, run));
+            }
+            let Charter { first_model, layout, fixed_part, model_bytes, .. } = definition.charter;
             if (layout, model_bytes) != (first.charter.layout, first.charter.model_bytes) {
                 return Err(StudyFileError::UnlikeRun(run));
             }

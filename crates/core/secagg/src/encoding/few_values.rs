@@ -2,7 +2,7 @@
 //! lead to only a few, such as quantised weights.
 //!
 //! Their values lie much further apart than a step of the number format, so one site's part can still be read from the
-//! last digits of a weighted sum. Only the trainer can change that, so the site's staff are warned.
+//! last digits of a weighted sum. Only the trainer can change that, so the site withdraws unless the charter accepts the risk.
 
 use std::collections::BTreeSet;
 

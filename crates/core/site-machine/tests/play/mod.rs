@@ -95,6 +95,7 @@ impl Play {
                 ..Hyperparameters::default()
             },
             answer_deadline_s: 86_400,
+            accepted_risks: Default::default(),
             members: Default::default(),
             series: None,
         });

@@ -119,6 +119,7 @@ impl Round {
     pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
         match reason {
             AbortReason::RejectedByValidation => self.require(Phase::Opened),
+            AbortReason::TooFewMoved | AbortReason::OneSiteOutweighs => self.require(Phase::Confirmed),
             // The size histograms alone can show these.
             AbortReason::Garbage | AbortReason::Recalibrate => {
                 self.require(Phase::Confirmed).or(self.require(Phase::Opened))

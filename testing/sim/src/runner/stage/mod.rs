@@ -78,6 +78,10 @@ impl Stage {
             if study.enrolled < whole.study.enrolled {
                 file.sites = Some((0..study.enrolled).map(site_name).collect());
             }
+            // Every scenario's first model is zero, so an alliance would have to sign for that too.
+            if index > 0 {
+                file.accepted_risks.insert(wardround_protocol::Risk::SameModel);
+            }
             let Definition { charter, settings, first_model } = file.define(Time::now())?;
             Ok(Self {
                 further: Vec::new(),

@@ -14,7 +14,7 @@ use wardround_client::Client;
 use wardround_identity::Name;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{AuditQuery, Event, Line, NewStudy, Operation, Steering, Timing};
+use wardround_protocol::{AbortReason, AuditQuery, Event, Line, NewStudy, Operation, Steering, Timing};
 
 use super::folder::make_room_for_results;
 use super::sites::{Failure, Report, Sites};
@@ -107,7 +107,7 @@ impl Trial {
     async fn follow(&mut self, mut history: File) -> Result<u64> {
         let (began, mut looks, mut next_line) =
             (Instant::now(), interval(Timing::default().retry_pause()), 0);
-        let (mut last_printed, mut reached_target) = (began, None);
+        let (mut last_printed, mut reached_target, mut would_expose) = (began, None, false);
         loop {
             tokio::select! {
                 Some((site, report)) = self.sites.next() => {
@@ -126,6 +126,8 @@ impl Trial {
                         (self.aborts, self.has_trainer_failed) = (0, false);
                     }
                     Event::Aborted { round, reason, .. } => {
+                        would_expose =
+                            matches!(reason, AbortReason::TooFewMoved | AbortReason::OneSiteOutweighs);
                         let reason = json!(reason).as_str().unwrap_or_default().replace('_', " ");
                         let context = if self.has_trainer_failed { " after a trainer failed" } else { "" };
                         eprintln!("{}: round {round} was aborted{context} ({reason})", self.study);
@@ -150,6 +152,13 @@ impl Trial {
                     self.aborts,
                     self.advice()
                 );
+            }
+            if self.aborts > MOST_ABORTS
+                && would_expose
+                && let Some(aborts) =
+                    self.client.status().await?.aborts.filter(|aborts| aborts.rounds > MOST_ABORTS)
+            {
+                bail!("{aborts}");
             }
             if last_printed.elapsed() > LONGEST_SILENCE {
                 eprintln!("{}: {}", self.study, status::activity(&self.client.status().await?));

@@ -8,6 +8,7 @@ use anyhow::Result;
 use tokio::time::timeout;
 use wardround_model::FewValues;
 use wardround_protocol::Definition;
+use wardround_protocol::Risk;
 use wardround_trainer::{ChildTrainer, Task, Timeouts, Trainer};
 
 use super::{Finding, Level};
@@ -98,7 +99,19 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Finding {
         let found = format!("this site would withdraw from the round, because {beyond}");
         Finding::problem("trainer_steps_too_far", found, beyond.advice())
     } else if let (Some(few), None) = (first_model.few_values(&charter.limits, &update), charter.privacy) {
-        Finding::warning("trainer_few_values", few, FewValues::ADVICE)
+        if charter.accepts(Risk::FewValues) {
+            Finding::warning(
+                "trainer_few_values",
+                few,
+                "The charter accepts that risk. Approve it only if the hospital does too.",
+            )
+        } else {
+            Finding::problem(
+                "trainer_few_values",
+                format!("this site would withdraw from the round, because {few}"),
+                FewValues::ADVICE,
+            )
+        }
     } else if time_left.is_some_and(|expected| took > 2 * expected) {
         Finding::warning(
             "trainer_slow",

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use wardround_identity::{Name, Root, Time};
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Restoration, RetryWaiver, Series, StudyFile};
+use wardround_protocol::{Restoration, RetryWaiver, StudyFile};
 use wardround_secagg::encoding::ClipNorm;
 
 use super::series::Run;
@@ -72,13 +72,6 @@ pub fn charter(
     files::write_json(out, &charter)?;
     let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
     heaviest.warn_if_it_carries_most();
-    if charter.body.series.as_ref().is_some_and(Series::repeats_a_model) {
-        eprintln!(
-            "warning: some runs start from the same model. The difference of their first steps can be the update of a \
-             hospital that was in only one of them. Unless the alliance accepts that, give each run its own random \
-             weights, with `{{run}}` in the model's file name, and sign again."
-        );
-    }
     if matches!(charter.body.limits.clip_norm, ClipNorm::Median { ceiling: f32::MAX, .. }) {
         eprintln!(
             "warning: clip_norm = \"median\" has no ceiling. Sites cannot check the median that they are told, so a \

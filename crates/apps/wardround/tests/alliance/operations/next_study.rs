@@ -91,19 +91,22 @@ async fn a_studys_name_and_an_agents_state_folder_serve_one_study() {
 
 /// Two first steps whose sites differ by one give that site's update, and the retry rule sees only one study.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn starting_a_study_from_a_model_that_was_trained_on_before_warns() {
+async fn starting_a_study_from_a_model_that_was_trained_on_before_is_refused() {
     let (cluster, agents) = running_study().await;
     let last = pause(&cluster).await;
     stop(&cluster, agents).await;
     for (name, version, is_reused) in [("again", 0, true), ("midway", 1, true), ("onward", last, false)] {
         let options = format!("--study sepsis --version {version}");
         cluster.office.write("first.safetensors", model(&cluster, &options).await);
-        sign_as(&cluster, name).await;
+        sign_with(&cluster, name, "").await;
         let started = cluster.office.command(START).output().await.unwrap();
         let said = String::from_utf8(started.stderr).unwrap();
-        assert!(started.status.success(), "{said}");
-        assert_eq!(said.contains("has been trained on before, in sepsis."), is_reused, "{name}: {said}");
-        cluster.run("study stop --kit operator").await;
+        assert_eq!(started.status.success(), !is_reused, "{name}: {said}");
+        assert_eq!(
+            said.contains("the study sepsis trains or has trained on this model"),
+            is_reused,
+            "{name}: {said}"
+        );
     }
 }
 
@@ -114,10 +117,17 @@ async fn stop(cluster: &Cluster, agents: Agents) {
     }
 }
 
+/// Signs another study from the same first model.
 async fn sign_as(cluster: &Cluster, name: &str) {
+    sign_with(cluster, name, "accepted_risks = ['same_model']\n").await;
+}
+
+async fn sign_with(cluster: &Cluster, name: &str, terms: &str) {
     let study = cluster.office.read("study.toml");
     let rest = study.lines().filter(|line| !line.starts_with("name = "));
-    cluster.office.write("study.toml", format!("name = {name:?}\n{}", Vec::from_iter(rest).join("\n")));
+    cluster
+        .office
+        .write("study.toml", format!("name = {name:?}\n{terms}{}", Vec::from_iter(rest).join("\n")));
     cluster.office.run("study sign study.toml --root root --out charter.json").await;
 }
 

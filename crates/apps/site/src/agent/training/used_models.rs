@@ -1,0 +1,105 @@
+//! The kit's record of the models that this hospital has trained on, in all its studies and clusters.
+//!
+//! The sums of two studies on one model can be subtracted, which gives the update of a hospital that is in only one. The
+//! hospitals that are in both are the ones that can see it coming, and without them no update cancels.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+use wardround_identity::{Digest, Name};
+use wardround_model::Model;
+use wardround_protocol::{Charter, ModelUse, Risk};
+
+/// One study's use of one model, and a line of the record.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct UsedModel {
+    values: Digest,
+    study: Name,
+    charter: Digest,
+    has_noise: bool,
+    accepts_sharing: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct UsedModels {
+    kit: PathBuf,
+}
+
+const FILE: &str = "used-models.jsonl";
+
+impl UsedModel {
+    pub fn new(charter: &Charter, model: &Model) -> Self {
+        Self {
+            values: Digest::of(&model.hash_of_values()),
+            study: charter.name.clone(),
+            charter: charter.digest(),
+            has_noise: charter.privacy.is_some(),
+            accepts_sharing: charter.accepts(Risk::SameModel),
+        }
+    }
+
+    fn clashes_with(&self, other: &Self) -> bool {
+        let terms = |it: &Self| ModelUse {
+            trains: true,
+            has_noise: it.has_noise,
+            accepts_sharing: it.accepts_sharing,
+        };
+        self.values == other.values
+            && self.charter != other.charter
+            && !terms(self).may_share_with(terms(other))
+    }
+}
+
+impl UsedModels {
+    pub fn in_kit(kit: &Path) -> Self {
+        Self { kit: kit.into() }
+    }
+
+    /// The study that forbids this use, if any. Of two that clash, the one that was recorded first may go on.
+    pub fn earlier_study(&self, wanted: &UsedModel) -> io::Result<Option<Name>> {
+        let mut earlier = self.read()?.into_iter().take_while(|used| used != wanted);
+        Ok(earlier.find(|used| used.clashes_with(wanted)).map(|used| used.study))
+    }
+
+    /// Records a use before its update leaves the site. Another study's agent may be doing the same at this moment, so
+    /// this then asks [`Self::earlier_study`] again.
+    pub fn claim(&self, wanted: &UsedModel) -> io::Result<Option<Name>> {
+        if self.earlier_study(wanted)?.is_none() && !self.read()?.contains(wanted) {
+            match self.append(wanted) {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
+                    ) =>
+                {
+                    warn!(%error, "the kit's folder cannot be written, so only the coordinator keeps other studies off this model")
+                }
+                appended => appended?,
+            }
+        }
+        self.earlier_study(wanted)
+    }
+
+    /// A line that a power cut has torn is passed over. Its update never left.
+    fn read(&self) -> io::Result<Vec<UsedModel>> {
+        match fs::read(self.kit.join(FILE)) {
+            Ok(bytes) => Ok(bytes
+                .split(|&byte| byte == b'\n')
+                .filter_map(|line| serde_json::from_slice(line).ok())
+                .collect()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The line goes in one write, and begins with its own line break in case the last one is torn.
+    fn append(&self, used: &UsedModel) -> io::Result<()> {
+        let mut file = File::options().append(true).create(true).open(self.kit.join(FILE))?;
+        file.write_all(format!("\n{}", serde_json::to_string(used)?).as_bytes())?;
+        file.sync_all()?;
+        File::open(&self.kit)?.sync_all()
+    }
+}

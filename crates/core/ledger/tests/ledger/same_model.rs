@@ -1,0 +1,95 @@
+//! Two studies do not train on one model, unless the root has signed for that.
+
+use wardround_fixtures::CurrentStudy;
+use wardround_identity::{Digest, Name};
+use wardround_ledger::{Command, Outcome, Rejection};
+use wardround_protocol::{Charter, Operation, Restoration, Risk, Settings, Stage, Steering};
+
+use crate::rig::*;
+
+#[test]
+fn no_study_starts_from_a_model_that_another_has_trained_on_or_is_about_to() {
+    let mut rig = Rig::new();
+    let first = save_a_version(&mut rig);
+    for model in [rig.ledger.study().unwrap().versions[0].hash, first] {
+        assert_eq!(start(&mut rig, model, &[]), is_used_by("sepsis"));
+    }
+    assert_eq!(start(&mut rig, first, &[Risk::FewValues]), is_used_by("sepsis"));
+    assert_eq!(start(&mut rig, first, &[Risk::SameModel]), Outcome::Done);
+}
+
+#[test]
+fn a_study_that_was_stopped_before_any_sum_leaves_its_model_free() {
+    let mut rig = Rig::at(Stage::Upload);
+    rig.steer(Steering::Stop);
+    let model = rig.ledger.study().unwrap().newest().hash;
+    assert_eq!(start(&mut rig, model, &[]), Outcome::Done);
+}
+
+#[test]
+fn a_finished_study_goes_on_from_a_model_that_another_has_taken_only_with_the_roots_signature() {
+    for (risks, outcome) in [(&[][..], is_used_by("second")), (&[Risk::SameModel], Outcome::Done)] {
+        let mut rig = Rig::new();
+        let last = save_a_version(&mut rig);
+        let settings = Settings { rounds: 5, ..rig.ledger.study().unwrap().settings.clone() };
+        rig.steer(Steering::Stop);
+        assert_eq!(start(&mut rig, last, risks), Outcome::Done);
+        assert_eq!(
+            rig.operate(Operation::Steer { study: called("sepsis"), act: Steering::Amend(settings) }),
+            outcome
+        );
+    }
+}
+
+#[test]
+fn a_restore_does_not_lead_to_a_model_that_another_study_has_taken() {
+    let mut rig = Rig::new();
+    let (study, untrained) = (rig.study(), save_a_version(&mut rig));
+    let settings = Settings { rounds: 5, ..rig.ledger.study().unwrap().settings.clone() };
+    let steer = |act| Operation::Steer { study: called("sepsis"), act };
+    let restore = |from_version, version| {
+        steer(Steering::Restore(root().sign(Restoration { study, from_version, version })))
+    };
+    assert_eq!(rig.operate(steer(Steering::Amend(settings))), Outcome::Done);
+    assert_eq!(rig.operate(restore(0, 2)), Outcome::Done);
+    assert_eq!(start(&mut rig, untrained, &[]), Outcome::Done);
+    assert_eq!(rig.operate(restore(1, 3)), is_used_by("second"));
+}
+
+/// The nodes refuse such a start before they propose it, but an entry that release 0.2.0 logged keeps its effect.
+#[test]
+fn in_format_6_the_ledger_starts_such_a_study_and_takes_no_charter_with_risks() {
+    let mut rig = Rig::in_format_6(INVITED, QUORUM);
+    let model = rig.ledger.study().unwrap().newest().hash;
+    assert_eq!(start(&mut rig, model, &[Risk::SameModel]), Outcome::Rejected(Rejection::RisksInFormat6));
+    assert_eq!(start(&mut rig, model, &[]), Outcome::Done);
+}
+
+/// Starts a study called `second`.
+fn start(rig: &mut Rig, first_model: Digest, risks: &[Risk]) -> Outcome {
+    let mut start = rig.start_study(&[0, 1]);
+    if let Command::StartStudy { charter, .. } = &mut start {
+        let accepted_risks = risks.iter().copied().collect();
+        *charter = root().sign(Charter {
+            name: called("second"),
+            first_model,
+            accepted_risks,
+            ..charter.body.clone()
+        });
+    }
+    rig.apply(start)
+}
+
+fn save_a_version(rig: &mut Rig) -> Digest {
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+    rig.ledger.study().unwrap().newest().hash
+}
+
+fn is_used_by(study: &str) -> Outcome {
+    Outcome::Rejected(Rejection::SameModel(called(study)))
+}
+
+fn called(name: &str) -> Name {
+    name.parse().unwrap()
+}

@@ -1,0 +1,47 @@
+//! Compares models by their values, so that a file which was only saved again is still recognized.
+
+use crate::Model;
+
+/// The bytes of a tensor that are converted at a time. Every type's size divides it.
+const CHUNK_BYTES: usize = 1 << 14;
+
+impl Model {
+    /// A hash of the values as 32-bit floats, in the order of their tensors' names. It does not depend on the file's
+    /// metadata or order, on the number formats, or on the sign of a zero.
+    pub fn hash_of_values(&self) -> [u8; 32] {
+        let (mut hasher, mut bytes) =
+            (blake3::Hasher::new_derive_key("wardround model values v1"), Vec::new());
+        for (tensor, data) in self.tensors() {
+            for chunk in data.chunks(CHUNK_BYTES) {
+                bytes.clear();
+                // Adding zero turns -0 into 0.
+                bytes.extend(
+                    tensor
+                        .dtype
+                        .values(chunk)
+                        .into_iter()
+                        .flat_map(|value| (value as f32 + 0.0).to_le_bytes()),
+                );
+                hasher.update(&bytes);
+            }
+        }
+        hasher.finalize().into()
+    }
+
+    /// This whole file with the values of `other`, or `None` unless both have the same names, shapes and number formats.
+    pub fn file_with_values_of(&self, other: &Self) -> Option<Vec<u8>> {
+        let (ours, theirs) = (self.layout().tensors(), other.layout().tensors());
+        let is_alike = ours.len() == theirs.len()
+            && ours
+                .iter()
+                .zip(theirs)
+                .all(|(a, b)| (&a.name, &a.shape, a.dtype) == (&b.name, &b.shape, b.dtype));
+        is_alike.then(|| {
+            let mut file = vec![0; self.bytes().len()];
+            for (room, (_, values)) in self.lay_out(&mut file).into_iter().zip(other.tensors()) {
+                room.copy_from_slice(values);
+            }
+            file
+        })
+    }
+}

@@ -1,0 +1,73 @@
+"""No sum is opened that would show one site's update by itself, and `status` says what to change."""
+
+import json
+
+import pytest
+
+from cluster import wait_for
+from scripted import SMALL_STEPS, Scripted, error
+
+SIGNS = 'new["w"] += 1e-3 * np.sign(draw(1000, site))'
+
+
+def is_kept_closed(scripted: Scripted, advice: str, **changes) -> bool:
+    assert not scripted.saves(1, **changes)
+    wait_for(lambda: advice in scripted.attempt("status --kit operator").stdout, "the advice")
+    scripted.write("audit.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
+    scripted.run("audit verify audit.jsonl --kit operator")
+    return not scripted.audit("opened")
+
+
+@pytest.mark.parametrize("movers", [1, 2])
+def test_no_sum_is_opened_in_which_only_one_or_two_sites_moved(scripted, movers):
+    scripted.open(f"if site < {movers}: {SMALL_STEPS}", samples=[100] * 4)
+    assert is_kept_closed(scripted, "take at least one step")
+    assert "too_few_moved" in [line["reason"] for line in scripted.audit("aborted")]
+    wait_for(lambda: scripted.audit("inquest_closed"), "the sites to prove their size reports")
+    assert not scripted.audit("convicted")
+
+
+def test_three_sites_that_moved_are_enough(scripted):
+    scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[100] * 4)
+    assert scripted.saves(1)
+
+
+def test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight(scripted):
+    scripted.open(samples=[81, 3, 3, 3])
+    assert is_kept_closed(scripted, "a lower max_samples")
+
+
+def test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it(scripted):
+    scripted.open(samples=[10**9, 100, 100, 100])
+    scripted.play(1, quorum=3)
+    assert scripted.audit("saved")[0]["sites"] == ["s1", "s2", "s3"]
+
+
+def test_a_site_with_no_samples_does_not_count_towards_the_quorum(scripted):
+    """The Python package refuses to declare none, but a trainer in another language can."""
+    scripted.open(samples=[100, 100, 100, 0])
+    unchecked = "from wardround._connect import _link, _tasks\n"
+    unchecked += "import wardround\nwardround.connect = lambda samples: _tasks(*_link(), samples)\n"
+    scripted.write("train.py", unchecked + (scripted.folder / "train.py").read_text())
+    assert is_kept_closed(scripted, "declared no samples")
+    assert {(line["site"], line["cause"]) for line in scripted.audit("withdrew")} == {("s3", "no_samples")}
+
+
+def test_the_default_number_of_colluders_leaves_most_of_the_quorum_honest(alliance):
+    alliance.write_study(invite=300, quorum=17)
+    alliance.run("study sign study.toml --root root --out charter.json")
+    assert json.loads((alliance.folder / "charter.json").read_text())["body"]["colluders"] == 5
+
+
+def test_a_site_sends_no_signs(scripted):
+    scripted.open(SIGNS, samples=[230, 310, 470, 690])
+    assert is_kept_closed(scripted, "few_values")
+    assert not scripted.audit("accepted")
+    assert {line["cause"] for line in scripted.audit("withdrew")} == {"few_values"}
+
+
+def test_it_sends_them_with_one_warning_if_the_charter_accepts_the_risk(scripted):
+    scripted.open(SIGNS, samples=[230, 310, 470, 690])
+    scripted.play(2, accepted_risks=["few_values"])
+    assert error(scripted.step(1), scripted.mean_update(1)) < 1e-3
+    assert scripted.log("s0").count("the update has only a few distinct values in `w`") == 1

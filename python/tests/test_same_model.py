@@ -1,0 +1,87 @@
+"""No two studies train on one model, since their steps would give the update of a site in only one."""
+
+import shutil
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+import study
+import wardround
+from alliance import NODES, SMALLEST_STUDY
+from cluster import wait_for
+from scripted import Scripted
+
+START = "study start study.toml --charter charter.json --kit operator --timeout 300s"
+REFUSAL = "trains or has trained on this model"
+
+
+@pytest.fixture
+def piloted(scripted: Scripted) -> Scripted:
+    """A study of one round, which four sites have finished."""
+    scripted.open(samples=[100] * 4)
+    scripted.play(1, rounds=1, max_rounds=5)
+    wait_for(lambda: all(map(scripted.has_exited, scripted.sites)), "the agents to finish")
+    shutil.copy(scripted.folder / "study.toml", scripted.folder / "pilot.toml")
+    for site in scripted.sites:
+        (scripted.folder / f"{site}.state").rename(scripted.folder / f"{site}.pilot")
+    return scripted
+
+
+def sign_second(scripted: Scripted, first: wardround.Weights, **changes) -> None:
+    """Signs a study whose quorum is one site smaller. Its model's file is unlike any that has been used."""
+    safetensors.numpy.save_file(first, scripted.folder / "again.safetensors", {"saved": "again"})
+    terms = {"name": "second", "model": "again.safetensors", "rounds": 1}
+    study.write(scripted.folder, SMALLEST_STUDY | terms | changes)
+    scripted.run("study sign study.toml --root root --out charter.json")
+
+
+def test_a_second_study_from_the_same_values_starts_only_if_its_charter_accepts_the_risk(piloted):
+    first = piloted.model(0)
+    sign_second(piloted, first)
+    refused = piloted.attempt(START)
+    assert refused.returncode != 0 and REFUSAL in refused.stderr and "same_model" in refused.stderr
+
+    sign_second(piloted, first, accepted_risks=["same_model"])
+    assert "ACCEPTED RISK" in piloted.attempt("approve charter.json --kit s0 --show").stdout
+    piloted.attempt(START, check=True)
+    piloted.start_agents(*piloted.sites[:3], options="--study second")
+    wait_for(lambda: piloted.operate("status --study second")["finished"], "the second study")
+    piloted.write("audit.jsonl", piloted.attempt("audit export --kit operator", check=True).stdout)
+    piloted.run("audit verify audit.jsonl --kit operator")
+
+
+def test_the_sites_refuse_one_in_another_cluster(piloted):
+    first = piloted.model(0)
+    piloted.lose(*NODES)
+    for kit in ("operator", *piloted.sites):
+        piloted.forget_versions(kit)
+    piloted.start_nodes()
+    piloted.operate("cluster wait")
+    piloted.operate("roster add " + " ".join(f"{site}.admission" for site in piloted.sites))
+    sign_second(piloted, {"w": -first["w"].astype(np.float64)})
+    piloted.attempt(START, check=True)
+    piloted.start_agents(*piloted.sites[:3], options="--study second")
+    wait_for(lambda: {line["site"] for line in piloted.audit("withdrew")}, "a withdrawal")
+    wait_for(lambda: "same_model" in piloted.attempt("status --kit operator").stdout, "the advice")
+    assert {line["cause"] for line in piloted.audit("withdrew")} == {"same_model"}
+    assert not piloted.audit("accepted")
+    assert not list(piloted.folder.glob("notes/second-*")), "a trainer was given the model"
+
+
+def test_a_finished_study_is_not_reopened_once_another_has_started_from_its_last_version(piloted):
+    sign_second(piloted, piloted.model(1))
+    piloted.attempt(START, check=True)
+    pilot = piloted.folder / "pilot.toml"
+    pilot.write_text(pilot.read_text().replace("\nrounds = 1\n", "\nrounds = 2\n"))
+    assert REFUSAL in piloted.attempt("study amend pilot.toml --kit operator --timeout 300s").stderr
+    assert piloted.operate("status --study test")["finished"]
+
+
+def test_a_series_whose_runs_share_their_values_is_not_signed(alliance):
+    for run in (1, 2):
+        path = alliance.folder / f"first-{run}.safetensors"
+        safetensors.numpy.save_file({"w": np.ones(4, np.float32)}, path, {"run": str(run)})
+    study.write(alliance.folder, SMALLEST_STUDY | {"runs": 2, "model": "first-{run}.safetensors"})
+    signed = alliance.attempt("study sign study.toml --root root --out charter.json")
+    assert signed.returncode != 0 and "runs 1 and 2 start from the same model" in signed.stderr
