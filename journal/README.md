@@ -188,6 +188,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The epsilon for patients was false by default](bug-patient-epsilon.md)
 - [The hidden values of a masked array were counted](bug-masked-arrays.md)
 - [The kit of a spare node or an aggregator could delete versions and stop every replica](bug-kits-without-a-vote.md)
+- [The retry of an aborted sum showed a site's new record](bug-retry-shows-new-records.md)
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
 - [The simulator passes a version with a boosted update](bug-simulator-passes-a-boost.md)

@@ -2,15 +2,19 @@
 
 **This bug is open.**
 
-**How it shows.** It is what is left of [V1](bug-repeated-step-shows-records.md). A sum is opened and then aborted, and its retry counts the same sites. If one of them has admitted a patient meanwhile, the two sums differ by that patient's record.
-The nodes see both sums, and so does an operator's `--validate` command. Hospitals and readers see only the saved one. A study may now wait for days between the two, since no deadline ends a wait.
+**How it shows.** It is what is left of [V1](bug-repeated-step-shows-records.md). A sum is opened and then aborted, and its retry counts the same sites. If one of them has replaced a record meanwhile, the two sums differ by that change.
+The same holds for any change at a site whose weight is capped. The nodes see both sums, and so does an operator's `--validate` command. Hospitals and readers see only the saved one.
 
-**The cause.** The retry rule lets a set be opened again until its step has been saved, because it takes the updates to be the same.
+**The cause.** The retry rule lets a set be opened again until its step has been saved, because it takes the updates to be the same. It [notices a change of weight](bug-retry-shows-new-records.md), and no other.
 
 **What was considered.** Refusing every repeated set would make each study with fewer than three spare sites wait for the root at its first aborted sum, though its records have hardly ever changed by then.
-Comparing the sites' weights would miss a record that was replaced, and any change at a site whose weight is capped.
 
-**The planned fix.** A site keeps its update until the step is saved, and sends that same update in every retry on that version. One that has lost it says so, and the rule then treats its set as outdated.
+**The planned fix.** A site keeps its update until the step is saved, and sends that same update in every retry on that version. One that has lost it says so, and the rule then treats its set as outdated. This has not been built, and it has three costs to weigh.
+
+- An unmasked update may not be stored, so every restart loses it. A small study would then need the root whenever a site restarts between an opened sum and its retry.
+- Updates are masked in place, so each site needs memory for a second copy.
+- A round would count an update that was trained in an earlier round. The simulation's checker and that of `bench/promises` both take that for a late update, and would need another rule.
+
 Until then, [differential privacy](../docs/privacy.md) bounds the leak.
 
-**The test.** `an_aborted_sum_is_not_opened_again_once_one_of_its_sites_has_another_record` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).
+**The test.** `an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).

@@ -1060,3 +1060,9 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
 | `test_clipping_a_repeat_and_doubled_uploads_show_everywhere_that_people_look` | One of its sites sends signs, so its charter accepts that risk. It asserts the same. |
 | `a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round` | Its rig dropped a random upload in each round. Without one of its two giants, the other had 97% of the weight, which now rightly costs a round. All uploads arrive, and it asserts the same. |
 | The rigs that start several studies from one model, in `ledger`, `alliance`, the seeds and the simulator | The later charters accept that risk. In `bench/promises`, and in one test of `ledger`, each study has a first model of its own. They assert the same. |
+
+## Changed records and clipping in repeated sums
+
+| Test | Change |
+|---|---|
+| The expected failure of [a retry that shows records](bug-retry-shows-records.md) | Its case, a changed weight, now passes in `changed_weights.rs`. The expected failure is now the case that remains, a changed update with the same weight. |

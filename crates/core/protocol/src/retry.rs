@@ -35,7 +35,8 @@ pub enum RetryWait {
         exposed: Vec<Name>,
         /// The newest version, which that waiver must name too.
         version: u64,
-        /// A version was saved on this model before a restore, so the sites of that sum cannot simply send theirs again.
+        /// A version was saved on this model before a restore, or a site's weight has changed since a sum was opened. So
+        /// the sites of that sum cannot simply send theirs again.
         repeats_a_saved_step: bool,
     },
     /// The cluster was restored from a backup, so its record of opened sums may be incomplete.
@@ -71,7 +72,8 @@ impl fmt::Display for RetryWait {
         let list = |sites: &[Name]| Vec::from_iter(sites.iter().map(Name::as_str)).join(", ");
         if repeats_a_saved_step {
             f.write_str(
-                "This step was saved before a restore, so its sum must now differ from that one in three sites. ",
+                "This step was saved before a restore, or a site's number of samples has changed since a sum for it was \
+                 opened. So its next sum must differ from that one in three sites. ",
             )?;
         }
         if !failing.is_empty() {

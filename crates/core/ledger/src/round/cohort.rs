@@ -17,7 +17,7 @@ use super::{Phase, Round};
 use crate::audit::Audit;
 use crate::setup::{Holders, Setup};
 use crate::share_files::{SharePlace, StoredShareFiles};
-use crate::{Authority, BootId, CohortShares, Outcome, ShareFile};
+use crate::{Authority, BootId, CohortShares, Outcome, Roster, ShareFile};
 
 /// All that is fixed before anyone uploads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +53,17 @@ impl Round {
             committee: dealt.holders.committee.clone(),
             by_ring_index: tables.collect::<Option<_>>()?,
         })
+    }
+
+    /// The weights of those of these sites that are in the cohort, by their enrolment numbers.
+    pub(crate) fn weights<'a>(
+        &self,
+        sites: impl IntoIterator<Item = &'a Name>,
+        roster: &Roster,
+    ) -> BTreeMap<u32, u32> {
+        let weigh =
+            |site| Some((roster.get(site)?.number, self.intake()?.dealt.member(site)?.dealing.body.weight));
+        sites.into_iter().filter_map(weigh).collect()
     }
 
     pub(crate) fn form_cohort(

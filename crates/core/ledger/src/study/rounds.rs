@@ -165,6 +165,7 @@ impl Study {
         let outcome = round.form_cohort(graph, calibration, shared.authority, shared.audit);
         if outcome == Outcome::Done && self.has_format_7 {
             round.follows_failed_inquest = self.strict_mode.has_failed_inquest();
+            self.opened_sums.compare_weights(&round.weights(&round.invited, shared.roster));
         }
         if outcome == Outcome::Done && self.mode() == Mode::Strict {
             shared.audit.record(Event::Strict { round: self.last_round });
@@ -177,6 +178,9 @@ impl Study {
         let Some(sites) = self.round.as_mut().and_then(Round::open) else { return Outcome::NoOp };
         self.start_deadline(shared.audit);
         self.opened_sums.note_opened(&sites, held.clipping(), shared.roster);
+        if let Some(round) = self.round.as_ref().filter(|_| self.has_format_7) {
+            self.opened_sums.note_weights(round.weights(&sites, shared.roster));
+        }
         self.calibration = held;
         shared.audit.record(Event::Opened { round: self.last_round });
         Outcome::Done

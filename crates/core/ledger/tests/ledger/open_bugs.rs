@@ -142,12 +142,10 @@ fn timed(mut rig: Rig, time_box: Duration) -> Rig {
 /// The two sums then differ by one patient's record.
 #[test]
 #[should_panic(expected = "known issue: retry-shows-records")]
-fn an_aborted_sum_is_not_opened_again_once_one_of_its_sites_has_another_record() {
+fn an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced() {
     let mut rig = Rig::new();
     open_and_abort(&mut rig, 0..QUORUM);
-    rig.play_until(Stage::Deal);
-    rig.send(0, SiteMessage::Deal(rig.deal(0, |dealing| dealing.weight += 1)));
-    rig.send_deals(1..INVITED).order(Decision::FormCohort);
+    rig.update /= 2.0;
     let is_sealed = seals(&mut rig, 0..QUORUM);
     assert!(!is_sealed, "known issue: retry-shows-records: the same sites were sealed again");
 }

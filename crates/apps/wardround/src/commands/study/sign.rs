@@ -45,7 +45,7 @@ pub struct WaiverArgs {
     /// A site whose update may be exposed; repeat it for each
     #[arg(long = "site", value_name = "NAME", required_unless_present_any = ["after_backup", "same_sites"])]
     sites: Vec<Name>,
-    /// After `study restore`, let the same sites repeat their steps. That may show how their records have changed, but
+    /// After `study restore` or a change in a site's samples, let the same sites repeat their steps. That may show how their records have changed, but
     /// each site's whole update stays protected
     #[arg(long, conflicts_with_all = ["sites", "after_backup"])]
     same_sites: bool,
