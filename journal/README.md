@@ -152,6 +152,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [After a power cut, damage to a log's last record passed for a torn write](bug-power-cut-hides-damage.md)
 - [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
 - [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
+- [After a restore, one colluder could get an outlier's update](bug-clipped-differently.md)
 - [An aggregator could have honest sites convicted with a false file of shares](bug-aggregator-frames-holders.md)
 - [An aggregator could use up a replica's memory and open files](bug-aggregator-fills-memory.md)
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
@@ -233,7 +234,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
-- [After a restore, one colluder can get an outlier's update](bug-clipped-differently.md)
 - [An agent hangs when nobody reads its log](bug-agent-blocks-on-its-log.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [An aggregator that lies can record refusals that never happened](bug-false-refusals.md)

@@ -1,11 +1,11 @@
-# After a restore, one colluder can get an outlier's update
+# After a restore, one colluder could get an outlier's update
 
-**This bug is open.**
+**How it showed.** An independent review recorded it (K11). A study went back several versions and made them again. One site overstated its own size, which moved the median. An outlier was then clipped differently in two sums over the same sites, and their difference had a cosine of 1.000000 with its update.
 
-**How it shows.** An independent review recorded it (K11). A study goes back several versions and makes them again. One site overstates its own size, which moves the median. An outlier is then clipped differently in two sums over the same sites, and their difference has a cosine of 1.000000 with its update.
+**The cause.** The later versions were clipped as before only while the two runs' median sizes were alike. That was meant to keep the bounds of a run that had gone wrong from spoiling its replacement, but one site can make two runs look unlike.
 
-**The cause.** The later versions are clipped as before only while the two runs' median sizes are alike. The retry rule now [refuses to open a saved set again](bug-repeated-step-shows-records.md), so this needs the root's waiver. Without one, the two sums also differ in at least three sites, and an outlier can still be most of their difference.
+**The fix.** The earlier run's bounds always hold. Entries of format 6 keep the old rule.
 
-**The planned fix.** Always impose the earlier run's bounds, although they may clip the new run.
+**The test.** `a_site_that_moves_the_median_after_a_restore_gets_no_outliers_update` in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs).
 
-**The test.** `a_site_that_moves_the_median_after_a_restore_gets_no_outliers_update` in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs). It plays the encoding alone, without the retry rule.
+**The cost.** If the earlier run's updates collapsed, its bounds can clip the new run until that has got as far. That happens with `clip_norm = "median"`, or in a step in which the earlier run clipped a site. In the second case, a round that would clip more sites than the charter allows [is repeated as `bounds_fixed`](bug-unfair-clipping.md) until the root signs a waiver.

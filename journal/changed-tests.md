@@ -1066,3 +1066,4 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
 | Test | Change |
 |---|---|
 | The expected failure of [a retry that shows records](bug-retry-shows-records.md) | Its case, a changed weight, now passes in `changed_weights.rs`. The expected failure is now the case that remains, a changed update with the same weight. |
+| `a_run_that_collapsed_does_not_clip_the_one_that_replaces_it` | It asserted the exception that [the colluder used](bug-clipped-differently.md). It asserts the same for format 6, and that format 7 clips as the earlier run did. |

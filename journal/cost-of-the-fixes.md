@@ -30,6 +30,7 @@ Where going on could lose or reveal something, the system now waits.
 | [An inquest into a saved round convicts a site](bug-spoiled-version-built-on.md) | The study waits until an operator restores an earlier version or resumes |
 | [A study with noise is signed](bug-colluders-stop-noised-study.md) whose words were nearly as large as an inquest allows | Up to 5% more noise |
 | [A site's samples change between an aborted sum and its retry](bug-retry-shows-new-records.md), with fewer than three sites to spare | The study waits for the root's waiver |
+| [A study goes back from a run whose updates collapsed](bug-clipped-differently.md) | That run's bounds may clip the steps that are repeated, or hold them up until the root signs a waiver |
 | [A study would train on another's model](bug-two-studies.md) | It needs new weights, or a charter that accepts the risk |
 | [Under three sites move, or one has nine tenths of the weight](bug-one-site-sum.md) | That round. A heavy site costs four rounds for each version and is then left out, or stops a study whose quorum needs it |
 | [An update has few distinct values](bug-few-values.md) | That site's part in the round, unless the charter accepts the risk |

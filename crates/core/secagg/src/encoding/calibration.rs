@@ -90,7 +90,7 @@ pub(super) struct Median {
     pub position: u8,
 }
 
-/// Runs whose medians are further apart than this, which is about twofold, are not sending the same updates.
+/// In format 6, runs whose medians are further apart than this, which is about twofold, count as unlike.
 const SAME_RUN: Class = 2;
 
 impl Calibration {
@@ -131,9 +131,14 @@ impl Calibration {
     /// The calibration for a version that follows a restore, and that an earlier run has reached too. `earlier` is how
     /// that run's sum was clipped.
     ///
-    /// If the runs are alike, their sums must be clipped alike. If the earlier run diverged or collapsed, as one that was
-    /// worth undoing may have, its bounds would spoil this one and protect nobody.
+    /// The two sums must be clipped alike, or their difference could be one site's update. That holds even if the earlier
+    /// run seems to have been unlike this one, since a single site can move the median by which that would be judged.
     pub fn retracing(self, earlier: &Clipping) -> Self {
+        earlier.imposed_on(self)
+    }
+
+    /// The same in a log of format 6, where the earlier run's bounds hold only while the two runs' medians are alike.
+    pub fn retracing_in_format_6(self, earlier: &Clipping) -> Self {
         match self.median.zip(earlier.median) {
             Some((now, then)) if now.class.abs_diff(then.class) > SAME_RUN => self,
             _ => earlier.imposed_on(self),

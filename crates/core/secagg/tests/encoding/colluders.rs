@@ -192,7 +192,6 @@ fn forge_at_random(attempt: &mut Attempt, rng: &mut SmallRng) {
 
 /// Among four sites of which one is an outlier, the second largest is the median. It only overstates its own size.
 #[test]
-#[should_panic(expected = "known issue: clipped-differently")]
 fn a_site_that_moves_the_median_after_a_restore_gets_no_outliers_update() {
     let (mut alliance, trainers) = (calibrated(4, Small, ClipNorm::Outliers), with_outlier(|_, _| 1.0));
     let [(_, restored), (first, retraced)] = [(); 2].map(|()| {
@@ -206,7 +205,7 @@ fn a_site_that_moves_the_median_after_a_restore_gets_no_outliers_update() {
     alliance.calibration = mean.next.retracing(&retraced);
     let (_, cosine) = cosines(OUTLIER, &first, &alliance.attempt(trainers));
     // Two sums that are exactly equal have no cosine.
-    assert!(cosine.is_nan() || cosine < 0.5, "known issue: clipped-differently: the cosine is {cosine:.6}");
+    assert!(cosine.is_nan() || cosine < 0.5, "the cosine is {cosine:.6}");
 }
 
 /// The honest outlier uses up the one that is tolerated. The hostile trainer joins it whenever the bound is below it.
