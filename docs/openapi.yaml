@@ -369,7 +369,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/archived:
     get:
-      summary: Whether this node finds a file in its archive
+      summary: Whether this node finds a file in both stores of its archive
       tags: [peer]
       x-roles: [node]
       parameters:

@@ -155,6 +155,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [After a restore, one colluder could get an outlier's update](bug-clipped-differently.md)
 - [An aggregator could have honest sites convicted with a false file of shares](bug-aggregator-frames-holders.md)
 - [An aggregator could use up a replica's memory and open files](bug-aggregator-fills-memory.md)
+- [An archive that hung stopped all studies, and a slow one could not be restored from](bug-slow-archive.md)
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
 - [An old process that outlasted a restart of all the replicas could lose versions](bug-forgotten-process.md)
 - [An upload whose sender hung up got no audit line](bug-refusal-after-hang-up.md)
@@ -168,6 +169,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Local tensors survived a restore, and lost digits](bug-local-tensors.md)
 - [One census gave a node each hospital's exact count](bug-census-counts.md)
 - [One failing site made a small study retry for ever, and `status` named nobody](bug-retry-livelock.md)
+- [One flipped bit in the archive lost a version](bug-archive-has-one-copy.md)
 - [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
 - [One long call into native code outlasted a patient's time limit](bug-long-native-calls.md)
 - [One lost old version blocked every replacement of a replica](bug-lost-version-blocks-replacement.md)
@@ -185,6 +187,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Saved models predicted only NaN, because a running variance was negative](bug-negative-variance.md)
 - [Sites and readers may not be told that a restore changed history](bug-restore-unnoticed.md)
 - [The dashboard and `report` can show false figures](bug-false-figures.md)
+- [The documented archive folder was read-only for the node's service](bug-archive-folder-read-only.md)
 - [The documented key rotation fails after a restore](bug-restore-rotation-fails.md)
 - [The epsilon for patients was false by default](bug-patient-epsilon.md)
 - [The hidden values of a masked array were counted](bug-masked-arrays.md)
@@ -239,18 +242,16 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An aggregator that lies can record refusals that never happened](bug-false-refusals.md)
 - [An aggregator that lies can spoil or poison a round's sum](bug-spoiled-sum.md)
 - [An aggregator's false projections can bench an honest site](bug-false-projections.md)
-- [An archive that hangs stops all studies, and a slow one cannot be restored from](bug-slow-archive.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Each new leader starts a round's deadlines again](bug-deadlines-restart.md)
-- [Four steps of the documented deployment fail](bug-deployment-fails.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
-- [One flipped bit in the archive loses a version](bug-archive-has-one-copy.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [Silent sockets from one address delay every new connection](bug-silent-sockets.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
+- [Three steps of the documented deployment fail](bug-deployment-fails.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [With one replica gone, a restart of another stops all studies](bug-restart-with-one-gone.md)

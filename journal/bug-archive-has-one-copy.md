@@ -1,11 +1,17 @@
-# One flipped bit in the archive loses a version
+# One flipped bit in the archive lost a version
 
-**This bug is open.**
+**How it showed** (P7, K21, C13). After `cluster archive`, no node could serve a version whose file in the archive was damaged, and a backup that was made afterwards lacked it. If no peer answered at the moment of archiving, a folder that only one machine had also passed for a shared one.
 
-**How it shows.** An independent review found it (P7, K21, C13). After `cluster archive`, no node can serve a version whose file in the archive is damaged, and a backup that was made afterwards lacks it. If no peer answers at the moment of archiving, a folder that only one machine has also passes for a shared one.
+**The cause.** The nodes dropped a version once one store had it. Nothing checked that copy later, and backups left archived versions out. Only the peers that were running were asked whether they saw the store.
 
-**The cause.** The nodes drop a version once one store has it. Nothing checks that copy later, and backups leave archived versions out. Only the peers that are running are asked whether they see the store.
+**The fix.**
 
-**The planned fix.** A version leaves the nodes only when two checked copies exist elsewhere, and a majority have answered. A read falls back to the second copy, and a backup covers archived versions. Until then, archive only to a store that keeps copies of its own.
+- The archive has two stores, `--archive` and `--second-archive`. A version leaves the nodes only when it has been read back from both, and a majority of the replicas find it in both. A probe file shows whether the two are one store under two names.
+- A node checks a copy before it sends it, and otherwise takes the other. A lost copy is made again when a read finds that, and by a weekly check on the leader.
+- A backup holds the archived versions. They are fetched after the ledger is written, so that an archive in trouble fails the command and still leaves a backup that can be restored.
 
-**The test.** `test_one_flipped_bit_in_the_archive_loses_no_version` and `test_a_backup_holds_archived_versions` in [`test_open_archive.py`](../python/tests/test_open_archive.py). The unshared folder (C13) was found by reading, and has no test.
+`cluster restore` does not put archived versions on the node, whose disk may be too small for them. If the archive is lost too, [one line](../docs/operations.md#archive-old-versions) fills a store from the backup.
+
+**The tests** are in [`test_archive.py`](../python/tests/test_archive.py). That of the peers that are away is in [`test_slow_archive.py`](../python/tests/test_slow_archive.py), since it needs a store that it can hold up.
+
+**The cost.** Archiving needs a second store, and twice the space. A node that has only one still reads from it. Backups grow by the archive's size. A download reads its copy twice, and each weekly check reads both stores.

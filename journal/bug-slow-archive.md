@@ -1,11 +1,12 @@
-# An archive that hangs stops all studies, and a slow one cannot be restored from
+# An archive that hung stopped all studies, and a slow one could not be restored from
 
-**This bug is open.**
+**How it showed.** An independent review found both. While the archive's storage hung, readers that kept asking for an archived version stopped every round, even after they had gone (C7). `study restore` failed if its version took more than 10 s to fetch, whatever `--timeout` said, and nothing that took more than 30 s could be archived to S3 (O9).
 
-**How it shows.** An independent review found both. While the archive's storage hangs, readers that keep asking for an archived version stop every round, even after they have gone (C7). `study restore` fails if its version takes more than 10 s to fetch, whatever `--timeout` says, and nothing that takes more than 30 s can be archived to S3 (O9).
+**The cause.** Each request to a folder took one of the 512 threads that a node has for all its files, until the storage answered. The two limits covered a whole transfer.
 
-**The cause.** Each request to the archive takes one of the 512 threads that a node has for all its files, until the storage answers. The two limits cover a whole transfer.
+**The fix.** A folder may take 32 threads, and a request keeps its thread's place until it really ends. A transfer has no limit as a whole. A read is given up after 30 s without a byte, and the other store is then asked.
+A file is written in parts of 5 MiB, since the library shows no progress within a request, and a part is given up only if it moves at less than about 16 KiB/s. Meanwhile the node sends [heartbeats](bug-slow-links.md) to the command.
 
-**The planned fix.** Allow only a few requests to the archive at once, each keeping its place until it really ends. Limit the time without progress, and not the whole transfer.
+**The tests** are in [`test_slow_archive.py`](../python/tests/test_slow_archive.py), and those of writing are beside the code in [`store.rs`](../crates/apps/coordinator/src/upkeep/archive/store.rs).
 
-**The test.** `test_a_study_goes_on_while_readers_keep_asking_an_archive_that_hangs` and `test_a_study_can_go_back_to_a_version_that_the_archive_is_slow_to_give` in [`test_open_archive.py`](../python/tests/test_open_archive.py). The limit of 30 s has no test. They pass with a trial of the fixes.
+**The cost.** A bucket must allow uploads in parts. `AWS_TIMEOUT` no longer has an effect.

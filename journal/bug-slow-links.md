@@ -12,6 +12,6 @@ Each such transfer fails by itself if it stalls, and one that keeps breaking and
 
 The relay of a new model down the chain of nodes keeps its limit. Nothing depends on it, since a node that it does not reach fetches the model.
 
-**The tests** are in [`test_slow_links.py`](../python/tests/test_slow_links.py), for the operator's link and for those between nodes, and beside the code in `stall.rs`.
+**The tests** are in [`test_slow_links.py`](../python/tests/test_slow_links.py), for the operator's link and for those between nodes, and beside the code in `stall.rs`. With the fix, the review's case of 10 million parameters over links of 10 Mbit/s saved a version within its ten minutes.
 
 **The cost.** Where all links are slow, a transfer that takes more than 30 s is made to one peer more than is needed. A client may be answered with 202, but only if it asks for heartbeats.

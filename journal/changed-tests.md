@@ -994,6 +994,11 @@ These were expected failures, and have changed beyond losing their marks.
 | Test | Change |
 |---|---|
 | `test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version`, `test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags`, `a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_torn_write` | They are no longer expected to fail. The faults are the same, and each now also asserts that the node stops, and why |
+| `test_one_flipped_bit_in_the_archive_loses_no_version`, `test_a_backup_holds_archived_versions` | The nodes have two stores, since they no longer archive to one. The first also deletes the copy, compares the bytes and waits for the mending. The second restores the backup after both stores are lost. |
+| `test_a_study_goes_on_while_readers_keep_asking_an_archive_that_hangs` | Both copies hang. It asked until a node had 512 threads, which now never happens, so it sends each node 672 requests. It checks the threads, and that a round ends. |
+| `test_a_study_can_go_back_to_a_version_that_the_archive_is_slow_to_give` | Both stores are slow, and take 33 s where the one took 13 s. That covers the limit of 30 s too. |
+| `test_the_nodes_unit_lets_it_write_to_the_documented_archive_folders` | It checks both folders. |
+| `operations/archive.rs`, `test_system_calls.py`, the simulator, `store_alliance.py` and `bench/promises/stage.py`, which were no expected failures | Their nodes have a second store. The first tries each of the two as a folder that is not shared, and the second checks the syncs of both. |
 | `test_a_first_model_gets_through_a_slow_link_that_keeps_moving` | Its set-up moved into a function that two new tests share. The sizes, rates and timeout are the same. |
 
 ## Restoring a backup

@@ -62,4 +62,5 @@ Where going on could lose or reveal something, the system now waits.
 - An upgraded cluster [shows no AUROC or AUPRC](bug-pooled-figures.md) until its format is raised.
 - A charter with `accepted_risks` needs format 7. An agent that withdraws for a cause that 0.2.0 lacked raises its state folder to format 2, which 0.2.0 does not open.
 - [Each agent hashes the values of every model that it trains on](bug-two-studies.md), and adds a line to a file in its kit. `study start` reads one model of each other study, and no longer prints `same_model_as`.
+- `cluster archive` needs [a second store](bug-archive-has-one-copy.md), and so twice the space. Backups grow by the archive's size, a download of an archived version reads it twice, and the leader reads both stores once a week.
 - `answer_deadline_s` is still read, and has no effect.

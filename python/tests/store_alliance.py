@@ -34,8 +34,9 @@ STUDIES = {
 def run(alliance: Alliance) -> None:
     folder = alliance.folder
     (folder / "archive").mkdir()
+    (folder / "second-archive").mkdir()
     for node in NODES:
-        alliance.start_node(node, WARDROUND_ARCHIVE="archive")
+        alliance.start_node(node, WARDROUND_ARCHIVE="archive", WARDROUND_SECOND_ARCHIVE="second-archive")
     alliance.enrol()
     rotate_the_cluster_key(alliance)
     alliance.admit("not-on-the-roster")

@@ -56,7 +56,8 @@ def outsider(tmp_path_factory):
     """The study `test` has an archived version, and its charter does not name the reader."""
     with Mishaps(tmp_path_factory.mktemp("outsider")) as mishaps:
         (mishaps.folder / "archive").mkdir()
-        mishaps.node_options = "--archive archive"
+        (mishaps.folder / "second").mkdir()
+        mishaps.node_options = "--archive archive --second-archive second"
         mishaps.begin(readers=["somebody-else"])
         mishaps.advance(2)
         mishaps.operate("cluster archive --before 2")

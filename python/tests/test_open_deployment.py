@@ -2,10 +2,8 @@
 
 import fcntl
 import os
-import re
 import subprocess
 import sys
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -48,16 +46,6 @@ def test_a_command_that_root_runs_leaves_the_kit_readable_for_the_service(mishap
     mishaps.run("enrol accept a.admission --kit a")
     taken = [path.name for path in kit.iterdir() if path.stat().st_uid != NOBODY]
     promise(not taken, f"only root can read {taken}")
-
-
-@known_issue("deployment-fails")
-def test_the_nodes_unit_lets_it_write_to_the_documented_archive_folder():
-    folder = Path(re.search(r"--archive (/\S+)", (ROOT / "docs/operations.md").read_text())[1])
-    unit = (ROOT / "deploy/systemd/wardround-node.service").read_text()
-    assert "\nProtectSystem=strict\n" in unit
-    writable = " ".join(re.findall("^ReadWritePaths=(.*)", unit, re.M)).split()
-    writable += [f"/var/lib/{name}" for name in re.findall("^StateDirectory=(.*)", unit, re.M)]
-    promise(any(folder.is_relative_to(path.lstrip("-")) for path in writable), f"{folder} is read-only")
 
 
 @known_issue("deployment-fails")

@@ -19,6 +19,7 @@ from alliance import NODES, SITES, Alliance, command
 from cluster import TIMEOUT_S, wait_for
 from system_calls import Call, Disk, strace
 
+STORES = "archive", "second"
 MAJORITY = len(NODES) // 2 + 1
 # Slow syncs let whatever does not wait for one overtake it. A site's must be slower than a node's next write.
 SLOW_SYNCS = {
@@ -62,11 +63,11 @@ class Study:
 def study(tmp_path_factory: pytest.TempPathFactory) -> Study:
     with Traced(tmp_path_factory.mktemp("traced").resolve()) as alliance:
         folder = alliance.folder
-        (folder / "archive").mkdir()
+        for store in STORES:
+            (folder / store).mkdir()
         for node in NODES:
-            alliance.start(
-                f"node-{node}", command(f"node --kit node-{node} --data data-{node} --archive archive")
-            )
+            line = f"node --kit node-{node} --data data-{node} --archive archive --second-archive second"
+            alliance.start(f"node-{node}", command(line))
         alliance.enrol()
         alliance.start_study()
         alliance.start_sites()
@@ -109,6 +110,8 @@ def test_nodes_and_sites_have_synced_what_each_audit_line_rests_on_before_any_no
         r"\.",
         r"archive/.+",
         r"archive",
+        r"second/.+",
+        r"second",
         r"a\.state/memory",
         r"a\.state",
     ],
@@ -228,7 +231,8 @@ def owed(study: Study, line: dict) -> Iterator[tuple[str, bytes, int]]:
             yield "data-*/models", study.models[line["hash"]], MAJORITY
         case "archived":
             newest = [line["hash"] for line in study.lines if line["kind"] == "saved"][-1]
-            yield from (("archive", model, 1) for name, model in study.models.items() if name != newest)
+            for store in STORES:
+                yield from ((store, model, 1) for name, model in study.models.items() if name != newest)
 
 
 def write_ahead_comes_first(study: Study, line: dict, calls: list[Call]) -> Iterator[str]:

@@ -67,7 +67,8 @@ async fn node(
     let disk = if is_faulty { faulty::open(folder.node_data(id)) } else { Disk::open(folder.node_data(id)) }?;
     let certificate_lifetime = Terms::default().certificate_lifetime;
     let (monitor, validate) = Default::default();
-    let upkeep = UpkeepConfig { archive: Some(folder.archive().display().to_string()), ..Default::default() };
+    let [archive, second_archive] = folder.archives().map(|store| Some(store.display().to_string()));
+    let upkeep = UpkeepConfig { archive, second_archive, ..Default::default() };
     let config =
         Config { kit, disk, listen, monitor, trust_disk: false, validate, certificate_lifetime, upkeep };
     #[cfg(target_os = "linux")]

@@ -81,8 +81,8 @@ impl RunFolder {
         self.log(&format!("node-{node}")).with_extension("clock")
     }
 
-    pub fn archive(&self) -> PathBuf {
-        self.root.join("archive")
+    pub fn archives(&self) -> [PathBuf; 2] {
+        ["archive", "second-archive"].map(|store| self.root.join(store))
     }
 
     pub fn site_state(&self, site: &Name) -> PathBuf {
@@ -99,7 +99,7 @@ impl RunFolder {
     }
 
     pub(crate) fn create(&self, scenario: &str) -> std::io::Result<()> {
-        for part in ["archive", "audit", "kits", "logs", "nodes"] {
+        for part in ["archive", "second-archive", "audit", "kits", "logs", "nodes"] {
             fs::create_dir_all(self.root.join(part))?;
         }
         fs::create_dir_all(&self.site_states)?;

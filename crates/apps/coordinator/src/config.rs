@@ -27,6 +27,8 @@ pub struct Config {
 pub struct UpkeepConfig {
     /// A folder, or `s3://BUCKET/PREFIX`. It must be the same store for every node.
     pub archive: Option<String>,
+    /// Another such store, for the second copy.
+    pub second_archive: Option<String>,
     /// A replica warns once it has room for fewer versions than this.
     pub warn_below_versions: u64,
 }
@@ -34,6 +36,6 @@ pub struct UpkeepConfig {
 impl Default for UpkeepConfig {
     /// The default lasts for half a week of ten-minute rounds.
     fn default() -> Self {
-        Self { archive: None, warn_below_versions: 500 }
+        Self { archive: None, second_archive: None, warn_below_versions: 500 }
     }
 }

@@ -18,24 +18,31 @@ use wardround_protocol::Version;
 
 use super::cluster::unreadable;
 use super::failure::{Failure, Reply};
+use super::heartbeats::Heartbeats;
 use crate::files::Files;
 use crate::log::LogView;
 use crate::study_queues::StudyQueues;
 use crate::throttle::Throttle;
-use crate::upkeep::archive::OptionalArchive;
+use crate::upkeep::archive::Archive;
 
 /// Sends models from memory, from disk or from the archive.
 pub struct Downloads {
     pub log: Arc<LogView>,
     pub files: Files,
     pub throttle: Arc<Throttle>,
-    pub archive: Arc<OptionalArchive>,
+    pub archive: Archive,
     /// A queue for each study, so that studies share a full link equally, however many sites each has.
     pub queues: StudyQueues,
 }
 
 impl Downloads {
-    pub async fn send(&self, study: Digest, version: Version, offset: u64) -> Reply<Response> {
+    pub async fn send(
+        &self,
+        study: Digest,
+        version: Version,
+        offset: u64,
+        heartbeats: Heartbeats,
+    ) -> Reply<Response> {
         // Only the model that sites train on earns a place in memory.
         let has_it_as_newest =
             |in_use: &Study| in_use.digest == study && in_use.newest().hash == version.hash;
@@ -43,8 +50,8 @@ impl Downloads {
         if offset < version.bytes
             && self.log.ledger().studies().get(study).is_some_and(|study| study.is_archived(version))
         {
-            let archive = self.archive.get().map_err(Failure::Unavailable)?;
-            let pieces = archive.stream(version.hash, offset).await.map_err(unreadable)?;
+            let pieces =
+                heartbeats.during(self.archive.stream(version.hash, offset)).await.map_err(unreadable)?;
             return Ok(respond(version.bytes - offset, self.throttled(study, pieces)));
         }
         if is_newest {

@@ -18,10 +18,15 @@ use wardround_protocol::{
 use super::call::Call;
 use super::download::Downloads;
 use super::failure::{Failure, Reply};
+use super::heartbeats::Heartbeats;
 use crate::monitor::Monitor;
 use crate::presence::Presence;
 
-pub async fn model(State(downloads): State<Arc<Downloads>>, call: Call) -> Reply<Response> {
+pub async fn model(
+    State(downloads): State<Arc<Downloads>>,
+    heartbeats: Heartbeats,
+    call: Call,
+) -> Reply<Response> {
     call.member(may_read_models).await?;
     let ModelQuery { version, compact, offset } = call.query().await?;
     if is_planted(Bug::ModelServedBeforeSaved) {
@@ -37,7 +42,7 @@ pub async fn model(State(downloads): State<Arc<Downloads>>, call: Call) -> Reply
     if compact {
         downloads.send_compact_step(study, saved, offset).await
     } else {
-        downloads.send(study, saved, offset).await
+        downloads.send(study, saved, offset, heartbeats).await
     }
 }
 

@@ -349,6 +349,6 @@ pub fn is_shortage(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::OutOfMemory | io::ErrorKind::ResourceBusy)
 }
 
-fn mismatch() -> io::Error {
+pub fn mismatch() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "its bytes do not match its hash")
 }

@@ -42,6 +42,9 @@ pub struct Args {
     /// the usual AWS_ variables
     #[arg(long, env = "WARDROUND_ARCHIVE", value_name = "STORE")]
     archive: Option<String>,
+    /// Another such store, which should not fail together with the first. Nothing is archived without it
+    #[arg(long, env = "WARDROUND_SECOND_ARCHIVE", value_name = "STORE")]
+    second_archive: Option<String>,
     /// Warn once the disk has room for fewer versions than this
     #[arg(long, default_value_t = UpkeepConfig::default().warn_below_versions, value_name = "N")]
     warn_below_versions: u64,
@@ -57,6 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
         validate,
         certificate_lifetime,
         archive,
+        second_archive,
         warn_below_versions,
     } = args;
     wardround_program::log_queue::start();
@@ -67,7 +71,7 @@ pub async fn run(args: Args) -> Result<()> {
     let disk = Disk::open(&data).with_context(|| format!("cannot use {} for --data", data.display()))?;
     let validate =
         validate.map(|command| vec!["sh".into(), "-c".into(), format!("{command} \"$@\""), "sh".into()]);
-    let upkeep = UpkeepConfig { archive, warn_below_versions };
+    let upkeep = UpkeepConfig { archive, second_archive, warn_below_versions };
     let mut terminate = signal(SignalKind::terminate())?;
     let config = Config { kit, disk, listen, monitor, trust_disk, validate, certificate_lifetime, upkeep };
     #[cfg(target_os = "linux")]

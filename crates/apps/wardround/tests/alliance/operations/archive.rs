@@ -17,13 +17,21 @@ async fn old_versions_move_to_a_folder_and_are_still_fetched() {
         .office
         .fails("cluster archive --before 2 --kit operator", "start every node with --archive")
         .await;
+    fs::create_dir(cluster.office.path("shared")).unwrap();
     for id in 1..=3 {
         fs::create_dir(cluster.office.path(&format!("archive-{id}"))).unwrap();
-        restart(&mut cluster, id, &format!("--archive archive-{id}")).await;
     }
-    cluster.office.fails("cluster archive --before 2 --kit operator", "give all the same --archive").await;
+    for options in
+        ["--archive archive-ID --second-archive shared", "--archive shared --second-archive archive-ID"]
+    {
+        for id in 1..=3 {
+            restart(&mut cluster, id, &options.replace("ID", &id.to_string())).await;
+        }
+        let line = "cluster archive --before 2 --replica 1 --kit operator";
+        cluster.office.fails(line, "give all the same --archive").await;
+    }
     assert!(cluster.audit("--kind archived").await.is_empty());
-    archive_and_go_on(&mut cluster, "--archive archive-1").await;
+    archive_and_go_on(&mut cluster, "--archive archive-1 --second-archive shared").await;
 }
 
 /// Against Moto, which `make test` installs.
@@ -48,9 +56,9 @@ async fn old_versions_move_to_an_s3_store_and_are_still_fetched() {
         ("AWS_SECRET_ACCESS_KEY", "test".into()),
         ("NO_PROXY", "127.0.0.1".into()),
     ];
-    restart(&mut cluster, 1, "--archive s3://no-such-bucket").await;
+    restart(&mut cluster, 1, "--archive s3://no-such-bucket --second-archive s3://models/second").await;
     cluster.office.fails("cluster archive --before 2 --replica 1 --kit operator", "stays on the nodes").await;
-    archive_and_go_on(&mut cluster, "--archive s3://models/sepsis").await;
+    archive_and_go_on(&mut cluster, "--archive s3://models/sepsis --second-archive s3://models/second").await;
 }
 
 async fn archive_and_go_on(cluster: &mut Cluster, option: &str) {

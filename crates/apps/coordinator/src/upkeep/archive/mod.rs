@@ -1,0 +1,158 @@
+//! Two stores for old versions, which all nodes share and which are outside their disks.
+//!
+//! A version leaves the nodes only once both stores have it. A copy that is found damaged or missing is made again from
+//! the other.
+
+pub mod scrub;
+mod store;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use tracing::warn;
+use wardround_identity::Digest;
+use wardround_ledger::NodeId;
+use wardround_protocol::Timing;
+
+use self::store::{Pieces, Store};
+use crate::UpkeepConfig;
+
+#[derive(Clone)]
+pub struct Archive(Arc<Shared>);
+
+struct Shared {
+    node: NodeId,
+    /// Those that this node was started with. Reading needs one, and archiving two.
+    stores: Vec<Store>,
+    /// The store that last gave a sound copy. It is asked first, so that readers need not all wait for one that hangs.
+    helpful: AtomicUsize,
+    /// One version is mended at a time, since that holds it in memory.
+    mending: tokio::sync::Mutex<()>,
+}
+
+impl Archive {
+    pub fn open(config: &UpkeepConfig, node: NodeId, timing: Timing) -> Result<Self> {
+        let locations = config.archive.iter().chain(&config.second_archive);
+        let stores = locations.map(|location| Store::open(location, timing)).collect::<Result<_>>()?;
+        let (helpful, mending) = Default::default();
+        Ok(Self(Arc::new(Shared { node, stores, helpful, mending })))
+    }
+
+    /// The stores' locations, for the audit log.
+    pub fn location(&self) -> String {
+        Vec::from_iter(self.0.stores.iter().map(|store| store.location.as_str())).join(" and ")
+    }
+
+    /// Fails unless this node has two stores that are not one under two names.
+    pub async fn check_that_it_keeps_two_copies(&self) -> io::Result<()> {
+        let [first, second] = self.both_stores()?;
+        if first.is_the_same_as(second).await? {
+            let both = self.location();
+            return Err(io::Error::other(format!("{both} are one store; give --second-archive another")));
+        }
+        Ok(())
+    }
+
+    /// Succeeds only once the file has been read back whole from both stores.
+    pub async fn put(&self, hash: Digest, bytes: Bytes) -> io::Result<()> {
+        try_join_all(self.both_stores()?.iter().map(|store| store.put(hash, bytes.clone()))).await.map(drop)
+    }
+
+    pub async fn has_two_copies(&self, hash: Digest) -> io::Result<()> {
+        try_join_all(self.both_stores()?.iter().map(|store| store.has(hash))).await.map(drop)
+    }
+
+    pub async fn get(&self, hash: Digest) -> io::Result<Bytes> {
+        self.read(hash, |store| store.get(hash)).await
+    }
+
+    /// The bytes from `offset` on, of a copy that has just been checked. It is read twice, so that the node need not hold it.
+    pub async fn stream(&self, hash: Digest, offset: u64) -> io::Result<Pieces> {
+        self.read(hash, |store| async move {
+            store.check(hash).await?;
+            store.stream(hash, offset).await
+        })
+        .await
+    }
+
+    /// Checks each copy, and makes a lost one again from the other.
+    pub async fn mend(&self, hash: Digest) -> io::Result<()> {
+        let _only_one = self.0.mending.lock().await;
+        self.mend_in_turn(hash).await
+    }
+
+    async fn mend_in_turn(&self, hash: Digest) -> io::Result<()> {
+        let stores = &self.0.stores;
+        let checks = join_all(stores.iter().map(|store| store.check(hash))).await;
+        let sound = checks.iter().position(Result::is_ok);
+        for (store, check) in stores.iter().zip(checks) {
+            match (check, sound) {
+                (Err(error), Some(sound)) if is_loss(&error) => {
+                    store.put(hash, stores[sound].get(hash).await?).await?;
+                    warn!(
+                        "the archive had lost a copy of {hash} ({error}); it was made again from the other"
+                    );
+                }
+                (check, _) => check?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Tries each store until one has a sound copy.
+    async fn read<'a, T, F>(&'a self, hash: Digest, read: impl Fn(&'a Store) -> F) -> io::Result<T>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        let Shared { node, stores, helpful, .. } = &*self.0;
+        if stores.is_empty() {
+            return Err(io::Error::other(format!(
+                "node {node} has no archive; start every node with --archive"
+            )));
+        }
+        let (first, mut errors) = (helpful.load(Ordering::Relaxed), Vec::new());
+        for index in (first..stores.len()).chain(0..first) {
+            match read(&stores[index]).await {
+                Ok(found) => {
+                    helpful.store(index, Ordering::Relaxed);
+                    if errors.iter().any(is_loss) {
+                        self.begin_mending(hash);
+                    }
+                    return Ok(found);
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+        Err(io::Error::other(Vec::from_iter(errors.iter().map(io::Error::to_string)).join("; ")))
+    }
+
+    /// Does nothing while another version is being mended, so that readers cannot pile work up. The scrub comes later.
+    fn begin_mending(&self, hash: Digest) {
+        let archive = self.clone();
+        tokio::spawn(async move {
+            if let Ok(_only_one) = archive.0.mending.try_lock()
+                && let Err(error) = archive.mend_in_turn(hash).await
+            {
+                warn!("the archive has lost a copy of {hash}, and it cannot be made again yet: {error}");
+            }
+        });
+    }
+
+    fn both_stores(&self) -> io::Result<&[Store; 2]> {
+        self.0.stores[..].try_into().map_err(|_| {
+            io::Error::other(format!(
+                "node {} does not have two stores; start every node with --archive and --second-archive",
+                self.0.node
+            ))
+        })
+    }
+}
+
+/// Whether the error says that a copy is missing or damaged, and not just that its store is in trouble.
+fn is_loss(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData)
+}
