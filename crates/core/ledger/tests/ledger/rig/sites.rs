@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Signed};
-use wardround_model::Evaluation;
 use wardround_protocol::{
     Committee, Confirm, Confirmation, Deal, Dealing, Holding, Keys, Placement, Poll, Release, SiteEvent,
     SiteMessage, Upload, Withdrawal, WithdrawalCause, binding,
@@ -108,7 +107,7 @@ impl Rig {
                 update,
                 &self.model,
                 WEIGHT,
-                &[0; Evaluation::WORDS],
+                &vec![0; encoding.shape().extra_words as usize],
                 &Rounding { seed: own.ring_index.0, split_key: self.secrets(site).split_key() },
             )
             .unwrap()
