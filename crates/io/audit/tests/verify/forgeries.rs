@@ -266,3 +266,10 @@ fn from_format_7_on_no_sum_is_sealed_or_opened_with_a_revoked_site() {
     revoke_before("3 save", &mut story);
     assert!(story.verify(&text(&story.lines())).is_ok());
 }
+
+#[test]
+fn a_version_is_marked_as_spoiled_only_after_a_conviction_in_its_inquest() {
+    rejected("new", Flaw::GroundlessMark(1), |story| {
+        story.insert_before("2 invite", Event::Spoiled { round: 1, version: 1, site: name("a") })
+    });
+}
