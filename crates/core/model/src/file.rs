@@ -79,7 +79,7 @@ impl Model {
             ranges.push(data_start + info.data_offsets.0..data_start + info.data_offsets.1);
         }
         if let Some(text) = metadata.metadata().as_ref().and_then(|entries| entries.get(TIES_KEY)) {
-            ties::note(&mut tensors, text)?;
+            ties::note(&mut tensors, text).ok_or(ModelError::Ties)?;
         }
         let layout = Layout::new(tensors);
         if layout.parameters() == 0 {

@@ -5,26 +5,25 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Layout, ModelError, Tensor};
+use crate::{Layout, Tensor};
 
 /// The key in a file's metadata for a JSON object that gives each copy's name the name of its source.
 pub(crate) const TIES_KEY: &str = "wardround.tied";
 
-/// Marks the copies among `tensors`, given the text under [`TIES_KEY`].
-pub(crate) fn note(tensors: &mut [Tensor], text: &str) -> Result<(), ModelError> {
-    let ties: BTreeMap<String, String> = serde_json::from_str(text).map_err(|_| ModelError::Ties)?;
-    let position = |tensors: &[Tensor], name: &String| {
-        tensors.binary_search_by(|tensor| tensor.name.cmp(name)).map_err(|_| ModelError::Ties)
-    };
+/// Marks the copies among `tensors`, given the text under [`TIES_KEY`]. `None` if that does not fit them.
+pub(crate) fn note(tensors: &mut [Tensor], text: &str) -> Option<()> {
+    let ties: BTreeMap<String, String> = serde_json::from_str(text).ok()?;
+    let position =
+        |tensors: &[Tensor], name: &String| tensors.binary_search_by(|tensor| tensor.name.cmp(name)).ok();
     for (copy, source) in &ties {
         let (copy, original) = (position(tensors, copy)?, &tensors[position(tensors, source)?]);
         let is_alike = (&tensors[copy].shape, tensors[copy].dtype) == (&original.shape, original.dtype);
         if !is_alike || ties.contains_key(source) {
-            return Err(ModelError::Ties);
+            return None;
         }
         tensors[copy].copy_of = Some(source.clone());
     }
-    Ok(())
+    Some(())
 }
 
 impl Layout {

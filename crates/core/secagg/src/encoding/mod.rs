@@ -21,6 +21,7 @@ mod calibration;
 mod classes;
 mod decode;
 mod encode;
+mod error;
 mod exposure;
 mod few_values;
 mod format;
@@ -38,7 +39,8 @@ use std::ops::Range;
 
 pub use calibration::{Calibration, Clipping, RepeatCause};
 pub use decode::{Mean, Packed, Verdict};
-pub use encode::{Clipped, EncodeError, Encoded, Rounding};
+pub use encode::{Clipped, Encoded, Rounding};
+pub use error::EncodeError;
 pub use exposure::Exposure;
 pub use format::UploadFormat;
 pub use learn::TOLERATED_ERROR;
