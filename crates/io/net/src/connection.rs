@@ -1,6 +1,6 @@
 //! One connection's life: the handshake, its requests, and a polite end.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use tower_service::Service;
 use wardround_identity::{Caller, Kit, Membership, Name, Role};
 
 use crate::known_callers::KnownCallers;
-use crate::pool::Pool;
+use crate::pool::{Pool, Slot};
 use crate::socket::Socket;
 use crate::turns::Turns;
 use crate::{Limits, tls};
@@ -30,7 +30,6 @@ pub struct Server {
     known_callers: KnownCallers,
     router: Router,
     limits: Limits,
-    handshakes: Pool<IpAddr>,
     strangers: Pool<IpAddr>,
     /// The members' connections. They are counted by role and name, or a site called like a node could crowd that
     /// node's connections out.
@@ -52,7 +51,6 @@ impl Server {
             known_callers: KnownCallers::new(kit.root, limits.members),
             // Builds the routes now, not on each request.
             router: router.with_state(()),
-            handshakes: Pool::new(limits.handshakes),
             strangers: Pool::new(limits.strangers),
             members: Pool::new(limits.members),
             turns: Turns::new(limits.door_threads),
@@ -61,20 +59,15 @@ impl Server {
         }
     }
 
-    /// Waits for room among the handshakes, and returns the rest of the connection's life.
-    pub async fn admit(self: Arc<Self>, socket: TcpStream, peer: SocketAddr) -> impl Future<Output = ()> {
-        self.handshakes.room(self.limits.handshake_grace).await;
-        let source = source(peer.ip());
-        let slot = self.handshakes.enter(source, usize::MAX);
-        async move {
-            let handshake = self.turns.take(source, self.handshake(socket));
-            let Some(Some((stream, caller))) = slot.hold(handshake).await else { return };
-            if let Some(member) = caller.membership().cloned() {
-                self.hand_over(stream, caller, member).await;
-            } else {
-                let converse = timeout(self.limits.stranger_timeout, self.converse(stream, &caller));
-                self.strangers.enter(source, usize::MAX).hold(self.turns.take(source, converse)).await;
-            }
+    /// A connection's whole life. `slot` is its place among the handshakes.
+    pub async fn attend(self: Arc<Self>, socket: TcpStream, source: IpAddr, slot: Slot<IpAddr>) {
+        let handshake = self.turns.take(source, self.handshake(socket));
+        let Some(Some((stream, caller))) = slot.hold(handshake).await else { return };
+        if let Some(member) = caller.membership().cloned() {
+            self.hand_over(stream, caller, member).await;
+        } else {
+            let converse = timeout(self.limits.stranger_timeout, self.converse(stream, &caller));
+            self.strangers.enter(source, usize::MAX).hold(self.turns.take(source, converse)).await;
         }
     }
 
@@ -148,11 +141,3 @@ const MEMBER_BUFFER_BYTES: usize = 64 << 10;
 const STRANGER_BUFFER_BYTES: usize = 16 << 10;
 const LINGER: Duration = Duration::from_secs(5);
 const LINGER_BYTES: u64 = 32 << 20;
-
-/// One IPv6 host commonly has a whole /64.
-pub fn source(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
-    }
-}

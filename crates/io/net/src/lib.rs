@@ -6,6 +6,7 @@
 mod body;
 mod client;
 mod connection;
+mod entrance;
 mod known_callers;
 mod lanes;
 mod limits;

@@ -13,6 +13,8 @@ pub struct Limits {
     pub per_node: usize,
     /// Connections that have not yet said who they are.
     pub handshakes: usize,
+    /// Connections that wait for a place among the handshakes. One more closes the one that has waited longest.
+    pub waiting: usize,
     /// Connections of callers from outside the alliance, each good for one request.
     pub strangers: usize,
     /// The number of threads for handshakes and strangers. A flood of either can take no more cores than this.
@@ -36,6 +38,7 @@ impl Default for Limits {
             per_member: 256,
             per_node: 4096,
             handshakes: 4096,
+            waiting: 4096,
             strangers: 256,
             door_threads: cores.div_ceil(8),
             member_threads: cores,
@@ -52,8 +55,9 @@ impl Limits {
     pub(crate) fn within_open_files(mut self, open_files: u64) -> Self {
         let budget = usize::try_from(open_files / 4 * 3).unwrap_or(usize::MAX);
         self.handshakes = self.handshakes.min(budget / 8);
+        self.waiting = self.waiting.min(budget / 8);
         self.strangers = self.strangers.min(budget / 8);
-        self.members = self.members.min(budget - self.handshakes - self.strangers);
+        self.members = self.members.min(budget - self.handshakes - self.waiting - self.strangers);
         self
     }
 }

@@ -14,12 +14,12 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tower_service::Service;
 
-use crate::connection::source;
-use crate::pool::Pool;
-use crate::server::next_connection;
+use crate::entrance::Entrance;
 
 /// One more closes the oldest connection of the address that has the most.
 const CONNECTIONS: usize = 64;
+/// How many more may wait for a place.
+const WAITING: usize = 32;
 /// How long a connection is safe from newer ones, so that a request is answered even during a flood.
 const GRACE: Duration = Duration::from_millis(100);
 /// The longest wait for a request's headers.
@@ -30,12 +30,11 @@ const BUFFER_BYTES: usize = 32 << 10;
 
 /// Serves `router` until dropped, with one request on each connection.
 pub async fn serve_plain(listener: TcpListener, router: Router) -> ! {
-    let (pool, mut connections) = (Pool::new(CONNECTIONS), JoinSet::new());
+    let (mut entrance, mut connections) =
+        (Entrance::new(listener, CONNECTIONS, WAITING, GRACE), JoinSet::new());
     loop {
         while connections.try_join_next().is_some() {}
-        let (socket, peer) = next_connection(&listener).await;
-        pool.room(GRACE).await;
-        let slot = pool.enter(source(peer.ip()), usize::MAX);
+        let (socket, _, slot) = entrance.next().await;
         connections.spawn(slot.hold(timeout(LIFETIME, answer(socket, router.clone()))));
     }
 }

@@ -42,6 +42,14 @@ impl<K: Hash + Eq + Clone> Pool<K> {
         Slot { pool: Self(self.0.clone()), owner, id, eviction }
     }
 
+    /// Whether there is a free place, or another owner would still hold as many as this one after giving one up.
+    pub fn owes_a_place_to(&self, owner: &K) -> bool {
+        let occupants = self.0.lock();
+        let held_by = |owner| occupants.by_owner.get(owner).map_or(0, BTreeMap::len);
+        let greediest = occupants.victim();
+        greediest.as_ref().is_none_or(|(greediest, ..)| held_by(greediest) > held_by(owner) + 1)
+    }
+
     /// Waits until entering would evict no connection younger than `grace`.
     pub async fn room(&self, grace: Duration) {
         let mut changes = self.0.lock().changes.subscribe();

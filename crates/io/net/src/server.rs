@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use wardround_identity::Kit;
 
 use crate::connection::{Runtimes, Server};
+use crate::entrance::Entrance;
 use crate::threads::{BETWEEN_NODES, Threads};
 use crate::{Limits, raise_open_file_limit};
 
@@ -41,31 +42,20 @@ pub fn serve(
         let door = Threads::start("door", limits.door_threads)?;
         let members = Threads::start("members", limits.member_threads)?;
         let runtimes = Runtimes { nodes: BETWEEN_NODES.handle(), members: members.handle() };
+        let entrance = Entrance::new(listener, limits.handshakes, limits.waiting, limits.handshake_grace);
         let server = Arc::new(Server::new(&kit, router, limits, runtimes));
         renew(&kit).await;
-        tokio::join!(accept(listener, server, door.handle()), keep_renewed(&kit));
+        tokio::join!(accept(entrance, server, door.handle()), keep_renewed(&kit));
         Ok(())
     }
 }
 
-async fn accept(listener: TcpListener, server: Arc<Server>, door: Handle) {
+async fn accept(mut entrance: Entrance, server: Arc<Server>, door: Handle) {
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
-        let (socket, peer) = next_connection(&listener).await;
-        connections.spawn_on(server.clone().admit(socket, peer).await, &door);
-    }
-}
-
-pub(crate) async fn next_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
-    loop {
-        match listener.accept().await {
-            Ok(connection) => return connection,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection; trying again");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
+        let (socket, source, slot) = entrance.next().await;
+        connections.spawn_on(server.clone().attend(socket, source, slot), &door);
     }
 }
 

@@ -146,7 +146,6 @@ async fn a_flood_of_strangers_and_silent_sockets_keeps_no_member_out() {
 
 /// The grace never ends here, so the member is either served at once or never.
 #[tokio::test]
-#[should_panic(expected = "known issue: silent-sockets")]
 async fn a_member_does_not_wait_for_the_silent_sockets_of_another_address() {
     let never = Limits { handshake_timeout: HOUR, handshake_grace: HOUR, ..Limits::default() };
     let (root, address) = alliance(Limits { handshakes: 4, ..never });
