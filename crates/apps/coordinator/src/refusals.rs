@@ -1,7 +1,8 @@
 //! Puts each refusal in the audit log before its caller is told, without letting a flood fill the disk.
 //!
 //! Each caller may add lines only at a fixed pace, and all strangers are one caller. Requests that come faster wait
-//! and share a line, which says how many they were.
+//! and share a line, which says how many they were. If that line is not due soon, they are still counted in it, but get
+//! no verdict: a caller never hears of a refusal that the log does not hold.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -18,9 +19,6 @@ use wardround_protocol::{Refusal, RoundId};
 
 use crate::log::Log;
 
-const PER_LINE: Duration = Duration::from_millis(500);
-/// How far ahead of its pace a caller may be: 64 lines.
-const BURST: Duration = Duration::from_secs(32);
 /// Callers choose the round that they name. Past this many lines, it is left out so that requests can share one.
 const WAITING_LINES: usize = 8;
 /// An aggregator may add lines at this pace for all its callers together, after a burst of 3,000.
@@ -33,11 +31,21 @@ pub struct AggregatorAllowance(Allowance);
 
 pub struct Refusals {
     log: Arc<Log>,
-    queues: Mutex<BTreeMap<Option<Name>, Queue>>,
+    queues: Mutex<BTreeMap<(Option<Name>, Pace), Queue>>,
     /// Each site's allowance for messages that only the log can judge. It is kept apart, so that late uploads slow no
     /// site's messages.
     messages: Mutex<BTreeMap<Name, Allowance>>,
     as_an_aggregator: Mutex<AggregatorAllowance>,
+}
+
+/// How fast a caller may add lines. A member that floods the log can be revoked, but nothing more can be done about the
+/// others. So their pace is one that a disk can bear for years: about 70 kB a day.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Pace {
+    #[default]
+    Member,
+    FormerMember,
+    Stranger,
 }
 
 #[derive(Default)]
@@ -53,8 +61,12 @@ struct Waiting {
     seq: watch::Sender<Option<u64>>,
 }
 
-/// A caller's allowance of audit lines, kept as the time by which the lines written so far will have been paid for.
-struct Allowance(Instant);
+/// A caller's allowance of audit lines.
+struct Allowance {
+    pace: Pace,
+    /// The time by which the lines written so far will have been paid for.
+    paid_until: Instant,
+}
 
 impl Refusals {
     pub fn new(log: Arc<Log>) -> Self {
@@ -68,16 +80,18 @@ impl Refusals {
         round: Option<RoundId>,
         reason: Refusal,
     ) -> Option<u64> {
+        let (pace, patience) = (Pace::of(reason), 2 * self.log.timing.silence());
         let mut seq = {
             let mut queues = self.queues.lock();
-            let queue = queues.entry(caller.clone()).or_default();
+            let queue = queues.entry((caller.clone(), pace)).or_insert_with(|| Queue::new(pace));
             if !mem::replace(&mut queue.is_draining, true) {
-                tokio::spawn(self.clone().drain(caller));
+                tokio::spawn(self.clone().drain(caller, pace));
             }
-            queue.add(round, reason)?
+            let is_due_soon = queue.allowance.next_turn() <= Instant::now() + patience;
+            queue.add(round, reason).filter(|_| is_due_soon)?
         };
         tokio::select! {
-            logged = timeout(2 * self.log.timing.silence(), seq.wait_for(Option::is_some)) => *logged.ok()?.ok()?,
+            logged = timeout(patience, seq.wait_for(Option::is_some)) => *logged.ok()?.ok()?,
             () = self.log.cut_off() => None,
         }
     }
@@ -110,9 +124,9 @@ impl Refusals {
         }
     }
 
-    async fn drain(self: Arc<Self>, caller: Option<Name>) {
+    async fn drain(self: Arc<Self>, caller: Option<Name>, pace: Pace) {
         loop {
-            let (waiting, next_turn) = self.queues.lock().entry(caller.clone()).or_default().take();
+            let (waiting, next_turn) = self.queues.lock().entry((caller.clone(), pace)).or_default().take();
             if waiting.is_empty() {
                 return;
             }
@@ -141,7 +155,7 @@ impl Refusals {
 impl AggregatorAllowance {
     /// For the aggregator: pays for these lines, and says when they may be proposed.
     fn pay(&mut self, lines: usize) -> Instant {
-        let (now, paid_until) = (Instant::now(), &mut self.0.0);
+        let (now, paid_until) = (Instant::now(), &mut self.0.paid_until);
         *paid_until = now.max(*paid_until) + PER_LINE_OF_AN_AGGREGATOR * lines as u32;
         now + (*paid_until - now).saturating_sub(BURST_OF_AN_AGGREGATOR)
     }
@@ -150,15 +164,45 @@ impl AggregatorAllowance {
     pub fn admits(&mut self, lines: usize) -> bool {
         let now = Instant::now();
         let cost = PER_LINE_OF_AN_AGGREGATOR.saturating_mul(lines.try_into().unwrap_or(u32::MAX)) / 2;
-        let owed = (self.0.0 - now) + cost;
+        let owed = (self.0.paid_until - now) + cost;
         if owed <= BURST_OF_AN_AGGREGATOR {
-            self.0.0 = now + owed;
+            self.0.paid_until = now + owed;
         }
         owed <= BURST_OF_AN_AGGREGATOR
     }
 }
 
+impl Pace {
+    fn of(reason: Refusal) -> Self {
+        match reason {
+            Refusal::UnknownCredential => Self::Stranger,
+            Refusal::Revoked | Refusal::MembershipEnded => Self::FormerMember,
+            _ => Self::Member,
+        }
+    }
+
+    fn per_line(self) -> Duration {
+        match self {
+            Self::Member => Duration::from_millis(500),
+            Self::FormerMember | Self::Stranger => Duration::from_secs(300),
+        }
+    }
+
+    /// How far ahead of its pace a caller may be. A former member has more lines, since its agents should hear why
+    /// they must stop, however often they are restarted.
+    fn burst(self) -> Duration {
+        match self {
+            Self::Member | Self::Stranger => 64 * self.per_line(),
+            Self::FormerMember => 1024 * self.per_line(),
+        }
+    }
+}
+
 impl Queue {
+    fn new(pace: Pace) -> Self {
+        Self { allowance: Allowance { pace, ..Allowance::default() }, ..Self::default() }
+    }
+
     /// `None` if the line that counts it does not name its round.
     fn add(&mut self, round: Option<RoundId>, reason: Refusal) -> Option<watch::Receiver<Option<u64>>> {
         let has_room = self.waiting.len() < WAITING_LINES || self.waiting.contains_key(&(round, reason));
@@ -182,16 +226,16 @@ impl Queue {
 impl Allowance {
     fn next_turn(&self) -> Instant {
         let now = Instant::now();
-        now + (self.0 - now).saturating_sub(BURST)
+        now + (self.paid_until - now).saturating_sub(self.pace.burst())
     }
 
     fn pay(&mut self, lines: usize) {
-        self.0 = self.0.max(Instant::now()) + PER_LINE * lines as u32;
+        self.paid_until = self.paid_until.max(Instant::now()) + self.pace.per_line() * lines as u32;
     }
 
     /// Pays for one line, or says when to try again.
     fn pay_now(&mut self) -> Result<(), Instant> {
-        if self.0 - Instant::now() > BURST {
+        if self.paid_until - Instant::now() > self.pace.burst() {
             return Err(self.next_turn());
         }
         self.pay(1);
@@ -199,13 +243,13 @@ impl Allowance {
     }
 
     fn repay(&mut self) {
-        self.0 = self.0.checked_sub(PER_LINE).unwrap_or(self.0);
+        self.paid_until = self.paid_until.checked_sub(self.pace.per_line()).unwrap_or(self.paid_until);
     }
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self(Instant::now())
+        Self { pace: Pace::default(), paid_until: Instant::now() }
     }
 }
 
@@ -224,5 +268,19 @@ mod tests {
         let (lines, _) = queue.take();
         assert_eq!((promised, lines.len()), (WAITING_LINES, WAITING_LINES + 1));
         assert_eq!(lines.values().map(|line| line.count).sum::<u64>(), 1000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_day_of_requests_by_a_caller_that_is_shut_out_adds_few_lines() {
+        for reason in [Refusal::UnknownCredential, Refusal::Revoked, Refusal::MembershipEnded] {
+            let (mut queue, began, mut lines) = (Queue::new(Pace::of(reason)), Instant::now(), 0);
+            while began.elapsed() < Duration::from_secs(86_400) {
+                queue.add(None, reason);
+                let (written, next_turn) = queue.take();
+                lines += written.len();
+                sleep_until(next_turn).await;
+            }
+            assert!(lines < 1400, "{lines} lines for {reason:?}");
+        }
     }
 }
