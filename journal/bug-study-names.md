@@ -1,11 +1,13 @@
-# A member can learn the names of studies that it is not in
+# A member could learn the names of studies that it is not in
 
-**This bug is open.**
+**How it showed.** Independent reviews found two ways. The cluster's status listed every study that has archived versions, also to a reader whom the charter leaves out (S6). And a member that guessed a name got a different error if the guess was right (K33).
+We found a third. The audit line of any refusal named the study in the request, if it existed. A site's export withholds such a line and shows its other refusals, so the site could tell which guess was right.
 
-**How it shows.** Independent reviews found two ways. The cluster's status lists every study that has archived versions, also to a reader whom the charter leaves out (S6). And a member that guesses a name gets a different error if the guess is right (K33).
+**The cause.** That list was not filtered by the caller, and a request looked a name up among all studies before it asked whether the caller belongs.
 
-**The cause.** That list is not filtered by the caller. A study that does not exist and a study that does not name the caller have different refusals.
+**The fix.** The list has only the caller's own studies, and a name is looked up only among those. For a site or a reader, any other name is refused as `not_in_study`, after the same wait and with the same audit line, which does not depend on the name.
+A request that has the digest of a study's charter is no guess, so its line still names the study.
 
-**The planned fix.** List only the caller's own studies, and give one refusal for both cases.
+**The tests.** Three tests in [`test_outsiders.py`](../python/tests/test_outsiders.py).
 
-**The tests.** Two tests in [`test_open_access.py`](../python/tests/test_open_access.py).
+**The cost.** An auditor no longer sees which study an outsider asked for by name. A site or a reader that mistypes a name gets a refusal with an audit line, where it got HTTP 422.

@@ -55,7 +55,7 @@ pub enum Refusal {
     )]
     Convicted,
     #[error(
-        "the study's charter does not name this site or reader; ask the alliance which studies are yours"
+        "no such study has started, or its charter does not name this site or reader; ask the alliance which studies are yours"
     )]
     NotInStudy,
 }

@@ -100,7 +100,10 @@ async fn sites_and_readers_get_nothing_of_a_study_that_does_not_name_them() {
         Refusal::NotInStudy
     );
     let refused = cluster.audit("--kind refused").await;
-    assert!(refused.iter().all(|line| line["study"] == "closed"), "{refused:?}");
+    // Only the poll shows that its sender knows the charter. The other requests might be guesses at the name.
+    let (poll, by_name) = refused.split_last().unwrap();
+    assert_eq!(poll["study"], "closed");
+    assert!(by_name.iter().all(|line| line["study"].is_null()), "{refused:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
