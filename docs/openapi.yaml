@@ -12,7 +12,7 @@ info:
     `unknown_credential`. A path or method that is not listed here is refused as `malformed`. A caller may name the
     protocols that it speaks in a `wardround-protocol` header, as `6` or `6-8`. It gets 503 from a node that speaks none.
 
-    A site or a reader that a study's charter does not name is refused as `not_in_study`. While several of the caller's
+    A site or a reader that a study's charter does not name is refused as `not_in_study`, as it is for an unknown name. While several of the caller's
     studies are unfinished, a request for a model, a version or archiving must name its `study`, or it gets 422.
 
     A model may take minutes to cross a slow link. A caller that sends a `wardround-heartbeats` header may then get 202 from
@@ -163,7 +163,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/model:
     get:
-      summary: A saved version's bytes
+      summary: A saved version's bytes, which need a majority of the replicas
       tags: [read]
       x-roles: [site, reader, operator]
       parameters:

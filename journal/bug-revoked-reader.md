@@ -1,11 +1,16 @@
-# A node that is cut off serves a revoked reader
+# A node that was cut off served a revoked reader
 
-**This bug is open.**
+**How it showed.** Independent reviews found it (P13, K30). A reader was revoked while one node could not reach the others. That node still gave it models 15 s later. They were versions from before the node was cut off.
+A revoked site could fetch them too, and its part of the audit log.
 
-**How it shows.** Independent reviews found it (P13, K30). A reader was revoked while one node could not reach the others. That node still gave it models 15 s later. It has only versions from before it was cut off.
+**The cause.** A node judged a caller by its own copy of the log, however old that was.
 
-**The cause.** A node judges a reader by its own copy of the log, however old that is.
+**The fix.** Before a node sends a model to anyone, or the audit log to a site, it has a majority confirm that its copy is current, and checks the caller again. So no download begins after `roster revoke` has returned.
+We had planned to serve while in touch with a leader. That is cheaper, but a node that has just come back is in touch before it has caught up.
+A download that had begun before the revocation is not broken off.
 
-**The planned fix.** Serve models only while in touch with a leader. That costs reads during an outage, so the runbook must then say how to take a model from a lone survivor.
+The runbook now says how to [take a model from a lone survivor's disk](../docs/runbook.md#take-a-model-from-a-lone-survivor). A cut-off node still [shows its status, and shows staff its audit log](bug-revoked-staff.md).
 
-**The test.** `test_a_node_that_is_cut_off_gives_a_revoked_reader_no_model` in [`test_open_access.py`](../python/tests/test_open_access.py).
+**The tests.** `test_a_node_that_is_cut_off_gives_a_revoked_member_no_model_and_a_site_no_log` in [`test_cut_off_node.py`](../python/tests/test_cut_off_node.py). Another test there runs the runbook's commands as they are printed.
+
+**The cost.** `model get` fails without a majority, and waits during an election. Each download begins up to two round trips between the nodes later. Downloads that begin together share those.

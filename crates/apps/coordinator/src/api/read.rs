@@ -1,6 +1,6 @@
 //! Saved versions and the state of each study.
 //!
-//! A node that is cut off still answers: what it knows may be stale, but is never withdrawn.
+//! A node that is cut off still answers: what it knows may be stale, but is never withdrawn. It sends no model, though.
 
 use std::sync::Arc;
 
@@ -39,6 +39,7 @@ pub async fn model(
     let saved = find(&call, Some(version)).await?;
     let (study, saved) = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
     call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
+    call.confirm_standing().await?;
     if compact {
         downloads.send_compact_step(study, saved, offset).await
     } else {

@@ -1,0 +1,65 @@
+"""What a node gives out while it cannot know who has been revoked."""
+
+import json
+import re
+import subprocess
+
+import pytest
+
+from agent import ROOT
+from cluster import wait_for
+from known_issue import known_issue, promise
+from mishaps import Mishaps
+
+
+@pytest.fixture(scope="module")
+def cut_off(tmp_path_factory):
+    """Node 3 is alone. It has version 1, and missed the revocation of a reader, an auditor and site a."""
+    with Mishaps(tmp_path_factory.mktemp("cut-off")) as mishaps:
+        mishaps.put_nodes_behind_relays()
+        mishaps.begin()
+        mishaps.advance(1)
+        for role in ("reader", "auditor"):
+            mishaps.run(f"alliance issue {role} {role} --root root --out {role}")
+        first = wait_for(lambda: mishaps.ask_afresh(3, "model get --version 1 --out first"), "version 1")
+        wait_for((mishaps.folder / "data-3/models" / first["hash"]).exists, "node 3 to write it")
+        wait_for(lambda: ask_node_3(mishaps, "audit export", "auditor").returncode == 0, "a checkpoint")
+        mishaps.freeze(3)
+        for member in ("reader --role reader", "auditor --role auditor", "a"):
+            mishaps.operate(f"roster revoke {member}")
+        mishaps.freeze(1)
+        mishaps.freeze(2)
+        mishaps.thaw(3)
+        wait_for(lambda: (seen := mishaps.ask_afresh(3, "status")) and not seen["leader"], "node 3 to notice")
+        yield mishaps
+
+
+def ask_node_3(mishaps: Mishaps, line: str, kit: str) -> subprocess.CompletedProcess[str]:
+    return mishaps.attempt(f"{line} --kit {kit} --replica 3 --timeout 5s")
+
+
+@pytest.mark.parametrize(
+    ("kit", "line"),
+    [("reader", "model get --out stolen"), ("a", "model get --out stolen"), ("a", "audit export")],
+)
+def test_a_node_that_is_cut_off_gives_a_revoked_member_no_model_and_a_site_no_log(cut_off, kit, line):
+    run = ask_node_3(cut_off, line, kit)
+    assert run.returncode != 0 and "unavailable" in run.stderr, run.stdout + run.stderr
+    assert not run.stdout and not (cut_off.folder / "stolen").exists()
+
+
+@known_issue("revoked-staff")
+def test_a_node_that_is_cut_off_gives_a_revoked_auditor_no_log(cut_off):
+    run = cut_off.attempt("audit export --unsigned --kit auditor --replica 3 --timeout 60s")
+    promise(run.returncode != 0, f"it got {len(run.stdout.splitlines())} lines")
+
+
+def test_the_runbook_takes_a_model_from_a_lone_survivor(cut_off):
+    runbook = (ROOT / "docs/runbook.md").read_text()
+    section = runbook.partition("### Take a model from a lone survivor")[2].partition("\n#")[0]
+    script = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL)).replace("sepsis", "test")
+    run = subprocess.run(
+        ["sh", "-ec", script], cwd=cut_off.folder, capture_output=True, text=True, check=True
+    )
+    assert json.loads(run.stdout)["version"] == 1
+    assert (cut_off.folder / "rescued.safetensors").read_bytes() == (cut_off.folder / "first").read_bytes()
