@@ -247,6 +247,20 @@ mod tests {
         }
     }
 
+    /// No follower stands for election until it has heard nothing for 0.9 s.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: needless-elections")]
+    async fn sixty_downloads_leave_a_link_of_five_megabits_prompt_enough_for_heartbeats() {
+        let link = Link::open(5e6 / 8.0);
+        (0..60).for_each(|_| drop(tokio::spawn(link.clone().download(usize::MAX, Duration::ZERO))));
+        sleep(600 * SECOND).await;
+        for _ in 0..300 {
+            sleep(SECOND / 10).await;
+            let delay = link.delay();
+            assert!(delay < SECOND * 9 / 10, "known issue: needless-elections: heartbeats wait {delay:?}");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_thousand_slow_downloads_do_not_hold_up_a_fast_one() {
         let link = Link::open(1.2e9);
