@@ -128,11 +128,13 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A founder that was replaced after a growth could bring the cluster of three back](bug-replaced-founder-comes-back.md)
 - [A late update from a thread or a child process was counted in the next round](bug-late-answer.md)
 - [A leader that lacked `--validate` saved unchecked versions](bug-leader-without-validation.md)
+- [A member could learn the names of studies that it is not in](bug-study-names.md)
 - [A new leader refused an honest holder's shares as malformed](bug-new-leader-blames-a-holder.md)
 - [A node could act in an operator's name or withdraw a site, and the audit log still verified](bug-unsigned-acts.md)
 - [A node could read a metric that only one hospital had records for](bug-lone-metric.md)
 - [A node on a new volume was said to be on the wrong data folder](bug-new-volume-not-empty.md)
 - [A node that caught up by a snapshot raised a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md)
+- [A node that was cut off served a revoked reader](bug-revoked-reader.md)
 - [A read-only kit could show an older version as the newest](bug-read-only-kit.md)
 - [A restarting replica gave a revoked node new models](bug-revoked-node-after-restart.md)
 - [A restored kit got its privacy budget back](bug-restored-kit.md)
@@ -146,6 +148,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
 - [A slow link stopped a transfer for good](bug-slow-links.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
+- [A stranger could grow the audit log without limit](bug-stranger-flood.md)
 - [A study that ended at its target could deliver a model that missed it](bug-target-missed.md)
 - [A trained vector that looked like a running variance could miss the optimizer's step](bug-vector-like-a-variance.md)
 - [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
@@ -185,6 +188,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Replicas whose logs were missing erased their audit logs and reported ready](bug-missing-logs.md)
 - [Replicas whose logs were missing followed one that lagged](bug-missing-logs-follow-a-laggard.md)
 - [Saved models predicted only NaN, because a running variance was negative](bug-negative-variance.md)
+- [Silent sockets from one address delayed every new connection](bug-silent-sockets.md)
 - [Sites and readers may not be told that a restore changed history](bug-restore-unnoticed.md)
 - [The dashboard and `report` can show false figures](bug-false-figures.md)
 - [The documented archive folder was read-only for the node's service](bug-archive-folder-read-only.md)
@@ -217,9 +221,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 - [A `--validate` command that hangs on its first run holds the round for two hours](bug-first-validation-hangs.md)
 - [A hostile trainer can reach some of what its confinement is to hide](bug-trainer-escapes.md)
-- [A member can learn the names of studies that it is not in](bug-study-names.md)
 - [A model that kills the `--validate` command holds its round for ever](bug-model-kills-validation.md)
-- [A node that is cut off serves a revoked reader](bug-revoked-reader.md)
+- [A node that is cut off shows its status and audit log to revoked staff](bug-revoked-staff.md)
 - [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
@@ -232,7 +235,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A series stalls unless its runs are started in order](bug-series-stalls.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A slow disk gets a punctual site left out](bug-slow-site-disk.md)
-- [A stranger can grow the audit log without limit](bug-stranger-flood.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
@@ -249,7 +251,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
-- [Silent sockets from one address delay every new connection](bug-silent-sockets.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Three steps of the documented deployment fail](bug-deployment-fails.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)

@@ -1072,3 +1072,9 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
 |---|---|
 | The expected failure of [a retry that shows records](bug-retry-shows-records.md) | Its case, a changed weight, now passes in `changed_weights.rs`. The expected failure is now the case that remains, a changed update with the same weight. |
 | `a_run_that_collapsed_does_not_clip_the_one_that_replaces_it` | It asserted the exception that [the colluder used](bug-clipped-differently.md). It asserts the same for format 6, and that format 7 clips as the earlier run did. |
+## Strangers and outsiders
+
+- The test of a charter's lists of members in `alliance/studies.rs` required every `not_in_study` line to name the study. That [let a site confirm a guess at the name](bug-study-names.md).
+  It now requires the name in the line of the poll, which has the charter's digest, and no name in all the others.
+- `test_a_stranger_that_keeps_calling_soon_stops_adding_audit_lines` called until a deadline of minutes and allowed 87 lines. It now makes 192 requests and allows 65 lines, with one more for every five minutes. It also checks that each refusal that was heard is counted.
+- The test of [a revoked reader](bug-revoked-reader.md) took any failure within 60 s as the right outcome. It now waits 5 s, requires the failure to be that the node is unavailable, and covers a revoked site too.

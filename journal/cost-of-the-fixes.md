@@ -38,6 +38,9 @@ Where going on could lose or reveal something, the system now waits.
 | [An agent restarts before it has masked](bug-restored-masks.md) | Its part in that round, and the round if the quorum needs it |
 | [An agent with a privacy budget starts](bug-restored-kit.md) | It reads the audit log before it uploads, which needs a majority of the replicas |
 | [A read-only kit is used](bug-read-only-kit.md) while no majority of the replicas runs | `status`, `study list` and the `model` commands fail |
+| [A model is asked for](bug-revoked-reader.md) while no majority of the replicas runs | No node sends it, and an operator must copy it from a disk. Otherwise each download begins up to two round trips later |
+| [A stranger or a former member keeps calling](bug-stranger-flood.md) | It gets HTTP 503 in place of a refusal, and is counted in the audit log minutes later |
+| [Over 8,192 connections come at once from one address](bug-silent-sockets.md), or fewer with a low limit on open files | Some are closed and must dial again |
 | [A transfer between nodes takes over 30 s](bug-slow-links.md) | It is also made to one more peer |
 | [A replica is on the wrong data folder](bug-wrong-folder.md), or [two of three have lost their logs](bug-missing-logs-follow-a-laggard.md) | They stay out until an operator acts |
 | [A site whose receipt was voided](bug-receipt-displaced.md) stays online and does not send again | The round waits for it as for an upload that has begun |
@@ -57,6 +60,7 @@ Where going on could lose or reveal something, the system now waits.
 - Release 0.3.0 does not talk to the nodes, agents or commands of 0.2.0, so this upgrade is not a rolling one. It reads all that 0.2.0 stored.
 - After `cluster restore`, [the numbers of versions and rounds have 16 digits](bug-restore-reuses-numbers.md) and a gap. Trainers must take schedules and seeds from `task.step`.
 - Most fixes to the ledger need format 7, and so `wardround cluster finish-upgrade`.
+- A site or a reader that [names an unknown study](bug-study-names.md) is refused as `not_in_study`, and the line of such a refusal does not say which name was asked for.
 - With the patient as the unit, [a trainer must limit each patient's time](bug-patient-epsilon.md) and say so.
 - With the patient as the unit, [each patient gets a process of its own](bug-long-native-calls.md). That takes 2 to 40 ms for each, and rules out GPUs, JAX and TensorFlow.
 - An upgraded cluster [shows no AUROC or AUPRC](bug-pooled-figures.md) until its format is raised.
