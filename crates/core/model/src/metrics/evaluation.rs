@@ -88,17 +88,17 @@ impl Evaluation {
         (self.loss, self.scores) = (other.loss, other.scores);
     }
 
-    /// Sets one of the metrics that `terms` name.
+    /// Sets one of the metrics that `terms` name, unless the site has no records for it.
     pub fn report(
         &mut self,
         terms: &MetricTerms,
         name: String,
         measurement: Measurement,
     ) -> Result<(), EvaluationError> {
-        let Some(cells) = terms.named.get(&name).map(MetricKind::cells) else {
+        let Some(kind) = terms.named.get(&name) else {
             return Err(EvaluationError::Undeclared(name));
         };
-        let Measurement { records, value, variance, counts } = &measurement;
+        let (Measurement { records, value, variance, counts }, cells) = (&measurement, kind.cells());
         if counts.len() != cells {
             return Err(EvaluationError::Cells(name, counts.len(), cells));
         }
@@ -108,12 +108,23 @@ impl Evaluation {
         if !fits {
             return Err(EvaluationError::OutOfRange(name));
         }
-        self.named.insert(name, measurement);
+        if has_records(kind, &measurement) {
+            self.named.insert(name, measurement);
+        }
         Ok(())
     }
 
     pub fn has_reported(&self, name: &str) -> bool {
         self.named.contains_key(name)
+    }
+}
+
+/// A report of no records hides nobody else's, so the site must treat it as it treats a metric that was not reported.
+fn has_records(kind: &MetricKind, measurement: &Measurement) -> bool {
+    match kind {
+        MetricKind::Sum => true,
+        MetricKind::Mean | MetricKind::Feature { .. } => measurement.records > 0,
+        MetricKind::Histogram { .. } => measurement.counts.iter().any(|&count| count > 0),
     }
 }
 
