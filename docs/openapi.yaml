@@ -877,7 +877,7 @@ components:
           description: The version that was evaluated, each figure's number of sites, and the most by which each area can be off. It is absent in format 6.
           type: object
           properties:
-            version: {$ref: "#/components/schemas/Count"}
+            evaluated_version: {$ref: "#/components/schemas/Count"}
             counted_sites: {$ref: "#/components/schemas/Count"}
             sites: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
             errors: {type: object, additionalProperties: {type: number}}

@@ -71,7 +71,8 @@ def test_scores_keep_their_float64_digits_and_a_loss_may_be_large_or_negative(sh
 
 def test_figures_name_their_version_and_their_sites(shown):
     provenance = shown.rows[4]["provenance"]
-    assert (provenance["version"], provenance["sites"]) == (4, {"loss": 3, "auroc": 3, "auprc": 3})
+    assert provenance["evaluated_version"] == 4
+    assert provenance["sites"] == {"loss": 3, "auroc": 3, "auprc": 3}
     assert "version 4: AUROC 1.0000" in shown.text and "at 3 sites" in shown.text
 
 

@@ -5,7 +5,7 @@ import { byId, count, dot, duration, fill, html, table, words } from "./dom.js";
 const PAGE_LINES = 25;
 const TONES = { saved: "healthy", accepted: "ready", aborted: "critical", refused: "warning", voided: "warning", convicted: "barred" };
 /** They prove the line, and tell a reader nothing. */
-const UNSHOWN = new Set(["seq", "at", "kind", "salt", "signature", "signer", "context", "key", "named"]);
+const UNSHOWN = new Set(["seq", "at", "kind", "salt", "signature", "signer", "context", "key", "named", "provenance"]);
 /** The later here, the earlier in a line. */
 const FIRST = ["reason", "site", "version", "round"];
 const LABELS = { auroc: "AUROC", auprc: "AUPRC", not_after: "ends" };
@@ -75,7 +75,8 @@ function row(line) {
 }
 
 function details(object) {
-  const shown = Object.entries(object).filter(([name, value]) => !UNSHOWN.has(name) && value !== null);
+  const isRepeated = (name) => name === "loss_millionths" && "loss" in object;
+  const shown = Object.entries(object).filter(([name, value]) => !UNSHOWN.has(name) && !isRepeated(name) && value !== null);
   const rank = ([name]) => -FIRST.indexOf(name);
   return shown.toSorted((a, b) => rank(a) - rank(b)).flatMap(([name, value]) => {
     if (typeof value === "object" && !Array.isArray(value)) return details(value);
@@ -90,6 +91,7 @@ function plain(name, value) {
   const [, base = name, unit] = name.match(/^(.*)_(millionths|hundredths|ms|s)$/) ?? [];
   const label = LABELS[base] ?? words(base);
   if (typeof value === "number" && unit) return [label, UNITS[unit](value)];
+  if (name === "loss") return [label, String(Number(value.toPrecision(4)))];
   if (TIMES.has(name)) return [label, time(value)];
   return [label, CODES.has(name) ? words(String(value)) : [value].flat().join(", ")];
 }

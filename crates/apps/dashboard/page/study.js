@@ -86,9 +86,9 @@ export function drawMetrics({ status, history }) {
 
 /** The version that a figure describes, and its number of sites. A cluster of format 6 does not log them. */
 function describeSource(metrics, name) {
-  const { version, sites, counted_sites } = metrics?.provenance ?? {};
+  const { evaluated_version, sites, counted_sites } = metrics?.provenance ?? {};
   if (!sites || !Object.hasOwn(sites, name)) return null;
-  return `version ${count(version)}, ${count(sites[name])} of ${count(counted_sites)} sites`;
+  return `version ${count(evaluated_version)}, ${count(sites[name])} of ${count(counted_sites)} sites`;
 }
 
 function describeFigure(figure) {

@@ -85,7 +85,7 @@ fn figures(loss: f64, auroc: f64) -> Metrics {
         named: Default::default(),
         loss: Some(loss),
         provenance: Some(Provenance {
-            version: 0,
+            evaluated_version: 0,
             counted_sites: 5,
             sites,
             errors: [("auroc".into(), 0.002)].into(),

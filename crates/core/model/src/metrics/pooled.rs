@@ -38,7 +38,7 @@ pub struct Metrics {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {
     /// The version that the sites evaluated.
-    pub version: u64,
+    pub evaluated_version: u64,
     /// The sites whose updates the round counted.
     pub counted_sites: u32,
     /// How many of them are in each figure that is shown, by its name. The names include `loss`, `auroc` and `auprc`.
@@ -88,7 +88,7 @@ impl Metrics {
         let began_in_format_6 = words.len() == Evaluation::WORDS_IN_FORMAT_6 + terms.named_words();
         let mut next = |length: usize| open(words.split_off(..length)?, counted);
         let mut provenance = Provenance {
-            version,
+            evaluated_version: version,
             counted_sites: counted,
             sites: BTreeMap::new(),
             errors: BTreeMap::new(),

@@ -252,7 +252,7 @@ fn quality(status: &Status) -> Option<String> {
     let figures: String = scores.into_iter().filter_map(describe).collect();
     let mut text = format!("{figures}evaluated on {} records at {} sites", metrics.records, metrics.sites);
     if let Some(provenance) = provenance {
-        text = format!("version {}: {text}", provenance.version);
+        text = format!("version {}: {text}", provenance.evaluated_version);
     }
     let error = |&(label, score): &(&str, Option<f64>)| {
         let error = score.and(metrics.error(&label.to_lowercase()))?;
@@ -274,7 +274,10 @@ fn named_metrics(status: &Status) -> Option<String> {
         |(name, figure): (&String, &Option<_>)| metrics::describe(name, figure.as_ref(), provenance.as_ref());
     let mut lines = Vec::from_iter(named.iter().map(describe));
     if let Some(provenance) = provenance.as_ref().filter(|_| !named.is_empty()) {
-        lines.push(format!("(of version {}, at {} sites)", provenance.version, provenance.counted_sites));
+        lines.push(format!(
+            "(of version {}, at {} sites)",
+            provenance.evaluated_version, provenance.counted_sites
+        ));
     }
     (!lines.is_empty()).then(|| lines.join("\n         "))
 }
