@@ -9,15 +9,16 @@
 | A17 | Whole numbers in a float32 tensor: 3% | They look like bfloat16, and get that format's noise | The site withdraws, and asks for an integer tensor. Without the noise, the sum would show its counts |
 | K11 | A float32 trainer had a bfloat16 file: the noise was 28 times the update | The noise follows the coarser format | The site withdraws if the noise would be larger than the update, and asks for a float32 file |
 | A18 | A float64 model near convergence: up to 26% | Updates were rounded to float32 | The trainer also sends its agent what that rounding took off, and the agent adds it back |
-| A19 | FedAdam with a `tau` of 1e-9 on a packed model: 1.6% | The optimizer magnifies the rounding of small elements | The leader estimates the error of the optimizer's step, and repeats the round with two words |
+| A19 | FedAdam with a `tau` of 1e-9 on a packed model: 1.6% | The optimizer magnifies the rounding of small elements | A `tau` below 1e-6 is not signed. Above that, the leader estimates the error of the optimizer's step, and repeats the round with two words |
 | K11 | Only an outlier moved a packed tensor: 0.28% | Outliers send no report on a tensor, so their rounding was not counted | It is counted, and the round is repeated with two words |
 | A23 | A tensor that nobody moved had its −0.0 changed to 0.0 | The compact step added zero to it | A weight that does not move keeps its bits |
 
 The plan for A19 was to stop packing below some `tau`. But what matters is `tau` beside the rounding, so the error is estimated in each round.
+That alone was not enough. With two words and a `tau` of 1e-9, the review's case was still 0.17% off by version 8, since the optimizer magnifies the noise in the last digits too. With 1e-6 it stayed below 0.015% for 20 versions.
 
 **What is not refused.** Two words may be off by up to 1e-9 in each element, however small the step. Many networks have a tensor whose gradient is zero but for rounding, such as the bias of an attention layer's keys, and it must not stop a study.
 A tensor whose whole sum is zero is taken for one that nobody moved. The limits at signing are there so that an ordinary update is not rounded away altogether.
 
 **The tests.** [`test_accuracy.py`](../python/tests/test_accuracy.py) has A9, A17, A18 and A19, with real trainers and a float64 reference. The others are in [`encoding/extremes.rs`](../crates/core/secagg/tests/encoding/extremes.rs), [`encoding/digits.rs`](../crates/core/secagg/tests/encoding/digits.rs) and [`compact.rs`](../crates/core/model/tests/compact.rs).
 
-**The cost.** A study that is refused must be signed again with other settings. A tiny `tau` costs a large model a round now and then, and doubles most of its uploads. A float64 tensor takes twice the bytes between the trainer and its agent, in a new kind of message. Uploads are as long as before.
+**The cost.** A study that is refused must be signed again with other settings. A small `tau` costs a large model a round now and then, and doubles most of its uploads. A float64 tensor takes twice the bytes between the trainer and its agent, in a new kind of message. Uploads are as long as before.

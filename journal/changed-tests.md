@@ -1032,7 +1032,7 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
 | `honest_sites_get_past_a_fixed_bound_also_after_a_restore_and_in_a_strict_round` | It required that two sites are clipped where one may be. It now begins with `a_waiver_gets`, and requires the refusal, and an unclipped step after the waiver. |
 | `a_rows_high_bits_are_ignored_since_no_inquest_can_prove_them_and_a_huge_count_is_garbage` | The verdict must be the honest one, except that it now opens an inquest. |
 | `a_packed_tensor_that_only_an_outlier_moves_is_accurate` | It was expected to fail, and allowed no repeat. It now requires exactly one, which is the fix. |
-| The other expected failures of these bugs | They accepted a refusal or an accurate step, and now require one of the two. The whole numbers are drawn from a wider range, so that they are not refused for being few. |
+| The other expected failures of these bugs | They accepted a refusal or an accurate step, and now require one of the two. The whole numbers are drawn from a wider range, so that they are not refused for being few. A `tau` of 1e-9 must be refused, and one of 1e-6 must be accurate. |
 | The simulator's rule that an outlier is four times the rest | Stricter. The rest is all but the `c` largest again. |
 | `two_steps_match_the_papers_formulas`, and the reference optimizer in `bench/promises` | The second moment starts at the square of `tau`. The limits are the same. |
 | `test_noise_takes_no_numbered_variance_below_zero` | Its study names the variance, or it would not be signed. |

@@ -56,7 +56,7 @@ Where going on could lose or reveal something, the system now waits.
 
 ## Compatibility
 
-- A study with [a very wide `max_abs_update`](bug-inexact-steps.md) is not signed. Nor is one whose optimizer or noise makes it matter [which vectors are variances](bug-vector-like-a-variance.md), until `running_variances` says.
+- A study with [a very wide `max_abs_update` or a `tau` below 1e-6](bug-inexact-steps.md) is not signed. Nor is one whose optimizer or noise makes it matter [which vectors are variances](bug-vector-like-a-variance.md), until `running_variances` says.
 - Release 0.3.0 does not talk to the nodes, agents or commands of 0.2.0, so this upgrade is not a rolling one. It reads all that 0.2.0 stored.
 - After `cluster restore`, [the numbers of versions and rounds have 16 digits](bug-restore-reuses-numbers.md) and a gap. Trainers must take schedules and seeds from `task.step`.
 - Most fixes to the ledger need format 7, and so `wardround cluster finish-upgrade`.

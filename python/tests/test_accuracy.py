@@ -38,19 +38,22 @@ def test_a_float64_step_is_accurate_when_the_updates_nearly_cancel(scripted):
     assert max(error(scripted.step(version), scripted.mean_update(version)) for version in (1, 2)) < 1e-3
 
 
-def test_fedadam_with_a_tiny_tau_is_accurate_on_a_packed_model(scripted):
+def test_fedadam_with_a_tiny_tau_is_refused_or_accurate_on_a_packed_model(scripted):
     """The rows differ in size, as an embedding's do."""
     scripted.open("""
         sizes = 1e-2 / np.arange(1, 1101)[:, None] ** 1.5
         new["w"] += sizes * draw((1100, 1000), task.version, site)
     """)
-    optimizer = {"name": "FedAdam", "tau": 1e-9, "learning_rate": 1e-4}
+    optimizer = {"name": "FedAdam", "tau": 1e-6, "learning_rate": 1e-4}
+    assert not scripted.sign(optimizer=optimizer | {"tau": 1e-9})
+    assert "optimizer.tau is so small" in scripted.attempt(SIGN).stderr
     scripted.play(2, {"w": np.zeros((1100, 1000), np.float32)}, optimizer=optimizer)
-    first, second = 0, 1e-9**2
+    first, second = 0, 1e-6**2
     for version in (1, 2):
         mean = scripted.mean_update(version)
         first, second = 0.9 * first + 0.1 * mean, 0.99 * second + 0.01 * mean**2
-        assert error(scripted.step(version), 1e-4 * first / (np.sqrt(second) + 1e-9)) < 1e-3
+        assert error(scripted.step(version), 1e-4 * first / (np.sqrt(second) + 1e-6)) < 1e-3
+    assert [line["cause"] for line in scripted.audit("recalibrated")] == ["too_coarse"]
 
 
 def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_the_root_waives_them(scripted):

@@ -3,6 +3,7 @@
 use wardround_model::Optimizer;
 
 use super::Definition;
+use crate::Hyperparameters;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Inaccurate {
@@ -11,6 +12,11 @@ pub enum Inaccurate {
          or {WIDEST_BY_NAME:e} for the tensors that it names"
     )]
     WideLimit,
+    #[error(
+        "optimizer.tau is so small that the optimizer would magnify the rounding of float32 weights; \
+         set it, and any range for it in [amendable], to at least {LEAST_TAU:e}"
+    )]
+    SmallTau,
     #[error(
         "the first model does not show which of these vectors are running variances of batch normalization: {0:?}. \
          This study's optimizer or noise may take a trained vector below zero, and must not take a variance there. \
@@ -25,11 +31,22 @@ const WIDEST_DEFAULT: f32 = 1e6;
 /// The variance of a measure in large units needs more.
 const WIDEST_BY_NAME: f32 = 1e12;
 
+/// An adaptive optimizer divides the smallest updates by tau. This is a thousand steps of a float32 weight of 0.01, and
+/// each site adds noise of up to half such a step.
+const LEAST_TAU: f64 = 1e-6;
+
 impl Definition {
     pub(super) fn check_accuracy(&self) -> Result<(), Inaccurate> {
         let limits = &self.charter.limits;
         if limits.max_abs_update > WIDEST_DEFAULT || limits.by_name.values().any(|&it| it > WIDEST_BY_NAME) {
             return Err(Inaccurate::WideLimit);
+        }
+        let Hyperparameters { optimizer, amendable, .. } = &self.charter.hyperparameters;
+        if let Optimizer::FedAdam(adaptive) | Optimizer::FedYogi(adaptive) = optimizer {
+            let least = amendable.get("optimizer.tau").map_or(adaptive.tau, |range| range.min);
+            if least.0.min(adaptive.tau.0) < LEAST_TAU {
+                return Err(Inaccurate::SmallTau);
+            }
         }
         let averaged = self.charter.tensors.averaged_layout(self.first_model.layout());
         let possible = Vec::from_iter(averaged.possible_variances().map(String::from));
