@@ -136,6 +136,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node that caught up by a snapshot raised a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md)
 - [A node that was cut off served a revoked reader](bug-revoked-reader.md)
 - [A read-only kit could show an older version as the newest](bug-read-only-kit.md)
+- [A replica could read gigabytes from an aggregator that it asked for a small model](bug-long-model-from-aggregator.md)
 - [A restarting replica gave a revoked node new models](bug-revoked-node-after-restart.md)
 - [A restored kit got its privacy budget back](bug-restored-kit.md)
 - [A restored state folder used its masks again](bug-restored-masks.md)
@@ -228,7 +229,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A patched agent can exceed its bound unseen](bug-hidden-boost.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
-- [A replica can read gigabytes from an aggregator that it asks for a small model](bug-long-model-from-aggregator.md)
 - [A replica cannot vote while it installs a snapshot](bug-snapshot-blocks-vote.md)
 - [A replica that is started empty beside an old disk can lose versions](bug-empty-folder-beside-old-disk.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)

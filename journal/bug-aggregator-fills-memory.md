@@ -11,8 +11,8 @@
 **The fix.** A replica reads a file of shares only up to the aggregator's quota for the round. It holds at most eight of one aggregator's long proposals, files or batches at once, and the rest wait unread.
 A peer's answer may have 16 MiB, unless a file or a page of the audit log was asked for. An aggregator's standby copy must be of a signed upload that the round would take, and a node keeps one copy for each site and study.
 
-A replica still [reads up to the largest model's size](bug-long-model-from-aggregator.md) from an aggregator that it asks for a model. It asks one only when no replica has answered in time.
 
 **The tests.** The three tests of memory and open files in `cargo test --workspace --test alliance aggregator::`.
 
 **The cost.** One signature check for each piece of a standby copy that an aggregator sends.
+The length of a model that a replica asks an aggregator for [was limited later](bug-long-model-from-aggregator.md).

@@ -1,13 +1,13 @@
-# A replica can read gigabytes from an aggregator that it asks for a small model
+# A replica could read gigabytes from an aggregator that it asked for a small model
 
-**This bug is open.**
+**How it showed.** It was what remained of [an aggregator's ways to fill a replica's memory](bug-aggregator-fills-memory.md). A replica lacked a model, and no other replica had it or answered in time, so it asked an aggregator.
+One that lied could answer with up to 4 GiB, all of which the replica held in memory before it found that the hash was wrong. It could also hold up that fetch by answering very slowly, and do the same with a file of shares.
 
-**How it shows.** It is what remains of [an aggregator's ways to fill a replica's memory](bug-aggregator-fills-memory.md). A replica lacks a model, and no other replica has it or answers in time, so it asks an aggregator.
-One that lies can answer with up to 4 GiB, all of which the replica holds in memory before it finds that the hash is wrong. The bytes are never stored or served.
-By reading, it can also hold up that fetch by sending its answer very slowly, and do the same with a file of shares, of up to 512 MiB.
+**The cause.** A file was asked for by its hash alone, so the only limit was that of the largest model that any study may have.
 
-**The cause.** A file is asked for by its hash alone, so the only limit is that of the largest model that any study may have.
+**The fix.** An aggregator is [asked only for a study's newest model](../crates/apps/coordinator/src/files/fetch.rs), which is all that it keeps, and only once the replicas have failed to give it. The ledger knows that model's length, and no more is read.
+The replicas are asked again meanwhile, so a slow answer delays nothing that they can give. An aggregator that sends less than 64 KiB a second, or wrong bytes, is passed over for the next. Files of shares are fetched only from replicas, which [now have all the copies](bug-accepted-updates-lost.md).
 
-**The planned fix.** Give each fetch the length and the least pace to expect. Never asking aggregators would be shorter, but an honest one may have the last copy of the newest version, and keeping a version comes before going on.
+**The tests.** `a_replica_reads_no_more_from_an_aggregator_than_the_model_that_it_asked_for` and `the_replicas_get_the_last_copy_of_the_newest_model_from_an_aggregator`, in `cargo test --workspace --test alliance aggregator::`.
 
-**The test.** `a_replica_reads_no_more_from_an_aggregator_than_the_model_that_it_asked_for`, in `cargo test --workspace --test alliance aggregator::`.
+**The cost.** With a frozen replica and no other copy, an aggregator is asked some seconds later than before.

@@ -4,6 +4,7 @@
 //! never seen. Nothing leaves the disk without being checked against its name.
 
 mod cache;
+mod fetch;
 pub mod majority;
 pub mod relay;
 
@@ -25,6 +26,7 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::RoundId;
 
 use self::cache::Cache;
+use self::fetch::NewestLength;
 use crate::budget::Budget;
 use crate::peers::{FileLabel, FileList, Peers};
 
@@ -38,6 +40,7 @@ pub struct Files(Arc<Shared>);
 struct Shared {
     disk: Disk,
     peers: Peers,
+    newest_length: NewestLength,
     index: Mutex<Index>,
     cache: Cache,
     restoring: Semaphore,
@@ -68,12 +71,23 @@ enum Work {
 }
 
 impl Files {
-    pub fn open(disk: Disk, peers: Peers, budget: Budget) -> io::Result<Self> {
+    pub fn open(disk: Disk, peers: Peers, newest_length: NewestLength, budget: Budget) -> io::Result<Self> {
         let on_disk = disk.list()?.iter().filter_map(|name| name.parse().ok()).collect();
         let index = Mutex::new(Index { on_disk, ..Index::default() });
         let (turns, checking, failure, changes) = Default::default();
         let (cache, restoring) = (Cache::new(budget), Semaphore::new(PARALLEL_RESTORES));
-        Ok(Self(Arc::new(Shared { disk, peers, index, cache, restoring, turns, checking, failure, changes })))
+        Ok(Self(Arc::new(Shared {
+            disk,
+            peers,
+            newest_length,
+            index,
+            cache,
+            restoring,
+            turns,
+            checking,
+            failure,
+            changes,
+        })))
     }
 
     pub fn on_disk(&self) -> BTreeSet<Digest> {
@@ -279,8 +293,7 @@ impl Files {
     }
 
     async fn fetch(&self, hash: Digest) -> io::Result<Bytes> {
-        let bytes = self.0.peers.file(hash).await?;
-        blocking(move || checked(hash, bytes)).await
+        fetch::from_peers(&self.0.peers, hash, &self.0.newest_length).await
     }
 
     /// Runs to its end even if the caller goes away, so that the index always matches the disk.

@@ -23,7 +23,7 @@ use super::rotation::serve_as;
 use super::stolen::{AGGREGATOR, Stolen};
 use super::thief::{Kind, Thief, VICTIM};
 use crate::cluster::Cluster;
-use crate::office::GIVE_UP;
+use crate::office::{GIVE_UP, eventually};
 use crate::sites::run_site;
 
 /// The holders get the true shares, but the file says that they were dealt for something else. Each share that an honest
@@ -116,22 +116,39 @@ async fn an_aggregator_cannot_fill_a_replicas_memory_with_answers_that_do_not_en
 
 /// The replicas have lost a model of a few kilobytes, so they ask the aggregator too.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: long-model-from-aggregator")]
 async fn a_replica_reads_no_more_from_an_aggregator_than_the_model_that_it_asked_for() {
     let mut cluster = Cluster::start("1h").await;
     let stolen = Stolen::aggregator(&mut cluster).await;
     cluster.start_study().await;
-    for id in 1..=3 {
-        cluster.kill(id).await;
-        for file in super::files_on(&cluster, id) {
-            fs::remove_file(cluster.office.path(&format!("data-{id}/models/{file}"))).unwrap();
-        }
-    }
+    lose_the_replicas_models(&mut cluster).await;
     let (router, mut told) = answering_at_length("/peer/file", StatusCode::OK, 200);
     let _server = serve_as(&stolen.kit, router);
     (1..=3).for_each(|id| cluster.start_node(id));
     let taken = timeout(GIVE_UP, told.recv()).await.expect("a replica asks for the model").unwrap();
-    assert!(taken < 150, "known issue: long-model-from-aggregator: a replica read {taken} MB");
+    assert!(taken < 150, "a replica read {taken} MB");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_replicas_get_the_last_copy_of_the_newest_model_from_an_aggregator() {
+    let mut cluster = Cluster::start("1h").await;
+    Stolen::aggregator(&mut cluster).await;
+    cluster.start_node(AGGREGATOR);
+    cluster.start_study().await;
+    let models = async |cluster: &Cluster, id| Some(super::files_on(cluster, id)).filter(|it| !it.is_empty());
+    let last_copy =
+        eventually("the aggregator has the model", async || models(&cluster, AGGREGATOR).await).await;
+    lose_the_replicas_models(&mut cluster).await;
+    (1..=3).for_each(|id| cluster.start_node(id));
+    assert_eq!(eventually("a replica has the model", async || models(&cluster, 1).await).await, last_copy);
+}
+
+async fn lose_the_replicas_models(cluster: &mut Cluster) {
+    for id in 1..=3 {
+        cluster.kill(id).await;
+        for file in super::files_on(cluster, id) {
+            fs::remove_file(cluster.office.path(&format!("data-{id}/models/{file}"))).unwrap();
+        }
+    }
 }
 
 /// Each answer tells how many megabytes were taken from it, once it has ended or its caller has hung up.
