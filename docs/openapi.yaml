@@ -4,7 +4,8 @@ info:
   version: "1"
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
-    A coordinator node's main port: HTTP/1.1 over mutual TLS. Any node answers any request. Present a kit's
+    A coordinator node's main port: HTTP/1.1 over mutual TLS. Any replica answers any request. An aggregator
+    answers 503 to offers, uploads, operators' acts and whatever it would have to refuse. Present a kit's
     `certificate.pem` and `identity.key`. A node's certificate names no host: it carries a membership, which the caller
     checks against the alliance's root key. The only key exchange is X25519MLKEM768, which takes OpenSSL 3.5 or its like.
 

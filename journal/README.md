@@ -160,6 +160,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An aggregator could have honest sites convicted with a false file of shares](bug-aggregator-frames-holders.md)
 - [An aggregator could use up a replica's memory and open files](bug-aggregator-fills-memory.md)
 - [An archive that hung stopped all studies, and a slow one could not be restored from](bug-slow-archive.md)
+- [An aggregator that lied could record refusals that never happened](bug-false-refusals.md)
+- [An aggregator that lied could spoil or poison a round's sum](bug-spoiled-sum.md)
+- [An aggregator's false projections could bench an honest site](bug-false-projections.md)
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
 - [An old process that outlasted a restart of all the replicas could lose versions](bug-forgotten-process.md)
 - [An upload whose sender hung up got no audit line](bug-refusal-after-hang-up.md)
@@ -241,9 +244,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
 - [An agent hangs when nobody reads its log](bug-agent-blocks-on-its-log.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
-- [An aggregator that lies can record refusals that never happened](bug-false-refusals.md)
-- [An aggregator that lies can spoil or poison a round's sum](bug-spoiled-sum.md)
-- [An aggregator's false projections can bench an honest site](bug-false-projections.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Each new leader starts a round's deadlines again](bug-deadlines-restart.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)

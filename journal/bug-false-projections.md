@@ -1,13 +1,10 @@
-# An aggregator's false projections can bench an honest site
+# An aggregator's false projections could bench an honest site
 
-**This bug is open.**
+**How it showed.** An aggregator gave false projections for one site's upload, and an inquest or a spot check followed. The honest site found that the question did not fit what it had sent, and gave no answer.
+It was not convicted and revealed nothing, but it sat out until an operator reinstated it.
 
-**How it shows.** An aggregator gives false projections for one site's upload, and an inquest or a spot check follows. The honest site finds that the question does not fit what it sent, and gives no answer.
-It is not convicted and reveals nothing, but it sits out until an operator reinstates it.
+**The cause.** Only the node that received an upload has its bytes, so the log takes the projections in a batch on that node's word. A site cannot sign its projections, since it must not learn the challenge before the round has ended. Nor can a site that disputes them be excused, since every cheat would then do so.
 
-**The cause.** Only the node that received an upload has its bytes, so the log takes the projections in a batch on that node's word. And it cannot tell an honest site that declines from a guilty one that stays silent.
+**The fix.** Projections reach the log only in a batch, and [the leader takes no batch from an aggregator](bug-spoiled-sum.md) any more. That page has the cost. [A replica that lies](bug-lying-replica.md) can still do this, as it can do worse.
 
-**Why it stays.** A site cannot sign its projections, since it must not learn the challenge before the round has ended. Nor can a site that disputes them simply be excused, since every cheat would then do so. The other checks fail as they do for [a spoiled sum](bug-spoiled-sum.md).
-A cluster has no aggregators unless you add them.
-
-**The test.** `false_projections_in_a_batch_do_not_bench_an_honest_site`, in `cargo test --workspace --test inquest open_bugs`. It has the real ledger and the real sites' logic, but no network.
+**The test.** `an_aggregator_cannot_add_other_bytes_than_a_site_signed`, in `cargo test --workspace --test alliance thief::`, proposes a batch with false projections. The test that first showed the bug puts them straight into the log, so it now stands for a lying replica.

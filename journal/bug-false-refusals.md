@@ -1,15 +1,14 @@
-# An aggregator that lies can record refusals that never happened
+# An aggregator that lied could record refusals that never happened
 
-This is a known issue.
+**How it showed.** Finding S1 of an independent review. With an aggregator's kit, a thief could add `refused` lines that named any caller, or have a site refused by passing on one of its old messages. An auditor might draw wrong conclusions from such lines.
 
-**How it shows.** Finding S1 of an independent review. With an aggregator's kit, a thief can add `refused` lines that name any caller. Such a line changes no site's standing and no round, but an auditor may draw wrong conclusions from it.
+**The cause.** Only the node that was called has seen the request. Many refused requests are unsigned, malformed or from strangers, so there is nothing that it could show to a replica.
 
-**Why it stays.** Only the node that was called has seen the request. Many refused requests are unsigned, malformed or from strangers, so there is nothing that it could show to a replica.
+**The fix.** An aggregator gives no verdicts. Where it would have refused, it answers 503, and the caller gets its refusal and its line from a replica. The leader takes no refusal from an aggregator, and no message that it would have to refuse.
+The allowance of lines for aggregators and the key `aggregator` in audit lines are gone. Neither was ever released.
 
-**What we tried.** We had aggregators give no verdicts at all, and answer 503 so that the caller asks a replica. That closed the hole, but broke a stronger promise. A caller that did not go on to a replica was turned away with no line in the audit log.
-The deterministic simulation found that at seed 100, as a late upload without its refusal. So we took it out again.
+We tried this once before, and took it out again: a late upload that was turned away by an aggregator, and not offered to a replica, had no line. Now [no upload goes to an aggregator](bug-spoiled-sum.md), so every update is accepted or refused by a replica.
 
-**What limits it.** From format 7 on, the leader marks each refusal from an aggregator with that node's id, in the line's `aggregator` key. An auditor can so set aside the lines of a node that was stolen.
-The leader also takes at most 100 such lines a second from one aggregator, after a burst of 6,000. Replayed messages of a revoked site count towards that. A faulty message from a site in good standing does not, so an aggregator with such an accomplice can add lines until one of them is revoked.
+**The tests.** `an_aggregator_cannot_record_a_refusal_that_never_happened` and `an_aggregator_cannot_have_a_site_refused_for_a_message_of_another_round`, in `cargo test --workspace --test alliance thief::`.
 
-**The test.** `an_aggregator_cannot_record_a_refusal_that_never_happened`, in `cargo test --workspace --test alliance thief::`.
+**The cost.** A caller that an aggregator turns away makes one more call. One that asks only an aggregator is served nothing that it may not have, but leaves no line, just as at a node that is starting.

@@ -20,7 +20,7 @@ Three bytes of garbage stopped every replica, again at each restart. A decision 
 
 We could not simply ignore an aggregator's later term. An honest one can hear of that term from a candidate that then fails, and would never follow the log again.
 
-Three things remain, and each has its own page: an aggregator can [spoil a sum](bug-spoiled-sum.md) and [record false refusals](bug-false-refusals.md), and [a replica that lies can do anything](bug-lying-replica.md).
+An aggregator could still [spoil a sum](bug-spoiled-sum.md) and [record false refusals](bug-false-refusals.md). Later fixes took its batches and its refusals away, and with them the table's limits on those. [A replica that lies can do anything](bug-lying-replica.md).
 
 **The tests.** `cargo test --workspace --test alliance -- spare_kit:: thief::` and `cargo test --workspace --lib distrust`.
 

@@ -1078,3 +1078,14 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
   It now requires the name in the line of the poll, which has the charter's digest, and no name in all the others.
 - `test_a_stranger_that_keeps_calling_soon_stops_adding_audit_lines` called until a deadline of minutes and allowed 87 lines. It now makes 192 requests and allows 65 lines, with one more for every five minutes. It also checks that each refusal that was heard is counted.
 - The test of [a revoked reader](bug-revoked-reader.md) took any failure within 60 s as the right outcome. It now waits 5 s, requires the failure to be that the node is unavailable, and covers a revoked site too.
+
+## Aggregators that take no uploads
+
+These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false refusals](bug-false-refusals.md).
+
+| Change | Why |
+|---|---|
+| The simulation's intruder is no longer owed a refusal, or a line, by an aggregator. It sends the same requests to the same nodes | An aggregator gives no verdicts. It must still not serve the request, and `verdicts.rs` now fails if it gives any verdict at all |
+| In `spare_kit.rs`, a reader that asks an aggregator for a backup gets 503, and `forbidden` from a replica | The same |
+| In `thief.rs` and `aggregator.rs`, an aggregator's forged upload, batches and standby copies must all be turned down. Before, the first was refused by the ledger, and some of the others were taken | Stricter |
+| The test of false projections is marked `lying-replica`, and is otherwise unchanged | It puts the batch straight into the log, which only a replica can now do |

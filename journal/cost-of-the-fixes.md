@@ -17,6 +17,7 @@ No run aborted a round or broke a promise. None of them has aggregators, differe
 Since those runs, [each write to the log takes a second sync](bug-power-cut-hides-damage.md), and [a node's start waits for a few syncs at its peers](bug-forgotten-process.md).
 
 [Every batch is now written before its receipts](bug-accepted-updates-lost.md), which came after those runs. With 100 sites, that tripled the bytes and the syncs for batches. At full size it is about 9 GB a round, in place of 0.5 GB.
+[Aggregators take no uploads any more](bug-spoiled-sum.md), so a cluster that has them loses most of their gain. With nine of them, that gain was a factor of 2.6 in a full-size round with no training time.
 
 ## Availability
 

@@ -2,7 +2,7 @@
 //!
 //! Each entry also goes to a ledger of the simulation's own, which is never restored. Every node must agree with that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name, codec};
 use wardround_ledger::{
@@ -22,6 +22,8 @@ pub struct Log {
     pub in_view: Option<Name>,
     /// The batch that was last proposed, and the node that made it.
     pub last_batch: Option<(Digest, NodeId)>,
+    /// Every node that has been an aggregator.
+    pub aggregators: BTreeSet<NodeId>,
     boots: Boots,
 }
 
@@ -104,6 +106,7 @@ impl Env {
         let (command, _) = entry.command.clone().opened();
         let path = self.path_if_done(&command);
         let applied = self.log.ledger.apply(&self.cast.authority, entry);
+        self.log.aggregators.extend(&self.log.ledger.cluster_config().aggregators);
         if let Command::Batch(batch) = &command {
             self.log.last_batch = Some((batch.id(), batch.maker.node));
         }

@@ -21,13 +21,6 @@ use crate::log::Log;
 
 /// Callers choose the round that they name. Past this many lines, it is left out so that requests can share one.
 const WAITING_LINES: usize = 8;
-/// An aggregator may add lines at this pace for all its callers together, after a burst of 3,000.
-const PER_LINE_OF_AN_AGGREGATOR: Duration = Duration::from_millis(20);
-const BURST_OF_AN_AGGREGATOR: Duration = Duration::from_secs(60);
-
-/// One aggregator's allowance of lines, kept like a caller's. The aggregator keeps to it, and the leader holds it to that.
-#[derive(Default)]
-pub struct AggregatorAllowance(Allowance);
 
 pub struct Refusals {
     log: Arc<Log>,
@@ -35,7 +28,6 @@ pub struct Refusals {
     /// Each site's allowance for messages that only the log can judge. It is kept apart, so that late uploads slow no
     /// site's messages.
     messages: Mutex<BTreeMap<Name, Allowance>>,
-    as_an_aggregator: Mutex<AggregatorAllowance>,
 }
 
 /// How fast a caller may add lines. A member that floods the log can be revoked, but nothing more can be done about the
@@ -70,7 +62,7 @@ struct Allowance {
 
 impl Refusals {
     pub fn new(log: Arc<Log>) -> Self {
-        Self { log, queues: Mutex::default(), messages: Mutex::default(), as_an_aggregator: Mutex::default() }
+        Self { log, queues: Mutex::default(), messages: Mutex::default() }
     }
 
     /// Returns the `seq` of a line that says just this, or `None` if there is none yet. It is counted either way.
@@ -130,10 +122,6 @@ impl Refusals {
             if waiting.is_empty() {
                 return;
             }
-            if !self.log.ledger().cluster_config().keeps_versions(self.log.boot_id.node) {
-                let turn = self.as_an_aggregator.lock().pay(waiting.len());
-                sleep_until(turn).await;
-            }
             let line = |(&(round, reason), waiting): (_, &Waiting)| Refused {
                 caller: caller.clone(),
                 round,
@@ -149,26 +137,6 @@ impl Refusals {
             }
             sleep_until(next_turn).await;
         }
-    }
-}
-
-impl AggregatorAllowance {
-    /// For the aggregator: pays for these lines, and says when they may be proposed.
-    fn pay(&mut self, lines: usize) -> Instant {
-        let (now, paid_until) = (Instant::now(), &mut self.0.paid_until);
-        *paid_until = now.max(*paid_until) + PER_LINE_OF_AN_AGGREGATOR * lines as u32;
-        now + (*paid_until - now).saturating_sub(BURST_OF_AN_AGGREGATOR)
-    }
-
-    /// For the leader: whether these lines are within twice the allowance. The slack is for proposals that are repeated.
-    pub fn admits(&mut self, lines: usize) -> bool {
-        let now = Instant::now();
-        let cost = PER_LINE_OF_AN_AGGREGATOR.saturating_mul(lines.try_into().unwrap_or(u32::MAX)) / 2;
-        let owed = (self.0.paid_until - now) + cost;
-        if owed <= BURST_OF_AN_AGGREGATOR {
-            self.0.paid_until = now + owed;
-        }
-        owed <= BURST_OF_AN_AGGREGATOR
     }
 }
 

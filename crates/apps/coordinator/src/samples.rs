@@ -201,7 +201,6 @@ fn documents() -> Samples {
             seq: maker.make(),
             at: maker.make(),
             study: maker.make(),
-            aggregator: maker.make(),
             proof: maker.make(),
             salt: maker.make(),
             event: event(maker),

@@ -1,4 +1,4 @@
-//! Adds the sealed batches and removes their masks, each node a range of the coordinates.
+//! Adds the sealed batches and removes their masks, each replica a range of the coordinates.
 //!
 //! Batches stay where they are, and each node fetches only its range of them. So however many nodes there are, none
 //! moves much more than one batch's bytes. `journal/scale-out.md` compares this with a leader that works alone.
@@ -41,7 +41,8 @@ impl RangeUnmasker {
         if whole.words.is_empty() {
             return Vec::new();
         }
-        let mut peers: Vec<_> = self.gossip.working_peers().collect();
+        let mut peers: Vec<_> =
+            self.gossip.peers.replicas().filter(|peer| self.gossip.is_working(peer.id)).collect();
         peers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
         let (began, timeout, parts) = (Instant::now(), SetOnce::new(), peers.len() + 1);
         let own = async {
@@ -102,7 +103,7 @@ impl RangeUnmasker {
         let is_listed = |peer: &Peer| {
             inventories.iter().any(|(boot_id, held)| boot_id.node == peer.id && held.contains(&id))
         };
-        let mut peers: Vec<_> = self.gossip.peers.all().collect();
+        let mut peers: Vec<_> = self.gossip.peers.replicas().collect();
         peers.shuffle(&mut rand::rng());
         peers.sort_by_key(|peer| !is_listed(peer));
         let fetch = async |peer: &Peer| {

@@ -22,7 +22,7 @@ pub struct NodeAddress {
     pub id: u64,
     /// The node's address, such as `https://one.example.org:443`.
     pub url: String,
-    /// Whether it is a replica. An aggregator does not vote, but takes uploads and serves models.
+    /// Whether it is a replica. An aggregator does not vote, but answers polls and serves models.
     pub voter: bool,
 }
 

@@ -1,10 +1,11 @@
 //! What the leader takes from an aggregator.
 //!
 //! The replicas trust each other not to lie, as Raft must. An aggregator has no vote, so nothing obliges them to take
-//! its word. It may speak of itself and of the requests that it refused, and pass on what a site has signed.
+//! its word. It may say that it has started, and pass on what a site has signed. No replica could check a sum that it
+//! made or a refusal that it gave, so it makes and gives none.
 
 use wardround_identity::{Name, PublicKey, Signed};
-use wardround_protocol::{Proof, SiteMessage, Upload};
+use wardround_protocol::{Proof, SiteMessage};
 
 use crate::{Command, NodeId, ShareCheck, verified_key};
 
@@ -20,22 +21,12 @@ impl Command {
         key_of: impl Fn(&Name) -> Option<PublicKey>,
     ) -> Option<Self> {
         let is_allowed = match &mut self {
-            Self::Join { boot_id, .. } | Self::Stored { storing_node: boot_id, .. } => boot_id.node == node,
+            Self::Join { boot_id, .. } => boot_id.node == node,
             Self::Site { sender, message, shares, verified_key, .. } => {
                 let key = key_of(sender)?;
                 *verified_key = verified_key.filter(|&claimed| claimed == key);
                 may_pass_through_aggregator(message, shares, key)
             }
-            Self::Batch(batch) => {
-                let is_signed = |upload: &Signed<Upload>| {
-                    key_of(&upload.body.site).is_some_and(|key| upload.verify(&key).is_ok())
-                };
-                // Otherwise the ledger checks each signature, and says which upload it refuses.
-                batch.were_admitted &= batch.uploads.iter().all(is_signed);
-                batch.maker.node == node
-            }
-            // Nobody else saw the requests, so these cannot be checked. The caller limits them, and marks them as its word.
-            Self::Refuse { .. } => true,
             Self::Proved { .. } => {
                 let (Self::Site { sender, message, .. }, Some(Proof::Withdrawal(signature))) =
                     self.clone().opened()
@@ -49,7 +40,9 @@ impl Command {
             Self::StartStudy { .. }
             | Self::Operate { .. }
             | Self::Examined { .. }
-            | Self::RefuseAt { .. }
+            | Self::Batch(_)
+            | Self::Stored { .. }
+            | Self::Refuse { .. }
             | Self::Decide { .. }
             | Self::Found { .. }
             | Self::AdvanceChange { .. }

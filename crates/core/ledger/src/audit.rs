@@ -32,8 +32,6 @@ pub(crate) struct Audit {
     study: Option<Name>,
     /// The proof of who asked for what is recorded next. It goes on that one line.
     pub proof: Option<Proof>,
-    /// The aggregator on whose word the next lines rest.
-    pub aggregator: Option<u64>,
     tail: Tail,
     /// Comes from the cluster key, so every node gives a line the same salt.
     salt_key: [u8; 32],
@@ -43,7 +41,7 @@ pub(crate) struct Audit {
 impl Audit {
     pub fn new(tail: Tail, at: Time, authority: &Authority) -> Self {
         let salt_key = *authority.cluster_key.derive_secret("wardround audit salt key v1");
-        Self { at, study: None, proof: None, aggregator: None, tail, salt_key, lines: Vec::new() }
+        Self { at, study: None, proof: None, tail, salt_key, lines: Vec::new() }
     }
 
     /// Has the lines that `act` records name this study.
@@ -105,10 +103,8 @@ impl Audit {
             }
             Subject::Request => self.study.clone(),
         };
-        let mut line =
-            Line { seq, at: self.tail.last_at, study, event, aggregator: None, proof: None, salt: None };
+        let mut line = Line { seq, at: self.tail.last_at, study, event, proof: None, salt: None };
         if !matches!(line.event, Event::Alliance(AllianceEvent::Checkpoint { .. })) {
-            line.aggregator = self.aggregator;
             line.proof = self.proof.take().map(Into::into);
             line.salt = Some(self.salt_for(&line));
         }

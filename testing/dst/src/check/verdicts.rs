@@ -9,7 +9,7 @@ use wardround_ledger::{Command, Outcome};
 use wardround_protocol::{AllianceEvent, Event, Refusal, Upload, UploadQuery};
 
 use super::{Finding, ensure};
-use crate::env::Env;
+use crate::env::{Env, Party};
 use crate::intruder::Probe;
 use crate::wiretap::{Answer, Answered, Subject};
 
@@ -117,6 +117,11 @@ impl<'a> Facts<'a> {
 
     fn judge(&self, answered: &Answered, env: &Env) -> Finding {
         let Answered { node, caller, subject, answer, lines_before, lines_known, was_quiet } = answered;
+        if matches!(node, Party::Node(id) if env.log.aggregators.contains(id)) {
+            let gave_none = matches!(answer, Answer::NoVerdict(_));
+            ensure!(gave_none, "the aggregator {node} gave {caller:?} {answer:?}");
+            return Ok(());
+        }
         let Some(site) = caller.as_ref().filter(|name| env.cast.number_of(name).is_some()) else {
             return Ok(());
         };

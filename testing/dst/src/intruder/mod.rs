@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use wardround_client::{Error, Node};
 use wardround_identity::{Kit, Name};
+use wardround_ledger::NodeId;
 use wardround_net::reqwest::{Body, Method};
 use wardround_protocol::Refusal;
 
@@ -26,7 +27,7 @@ pub struct Probe {
     /// Any one of these will do.
     pub owed: Vec<Refusal>,
     pub refusal: Option<Refusal>,
-    /// The request got no answer but "try again", and some node was unwell meanwhile. Or a node that lagged
+    /// The request got no answer but "try again", from an aggregator or while some node was unwell. Or a node that lagged
     /// may have welcomed it.
     pub is_excused: bool,
 }
@@ -71,9 +72,11 @@ impl Attempt {
             env.history.provoked.extend(owed.iter().map(|&reason| (caller.clone(), reason)));
             env.now
         });
-        let answer = timeout(TIMEOUT, send(&kit, method, &path, body)).await;
+        let (node, is_a_replica) = env::with(some_node);
+        let answer = timeout(TIMEOUT, send(&kit, node, method, &path, body)).await;
         env::with(|env| {
-            let was_quiet = env.has_been_quiet_since(began);
+            // An aggregator must not serve the request either, but it leaves the verdict to the replicas.
+            let was_quiet = is_a_replica && env.has_been_quiet_since(began);
             let (refusal, is_excused) = match answer {
                 Ok(Err(Error::Refused { reason, .. })) => (Some(reason), false),
                 Ok(Ok(())) => (None, may_be_welcomed),
@@ -89,9 +92,14 @@ impl Attempt {
     }
 }
 
-/// Sends one request to any node of the cluster.
-async fn send(kit: &Kit, method: Method, path: &str, body: Body) -> Result<(), Error> {
-    let node = Node::all(kit)[0].beside(address(env::with(Env::some_member), true));
+/// Any node of the cluster, and whether it is a replica.
+fn some_node(env: &mut Env) -> (NodeId, bool) {
+    let node = env.some_member();
+    (node, env.replicas().contains(&node))
+}
+
+async fn send(kit: &Kit, node: NodeId, method: Method, path: &str, body: Body) -> Result<(), Error> {
+    let node = Node::all(kit)[0].beside(address(node, true));
     let request = node.connections().request(method, format!("{}{path}", node.url())).body(body);
     node.start(request).await.map(drop)
 }

@@ -139,13 +139,18 @@ pub(super) async fn flood() {
         sleep(Duration::from_millis(3 * number)).await;
         let (round, patience) = (number % 30, if number.is_multiple_of(2) { 300 } else { 10_000 });
         let path = format!("{}?study={study}&round={round}&offset=0", route::UPLOAD);
-        _ = timeout(Duration::from_millis(patience), send(&kit, Method::PUT, &path, Vec::new().into())).await;
+        let (node, is_a_replica) = env::with(super::some_node);
+        _ = timeout(Duration::from_millis(patience), send(&kit, node, Method::PUT, &path, Vec::new().into()))
+            .await;
+        is_a_replica
     };
-    join_all((0..FLOOD_REQUESTS).map(request)).await;
+    let at_replicas = join_all((0..FLOOD_REQUESTS).map(request)).await;
     sleep(FLOOD_DRAINS_IN).await;
     env::with(|env| {
         let was_quiet = env.has_been_quiet_since(began);
-        (0..FLOOD_REQUESTS).for_each(|_| env.note_outsider(&kit.name(), was_quiet));
+        at_replicas
+            .iter()
+            .for_each(|&is_owed_a_line| env.note_outsider(&kit.name(), was_quiet && is_owed_a_line));
         was_quiet.then(|| env.coverage.reach("intruder: a flood was counted exactly"));
     });
 }

@@ -109,8 +109,8 @@ fn two_opened_sums_of_size_histograms_do_not_differ_by_one_site() {
 
 /// Every site is honest and the sum is right. Only the projections of one site's uploads are false.
 #[test]
-#[should_panic(expected = "known issue: false-projections")]
-fn false_projections_in_a_batch_do_not_bench_an_honest_site() {
+#[should_panic(expected = "known issue: lying-replica")]
+fn false_projections_in_a_replicas_batch_do_not_bench_an_honest_site() {
     let mut alliance = Alliance::new(10, "invite = 10\nquorum = 5\nspot_check_rate = 0");
     alliance.counts_all = true;
     alliance.save(1);
@@ -122,5 +122,5 @@ fn false_projections_in_a_batch_do_not_bench_an_honest_site() {
     alliance.save(3);
     assert_eq!(alliance.convicted(), [0; 0]);
     let benched = alliance.suspended();
-    assert!(benched.is_empty(), "known issue: false-projections: {benched:?} must sit out");
+    assert!(benched.is_empty(), "known issue: lying-replica: {benched:?} must sit out");
 }

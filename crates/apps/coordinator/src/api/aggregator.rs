@@ -1,6 +1,6 @@
 //! What a node does for an aggregator, whose word it does not take. `docs/threat-model.md` says what that leaves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
@@ -9,22 +9,18 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wardround_identity::{Digest, Name, Time};
 use wardround_ledger::{CohortShares, Command, Entry, Ledger, NodeId, ShareCheck};
 use wardround_net::blocking;
-use wardround_protocol::{Dealing, RoundId, SiteMessage};
+use wardround_protocol::{Dealing, Refusal, RoundId, SiteMessage};
 use wardround_secagg::EncryptedShares;
 
 use super::failure::{Failure, Reply};
-use crate::intake::Intake;
 use crate::log::Log;
-use crate::peers::{BatchLabel, FileLabel};
-use crate::refusals::AggregatorAllowance;
+use crate::peers::FileLabel;
 use crate::shares::Shares;
 
 /// How many times over an aggregator may have the shares of every invited site stored. Sites deal again after trouble.
 const DEALS_PER_SITE: usize = 8;
 /// The most that a file takes for each holder beside the shares, and for each dealer.
 const OVERHEAD_BYTES: usize = 128;
-/// How many of one aggregator's batches a node keeps in a round. Each usually replaces the one before.
-const MOST_BATCHES: usize = 8;
 /// How many of one aggregator's bodies of each kind a node holds in memory at once.
 const AT_ONCE: usize = 8;
 
@@ -34,7 +30,6 @@ pub enum Work {
     Proposal,
     Shares,
     Fetch,
-    Batch,
 }
 
 /// What each aggregator has had this node keep.
@@ -42,7 +37,6 @@ pub enum Work {
 pub struct Quotas {
     /// In the open round of each study.
     used: Mutex<BTreeMap<(NodeId, Digest), Used>>,
-    refusals: Mutex<BTreeMap<NodeId, AggregatorAllowance>>,
     turns: Mutex<BTreeMap<(NodeId, Work), Arc<Semaphore>>>,
 }
 
@@ -50,7 +44,6 @@ pub struct Quotas {
 struct Used {
     round: u64,
     share_bytes: usize,
-    batches: BTreeSet<Digest>,
 }
 
 /// The entries as the leader logs them if this aggregator proposes them, or `None` if any must not be logged.
@@ -72,14 +65,8 @@ pub async fn vet(
     };
     for command in &mut commands {
         command.check_limits().ok()?;
-        let lines = refused_lines(&log.ledger(), command, log.now());
-        if lines > 0 && !quotas.refusals.lock().entry(node).or_default().admits(lines) {
+        if would_be_refused(&log.ledger(), command, log.now()) {
             return None;
-        }
-        if let Command::Refuse { id, refusals } = command
-            && log.ledger().has_format_7()
-        {
-            *command = Command::RefuseAt { aggregator: node, id: *id, refusals: mem::take(refusals) };
         }
         if let Command::Site { message, shares: check, .. } = command
             && CohortShares::are_needed_to_check(message)
@@ -148,36 +135,6 @@ impl Quotas {
         })
     }
 
-    /// Whether to keep this batch. It is of no use once its round has ended.
-    pub async fn admit_batch(
-        &self,
-        log: &Log,
-        intake: &Intake,
-        node: NodeId,
-        label: &BatchLabel,
-    ) -> Reply<bool> {
-        let round = RoundId { study: label.study, number: label.round };
-        if invited_to(log, round)?.is_none() {
-            return Ok(false);
-        }
-        let is_its_own = log.ledger().boot_id_of(node).is_some_and(|boot| boot.nonce == label.maker_nonce);
-        let words = intake.shapes.of_round(round).await?.words();
-        if !is_its_own || label.words != words {
-            return Err(Failure::unavailable(format_args!(
-                "it keeps only this node's own batches, of {words} words"
-            )));
-        }
-        self.spend(node, round, |used| {
-            let is_held = |id: &Digest| intake.batches.get(id).is_some();
-            used.batches.retain(is_held);
-            // It must not replace the bytes of another node's batch.
-            let fits =
-                used.batches.contains(&label.id) || !is_held(&label.id) && used.batches.len() < MOST_BATCHES;
-            used.batches.extend(fits.then_some(label.id));
-            fits
-        })
-    }
-
     fn spend(&self, node: NodeId, round: RoundId, fits: impl FnOnce(&mut Used) -> bool) -> Reply<bool> {
         let mut quotas = self.used.lock();
         let used = quotas.entry((node, round.study)).or_default();
@@ -193,15 +150,17 @@ impl Quotas {
     }
 }
 
-/// How many `refused` lines the command is expected to add. A revoked site's old message adds one each time it is passed on.
-fn refused_lines(ledger: &Ledger, command: &Command, now: Time) -> usize {
+/// Whether the command would add a `refused` line. An aggregator could get any number by passing on a site's old message.
+fn would_be_refused(ledger: &Ledger, command: &Command, now: Time) -> bool {
     match command {
-        Command::Refuse { refusals, .. } => refusals.len(),
-        Command::Site { sender, message, .. } => (ledger.roster().authorize(sender, now).is_err()
-            || ledger.screen(sender, message).is_err())
-        .into(),
-        Command::Proved { .. } => refused_lines(ledger, &command.clone().opened().0, now),
-        _ => 0,
+        Command::Site { sender, message, .. } => {
+            // A deal's shares have been taken out by now, and put into a file.
+            let is_excused = |reason| reason == Refusal::Malformed && matches!(message, SiteMessage::Deal(_));
+            ledger.roster().authorize(sender, now).is_err()
+                || ledger.screen(sender, message).is_err_and(|reason| !is_excused(reason))
+        }
+        Command::Proved { .. } => would_be_refused(ledger, &command.clone().opened().0, now),
+        _ => false,
     }
 }
 

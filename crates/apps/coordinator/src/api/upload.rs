@@ -1,4 +1,6 @@
 //! Takes a site's masked update: first the offer, which names it, and then its bytes from wherever they broke off.
+//!
+//! Only a replica does. Nothing could show that an aggregator's sum is of the bytes that the sites signed.
 
 use std::sync::Arc;
 
@@ -31,6 +33,7 @@ pub async fn offer(
     mut call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
+    call.insist_on_being_a_replica()?;
     let (site, upload) =
         call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round_id()).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
@@ -61,6 +64,7 @@ pub async fn receive(
     mut call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
+    call.insist_on_being_a_replica()?;
     let (site, query) = call.site_asking(UploadQuery::round_id).await?;
     let (round, offset) = (query.round_id(), query.offset);
     let Some(slot) = intake.staging.slot(&site, round) else {

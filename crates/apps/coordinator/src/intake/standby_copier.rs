@@ -68,12 +68,12 @@ impl StandbyCopier {
         slot.will_take_longer_than(self.log.timing.outage().max(time_box / BOX_PER_SLOW_UPLOAD))
     }
 
-    /// Copies go to the next live node by id, as batches do, and stay with one node for as long as it lives.
+    /// Copies go to the next live replica by id, as batches do, and stay with one node for as long as it lives.
     async fn copy_more(&self, slot: Arc<Slot>, copied: &mut Copied) -> io::Result<()> {
         let (hash, own) = (slot.upload.body.hash, self.log.boot_id.node);
         let so_far = copied.get(&hash).copied().filter(|(peer, _)| self.gossip.is_alive(*peer));
-        let next =
-            || self.gossip.live_peers().map(|peer| (peer.id, 0)).min_by_key(|(id, _)| (*id < own, *id));
+        let live = self.gossip.peers.replicas().filter(|peer| self.gossip.is_alive(peer.id));
+        let next = || live.map(|peer| (peer.id, 0)).min_by_key(|(id, _)| (*id < own, *id));
         let Some((peer, offset)) = so_far.or_else(next) else { return Ok(()) };
         let (upload, len) = (slot.upload.clone(), slot.len);
         let bytes = blocking(move || slot.read_received(offset, MOST_PIECE_BYTES)).await?;

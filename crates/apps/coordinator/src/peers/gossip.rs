@@ -151,7 +151,11 @@ impl Gossip {
                 }
             };
             match answer {
-                Ok(report) => {
+                Ok(mut report) => {
+                    // No node may wait for an upload or a batch that an aggregator claims to have, or fetch it there.
+                    if !self.peers.is_replica(peer.id) {
+                        (report.batches, report.uploads, report.standby_copies) = Default::default();
+                    }
                     if report.round_trip.get() != timing.round_trip() && !mem::replace(&mut has_warned, true)
                     {
                         warn!(

@@ -62,7 +62,7 @@ impl<L: Link> Uploader<L> {
         closed: &CancellationToken,
         stopwatch: Stopwatch,
     ) -> Result<Option<Input>, Stopped> {
-        let (upload, mut route) = (&self.outgoing.upload.body, Route::new(&self.nodes));
+        let (upload, mut route) = (&self.outgoing.upload.body, Route::among_replicas(&self.nodes));
         let round = upload.round;
         loop {
             match self.attempt(&mut route, closed).await? {

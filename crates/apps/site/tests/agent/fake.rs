@@ -106,16 +106,8 @@ impl Cluster {
         let mut state = self.state();
         let seq = state.audit.len() as u64;
         let event = Event::Accepted { round, site, weight: 10, context, hash, signature };
-        let line = Line {
-            seq,
-            at: Time(0),
-            study: "sepsis".parse().ok(),
-            event,
-            aggregator: None,
-            proof: None,
-            salt: None,
-        }
-        .to_json();
+        let line =
+            Line { seq, at: Time(0), study: "sepsis".parse().ok(), event, proof: None, salt: None }.to_json();
         state.audit.push(line.clone());
         let tree = Tree::new(&state.audit);
         let checkpoint = self.key.key.sign(Checkpoint { size: tree.size(), root: tree.root() });

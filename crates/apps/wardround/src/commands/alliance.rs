@@ -26,7 +26,7 @@ pub enum Command {
         /// A replica's address, as https://HOST:PORT; give 3 or 5, which get the ids 1, 2, ...
         #[arg(long = "node", value_name = "URL", required = true)]
         nodes: Vec<String>,
-        /// The address of a further node, which takes uploads but does not vote
+        /// The address of a further node, which answers polls and serves models but does not vote
         #[arg(long = "aggregator", value_name = "URL")]
         aggregators: Vec<String>,
         /// The longest network round trip between two nodes, or a site and a node, from 100ms to 1s. Elections and

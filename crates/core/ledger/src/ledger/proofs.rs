@@ -94,7 +94,6 @@ impl Ledger {
             | Command::Stored { .. }
             | Command::Examined { .. }
             | Command::Refuse { .. }
-            | Command::RefuseAt { .. }
             | Command::Decide { .. }
             | Command::Checkpoint
             | Command::Found { .. }

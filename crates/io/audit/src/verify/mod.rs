@@ -121,7 +121,7 @@ impl Verifier<'_> {
         if let Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) = &line.event {
             self.check_checkpoint(checkpoint, signer)?;
             // Nothing signs an export's last line, so neither its spelling nor any of its fields may be free.
-            let is_bare = line.salt.is_none() && line.proof.is_none() && line.aggregator.is_none();
+            let is_bare = line.salt.is_none() && line.proof.is_none();
             ensure(is_bare && line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
             ensure(self.at.is_none_or(|at| at == line.at), Flaw::CheckpointTime)?;
         }

@@ -1,6 +1,6 @@
 //! The nodes that a caller knows, as they come and go. An address needs no trust: a node proves itself in the handshake.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use wardround_identity::{Kit, NodeAddress, Role};
@@ -24,13 +24,20 @@ pub struct Addresses<L> {
 struct Book {
     revision: u64,
     indexes: BTreeMap<(u64, String), usize>,
+    /// The indexes of the nodes that do not vote.
+    aggregators: BTreeSet<usize>,
 }
 
 impl<L: Link> Addresses<L> {
     /// `links` are for the kit's addresses.
     pub fn new(kit: Kit, links: Vec<L>) -> Self {
         let indexes = kit.nodes.iter().map(|node| (node.id, node.url.clone())).zip(0..).collect();
-        Self { kit, links: links.into_iter().collect(), book: Mutex::new(Book { revision: 0, indexes }) }
+        let aggregators = (0..kit.nodes.len()).filter(|&node| !kit.nodes[node].voter).collect();
+        Self {
+            kit,
+            links: links.into_iter().collect(),
+            book: Mutex::new(Book { revision: 0, indexes, aggregators }),
+        }
     }
 
     pub fn map_links(self, change: impl FnMut(L) -> L) -> Self {
@@ -50,6 +57,10 @@ impl<L: Link> Addresses<L> {
     /// The revision of the last cluster configuration learned.
     pub fn revision(&self) -> u64 {
         self.book.lock().revision
+    }
+
+    pub fn is_aggregator(&self, node: usize) -> bool {
+        self.book.lock().aggregators.contains(&node)
     }
 
     pub fn link(&self, node: usize) -> &L {
@@ -77,11 +88,13 @@ impl<L: Link> Addresses<L> {
         }
         book.revision = cluster_config.revision;
         let index = |node: NodeAddress| {
-            let key = (node.id, node.url.clone());
+            let (key, votes) = ((node.id, node.url.clone()), node.voter);
             if !book.indexes.contains_key(&key) {
                 book.indexes.insert(key.clone(), self.links.push(self.link(0).beside(node)?));
             }
-            Some(book.indexes[&key])
+            let index = book.indexes[&key];
+            _ = if votes { book.aggregators.remove(&index) } else { book.aggregators.insert(index) };
+            Some(index)
         };
         let indexes = nodes.into_iter().map(index).collect::<Option<_>>()?;
         Some(self.rank(indexes))

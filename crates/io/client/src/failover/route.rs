@@ -6,9 +6,9 @@
 //! already spent sending there, which we call its *stake*. Waiting then never costs much more than starting over would.
 //! The stake has a limit, because nodes keep a second copy of an upload that takes long.
 
-use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{iter, mem};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -23,6 +23,8 @@ use crate::Error;
 /// The state of one request between its tries.
 pub struct Route<'a, L> {
     nodes: &'a Nodes<L>,
+    /// Whether the request is one that aggregators do not take.
+    needs_a_replica: bool,
     here: Visit,
     /// A node that was left with some of an upload's bytes.
     left_behind: Option<Visit>,
@@ -63,7 +65,13 @@ struct Signs {
 impl<'a, L: Link> Route<'a, L> {
     pub fn new(nodes: &'a Nodes<L>) -> Self {
         let here = Visit::to(nodes.current());
-        Self { nodes, here, left_behind: None, failures: 0, backoff: nodes.backoff() }
+        Self { nodes, needs_a_replica: false, here, left_behind: None, failures: 0, backoff: nodes.backoff() }
+    }
+
+    /// A route that passes over the aggregators, as an upload must.
+    pub fn among_replicas(nodes: &'a Nodes<L>) -> Self {
+        let route = Self { needs_a_replica: true, ..Self::new(nodes) };
+        Self { here: Visit::to(route.first_fit_from(route.here.node)), ..route }
     }
 
     /// Repeats a small request until it has a verdict.
@@ -158,7 +166,7 @@ impl<'a, L: Link> Route<'a, L> {
 
     /// Moves on from a node that is full, since the fullest node would otherwise set a round's pace.
     pub fn look_for_room(&mut self) {
-        self.here = Visit::to(self.nodes.picker().after(self.here.node));
+        self.here = Visit::to(self.node_after_this());
     }
 
     pub fn activity(&self) -> &Activity {
@@ -197,8 +205,21 @@ impl<'a, L: Link> Route<'a, L> {
 
     /// The node that answers polls comes first, but a request that fails there too goes round them all.
     fn next_node(&self) -> usize {
-        let (here, picker) = (self.here.node, self.nodes.picker());
-        if here != picker.current() && self.failures == 0 { picker.current() } else { picker.after(here) }
+        let first = self.first_fit_from(self.nodes.current());
+        if self.here.node != first && self.failures == 0 { first } else { self.node_after_this() }
+    }
+
+    fn node_after_this(&self) -> usize {
+        let next = self.nodes.picker().after(self.here.node);
+        self.first_fit_from(next)
+    }
+
+    /// This node if it takes the request, or else the next that does. If none is known to, any may be tried.
+    fn first_fit_from(&self, node: usize) -> usize {
+        let picker = self.nodes.picker().clone();
+        let onward = iter::successors(Some(node), |&node| Some(picker.after(node)));
+        let is_fit = |&node: &usize| !self.needs_a_replica || !self.nodes.addresses.is_aggregator(node);
+        onward.take(picker.nodes().len() + 1).find(is_fit).unwrap_or(node)
     }
 
     /// Returns once the request's node should be taken for dead. That is never so while it answers the long poll, or

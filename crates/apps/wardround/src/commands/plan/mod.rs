@@ -62,7 +62,7 @@ pub struct Args {
     /// The share of invited sites that vanish between dealing and uploading
     #[arg(long, default_value_t = 0.1)]
     dropouts: f64,
-    /// Coordinator nodes, aggregators included
+    /// The coordinator's replicas. Aggregators take no uploads, so leave them out
     #[arg(long, default_value_t = 3)]
     nodes: u32,
     /// Each node's link

@@ -17,7 +17,7 @@ use wardround_client::Node;
 use wardround_identity::{Digest, Signed, codec};
 use wardround_ledger::{Outcome, ShareCheck, SharePlace};
 use wardround_net::reqwest::Method;
-use wardround_protocol::{Deal, SiteEvent, SiteMessage, Upload};
+use wardround_protocol::{Charter, Deal, SiteEvent, SiteMessage, Upload};
 
 use super::rotation::serve_as;
 use super::stolen::{AGGREGATOR, Stolen};
@@ -68,7 +68,7 @@ async fn an_aggregator_cannot_use_up_a_replicas_open_files_with_standby_copies()
             let upload = format!("study={study}&round=1&site={site}&context={context}&hash={hash}");
             let path = format!("standby?{upload}&signature={signature}&len=1&offset=0");
             let answer = thief.stolen.ask(1, Method::PUT, &path, Vec::new()).await;
-            assert_eq!(answer.is_ok(), site == VICTIM, "{site}: {answer:?}");
+            assert!(answer.is_err(), "{site}: {answer:?}");
         }
     }
     let after = thief.cluster.open_files_of(1);
@@ -134,12 +134,13 @@ async fn the_replicas_get_the_last_copy_of_the_newest_model_from_an_aggregator()
     Stolen::aggregator(&mut cluster).await;
     cluster.start_node(AGGREGATOR);
     cluster.start_study().await;
-    let models = async |cluster: &Cluster, id| Some(super::files_on(cluster, id)).filter(|it| !it.is_empty());
-    let last_copy =
-        eventually("the aggregator has the model", async || models(&cluster, AGGREGATOR).await).await;
+    let charter: Signed<Charter> = serde_json::from_str(&cluster.office.read("charter.json")).unwrap();
+    let model = charter.body.first_model.to_string();
+    let has_it = |cluster: &Cluster, id| super::files_on(cluster, id).contains(&model).then_some(());
+    eventually("the aggregator has the model", async || has_it(&cluster, AGGREGATOR)).await;
     lose_the_replicas_models(&mut cluster).await;
     (1..=3).for_each(|id| cluster.start_node(id));
-    assert_eq!(eventually("a replica has the model", async || models(&cluster, 1).await).await, last_copy);
+    eventually("a replica has the model", async || has_it(&cluster, 1)).await;
 }
 
 async fn lose_the_replicas_models(cluster: &mut Cluster) {

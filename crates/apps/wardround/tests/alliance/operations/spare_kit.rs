@@ -10,6 +10,7 @@ use super::stolen::{AGGREGATOR, SNAPSHOT, Stolen, is_denied};
 use super::{files_on, goes_on, log_verifies, pause, running_study, saved_hashes};
 use crate::cluster::Cluster;
 use crate::credentials::verdict;
+use crate::office::eventually;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_spare_kit_can_neither_read_nor_change_anything() {
@@ -33,7 +34,7 @@ async fn an_aggregators_kit_can_delete_no_version_and_stop_no_replica() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_aggregator_leaves_operators_acts_to_the_replicas() {
+async fn an_aggregator_leaves_operators_acts_and_refusals_to_the_replicas() {
     let mut cluster = Cluster::start("1h").await;
     let thief = Stolen::aggregator(&mut cluster).await;
     cluster.start_node(AGGREGATOR);
@@ -45,8 +46,11 @@ async fn an_aggregator_leaves_operators_acts_to_the_replicas() {
     };
     let answer = as_seen_by("operator")[3].backup().await.map(drop);
     assert!(matches!(&answer, Err(Error::Unavailable(why)) if why.contains("aggregator")), "{answer:?}");
-    let aggregator = &as_seen_by("reader")[3];
-    assert_eq!(verdict(async || aggregator.backup().await.map(drop)).await, Err(Refusal::Forbidden));
+    let readers = as_seen_by("reader");
+    eventually("the aggregator serves", async || readers[3].status().await.ok()).await;
+    let answer = readers[3].backup().await.map(drop);
+    assert!(matches!(&answer, Err(Error::Unavailable(why)) if why.contains("aggregator")), "{answer:?}");
+    assert_eq!(verdict(async || readers[0].backup().await.map(drop)).await, Err(Refusal::Forbidden));
 }
 
 async fn cannot_harm_the_log(cluster: &Cluster, thief: &Stolen) {
