@@ -1021,7 +1021,7 @@ These follow [the fix for lost updates](bug-accepted-updates-lost.md) and [that 
 |---|---|
 | Two tests in the ledger's `waits.rs` expected a batch to be voided after 3 s (30 s on a slow network) while its storing nodes were silent. They expect the same times once those nodes have come back without it | A silent node now has the batch on its disk. `a_receipt_is_not_voided_while_a_node_that_wrote_its_batch_may_yet_return` holds the silent case to its exact wait |
 | The simulation's script `lost-upload` also takes the batches from every disk | A crash alone no longer loses the upload, so the script no longer reached the withdrawal that its test demands |
-| The test of a refusal after a hang-up no longer sends a second, patient upload | That upload only marked when the line was overdue. The test now waits for the line itself, and checks that no verdict came before the hang-up |
+| The test of a refusal after a hang-up no longer sends a second, patient upload | That upload only marked when the line was overdue. The test now waits for the line itself, and checks that no verdict came before the hang-up. It also hangs up at once, and not after 0.1 s |
 ## Inexact steps and unfair clipping
 
 These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfair-clipping.md), [FedAdam's start](bug-fedadam-start.md) and [vectors that look like variances](bug-vector-like-a-variance.md).

@@ -2,7 +2,6 @@
 
 import contextlib
 import socket
-import time
 
 from OpenSSL import SSL
 
@@ -39,8 +38,6 @@ def test_a_refused_upload_has_an_audit_line_although_its_sender_has_hung_up(mish
     for node in others:
         mishaps.freeze(node)
     sender.sendall(f"{head}Content-Length: 4\r\n\r\n1234".encode())
-    # A request whose end comes with it may not be read at all.
-    time.sleep(0.1)
     sender.sock_shutdown(socket.SHUT_WR)
     with contextlib.suppress(SSL.Error):
         answer = sender.recv(12)

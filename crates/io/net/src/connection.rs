@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use axum::Router;
@@ -112,7 +113,16 @@ impl Server {
         let service = service_fn(|mut request| {
             request.extensions_mut().insert(caller.clone());
             request.extensions_mut().insert(long_body.clone());
-            self.router.clone().call(request)
+            // If the connection's end has arrived with the request, hyper drops the answer without ever polling it. So
+            // the router gets its first turn here, and can see to it that the request is still judged.
+            let mut answer = Box::pin(self.router.clone().call(request));
+            let at_once = answer.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+            async move {
+                match at_once {
+                    Poll::Ready(answer) => answer,
+                    Poll::Pending => answer.await,
+                }
+            }
         });
         let is_member = caller.membership().is_some();
         let conversation = http1::Builder::new()

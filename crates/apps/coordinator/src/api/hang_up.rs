@@ -3,9 +3,10 @@
 //! A hang-up drops the request's handler, which suits a long poll or a download. But every refusal is owed a line in the
 //! audit log, and links drop. So a handler holds a [`Judging`] while a verdict is due, and is not dropped until then.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use axum::extract::Request;
@@ -15,13 +16,19 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
-/// Counts the [`Judging`] values of one request.
+/// Counts the [`Judging`] values of one request, and knows whether its caller is gone.
 #[derive(Clone, Default)]
-pub struct DueVerdicts(Arc<Judging>);
+pub struct DueVerdicts(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    /// Each `Judging` holds a reference to this.
+    count: Arc<()>,
+    has_hung_up: AtomicBool,
+}
 
 /// Keeps its request's handler running. All that is awaited meanwhile must end by itself.
-#[derive(Default)]
-pub struct Judging(Arc<()>);
+pub struct Judging(#[allow(dead_code, reason = "held for its drop")] Arc<()>);
 
 /// A handler that moves to a task of its own if it is dropped while a verdict is due.
 struct Handler<T: 'static> {
@@ -38,11 +45,17 @@ pub async fn outlive(mut request: Request, next: Next) -> Response {
 
 impl DueVerdicts {
     pub fn add(&self) -> Judging {
-        Judging(self.0.0.clone())
+        Judging(self.0.count.clone())
+    }
+
+    /// Waits for a reason to send the caller elsewhere. A caller that has hung up would not hear of it, so then it never ends.
+    pub async fn unless_hung_up<T>(&self, reason: impl Future<Output = T>) -> T {
+        let reason = reason.await;
+        if self.0.has_hung_up.load(Relaxed) { pending().await } else { reason }
     }
 
     fn any(&self) -> bool {
-        Arc::strong_count(&self.0.0) > 1
+        Arc::strong_count(&self.0.count) > 1
     }
 }
 
@@ -61,6 +74,7 @@ impl<T> Drop for Handler<T> {
     fn drop(&mut self) {
         let Some(mut future) = self.future.take().filter(|_| self.due.any()) else { return };
         let due = self.due.clone();
+        due.0.has_hung_up.store(true, Relaxed);
         self.runtime.spawn(poll_fn(move |context| match future.poll_unpin(context) {
             Poll::Pending if due.any() => Poll::Pending,
             _ => Poll::Ready(()),

@@ -77,7 +77,7 @@ pub async fn receive(
         biased;
         verdict = slot.verdict() => verdict,
         Err(failure) = fill(&call, &intake.staging, &slot, offset, body) => return Err(failure),
-        () = call.log.cut_off() => return Err(Failure::cut_off()),
+        () = call.cut_off() => return Err(Failure::cut_off()),
     };
     let admission = match verdict {
         // The verdict can reach this node late, when the acceptance has been voided and the site has offered its upload

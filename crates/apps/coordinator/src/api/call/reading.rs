@@ -23,6 +23,7 @@ impl Call {
     }
 
     pub async fn read<T: Serialize + DeserializeOwned>(&self, body: Body, max_bytes: usize) -> Reply<T> {
+        let _judging = self.outlive_hang_up();
         self.or_refuse(decode(body, max_bytes).await).await
     }
 
@@ -44,6 +45,8 @@ impl Call {
         max_bytes: usize,
         round_of: impl Fn(&T) -> RoundId,
     ) -> Reply<(Name, T)> {
+        // The whole message may have arrived together with the end of its connection.
+        let _judging = self.outlive_hang_up();
         let is_a_site = self.caller.membership().is_some_and(|member| member.role == Role::Site);
         let message = if is_a_site { decode(body, max_bytes).await } else { Err(None) };
         self.round = message.as_ref().ok().map(round_of);
