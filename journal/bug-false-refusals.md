@@ -4,7 +4,7 @@
 
 **The cause.** Only the node that was called has seen the request. Many refused requests are unsigned, malformed or from strangers, so there is nothing that it could show to a replica.
 
-**The fix.** An aggregator gives no verdicts. Where it would have refused, it answers 503, and the caller gets its refusal and its line from a replica. The leader takes no refusal from an aggregator, and no message that it would have to refuse.
+**The fix.** An aggregator gives no verdicts. Where it would have refused, it answers 503, and the caller gets its refusal and its line from a replica. The leader takes no refusal from an aggregator, and no message from a site that is shut out, or for a round that does not want it. The log can still refuse a message that an aggregator has passed on, but only one that its site has signed and that is faulty in itself.
 The allowance of lines for aggregators and the key `aggregator` in audit lines are gone. Neither was ever released.
 
 We tried this once before, and took it out again: a late upload that was turned away by an aggregator, and not offered to a replica, had no line. Now [no upload goes to an aggregator](bug-spoiled-sum.md), so every update is accepted or refused by a replica.

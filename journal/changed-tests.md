@@ -1085,7 +1085,7 @@ These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false 
 
 | Change | Why |
 |---|---|
-| The simulation's intruder is no longer owed a refusal, or a line, by an aggregator. It sends the same requests to the same nodes | An aggregator gives no verdicts. It must still not serve the request, and `verdicts.rs` now fails if it gives any verdict at all |
+| The simulation's intruder is no longer owed a refusal, or a line, by an aggregator. It sends the same requests to the same nodes | An aggregator gives no verdicts. It must still not serve the request, and `verdicts.rs` now fails if it gives any verdict on an offer or an upload |
 | In `spare_kit.rs`, a reader that asks an aggregator for a backup gets 503, and `forbidden` from a replica | The same |
 | In `thief.rs` and `aggregator.rs`, an aggregator's forged upload, batches and standby copies must all be turned down. Before, the first was refused by the ledger, and some of the others were taken | Stricter |
 | The test of false projections is marked `lying-replica`, and is otherwise unchanged | It puts the batch straight into the log, which only a replica can now do |

@@ -45,3 +45,16 @@ def test_a_refused_upload_has_an_audit_line_although_its_sender_has_hung_up(mish
     for node in others:
         mishaps.thaw(node)
     wait_for(lambda: any(line["site"] == "a" for line in mishaps.audit("refused")), "the refusal's line")
+
+
+def test_a_request_that_arrives_together_with_its_hang_up_has_an_audit_line(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    mishaps.operate("roster revoke a")
+    mishaps.operate("cluster wait")
+    sender = mishaps.connect("a", 1)
+    mishaps.freeze(1)
+    sender.sendall(b"POST /v1/offer HTTP/1.1\r\nHost: node\r\nContent-Length: 4\r\n\r\n1234")
+    sender.sock_shutdown(socket.SHUT_WR)
+    mishaps.thaw(1)
+    wait_for(lambda: any(line["site"] == "a" for line in mishaps.audit("refused")), "the refusal's line")
