@@ -159,10 +159,10 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [After a restore, one colluder could get an outlier's update](bug-clipped-differently.md)
 - [An aggregator could have honest sites convicted with a false file of shares](bug-aggregator-frames-holders.md)
 - [An aggregator could use up a replica's memory and open files](bug-aggregator-fills-memory.md)
-- [An archive that hung stopped all studies, and a slow one could not be restored from](bug-slow-archive.md)
 - [An aggregator that lied could record refusals that never happened](bug-false-refusals.md)
 - [An aggregator that lied could spoil or poison a round's sum](bug-spoiled-sum.md)
 - [An aggregator's false projections could bench an honest site](bug-false-projections.md)
+- [An archive that hung stopped all studies, and a slow one could not be restored from](bug-slow-archive.md)
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
 - [An old process that outlasted a restart of all the replicas could lose versions](bug-forgotten-process.md)
 - [An upload whose sender hung up got no audit line](bug-refusal-after-hang-up.md)
