@@ -137,6 +137,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node that was cut off served a revoked reader](bug-revoked-reader.md)
 - [A read-only kit could show an older version as the newest](bug-read-only-kit.md)
 - [A replica could read gigabytes from an aggregator that it asked for a small model](bug-long-model-from-aggregator.md)
+- [A replica that was started empty beside an old disk could lose versions](bug-empty-folder-beside-old-disk.md)
 - [A restarting replica gave a revoked node new models](bug-revoked-node-after-restart.md)
 - [A restored kit got its privacy budget back](bug-restored-kit.md)
 - [A restored state folder used its masks again](bug-restored-masks.md)
@@ -210,6 +211,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Two studies from one model gave a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted could be lost](bug-accepted-updates-lost.md)
 - [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)
+- [With one replica gone, a restart of another stopped all studies](bug-restart-with-one-gone.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
 - [`cluster restore` refuses a folder whose `log` is a new volume](bug-restore-refuses-new-volume.md)
 - [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
@@ -233,7 +235,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A patched agent can exceed its bound unseen](bug-hidden-boost.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica cannot vote while it installs a snapshot](bug-snapshot-blocks-vote.md)
-- [A replica that is started empty beside an old disk can lose versions](bug-empty-folder-beside-old-disk.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A series stalls unless its runs are started in order](bug-series-stalls.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
@@ -255,7 +256,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Three steps of the documented deployment fail](bug-deployment-fails.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
-- [With one replica gone, a restart of another stops all studies](bug-restart-with-one-gone.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update on a grid of its own](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)

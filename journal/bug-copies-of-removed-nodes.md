@@ -11,15 +11,12 @@ In one world, three replicas lose power and start again. In another, they are co
 The three hold the same bytes and hear the same messages in both worlds. They must go on in the first, so they do in the second.
 
 A cluster [does not grow](bug-growth-splits-the-log.md) while two lost disks and a node that was removed earlier would do. But a founder can be replaced after the growth to five, and no refusal would help then, since its disk is lost already.
-If it is started again on an empty folder while the other two founders go back to the time of three, [a milestone in its kit stops them](bug-replaced-founder-comes-back.md).
-But its kit may have none: it is read-only, or was put back too, or the node died between storing the growth and applying it. Then the three go on from their old log. The other three replicas stop serving, so saved versions are withdrawn.
-
-Those three hold the same bytes as a cluster that never grew, and in which one disk was lost in a power cut. So no rule can stop the first and let the second go on.
-We weighed stopping both, by never counting an empty node's answer without an operator's word. Three replicas would then no longer get over one lost disk and a power cut by themselves, as they must.
-And it would not close the case, since node 3 may come back on an old folder as well as on an empty one, which is the two worlds above.
+If it is started again while the other two founders go back to the time of three, they wait if [its folder is empty](bug-empty-folder-beside-old-disk.md), or if [its kit has a milestone](bug-replaced-founder-comes-back.md).
+But it may come back on an old folder, with a kit that has none: it is read-only, or was put back too, or the node died between storing the growth and applying it.
+Then the three go on from their old log, which is the two worlds above. The other three replicas stop serving, so saved versions are withdrawn.
 
 The remedy is to destroy a removed node's kit and data, or else to [rotate the cluster key](../docs/operations.md#rotate-the-cluster-key), after which parties that have met the new key refuse the old nodes.
 
 ## The test
 
-`copies_of_removed_nodes_with_their_kits_form_no_second_cluster` and `a_founder_that_was_replaced_after_a_growth_and_copies_of_two_others_form_no_second_cluster`, in `cargo test --workspace --test alliance former_nodes`, are expected to fail.
+`copies_of_removed_nodes_with_their_kits_form_no_second_cluster`, in `cargo test --workspace --test alliance former_nodes`, is expected to fail.

@@ -4,7 +4,7 @@
 
 **How it shows.** An independent review found it (R5). Two replicas run on intact disks, and elect no leader until [an operator vouches for the disk](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator).
 
-**The cause.** A replica that starts must hear both others before it votes, in case its disk is an old copy.
+**The cause.** A replica that starts and cannot prove that its disk is current must hear both others before it votes, in case its disk is an old copy.
 
 **Why no fix is possible.** Take two histories. In the first, A and B commit an entry while C is cut off. A dies, and B starts on a copy of its disk from before that entry. In the second, A dies before the entry, and B only loses power. B and C hold the same bytes and hear the same messages in both. They must not go on in the first, since that would lose the entry, so they cannot go on in the second. A loss of power leaves [no witness and no farewell](bug-restart-with-one-gone.md) to tell them apart.
 

@@ -18,11 +18,11 @@ Nodes 1 and 2 must both hear node 3, so they wait, and `wardround status` names 
 The review advised that the gate hear the voters in the kit. But a kit from before a cluster shrank lists nodes that are gone, and a list does not show whether it is older or newer than a log. An index does.
 A milestone names a committed entry, and the best log of a sound cluster has every committed entry. So no milestone holds up a sound cluster, however old the kit is. A restored cluster has a new id, and ignores earlier milestones.
 
-If node 3's kit has no milestone either, [the bug remains](bug-copies-of-removed-nodes.md).
+An empty folder [now stops them by itself](bug-empty-folder-beside-old-disk.md). If node 3 is on an old folder and its kit has no milestone either, [the bug remains](bug-copies-of-removed-nodes.md).
 
 ## The tests
 
-`a_replaced_founder_that_kept_its_kit_makes_copies_of_two_others_wait_for_the_grown_cluster`, in `cargo test --workspace --test alliance former_nodes`, runs the attack on real processes.
+`a_replaced_founder_that_kept_its_kit_makes_copies_of_two_others_wait_for_the_grown_cluster`, in `cargo test --workspace --test alliance former_nodes`, runs the attack on real processes, with node 3 on an old folder.
 `cargo test --workspace --lib milestone` has the rule, with a cluster that shrinks and one that is restored.
 
 The milestones also stop the simulation's script `growth-after-a-replacement` from forking the log when its own fix is taken out. So the two bugs that are planted in the rule for growth now switch the milestones off too.

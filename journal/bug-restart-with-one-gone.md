@@ -1,11 +1,41 @@
-# With one replica gone, a restart of another stops all studies
+# With one replica gone, a restart of another stopped all studies
 
-**This bug is open.**
+## How it showed
 
-**How it shows.** An independent review found it (R5, P6, K8). One replica of three is gone, and another merely restarts, after a crash of its process or a clean stop. A majority then runs on intact disks, and elects no leader until [an operator steps in](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator). This is likely in a study of weeks.
+An independent review found it (R5, P6, K8). One replica of three is gone, and another merely restarts, after a crash of its process or a clean stop.
+A majority then ran on intact disks, and elected no leader until an operator stepped in. That is likely in a study of weeks.
 
-**The cause.** A replica that starts cannot tell whether its disk is an old copy, so it must hear both others before it votes.
+## The cause
 
-**The planned fix.** Keep a witness of the log's position outside the data folder, in memory that outlasts the process, which covers a crash. On a clean stop, give the final position to exactly one peer, which covers a reboot. The model checker must cover both. [A loss of power](bug-power-loss-with-one-gone.md) will still need an operator.
+A replica that starts could not tell whether its disk was an old copy, so it had to hear both others before it voted.
 
-**The test.** `test_two_replicas_of_three_need_no_operator_after_one_of_them_restarts` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py), for a crash and for a clean stop.
+## The fix
+
+A replica can now prove that its disk is current. It is then like a process that was only frozen: it needs a majority of replicas that have lost nothing, itself included, and has no floor ([`proof.rs`](../crates/io/replica/src/recovery/proof.rs)).
+Both kinds of proof name an incarnation and a hash of the disk's vote, last entry and known incarnations.
+
+- **The witness** covers a crash. It is a file in the machine's memory, under `$RUNTIME_DIRECTORY` or `/dev/shm`, which must be a tmpfs. No backup or snapshot of a disk has it, and a loss of power erases it.
+  Each write to the log notes its result there before it is confirmed. The witness makes no claim until the node has caught up.
+- **The farewell** covers a reboot. On SIGTERM the node stops Raft, and gives the same note to exactly one peer, which keeps it in memory and shows it in its answers to probes.
+
+Either is void once a later process of that node has run, as on another machine. That process had to name the earlier incarnation as replaced, which [the replicas keep on disk](bug-forgotten-process.md).
+The one start that can do so without meeting every majority is one that uses the farewell. So the witness records which peer has the farewell, and counts only together with that peer's answer.
+
+No replica is voted out automatically.
+
+## The tests
+
+- `test_two_replicas_of_three_need_no_operator_after_one_of_them_restarts` in [`test_waiting.py`](../python/tests/test_waiting.py) has a crash, a clean stop and a reboot, on real processes.
+- `cargo test --workspace --test cluster proofs` has those on real Raft, and old disks with a witness or a farewell, which must wait.
+- [The model checker](../docs/model-checking.md) covers both proofs, with machines that a node leaves and comes back to. It catches four bugs that are planted in them.
+- In the deterministic simulation, a node keeps its witness through a crash of the program, also if its disk is put back, and loses it in a power cut.
+
+## What stays
+
+- [A loss of power](bug-power-loss-with-one-gone.md) still needs an operator if another replica is gone. So does a clean stop, if the peer that took the farewell is the one that is lost, or if both replicas reboot at once.
+- The machine's memory must never go back in time. The model checker showed that: its first model let a witness come back after a later process had used it, as a snapshot of a virtual machine *with its memory* would, and found a lost entry in eight steps.
+  Such a snapshot could already bring back a running process, which passes no gate at all. Reboot a machine that is restored in that way before it reaches the network.
+
+## The cost
+
+Each write to the log also writes one page of memory twice. A clean stop takes two more round trips, or up to 6 s if no peer answers. Raft has one more message, and an answer to a probe carries up to one farewell for each replica.

@@ -1,6 +1,6 @@
 # `--trust-disk` and the runbook's steps lost versions that could be kept
 
-**How it showed.** An independent review found five cases (R6, P3). Four are fixed here, and [the fifth is open](bug-empty-folder-beside-old-disk.md).
+**How it showed.** An independent review found five cases (R6, P3). Four are fixed here, and [the fifth has its own entry](bug-empty-folder-beside-old-disk.md).
 
 | Case | What happened, and why | The fix |
 |---|---|---|
@@ -14,5 +14,5 @@
 
 **The cost.** An answer to a probe has one more byte. Two damaged logs of three now need an operator, even if the third is current.
 
-**The independent attack.** It ran the review's five cases again. `empty`, `two-damaged` and `last-record` no longer show, `step-1` is the open one, and `step-4` shows that the runbook's new steps keep every version.
+**The independent attack.** It ran the review's five cases again. `empty`, `two-damaged` and `last-record` no longer show, `step-1` is the fifth, and `step-4` shows that the runbook's new steps keep every version.
 It broke the fix with [logs that are missing, or refilled only in part](bug-missing-logs-follow-a-laggard.md), and with [a power cut](bug-power-cut-hides-damage.md). Both are mended.

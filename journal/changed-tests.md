@@ -1089,3 +1089,10 @@ These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false 
 | In `spare_kit.rs`, a reader that asks an aggregator for a backup gets 503, and `forbidden` from a replica | The same |
 | In `thief.rs` and `aggregator.rs`, an aggregator's forged upload, batches and standby copies must all be turned down. Before, the first was refused by the ledger, and some of the others were taken | Stricter |
 | The test of false projections is marked `lying-replica`, and is otherwise unchanged | It puts the batch straight into the log, which only a replica can now do |
+| `test_starting_a_silent_replica_empty_beside_an_old_disk_loses_no_version`, `test_two_replicas_of_three_need_no_operator_after_one_of_them_restarts`, `a_founder_that_was_replaced_after_a_growth_and_copies_of_two_others_form_no_second_cluster` | They are no longer expected to fail. The faults are the same. The first also runs without the witness and has the lost disk found again, and the second also has a reboot |
+| `test_status_names_who_waits_for_whom_…`, `test_the_wait_ends_by_itself_…` and the rest of `test_waiting.py`; `with_one_of_three_gone_for_good_a_power_loss_waits_for_the_operators_word`; `the_operators_word_covers_a_damaged_log_once_it_has_caught_up` | They asserted that a mere crash waits, or relied on it, which was [the bug](bug-restart-with-one-gone.md). The restarted nodes now lose their witnesses, as in a power cut, and the assertions are the same |
+| `a_floor_that_nobody_holds_any_more_does_not_stall_the_cluster` | A node that only crashed has no floor now, so the two lose power. The floor's holder is put back to an old disk and not wiped, since [a wiped one must now stop them](bug-empty-folder-beside-old-disk.md) |
+| `random_faults` in the `cluster` suite, and the seeds | They required the cluster to go on by itself when one replica has lost its disk and another its power, which cannot be told from the bug. Once the faults are over and no leader has come, an operator now restarts with `--trust-disk` the nodes that lost power and nothing else, and only while some disk is really lost. Every other wait still fails. The faults and their chances are the same. In 300 seeds, 44 needed that word |
+| The model checker's third property | The runbook's table now counts an empty replica as gone, and the property follows it |
+| `a_replaced_founder_that_kept_its_kit_…` | An empty folder now stops the old copies before the milestone is asked, so node 3 is on an old folder. The operator's and the auditor's kits are given the present addresses too: the test failed once because `cluster replace` had ended before the operator's kit listed the new node |
+| The simulator's scenarios | They are unchanged. But their power cuts leave the witnesses in place, so those nodes now start with a proof. The seeds and the `cluster` suite erase them |

@@ -55,6 +55,11 @@ Each is a fail point in the product's code. The steps are those of one run's cou
 | The same bug, with its vote | 5 | A term has two leaders | 11 |
 | A delayed reply from an earlier life counts | 5 | An entry is lost | 8 |
 | Peers that have not caught up count in full | 5 | An entry is lost | 9 |
+| An empty log counts like any other | 3 | A listed wait does not happen | 4 |
+| A witness is believed for any disk | 3 | An entry is lost | 6 |
+| A farewell is believed for any disk | 3 | An entry is lost | 5 |
+| A proof counts although a later process has run | 3 | An entry is lost | 8 |
+| A witness counts without the peer that has its farewell | 3 | An entry is lost | 8 |
 
 ## Wrong guesses
 

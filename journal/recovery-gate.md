@@ -27,6 +27,8 @@ safe as if it had been. `openraft`'s `allow_log_reversion` only keeps the leader
 7. **The floor can fall.** It may be an entry that was never committed, and whose only holder is then wiped. A node that
    is behind keeps probing, and since every round gives a safe floor, it keeps the lowest.
 
+Two later rules amend rule 2. A node that [proves its disk](bug-restart-with-one-gone.md) needs only a majority, and has no floor. And [an empty log counts as silence](bug-empty-folder-beside-old-disk.md).
+
 `trust_disk` lowers rule 2 to a bare majority. A node refuses it if its log is empty, or [was lost and has not caught up](bug-missing-logs-follow-a-laggard.md).
 If damage leaves a majority without logs, the assumption is plainly broken, and [those nodes stop](bug-runbook-loses-versions.md).
 
@@ -65,7 +67,7 @@ A [model checker](model-checking.md) has since covered the vote.
 
 ## Limits
 
-- A new cluster needs all its voters. So does one that restarts whole, unless it is given `trust_disk`.
+- A new cluster needs all its voters. So does one that loses power as a whole, unless it is given `trust_disk`.
 - A majority on intact disks can therefore be without a leader: [the runbook](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator) lists the cases, and `wardround status` reports them.
   A node that waits at the gate serves no status, so the command asks each node's `/v1/recovery` whenever it finds no leader.
 - A single voter has nobody to ask. It refuses to start on a damaged file, but cannot notice a wiped or old one.

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import shutil
 import signal
@@ -244,3 +245,11 @@ def flip_a_bit(path: Path) -> None:
 def hang_up(end: socket.socket) -> None:
     with contextlib.suppress(OSError):
         end.shutdown(socket.SHUT_RDWR)
+
+
+def lose_memory(data: Path) -> None:
+    """Erases the witness of a stopped node's data folder, as a reboot or a loss of power does."""
+    for place in filter(None, [os.environ.get("RUNTIME_DIRECTORY"), "/dev/shm"]):
+        for owner in Path(place).glob(f"wardround-{os.geteuid()}/*/owner"):
+            if owner.resolve() == data.resolve():
+                shutil.rmtree(owner.parent)

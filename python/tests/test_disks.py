@@ -1,5 +1,6 @@
 """Replicas whose disks are old, empty or damaged."""
 
+import json
 import re
 import shutil
 import signal
@@ -11,7 +12,7 @@ import pytest
 from agent import ROOT
 from alliance import SITES, command, free_port
 from cluster import TIMEOUT_S, wait_for
-from mishaps import Mishaps, flip_a_bit, hashes
+from mishaps import Mishaps, flip_a_bit, hashes, lose_memory
 
 DAMAGED = ("node-1", "node-2")
 
@@ -63,6 +64,37 @@ def test_trusting_a_disk_that_is_empty_loses_no_version(running):
     outcome = wait_for(lambda: running.ask_afresh(2, "model list") or running.has_exited("node-2"), "node 2")
     assert outcome is True, f"versions {list(saved)} were saved, and it lists {outcome}"
     assert "this disk cannot be trusted" in running.log("node-2")
+
+
+@pytest.mark.parametrize("loses_power", [False, True])
+def test_starting_a_silent_replica_empty_beside_an_old_disk_loses_no_version(running, loses_power):
+    running.end("node-2")
+    running.copy("data-2", "old")
+    running.start_node(2)
+    running.operate("cluster wait")
+    saved = save_without_node_3(running)
+    running.end("node-1")
+    running.copy("data-1", "lost")
+    running.lose(1, 2)
+    shutil.move(running.folder / "old", running.folder / "data-2")
+    if loses_power:
+        lose_memory(running.folder / "data-2")
+    running.thaw(3)
+    running.start_node(2)
+    running.start_node(1)
+    wait_for(
+        lambda: "it has lost its log" in running.log("node-2") or running.ask_afresh(2, "model list"),
+        "node 2",
+    )
+    assert not running.ask_afresh(2, "model list")
+    waiting = wait_for(lambda: who_waits(running), "status to say so")
+    assert (waiting["restarted"], waiting["silent"]) == ([2], [1])
+
+    # The lost disk is found again.
+    running.lose(1)
+    shutil.move(running.folder / "lost", running.folder / "data-1")
+    running.start_node(1)
+    assert hashes(wait_for(lambda: running.ask_afresh(2, "model list"), "node 2")) == saved
 
 
 @pytest.mark.parametrize("harm", ["cut short", "missing"])
@@ -168,6 +200,11 @@ def test_the_runbook_tries_a_surviving_disk_before_a_backup(mishaps, survivor_re
     assert mishaps.versions() == saved
     mishaps.operate("study resume")
     mishaps.wait_for_version(max(saved) + 1)
+
+
+def who_waits(mishaps: Mishaps) -> dict | None:
+    run = mishaps.attempt("--json status --kit operator --timeout 1s")
+    return json.loads(run.stdout or "{}").get("waits_for_operator")
 
 
 def log_if_all_is_marked(path: Path) -> bytes | None:

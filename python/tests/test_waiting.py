@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -14,6 +15,7 @@ import study
 import wardround
 from alliance import SMALLEST_STUDY, command
 from cluster import Cluster, wait_for
+from mishaps import lose_memory
 
 
 def start(folder, replicas: int) -> Cluster:
@@ -44,8 +46,11 @@ def kill(cluster: Cluster, nodes: list[int]) -> None:
 
 
 def restart(cluster: Cluster, nodes: list[int], *options: str) -> None:
+    """As after a loss of power."""
     kill(cluster, nodes)
     for node in nodes:
+        line = cluster.replica(node)["command"]
+        lose_memory(Path(line[line.index("--data") + 1]))
         cluster.replica(node)["command"] += options
         cluster.restart_replica(node)
 
@@ -110,3 +115,18 @@ def test_the_wait_ends_by_itself_when_the_silent_replica_returns(tmp_path):
         wait_for(lambda: report(cluster).get("waits_for_operator"), "status to say so")
         cluster.restart_replica(3)
         wait_until_led(cluster, [1, 2, 3])
+
+
+@pytest.mark.parametrize("ending", ["crash", "clean_stop", "reboot"])
+def test_two_replicas_of_three_need_no_operator_after_one_of_them_restarts(mishaps, ending):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.end("node-3")
+    for site, node in [("a", 2), ("b", 1)]:
+        mishaps.enrol_sites([site])
+        mishaps.end(f"node-{node}", by=signal.SIGKILL if ending == "crash" else signal.SIGTERM)
+        if ending == "reboot":
+            lose_memory(mishaps.folder / f"data-{node}")
+        mishaps.start_node(node)
+        wait_for(lambda node=node: mishaps.ask_afresh(node, "roster list"), "a leader")
+    mishaps.enrol_sites(["c"])

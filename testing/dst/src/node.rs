@@ -17,6 +17,14 @@ use crate::platform::disk::MemoryDisk;
 #[derive(Default)]
 pub struct Node {
     pub disk: MemoryDisk,
+    /// The machine's memory, which holds the log's witness and outlasts only a crash of the program.
+    pub memory: MemoryDisk,
+    /// The operator's word on the disk, for the next start.
+    pub trust_disk: bool,
+    /// Whether the machine has lost its memory since the node was last ready.
+    pub has_lost_power: bool,
+    /// A newcomer that has never been ready may have no log yet.
+    pub was_ever_ready: bool,
     /// Earlier states of the disk, to which it can be rolled back.
     pub backups: Vec<MemoryDisk>,
     /// From losing the disk's contents until the node has made that good. The node itself cannot tell.
@@ -47,9 +55,10 @@ pub fn start(id: NodeId) {
     let config = env::with(|env| Config {
         kit: env.cast.node_kit(id),
         disk: env.node(id).disk.mount(),
+        witness: Some(env.node(id).memory.mount()),
         listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
         monitor: None,
-        trust_disk: false,
+        trust_disk: std::mem::take(&mut env.node(id).trust_disk),
         validate: None,
         certificate_lifetime: env.cast.certificate_lifetime,
         upkeep: UpkeepConfig::default(),
@@ -80,6 +89,10 @@ impl Node {
 
     pub fn is_ready(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.inspector.is_ready())
+    }
+
+    pub fn lose_memory(&mut self) {
+        (self.memory, self.has_lost_power) = (MemoryDisk::default(), true);
     }
 
     pub fn back_up(&mut self) {
@@ -115,6 +128,10 @@ impl Env {
 
     /// Notes which nodes have made good the loss of their disks. An aggregator owes no copies of the saved files.
     pub fn note_repairs(&mut self) {
+        self.nodes
+            .values_mut()
+            .filter(|node| node.is_ready())
+            .for_each(|node| (node.has_lost_power, node.was_ever_ready) = (false, true));
         let ledger = &self.log.ledger;
         let files = || ledger.studies().iter().flat_map(|study| study.files());
         for (id, node) in self.nodes.iter_mut().filter(|(_, node)| node.is_damaged && node.is_ready()) {

@@ -135,6 +135,7 @@ impl World {
                 env.heal();
             }
             Phase::Storm { .. } if env.is_on_a_tick() => env.rage(&mut self.aftermath),
+            Phase::Calm { .. } if env.is_on_a_tick() => env.vouch_for_intact_disks(&mut self.aftermath),
             _ => {}
         });
         for operation in self.aftermath.operations.drain(..) {

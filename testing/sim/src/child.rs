@@ -69,8 +69,18 @@ async fn node(
     let (monitor, validate) = Default::default();
     let [archive, second_archive] = folder.archives().map(|store| Some(store.display().to_string()));
     let upkeep = UpkeepConfig { archive, second_archive, ..Default::default() };
-    let config =
-        Config { kit, disk, listen, monitor, trust_disk: false, validate, certificate_lifetime, upkeep };
+    let witness = wardround_coordinator::witness_of(&disk)?;
+    let config = Config {
+        kit,
+        disk,
+        witness,
+        listen,
+        monitor,
+        trust_disk: false,
+        validate,
+        certificate_lifetime,
+        upkeep,
+    };
     #[cfg(target_os = "linux")]
     wardround_program::allocator::keep_spares();
     wardround_coordinator::run(config, std::future::pending()).await

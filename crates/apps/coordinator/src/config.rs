@@ -1,8 +1,10 @@
 //! What a node is started with.
 
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Kit;
 
@@ -10,6 +12,8 @@ pub struct Config {
     /// A node's kit. It says which node this is, and where the others are.
     pub kit: Kit,
     pub disk: Disk,
+    /// The folder for the log's witness, from [`witness_of`]. See [`wardround_replica::Replica::start`].
+    pub witness: Option<Disk>,
     pub listen: SocketAddr,
     /// Where to serve metrics and health checks, in plain HTTP.
     pub monitor: Option<SocketAddr>,
@@ -20,6 +24,20 @@ pub struct Config {
     /// The lifetime of the certificates that this node renews.
     pub certificate_lifetime: Duration,
     pub upkeep: UpkeepConfig,
+}
+
+/// The folder for the witness of this data folder, if the machine has a place for one.
+pub fn witness_of(data: &Disk) -> io::Result<Option<Disk>> {
+    match data.in_memory() {
+        Err(error) if matches!(error.kind(), ErrorKind::Unsupported | ErrorKind::ResourceBusy) => {
+            warn!(
+                "this node has no place in memory for its log's witness ({error}). If it crashes while another replica \
+                 is gone, the cluster will wait for an operator; set RUNTIME_DIRECTORY to a folder of its own on a tmpfs"
+            );
+            Ok(None)
+        }
+        folder => folder.map(Some),
+    }
 }
 
 /// What an operator may choose for each node.

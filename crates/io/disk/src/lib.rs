@@ -13,6 +13,7 @@ mod file;
 mod folder;
 mod format;
 mod local;
+mod memory;
 mod volume;
 mod waits;
 

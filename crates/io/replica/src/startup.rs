@@ -21,6 +21,7 @@ use crate::{Error, compaction, monitor};
 /// What only the running node holds.
 pub(crate) struct Parts {
     pub disk: Disk,
+    pub witness: Option<Disk>,
     pub machine: Arc<dyn ByteMachine>,
     pub owner: Handle,
     pub queue: mpsc::Receiver<Proposal>,
@@ -32,7 +33,7 @@ impl Node {
         tokio::spawn(proposals::run(self.clone(), parts.queue));
         self.config.check()?;
         let (store, _writer) =
-            Store::open(parts.disk, self.config.voters.len(), self.failure.clone()).await?;
+            Store::open(parts.disk, parts.witness, self.config.voters.len(), self.failure.clone()).await?;
         if let Ok(stored) = decode(&store.incarnations()) {
             self.link.learn(&stored).map_err(|_| Error::Replaced)?;
         }

@@ -22,7 +22,7 @@ pub struct Status {
     /// The members, by the best log that this node knows of, committed or not. They are empty until it has passed the
     /// gate.
     pub members: Members,
-    /// The voters whose silence keeps this node from starting, or from knowing that it has caught up.
+    /// The voters whose silence, or lost log, keeps this node from starting, or from knowing that it has caught up.
     pub waiting_for: Vec<NodeId>,
 }
 

@@ -5,6 +5,7 @@ mod node_changes;
 mod old_clusters;
 mod partitions;
 mod sickness;
+mod trust;
 
 use std::collections::BTreeSet;
 
@@ -219,6 +220,7 @@ impl Env {
             Fault::PowerLoss => {
                 for id in 1..=self.nodes.len() as NodeId {
                     self.node(id).disk = self.node(id).disk.after_power_cut();
+                    self.node(id).lose_memory();
                     self.crash(Party::Node(id), aftermath);
                 }
             }
@@ -295,7 +297,12 @@ impl Env {
     /// copy of its disk, so that nothing is written as the program's values are dropped.
     pub(crate) fn crash(&mut self, party: Party, aftermath: &mut Aftermath) {
         let disk = std::mem::take(self.disk_of(party));
-        *self.disk_of(party) = match self.draw(0..3) {
+        let kind = self.draw(0..3);
+        if let Party::Node(id) = party {
+            let node = self.node(id);
+            if kind == 0 { node.memory = node.memory.copy() } else { node.lose_memory() }
+        }
+        *self.disk_of(party) = match kind {
             0 => disk.copy(),
             1 => disk.after_power_cut(),
             _ => disk.after_torn_writes(&mut self.rng),

@@ -18,7 +18,7 @@ use crate::peers::gossip::Gossip;
 /// Below the 30 s that container platforms allow before they kill.
 const TIMEOUT: Duration = Duration::from_secs(25);
 
-/// Sends clients elsewhere, and returns once the others lead and have copied this node's batches.
+/// Sends clients elsewhere, and returns once the others lead and have copied this node's batches. The log then stops.
 pub async fn gracefully(
     log: &LogView,
     replica: &Replica<Machine>,
@@ -42,6 +42,11 @@ pub async fn gracefully(
     };
     if timeout(TIMEOUT, unburden).await.is_err() {
         warn!("the other nodes have not taken everything over in {TIMEOUT:?}; stopping all the same");
+    }
+    if let Err(error) = replica.shutdown_with_farewell().await {
+        info!(
+            "no replica has taken this node's farewell ({error}), so after a reboot it must hear more than a majority"
+        );
     }
 }
 

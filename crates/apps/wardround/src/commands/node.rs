@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
-use wardround_coordinator::{Config, UpkeepConfig};
+use wardround_coordinator::{Config, UpkeepConfig, witness_of};
 use wardround_disk::Disk;
 use wardround_identity::{Kit, Role, Time};
 
@@ -73,7 +73,9 @@ pub async fn run(args: Args) -> Result<()> {
         validate.map(|command| vec!["sh".into(), "-c".into(), format!("{command} \"$@\""), "sh".into()]);
     let upkeep = UpkeepConfig { archive, second_archive, warn_below_versions };
     let mut terminate = signal(SignalKind::terminate())?;
-    let config = Config { kit, disk, listen, monitor, trust_disk, validate, certificate_lifetime, upkeep };
+    let witness = witness_of(&disk)?;
+    let config =
+        Config { kit, disk, witness, listen, monitor, trust_disk, validate, certificate_lifetime, upkeep };
     #[cfg(target_os = "linux")]
     wardround_program::allocator::keep_spares();
     wardround_coordinator::run(config, async { _ = terminate.recv().await }).await

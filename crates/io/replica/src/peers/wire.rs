@@ -1,5 +1,6 @@
 //! What replicas say to each other.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -10,11 +11,11 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::incarnations::Incarnations;
-use crate::Members;
+use super::incarnations::{Incarnation, Incarnations};
 use crate::codec::{decode, encode};
-use crate::store::Position;
+use crate::store::{Fingerprint, Position};
 use crate::types::{Commands, LogId, SnapshotMeta, Types, Vote};
+use crate::{Members, NodeId};
 
 const FORMAT: u8 = 1;
 
@@ -36,6 +37,8 @@ pub(crate) enum Request {
     Propose(Commands),
     Barrier,
     HandOver(TransferLeaderRequest<Types>),
+    /// It is answered as a probe is.
+    Farewell(NodeId, Farewell),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +68,15 @@ pub(crate) struct Answer {
     pub is_damaged: bool,
     /// The members at that position, or as configured if the log is empty.
     pub members: Members,
+    /// The farewells that this process has been given.
+    pub farewells: BTreeMap<NodeId, Farewell>,
+}
+
+/// What a voter that has stopped cleanly tells one peer: the disk that it leaves behind.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Farewell {
+    pub incarnation: Incarnation,
+    pub disk: Fingerprint,
 }
 
 impl Answer {

@@ -30,6 +30,11 @@ impl Progress {
         }
     }
 
+    /// Takes in the round of probes with which the voter passes the gate. One that has proved its disk has forgotten nothing.
+    pub fn pass(&mut self, best: Position, has_proof: bool) {
+        if has_proof { *self = Self::CaughtUp } else { self.note_survey(best) }
+    }
+
     /// Takes in the last entry on the voter's own disk.
     pub fn note_log(&mut self, last: Option<LogId>) {
         if matches!(*self, Self::Behind { floor } if last >= floor) {

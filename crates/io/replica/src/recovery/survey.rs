@@ -8,21 +8,23 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_planted::{Bug, is_planted};
 
+use super::proof::Evidence;
 use crate::peers::wire::Answer;
-use crate::store::Position;
+use crate::store::{Claim, Position};
 use crate::types::{LogId, first_log_id};
 use crate::{Members, NodeId};
 
-pub(crate) struct Survey {
+pub(super) struct Survey {
     me: NodeId,
     /// What this node itself would answer.
     own: Answer,
+    evidence: Option<Evidence>,
     answers: BTreeMap<NodeId, Answer>,
 }
 
 impl Survey {
-    pub fn new(me: NodeId, own: Answer) -> Self {
-        Self { me, own, answers: BTreeMap::new() }
+    pub fn new(me: NodeId, own: Answer, evidence: Option<Evidence>) -> Self {
+        Self { me, own, evidence, answers: BTreeMap::new() }
     }
 
     /// Fails if two nodes would found different clusters.
@@ -57,6 +59,16 @@ impl Survey {
         self.members().electorates.iter().all(|voters| self.covers(voters))
     }
 
+    /// The claim that this node's disk is current. It is proved if the survey is complete.
+    pub fn claim(&self) -> Option<Claim> {
+        self.evidence.as_ref()?.claim(&self.answers)
+    }
+
+    /// The peers that answered with a lost log, which is worth no more than their silence.
+    pub fn lost_logs(&self) -> impl Iterator<Item = NodeId> {
+        self.answers.iter().filter(|(_, answer)| answer.is_lost()).map(|(&peer, _)| peer)
+    }
+
     pub fn has_bare_majority(&self) -> bool {
         self.members().make_a_majority(self.me, &self.answers.keys().copied().collect())
     }
@@ -77,7 +89,8 @@ impl Survey {
         damaged.filter(|_| self.last() > Some(first_log_id()))
     }
 
-    /// A minority may have lost its disks, this node among them, and any that has not caught up may be one of the rest.
+    /// The voters that remember, because they have caught up, must meet every majority that this node was in. Failing
+    /// that, all must answer with a log. Any one of those may be old, but only a minority, so the best has all there is.
     ///
     /// Four voters are allowed two lost disks, as five are, because a fifth may have joined since those disks were copied.
     fn covers(&self, voters: &BTreeSet<NodeId>) -> bool {
@@ -89,8 +102,19 @@ impl Survey {
         if is_planted(Bug::EveryAnswerNeeded) {
             return silent == 0;
         }
-        let (own, minority) = (usize::from(voters.contains(&self.me)), voters.len() / 2);
-        silent == 0 || silent + own + doubtful.min(minority.saturating_sub(own)) <= voters.len() / 2
+        let own = usize::from(voters.contains(&self.me));
+        let others_remember = silent + doubtful + own <= voters.len() / 2;
+        let majority_remembers = self.claim().is_some() && 2 * (silent + doubtful) < voters.len();
+        others_remember || majority_remembers || (silent == 0 && self.may_take_the_best_log(voters))
+    }
+
+    /// A lost log may have held the only other copy of an entry that an old disk lacks, so the rest must then remember.
+    /// The exceptions are a new cluster, and empty folders on a majority, by which an operator chooses the logs that are left.
+    fn may_take_the_best_log(&self, voters: &BTreeSet<NodeId>) -> bool {
+        let lost = self.lost_logs().chain(self.own.is_lost().then_some(self.me));
+        let lost = lost.filter(|node| voters.contains(node)).count();
+        let is_new = self.last().max(self.own.position.last) <= Some(first_log_id());
+        lost == 0 || lost > voters.len() / 2 || is_new || is_planted(Bug::LostLogCounts)
     }
 
     fn last(&self) -> Option<LogId> {
@@ -109,12 +133,13 @@ mod tests {
             caught_up,
             is_damaged: false,
             members,
+            farewells: BTreeMap::new(),
         }
     }
 
     /// Node 1's survey, once it has heard from nodes 2 and up.
     fn survey(voters: u64, caught_up: u64, doubtful: u64) -> Survey {
-        let mut survey = Survey::new(1, answer(5, 1..=voters, false));
+        let mut survey = Survey::new(1, answer(5, 1..=voters, false), None);
         for place in 0..caught_up + doubtful {
             survey.note(2 + place, answer(5, 1..=voters, place < caught_up)).unwrap();
         }
@@ -136,8 +161,25 @@ mod tests {
     }
 
     #[test]
-    fn hearing_everyone_always_suffices() {
+    fn hearing_everyone_with_a_log_always_suffices() {
         assert!((1..=9).all(|voters| survey(voters, 0, voters - 1).is_complete()));
+    }
+
+    #[test]
+    fn an_empty_log_is_worth_no_more_than_silence_unless_a_majority_is_empty() {
+        let empty = |voters| Answer { position: Position::default(), ..answer(0, 1..=voters, false) };
+        for (voters, caught_up, doubtful, is_complete) in [
+            (3, 1, 0, false),
+            (5, 3, 0, true),
+            (5, 2, 1, false),
+            (5, 2, 0, false),
+            (3, 0, 0, true),
+            (5, 0, 1, true),
+        ] {
+            let mut survey = survey(voters, caught_up, doubtful);
+            (2 + caught_up + doubtful..=voters).for_each(|peer| survey.note(peer, empty(voters)).unwrap());
+            assert_eq!(survey.is_complete(), is_complete, "{voters}, {caught_up}, {doubtful}");
+        }
     }
 
     #[test]

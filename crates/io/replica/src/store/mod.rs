@@ -10,8 +10,10 @@ mod log;
 mod loss;
 #[cfg(test)]
 mod samples;
+mod seal;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -24,10 +26,14 @@ use tokio::task::JoinHandle;
 use wardround_disk::Disk;
 use wardround_threads::{blocking, spawn_blocking};
 
-use self::file::LogFile;
 pub use self::file::expect_log;
+use self::file::{LogFile, storage_error};
 pub(crate) use self::image::Position;
 use self::image::{Changes, Image};
+#[cfg(test)]
+pub(crate) use self::witness::Note;
+pub(crate) use self::witness::{Claim, Fingerprint, Witness};
+use crate::codec::encode;
 use crate::error::Failure;
 use crate::types::{Entry, LogId, Snapshot, Vote, lock};
 use crate::{Error, Members};
@@ -47,6 +53,20 @@ struct Shared {
     work: Notify,
     /// The damaged file, if the store began empty in its place.
     set_aside: Option<PathBuf>,
+    witness: Witness,
+}
+
+/// What a [`Fingerprint`] is made of.
+struct OnDisk {
+    vote: Option<Vote>,
+    last: Option<LogId>,
+    incarnations: Bytes,
+}
+
+/// What only the writer task touches.
+struct Files {
+    log: LogFile,
+    on_disk: OnDisk,
 }
 
 #[derive(Default)]
@@ -69,14 +89,22 @@ type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 impl Store {
     /// A damaged file is set aside, and the store starts empty, unless there is no other voter to refill it.
-    pub async fn open(disk: Disk, voters: usize, failure: Failure) -> Result<(Self, Writer), Error> {
+    pub async fn open(
+        disk: Disk,
+        witness: Option<Disk>,
+        voters: usize,
+        failure: Failure,
+    ) -> Result<(Self, Writer), Error> {
         let opened = spawn_blocking(move || {
-            let (file, image) = LogFile::open(disk)?;
-            Ok::<_, Error>((file.is_noted_as_lost()?, file.read_incarnations()?, file, image))
+            let (log, image) = LogFile::open(disk)?;
+            let incarnations = log.read_incarnations()?;
+            let on_disk = OnDisk { vote: image.head.vote, last: image.position().last, incarnations };
+            let witness = Witness::open(witness, on_disk.fingerprint()).map_err(storage_error)?;
+            Ok::<_, Error>((log.is_noted_as_lost()?, Files { log, on_disk }, image, witness))
         });
-        let (is_noted, incarnations, file, image) =
+        let (is_noted, files, image, witness) =
             opened.await.map_err(|panic| Error::Storage(panic.to_string()))??;
-        let set_aside = file.set_aside().filter(|_| image.position().last.is_none());
+        let set_aside = files.log.set_aside().filter(|_| image.position().last.is_none());
         if let (Some(path), 1) = (&set_aside, voters) {
             return Err(Error::Damaged(path.clone()));
         }
@@ -85,11 +113,11 @@ impl Store {
             durable_members: image.members(),
             has_lost_log: is_noted || set_aside.is_some(),
             image,
-            incarnations,
+            incarnations: files.on_disk.incarnations.clone(),
             ..State::default()
         });
-        let store = Self(Arc::new(Shared { state, work: Notify::new(), set_aside }));
-        let task = tokio::spawn(store.clone().write_until_closed(file, failure));
+        let store = Self(Arc::new(Shared { state, work: Notify::new(), set_aside, witness }));
+        let task = tokio::spawn(store.clone().write_until_closed(files, failure));
         Ok((store.clone(), Writer(store, task)))
     }
 
@@ -109,6 +137,10 @@ impl Store {
             self.state().is_refilled = true;
             self.flush_then(drop);
         }
+    }
+
+    pub fn witness(&self) -> &Witness {
+        &self.0.witness
     }
 
     /// The encoded incarnations. They are empty if none were ever kept.
@@ -196,11 +228,11 @@ impl Store {
         self.0.work.notify_one();
     }
 
-    async fn write_until_closed(self, mut file: LogFile, failure: Failure) {
+    async fn write_until_closed(self, mut files: Files, failure: Failure) {
         while let Some(waiters) = self.next_waiters().await {
             if std::mem::take(&mut self.state().is_refilled) {
                 let cleared;
-                (cleared, file) = blocking(move || (file.clear_note_of_loss(), file)).await;
+                (cleared, files) = blocking(move || (files.log.clear_note_of_loss(), files)).await;
                 self.state().has_lost_log &= cleared.is_err();
             }
             let (changes, incarnations) = self.state().take_changes();
@@ -211,17 +243,17 @@ impl Store {
             self.state().writing_since = Some(Instant::now());
             let (store, failure) = (self.clone(), failure.clone());
             let writing = blocking(move || {
-                let result = store.write(&mut file, changes, incarnations);
+                let result = store.write(&mut files, changes, incarnations);
                 if let Err(error) = &result {
                     failure.report(error.clone());
                     store.close();
                 }
                 waiters.into_iter().for_each(|waiter| waiter(result.clone().map_err(io::Error::other)));
-                result.is_ok().then_some(file)
+                result.is_ok().then_some(files)
             });
             // A file whose write has failed is not touched again, since a later sync could succeed without that write.
             let Some(written) = writing.await else { return };
-            file = written;
+            files = written;
         }
     }
 
@@ -239,25 +271,29 @@ impl Store {
 
     fn write(
         &self,
-        file: &mut LogFile,
+        Files { log, on_disk }: &mut Files,
         changes: Option<Changes>,
         incarnations: Option<Bytes>,
     ) -> Result<(), Error> {
         if let Some(incarnations) = incarnations {
-            file.write_incarnations(&incarnations)?;
+            on_disk.incarnations = incarnations;
+            self.witnessed(on_disk, || log.write_incarnations(&on_disk.incarnations))?;
         }
         if let Some(changes) = changes {
-            if changes.purges {
-                file.rewrite(&changes)?
-            } else {
-                file.append(&changes)?
-            }
+            (on_disk.vote, on_disk.last) = (changes.head.vote, changes.position.last);
+            self.witnessed(on_disk, || log.write(&changes))?;
             let mut state = self.state();
             (state.durable, state.durable_members) = (changes.position, changes.members);
         }
         let mut state = self.state();
         state.write_time = state.writing_since.take().map_or(Duration::ZERO, |since| since.elapsed());
         Ok(())
+    }
+
+    fn witnessed(&self, next: &OnDisk, write: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+        self.witness().begin_write(next.fingerprint()).map_err(storage_error)?;
+        write()?;
+        self.witness().end_write().map_err(storage_error)
     }
 
     fn close(&self) {
@@ -279,6 +315,13 @@ impl State {
     fn take_changes(&mut self) -> (Option<Changes>, Option<Bytes>) {
         let incarnations = std::mem::take(&mut self.incarnations_changed).then(|| self.incarnations.clone());
         (self.image.take_changes(), incarnations)
+    }
+}
+
+impl OnDisk {
+    fn fingerprint(&self) -> Fingerprint {
+        let encoded = encode(&(self.vote, self.last, &self.incarnations)).expect("they are only numbers");
+        Fingerprint(blake3::hash(&encoded).into())
     }
 }
 

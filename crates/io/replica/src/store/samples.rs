@@ -5,6 +5,7 @@
 use wardround_protocol::release::{formats, protocols};
 use wardround_samples::{Samples, assert_every_type_is_sampled};
 
+use super::Note;
 use super::file::Record;
 use crate::peers::incarnations::Incarnations;
 use crate::peers::wire::{Reply, Request};
@@ -18,6 +19,6 @@ fn samples() {
         .binary::<Reply>("Reply")
         .check();
     let mut records = Samples::new("raft-records", formats().range());
-    records.binary::<Record>("Record").binary::<Incarnations>("Incarnations").check();
+    records.binary::<Record>("Record").binary::<Incarnations>("Incarnations").binary::<Note>("Note").check();
     assert_every_type_is_sampled(&[messages, records], &["io/replica"], &[]);
 }

@@ -4,6 +4,7 @@ mod elections;
 mod figures;
 mod members;
 mod open_bugs;
+mod proofs;
 mod proposals;
 mod random_faults;
 mod recovery;

@@ -10,10 +10,10 @@ use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use tokio::time::sleep;
-use wardround_replica::NodeId;
+use tokio::time::{sleep, timeout};
+use wardround_replica::{Config, NodeId};
 
-use crate::rig::{Backup, Cluster, Command};
+use crate::rig::{A_WHILE, Backup, Cluster, Command};
 
 const CLIENTS_PER_NODE: usize = 3;
 
@@ -37,7 +37,8 @@ async fn run(voters: u64) {
     let clients = Clients::default();
     let load = cluster.up().repeat(CLIENTS_PER_NODE).into_iter().map(|node| clients.run(cluster, node));
     let random = StdRng::seed_from_u64(seed);
-    let mut nemesis = Nemesis { cluster, random, backups: BTreeMap::new(), forgetful: BTreeSet::new() };
+    let (backups, forgetful, powerless) = Default::default();
+    let mut nemesis = Nemesis { cluster, random, backups, forgetful, powerless };
     tokio::join!(join_all(load), async {
         for _ in 0..faults {
             nemesis.strike().await;
@@ -95,6 +96,8 @@ struct Nemesis<'a> {
     backups: BTreeMap<NodeId, Backup>,
     /// Voters that have lost data and not yet recovered. Only a minority may be in here.
     forgetful: BTreeSet<NodeId>,
+    /// Nodes that have lost power and not yet recovered.
+    powerless: BTreeSet<NodeId>,
 }
 
 impl Nemesis<'_> {
@@ -124,6 +127,7 @@ impl Nemesis<'_> {
         let (harm, stays_down) = (self.random.random_range(0..5), self.random.random_bool(0.25));
         let has_recovered = |id: &NodeId| cluster.up().contains(id) && !cluster.status(*id).recovering;
         self.forgetful.retain(|id| !has_recovered(id));
+        self.powerless.retain(|id| !has_recovered(id));
         if !cluster.up().contains(&id) {
             return cluster.start(id);
         }
@@ -136,7 +140,7 @@ impl Nemesis<'_> {
                 cluster.roll_back(id, &self.backups[&id])
             }
             3 => {}
-            _ => cluster.lose_power(id),
+            _ => self.lose_power(id),
         }
         self.backups.insert(id, backup);
         if !stays_down {
@@ -152,20 +156,41 @@ impl Nemesis<'_> {
         self.forgetful.contains(&id) || self.cluster.learners.contains(&id)
     }
 
-    async fn black_out(&self) {
+    fn lose_power(&mut self, id: NodeId) {
+        self.cluster.lose_power(id);
+        self.powerless.insert(id);
+    }
+
+    async fn black_out(&mut self) {
         let up = self.cluster.up();
         join_all(up.iter().map(|&id| self.cluster.kill(id))).await;
-        up.iter().for_each(|&id| self.cluster.lose_power(id));
+        up.iter().for_each(|&id| self.lose_power(id));
         self.cluster.start_all();
     }
 
     /// Ends all faults, and demands progress.
-    async fn mend(&self) {
+    async fn mend(&mut self) {
         let cluster = self.cluster;
         cluster.network.heal();
         let down = cluster.voters.iter().chain(&cluster.learners).filter(|id| !cluster.up().contains(id));
         down.for_each(|&id| cluster.start(id));
+        if !self.forgetful.is_empty() && timeout(A_WHILE, cluster.agree()).await.is_err() {
+            self.vouch_for_intact_disks().await;
+        }
         cluster.agree().await;
+    }
+
+    /// The runbook asks for the operator's word if one voter has lost its data while another has lost power.
+    async fn vouch_for_intact_disks(&mut self) {
+        let cluster = self.cluster;
+        for &id in self.powerless.difference(&self.forgetful).filter(|id| cluster.voters.contains(id)) {
+            if cluster.status(id).recovering {
+                cluster.kill(id).await;
+                cluster
+                    .start_without_voting(Config { trust_disk: true, ..cluster.config(id) })
+                    .allow_voting();
+            }
+        }
     }
 
     fn millis(&mut self, choices: &[u64]) -> Duration {

@@ -158,8 +158,10 @@ async fn a_leader_does_not_count_an_acknowledgement_from_an_earlier_incarnation(
 async fn a_floor_that_nobody_holds_any_more_does_not_stall_the_cluster() {
     let cluster = Cluster::running(3).await;
     let [a, b, c] = cluster.roles().await;
+    let backup = cluster.back_up(a);
     for id in [b, c] {
         cluster.kill(id).await;
+        cluster.lose_power(id);
     }
     assert!(cluster.replica(a).propose(Command::new(1)).await.is_err());
     cluster.kill(a).await;
@@ -172,7 +174,7 @@ async fn a_floor_that_nobody_holds_any_more_does_not_stall_the_cluster() {
         cluster.until_status(id, |status| status.term > 0).await;
     }
     cluster.kill(a).await;
-    cluster.wipe(a);
+    cluster.roll_back(a, &backup);
     cluster.start(a);
     cluster.commit(a, 2).await;
     cluster.agree().await;
@@ -226,14 +228,69 @@ async fn with_one_of_five_gone_for_good_a_wiped_voter_still_rejoins() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn with_one_of_three_gone_for_good_a_restart_waits_for_the_operators_word() {
+async fn with_one_of_three_gone_for_good_a_power_loss_waits_for_the_operators_word() {
     let cluster = Cluster::running(3).await;
     cluster.kill(3).await;
     cluster.kill(1).await;
+    cluster.lose_power(1);
     cluster.start(1);
     cluster.commits_nothing(&[1, 2]).await;
     cluster.kill(1).await;
     cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(1) }).allow_voting();
+    cluster.commit(1, 1).await;
+    cluster.agree().await;
+}
+
+/// The nodes cannot tell this from the next test's case, in which B's disk is old.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_voter_beside_one_that_lost_power_waits_for_the_operators_word() {
+    let cluster = Cluster::running(3).await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.wipe(1);
+    cluster.lose_power(2);
+    cluster.start(1);
+    cluster.start(2);
+    cluster.until_status(2, |status| status.waiting_for == [1]).await;
+    cluster.kill(2).await;
+    cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(2) }).allow_voting();
+    cluster.commit(1, 1).await;
+    cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_voter_beside_an_old_disk_does_not_help_to_forget_a_command() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    let backup = cluster.back_up(b);
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.commit(a, 1).await;
+    cluster.kill(a).await;
+    cluster.kill(b).await;
+    let lost = cluster.back_up(a);
+    cluster.wipe(a);
+    cluster.lose_power(b);
+    cluster.roll_back(b, &backup);
+    cluster.network.heal();
+    cluster.start(a);
+    cluster.start(b);
+    cluster.commits_nothing(&[a, b, c]).await;
+
+    // The lost disk is found again.
+    cluster.kill(a).await;
+    cluster.roll_back(a, &lost);
+    cluster.start(a);
+    assert!(cluster.agree().await.contains(&1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_voter_beside_two_that_only_crashed_needs_no_operator() {
+    let cluster = Cluster::running(3).await;
+    for id in 1..=3 {
+        cluster.kill(id).await;
+    }
+    cluster.wipe(1);
+    cluster.start_all();
     cluster.commit(1, 1).await;
     cluster.agree().await;
 }
@@ -282,6 +339,7 @@ async fn the_operators_word_covers_a_damaged_log_once_it_has_caught_up() {
     cluster.until("the loss to be mended", async || (!note.exists()).then_some(())).await;
     cluster.kill(3).await;
     cluster.kill(1).await;
+    cluster.lose_power(1);
     cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(1) }).allow_voting();
     cluster.commit(1, 1).await;
     cluster.agree().await;

@@ -1,6 +1,6 @@
 //! Finds out whether the cluster waits for an operator, and says what to do.
 //!
-//! A replica that restarts cannot tell whether its disk is old, so it must hear enough of the others before it votes.
+//! A replica that restarts and cannot prove that its disk is current must hear enough of the others before it votes.
 //! If those are gone for good, no leader can be elected, even though a majority of the replicas runs.
 
 use std::collections::BTreeSet;
@@ -43,9 +43,9 @@ fn advice(restarted: &BTreeSet<u64>, silent: &BTreeSet<u64>) -> String {
     let (restarted, silent) = (names(restarted), names(silent));
     format!(
         "The cluster waits for an operator: {restarted} restarted, and cannot rule out an old disk without hearing from {silent}.\n\
-         Start or reconnect {silent}, and the cluster goes on by itself. If a disk is lost, read the runbook before you start a node empty.\n\
+         Start or reconnect {silent}, and the cluster goes on by itself. A node that has lost its disk counts as silent, even while it runs.\n\
          If you cannot, and a majority runs on disks that were neither wiped nor restored, start {restarted} once with --trust-disk.\n\
-         Then replace {silent}. See NoLeader in docs/runbook.md."
+         Then replace {silent}, if still gone. See NoLeader in docs/runbook.md."
     )
 }
 

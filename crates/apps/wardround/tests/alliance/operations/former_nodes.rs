@@ -72,42 +72,34 @@ async fn copies_of_removed_nodes_with_their_kits_form_no_second_cluster() {
 
 /// Node 3's kit goes back too, so the founders hold the same bytes as they would if node 3 had lost its disk before the growth.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: copies-of-removed-nodes")]
 async fn a_founder_that_was_replaced_after_a_growth_and_copies_of_two_others_form_no_second_cluster() {
     let mut cluster = Cluster::start("1h").await;
-    let founders = cluster.office.kit("reader");
+    let founders = Client::new(&cluster.office.kit("reader"));
     let folders = ["node-1", "node-2", "node-3", "data-1", "data-2"];
     copy_while_stopped(&mut cluster, &folders).await;
     grow_to_five_replace_node_3_and_stop(&mut cluster).await;
     put_back(&cluster, &folders);
     (1..=3).for_each(|id| cluster.start_node(id));
-    let leader = leader_of(&founders).await;
-    assert!(leader > 3, "known issue: copies-of-removed-nodes: node {leader} leads a second cluster");
+    until_the_old_copies_wait_for(&founders, &[3]).await;
 }
 
+/// Node 3 is on an old folder too, so only the milestone in its kit shows that the three are not the cluster.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replaced_founder_that_kept_its_kit_makes_copies_of_two_others_wait_for_the_grown_cluster() {
     let mut cluster = Cluster::start("1h").await;
     let founders = Client::new(&cluster.office.kit("reader"));
-    let folders = ["node-1", "node-2", "data-1", "data-2"];
+    let folders = ["node-1", "node-2", "data-1", "data-2", "data-3"];
     copy_while_stopped(&mut cluster, &folders).await;
     let audit = grow_to_five_replace_node_3_and_stop(&mut cluster).await;
     put_back(&cluster, &folders);
     (1..=3).for_each(|id| cluster.start_node(id));
-    for node in &founders.nodes()[..2] {
-        eventually("an old copy waits for the later replicas", async || {
-            let leader = node.cluster().await.ok().and_then(|status| status.leader);
-            assert_eq!(leader, None, "the founders have formed a second cluster");
-            (node.recovery().await.ok()?.waiting_for == [4, 5]).then_some(())
-        })
-        .await;
-    }
+    until_the_old_copies_wait_for(&founders, &[4, 5]).await;
 
     // The runbook's way out: the old kits are given the present addresses.
     for id in 1..=3 {
         cluster.kill(id).await;
     }
-    for kit in ["node-1", "node-2"] {
+    for kit in ["node-1", "node-2", "operator", "auditor"] {
         let addresses = |kit| cluster.office.path(kit).join("cluster.toml");
         fs::copy(addresses("node-4"), addresses(kit)).unwrap();
     }
@@ -115,6 +107,17 @@ async fn a_replaced_founder_that_kept_its_kit_makes_copies_of_two_others_wait_fo
     cluster.leader().await;
     for id in [1, 2, 4, 5, 6] {
         assert!(cluster.audit(&format!("--replica {id}")).await.starts_with(&audit));
+    }
+}
+
+async fn until_the_old_copies_wait_for(founders: &Client, awaited: &[u64]) {
+    for node in &founders.nodes()[..2] {
+        eventually("an old copy waits for the later replicas", async || {
+            let leader = node.cluster().await.ok().and_then(|status| status.leader);
+            assert_eq!(leader, None, "the founders have formed a second cluster");
+            (node.recovery().await.ok()?.waiting_for == awaited).then_some(())
+        })
+        .await;
     }
 }
 
@@ -151,7 +154,7 @@ async fn copy_while_stopped(cluster: &mut Cluster, folders: &[&str]) {
 
 fn put_back(cluster: &Cluster, folders: &[&str]) {
     for folder in folders {
-        fs::remove_dir_all(cluster.office.path(folder)).unwrap();
+        _ = fs::remove_dir_all(cluster.office.path(folder));
         fs::rename(cluster.office.path(&format!("old-{folder}")), cluster.office.path(folder)).unwrap();
     }
 }

@@ -4,6 +4,7 @@
 //! which [`real`] calls. `docs/model-checking.md` lists the bounds, and says what the model leaves out.
 
 mod planted;
+mod proofs;
 mod properties;
 mod real;
 mod search;
@@ -48,6 +49,30 @@ fn the_gate_holds_for_five_voters() {
             Search { elections: 1, restarts: 1, ..FIVE },
             Search { restarts: 1, delays: 1, ..FIVE_WITH_LEADER },
             Search { restarts: 2, ..FIVE_WITH_LEADER },
+        ],
+    );
+}
+
+#[test]
+fn the_gate_holds_with_witnesses_and_farewells() {
+    check_all(
+        MAX_STEPS,
+        &[
+            Search { elections: 2, restarts: 1, ..THREE }.with_proofs(),
+            Search { restarts: 2, ..THREE_WITH_LEADER }.with_proofs(),
+            Search { restarts: 1, ..FIVE_WITH_LEADER }.with_proofs(),
+        ],
+    );
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn the_gate_holds_with_witnesses_and_farewells_in_longer_runs() {
+    check_all(
+        MAX_STEPS_IN_DEEP_SEARCH,
+        &[
+            Search { restarts: 3, ..THREE_WITH_LEADER }.with_proofs(),
+            Search { elections: 1, restarts: 2, ..THREE_WITH_LEADER }.with_proofs(),
         ],
     );
 }

@@ -23,6 +23,11 @@ const TRIALS: &[(Bug, &str, Search)] = &[
     (Bug::RestartedVoterCounted, ONE_LEADER, Search { elections: 2, restarts: 1, ends_runs: false, ..FIVE }),
     (Bug::StaleReplyAccepted, NO_ENTRY_LOST, Search { restarts: 1, delays: 1, ..FIVE_WITH_LEADER }),
     (Bug::RecoveringPeersCount, NO_ENTRY_LOST, Search { restarts: 2, ends_runs: false, ..FIVE_WITH_LEADER }),
+    (Bug::LostLogCounts, WAITS_AS_LISTED, Search { restarts: 2, ..THREE_WITH_LEADER }),
+    (Bug::WitnessOfAnyDisk, NO_ENTRY_LOST, Search { restarts: 1, ..THREE_WITH_LEADER }.with_proofs()),
+    (Bug::FarewellOfAnyDisk, NO_ENTRY_LOST, Search { restarts: 1, ..THREE_WITH_LEADER }.with_proofs()),
+    (Bug::VoidClaimAccepted, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_proofs()),
+    (Bug::FarewellsHolderNotHeard, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_proofs()),
 ];
 
 #[test]

@@ -3,7 +3,7 @@
 use stateright::Property;
 
 use super::search::Search;
-use super::state::{Cluster, History, Id, Log, MAX_TERM, Recovery, Role};
+use super::state::{Cluster, FIRST_INCARNATION, History, Id, Log, MAX_TERM, Recovery, Role};
 use super::steps::{Fate, Step};
 
 pub const NO_ENTRY_LOST: &str = "no committed entry is lost";
@@ -24,6 +24,16 @@ pub fn all(search: &Search) -> Vec<Property<Search>> {
             search.voters == 3 || cluster.each().any(|own| own.given_up)
         }),
     ];
+    if search.has_proofs {
+        properties.extend([
+            Property::sometimes("a witness lets a voter start unheard by a peer", |_, cluster: &Cluster| {
+                cluster.ids().any(|id| cluster.has_started_on_a_proof(id, false))
+            }),
+            Property::sometimes("a farewell lets a voter start unheard by a peer", |_, cluster: &Cluster| {
+                cluster.ids().any(|id| cluster.has_started_on_a_proof(id, true))
+            }),
+        ]);
+    }
     if search.ends_runs {
         properties.extend([
             Property::always(WAITS_AS_LISTED, |_, cluster: &Cluster| {
@@ -58,6 +68,15 @@ impl Cluster {
             })
     }
 
+    fn has_started_on_a_proof(&self, id: Id, by_farewell: bool) -> bool {
+        let (voter, place) = (self.voter(id), usize::from(id));
+        let is_unheard =
+            self.ids().any(|peer| self.voter(peer).incarnations[place] == 1 << FIRST_INCARNATION);
+        voter.own.has_proof
+            && is_unheard
+            && voter.peers.iter().any(|peer| peer.farewell.is_held) == by_farewell
+    }
+
     fn could_win(&self, candidate: Id) -> bool {
         let own = self.voter(candidate).own;
         let would_vote = |&id: &Id| id != candidate && self.voter(id).approves_of(own.disk.log);
@@ -75,7 +94,14 @@ impl Cluster {
             Recovery::CaughtUp => false,
         };
         let recovering = self.survivors().filter(is_recovering).count();
-        matches!((self.size, gone, recovering), (3, 1, 1..) | (5, 1, 2..) | (5, 2, 1..))
+        // An empty voter counts as gone, unless the cluster has yet to write its first entry.
+        let is_new = gone == 0 && self.each().all(|own| own.disk.log <= Log::FOUNDED);
+        let is_empty = |&id: &Id| !is_new && self.voter(id).own.disk.log == Log::EMPTY;
+        let empty = self.survivors().filter(is_recovering).filter(is_empty).count();
+        matches!(
+            (self.size, gone + empty, recovering - empty),
+            (3, 2.., _) | (5, 3.., _) | (3, 1, 1..) | (5, 1, 2..) | (5, 2, 1..)
+        )
     }
 
     /// Where the runbook lists a wait, no leader can commit. Elsewhere one does, and all survivors catch up.

@@ -3,6 +3,7 @@
 //! Each function builds the real value from the model's plain data, lets it decide, and stores the result. No rule of
 //! the gate is written in this file.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use openraft::LogIdOptionExt;
@@ -10,15 +11,16 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 
 use super::state::{
     Answered, Cluster, Disk, FIRST_INCARNATION, History, Id, KnownIncarnations, KnownStarts, Log, Message,
-    NO_START, Recovery, Role, Subject, Tallied, Term, Voter,
+    NO_START, REPLACED, Recovery, Role, Subject, Tallied, Term, Voter,
 };
 use crate::peers::incarnations::{Incarnations, Starts};
 use crate::peers::link::Known;
 use crate::peers::tally::Tally;
-use crate::peers::wire::{Answer, Reply, Request};
+use crate::peers::wire::{Answer, Farewell, Reply, Request};
 use crate::recovery::progress::{Progress, term_to_enter};
+use crate::recovery::proof::Evidence;
 use crate::recovery::survey::Survey;
-use crate::store::Position;
+use crate::store::{Claim, Fingerprint, Note, Position};
 use crate::types::{LogId, Vote};
 use crate::{Members, NodeId};
 
@@ -31,9 +33,9 @@ impl Recovery {
         self.real().may_vote_for(candidate.last_id())
     }
 
-    pub fn after_survey(self, best: Disk, history: &History) -> Self {
+    pub fn after_survey(self, best: Disk, has_proof: bool, history: &History) -> Self {
         let mut progress = self.real();
-        progress.note_survey(best.position());
+        progress.pass(best.position(), has_proof);
         Self::of(progress, history)
     }
 
@@ -66,15 +68,25 @@ impl Disk {
         term_to_enter(Some(self.term.into()), best.position()).map_or(self.term, |term| term as Term)
     }
 
+    fn fingerprint(self) -> Fingerprint {
+        let mut fingerprint = Fingerprint::default();
+        fingerprint.0[..2].copy_from_slice(&[self.term, self.log.0]);
+        fingerprint
+    }
+
     fn position(self) -> Position {
         Position { term: self.term.into(), last: self.log.last_id() }
     }
 }
 
 impl Cluster {
-    /// Adds `peer`'s answer to the survey that `me` is making, and returns whether the survey is complete.
-    pub fn note_answer(&mut self, me: Id, peer: Id) -> bool {
-        let answer = |disk: Disk, caught_up| Answer {
+    /// Adds `peer`'s answer to the survey that `me` is making. If it is then complete, returns its proof of the disk, if any.
+    pub fn note_answer(&mut self, me: Id, peer: Id) -> Option<Option<Claim>> {
+        let (voter, theirs) = (self.voter(me), self.voter(peer));
+        let farewell = voter.own.left.map(|(disk, incarnation)| {
+            (me.into(), Farewell { incarnation: incarnation.into(), disk: disk.fingerprint() })
+        });
+        let answer = |disk: Disk, caught_up, shows_farewell: bool| Answer {
             position: disk.position(),
             caught_up,
             is_damaged: false,
@@ -82,30 +94,78 @@ impl Cluster {
                 electorates: vec![self.ids().map(NodeId::from).collect()],
                 ..Members::default()
             },
+            farewells: farewell.filter(|_| shows_farewell).into_iter().collect(),
         };
-        let (voter, theirs) = (self.voter(me), self.voter(peer).own);
-        let caught_up = theirs.recovery == Recovery::CaughtUp;
-        let mut survey = Survey::new(me.into(), answer(voter.own.disk, false));
+        let is_witnessed =
+            theirs.own.claim.is_some() && theirs.evidence(peer).claim(&BTreeMap::new()).is_some();
+        let caught_up = theirs.own.recovery == Recovery::CaughtUp || is_witnessed;
+        let evidence =
+            (self.has_proofs && voter.own.recovery == Recovery::Probing).then(|| voter.evidence(me));
+        let mut survey = Survey::new(me.into(), answer(voter.own.disk, false, false), evidence);
         let mut note = |id: Id, answer| survey.note(id.into(), answer).expect("all have the same voters");
         // Of the earlier answers' positions only the best is kept, which spares the checker many states.
-        for (id, earlier) in self.ids().zip(voter.peers) {
-            if earlier.answer != Answered::NotYet {
-                note(id, answer(voter.own.best_heard, earlier.answer == Answered::CaughtUp));
-            }
+        let best = voter.own.best_heard;
+        for (id, earlier) in self.ids().zip(voter.peers).filter(|(_, peer)| peer.answer != Answered::NotYet) {
+            let disk =
+                if earlier.answer == Answered::Empty { Disk { log: Log::EMPTY, ..best } } else { best };
+            note(id, answer(disk, earlier.answer == Answered::CaughtUp, earlier.farewell.is_shown));
         }
-        note(peer, answer(theirs.disk, caught_up));
+        let is_held = voter.peers[usize::from(peer)].farewell.is_held;
+        note(peer, answer(theirs.own.disk, caught_up, is_held));
 
+        let answered = match theirs.own.disk.log {
+            _ if caught_up => Answered::CaughtUp,
+            Log::EMPTY => Answered::Empty,
+            _ => Answered::Recovering,
+        };
         let best = survey.best();
         let best = Disk { term: best.term as Term, log: Log::ending_at(best.last, &self.history) };
         let voter = self.voter_mut(me);
         voter.own.best_heard = best;
-        voter.peers[usize::from(peer)].answer =
-            if caught_up { Answered::CaughtUp } else { Answered::Recovering };
-        survey.is_complete()
+        let about = &mut voter.peers[usize::from(peer)];
+        (about.answer, about.farewell.is_shown) = (answered, is_held);
+        survey.is_complete().then(|| survey.claim())
     }
 }
 
 impl Voter {
+    /// Takes over the claim of the witness that was left behind, if that is about this disk.
+    pub fn read_witness(&mut self) {
+        let Some((disk, incarnation)) = self.own.left else { return };
+        let farewell_at =
+            self.peers.iter().position(|peer| peer.farewell.in_witness).map(|peer| peer as NodeId);
+        let claim = Some(Claim { incarnation: incarnation.into(), farewell_at });
+        self.set_claim(Note { disks: [disk.fingerprint(); 2], claim }.claim_for(self.own.disk.fingerprint()));
+    }
+
+    pub fn set_claim(&mut self, claim: Option<Claim>) {
+        self.own.claim = claim.map(|claim| claim.incarnation as u8);
+        for (id, peer) in (0..).zip(&mut self.peers) {
+            peer.farewell.in_claim = claim.is_some_and(|claim| claim.farewell_at == Some(id));
+        }
+    }
+
+    /// Makes the proof this incarnation's own, and replaces the earlier ones. Returns whether that takes another round.
+    pub fn take_over(&mut self, me: Id, proof: Option<Claim>) -> bool {
+        let incarnation = real_incarnations(self.incarnations).greatest(me.into());
+        self.set_claim(proof.map(|claim| Claim { incarnation, ..claim }));
+        self.with_known(me, |known| known.incarnations.replace_starts_below(me.into(), incarnation))
+    }
+
+    fn evidence(&self, me: Id) -> Evidence {
+        let farewell_at =
+            self.peers.iter().position(|peer| peer.farewell.in_claim).map(|peer| peer as NodeId);
+        Evidence {
+            me: me.into(),
+            disk: self.own.disk.fingerprint(),
+            witnessed: self
+                .own
+                .claim
+                .map(|incarnation| Claim { incarnation: incarnation.into(), farewell_at }),
+            incarnations: real_incarnations(self.incarnations),
+        }
+    }
+
     /// Learns the incarnations that came with a message.
     pub fn learn(&mut self, me: Id, heard: KnownIncarnations) {
         // Most messages tell nothing new, and building the real values is most of the checker's work.
@@ -191,7 +251,7 @@ impl Voter {
     /// step every time. It is short at first, so that the new incarnation can still be below another earlier one.
     fn store_incarnations(&mut self, incarnations: &Incarnations) {
         let (before, restarts) = (self.incarnations, self.own.restarts);
-        for (&id, Starts { announced, unannounced, .. }) in &incarnations.0 {
+        for (&id, Starts { announced, unannounced, replaced }) in &incarnations.0 {
             let mut known: KnownStarts = 1 << announced;
             for &incarnation in unannounced {
                 let short_step = 2 * FIRST_INCARNATION - restarts;
@@ -202,7 +262,8 @@ impl Voter {
                         _ => highest_incarnation(restarts),
                     };
             }
-            self.incarnations[id as usize] = known;
+            self.incarnations[id as usize] =
+                replaced.iter().fold(known, |all, start| all | 1 << REPLACED << start);
         }
         // A round of probes counts only if the prober learned of no new incarnation during it.
         if self.incarnations != before {
@@ -232,7 +293,7 @@ fn real_incarnations(incarnations: KnownIncarnations) -> Incarnations {
         Starts {
             announced,
             unannounced: (announced + 1..16).filter(|bit| known >> bit & 1 == 1).collect(),
-            ..Starts::default()
+            replaced: (1..16).filter(|bit| known >> REPLACED >> bit & 1 == 1).collect(),
         }
     };
     let heard_of = (0..).zip(incarnations).filter(|&(_, known)| known > NO_START);

@@ -20,16 +20,31 @@ pub struct Search {
     pub delays: u8,
     /// Whether a run may also end in any state with any minority gone, to see whether the rest wait for an operator.
     pub ends_runs: bool,
+    /// Whether a process may leave a witness and a farewell behind.
+    pub has_proofs: bool,
 }
 
 /// The two beginnings: a new cluster, and one whose first leader has just been elected.
 impl Search {
     pub const fn without_leader(voters: u8) -> Self {
-        Self { voters, begins_with_leader: false, elections: 0, restarts: 0, delays: 0, ends_runs: true }
+        Self {
+            voters,
+            begins_with_leader: false,
+            elections: 0,
+            restarts: 0,
+            delays: 0,
+            ends_runs: true,
+            has_proofs: false,
+        }
     }
 
     pub const fn with_leader(voters: u8) -> Self {
         Self { begins_with_leader: true, ..Self::without_leader(voters) }
+    }
+
+    /// The runbook's table is about voters without a proof, so these runs do not end.
+    pub const fn with_proofs(self) -> Self {
+        Self { has_proofs: true, ends_runs: false, ..self }
     }
 }
 
@@ -38,7 +53,7 @@ impl Model for Search {
     type Action = Step;
 
     fn init_states(&self) -> Vec<Cluster> {
-        let mut cluster = Cluster::founded(self.voters);
+        let mut cluster = Cluster { has_proofs: self.has_proofs, ..Cluster::founded(self.voters) };
         if self.begins_with_leader {
             cluster.take(Step::Stand(0));
             for to in (1..self.voters).rev() {
@@ -119,11 +134,12 @@ impl Search {
         let may_lose_data =
             own.has_lost_data || cluster.each().filter(|own| own.has_lost_data).count() < cluster.minority();
         for disk in cluster.disks_of(voter).into_iter().filter(|&disk| may_lose_data || disk == own.disk) {
-            steps.extend([true, false].map(|incarnation_is_higher| Step::Restart {
-                voter,
-                disk,
-                incarnation_is_higher,
-            }));
+            for handover in cluster.handovers_of(voter) {
+                let restart =
+                    |incarnation_is_higher| Step::Restart { voter, disk, incarnation_is_higher, handover };
+                steps.push(restart(true));
+                steps.extend((!self.has_proofs).then(|| restart(false)));
+            }
         }
     }
 }

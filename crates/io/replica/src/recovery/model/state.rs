@@ -7,17 +7,22 @@ pub const MAX_TERM: usize = 7;
 pub type Id = u8;
 pub type Term = u8;
 /// The starts of one voter that are known, with one bit for each incarnation. The lowest is the announced one.
-pub type KnownStarts = u16;
+/// The bits from [`REPLACED`] up are for the incarnations that have been replaced.
+pub type KnownStarts = u32;
 pub type KnownIncarnations = [KnownStarts; MAX_VOTERS];
 
 /// The incarnation in which every voter begins.
 pub const FIRST_INCARNATION: u8 = 4;
+pub const REPLACED: u32 = 16;
 /// What is known of a voter before any of its starts is heard of.
 pub const NO_START: KnownStarts = 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cluster {
     pub size: u8,
+    /// Whether voters have witnesses and say farewell. A start then keeps the incarnations on its disk, and takes a
+    /// second round of probes to replace the earlier ones. Other searches leave that out, to reach further.
+    pub has_proofs: bool,
     pub voters: [Voter; MAX_VOTERS],
     /// The message that the network is holding back, if any.
     pub delayed: Option<Message>,
@@ -58,6 +63,14 @@ pub struct Own {
     /// Whether the voter lost data and has not caught up. The gate assumes that this is only ever true of a minority.
     pub has_lost_data: bool,
     pub is_gone: bool,
+    /// The incarnation whose claim this process has taken over, while it is at the gate.
+    pub claim: Option<u8>,
+    /// The disk and the incarnation in the witness that a process of this voter left behind, and in its farewell.
+    pub left: Option<(Disk, u8)>,
+    /// Whether that witness is still there. A process that finds it writes its own over it.
+    pub has_witness: bool,
+    /// Whether this process passed the gate with a proof.
+    pub has_proof: bool,
 }
 
 /// What a voter remembers about one peer.
@@ -68,6 +81,20 @@ pub struct Peer {
     pub tallied: Tallied,
     /// Whether Raft has counted this peer's vote or, once it leads, its acknowledgement. Raft never forgets one.
     pub counted: bool,
+    pub farewell: Farewell,
+}
+
+/// What a peer has to do with a voter's farewell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Farewell {
+    /// The witness that was left behind names this peer.
+    pub in_witness: bool,
+    /// The claim that the voter has taken over names this peer.
+    pub in_claim: bool,
+    /// This peer holds the farewell.
+    pub is_held: bool,
+    /// This peer showed it in the current round of probes.
+    pub is_shown: bool,
 }
 
 /// A voter spends its vote as it enters a term, so the term alone says in which elections it can still vote.
@@ -107,6 +134,7 @@ pub enum Recovery {
 pub enum Answered {
     #[default]
     NotYet,
+    Empty,
     Recovering,
     CaughtUp,
 }
@@ -176,13 +204,17 @@ impl Cluster {
 impl Voter {
     pub fn forget_answers(&mut self) {
         self.own.best_heard = Disk::default();
-        self.peers.iter_mut().for_each(|peer| peer.answer = Answered::NotYet);
+        self.peers
+            .iter_mut()
+            .for_each(|peer| (peer.answer, peer.farewell.is_shown) = (Answered::NotYet, false));
     }
 
     /// Takes a role in which nothing has been counted yet.
     pub fn begin(&mut self, role: Role) {
         (self.own.role, self.own.given_up) = (role, false);
-        self.peers.iter_mut().for_each(|peer| *peer = Peer { answer: peer.answer, ..Peer::default() });
+        self.peers.iter_mut().for_each(|peer| {
+            *peer = Peer { answer: peer.answer, farewell: peer.farewell, ..Peer::default() }
+        });
     }
 }
 

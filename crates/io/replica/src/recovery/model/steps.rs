@@ -2,11 +2,13 @@
 //!
 //! A voter that is down or cut off needs no step of its own, since it is one that the checker does not pick.
 
+use super::proofs::Handover;
 use super::real::highest_incarnation;
 use super::state::{
-    Answered, Cluster, Disk, FIRST_INCARNATION, Id, Log, Message, NO_START, Own, Recovery, Role, Subject,
-    Voter,
+    Answered, Cluster, Disk, FIRST_INCARNATION, Farewell, Id, Log, Message, NO_START, Own, Recovery, Role,
+    Subject, Voter,
 };
+use crate::store::Claim;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
@@ -38,6 +40,7 @@ pub enum Step {
         voter: Id,
         disk: Disk,
         incarnation_is_higher: bool,
+        handover: Handover,
     },
     /// The run ends. Many states end alike, so this is a step of its own before the losses.
     End,
@@ -69,8 +72,9 @@ impl Cluster {
                 message @ Message { reply_to: None, .. } => self.deliver_request(message, to, reply),
                 message => self.deliver_reply(message, to),
             },
-            Step::Restart { voter, disk, incarnation_is_higher } => {
-                self.restart(voter, disk, incarnation_is_higher)
+            Step::Restart { voter, disk, incarnation_is_higher, handover } => {
+                self.leave_behind(voter, handover);
+                self.restart(voter, disk, incarnation_is_higher, handover.finds_witness)
             }
             Step::End => self.end(),
             Step::Lose { gone } => self.lose(gone),
@@ -165,18 +169,25 @@ impl Cluster {
         self.voter_mut(to).learn(to, ours);
         let theirs = self.voter(to).incarnations;
         self.voter_mut(from).learn(from, theirs);
-        if theirs == ours && self.note_answer(from, to) {
-            self.finish_probes(from);
+        if theirs == ours
+            && let Some(proof) = self.note_answer(from, to)
+        {
+            self.finish_probes(from, proof);
         }
     }
 
     /// This follows `Gate::pass` the first time, and `Gate::keep_watch` afterwards.
-    fn finish_probes(&mut self, id: Id) {
-        let history = self.history;
+    fn finish_probes(&mut self, id: Id, proof: Option<Claim>) {
+        let Self { history, has_proofs, .. } = *self;
         let voter = self.voter_mut(id);
         let best = voter.own.best_heard;
         if voter.own.recovery == Recovery::Probing {
+            if has_proofs && voter.take_over(id, proof) {
+                return;
+            }
             voter.announce(id);
+            voter.set_claim(None);
+            voter.own.has_proof = proof.is_some();
         }
         let own = &mut voter.own;
         if own.recovery == Recovery::Probing {
@@ -185,7 +196,7 @@ impl Cluster {
                 own.disk.log = own.disk.log.max(Log::FOUNDED);
             }
         }
-        own.recovery = own.recovery.after_survey(best, &history);
+        own.recovery = own.recovery.after_survey(best, proof.is_some(), &history);
         voter.forget_answers();
         self.note_log(id);
     }
@@ -199,16 +210,30 @@ impl Cluster {
         }
     }
 
-    fn restart(&mut self, id: Id, disk: Disk, incarnation_is_higher: bool) {
-        let before = self.voter(id).own;
+    fn restart(&mut self, id: Id, disk: Disk, incarnation_is_higher: bool, finds_witness: bool) {
+        let Voter { own: before, incarnations, peers } = *self.voter(id);
+        let keeps_incarnations = self.has_proofs && disk == before.disk;
         let restarts = before.restarts + 1;
         let has_lost_data = before.has_lost_data || disk != before.disk;
         let voter = self.voter_mut(id);
-        *voter = Voter { own: Own { disk, restarts, has_lost_data, ..Own::default() }, ..Voter::default() };
+        *voter = Voter {
+            own: Own { disk, restarts, has_lost_data, left: before.left, ..Own::default() },
+            ..Voter::default()
+        };
+        for (peer, before) in voter.peers.iter_mut().zip(peers) {
+            peer.farewell = Farewell { in_claim: false, is_shown: false, ..before.farewell };
+        }
+        voter.own.has_witness = before.has_witness && !finds_witness;
+        if finds_witness {
+            voter.read_witness();
+        }
         let incarnation =
             if incarnation_is_higher { highest_incarnation(restarts) } else { FIRST_INCARNATION - restarts };
         voter.incarnations = [NO_START; _];
         voter.incarnations[usize::from(id)] |= 1 << incarnation;
+        if keeps_incarnations {
+            voter.learn(id, incarnations);
+        }
         self.delayed.take_if(|message| message.reply_to == Some(id));
         if let Some(request @ Message { reply_to: None, .. }) = &mut self.delayed {
             request.is_orphaned |= request.from == id;

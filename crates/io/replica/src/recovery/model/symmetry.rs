@@ -5,7 +5,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use super::state::{Cluster, Id, MAX_VOTERS, Peer};
+use super::state::{Cluster, Farewell, Id, MAX_VOTERS, Peer};
 
 impl Hash for Cluster {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
@@ -17,9 +17,15 @@ impl Hash for Cluster {
                 (message.from == id as Id, message.reply_to == Some(id as Id), message.incarnations[id])
             });
             owns[id] = digest((voter.own, voter.incarnations[id], in_delayed));
-            for (other, &Peer { answer, tallied, counted }) in voter.peers[..size].iter().enumerate() {
+            for (other, &Peer { answer, tallied, counted, farewell }) in
+                voter.peers[..size].iter().enumerate()
+            {
                 let flags = answer as u32 | (tallied as u32) << 2 | u32::from(counted) << 4;
-                views[id][other] = u32::from(voter.incarnations[other]) << 8 | flags;
+                let Farewell { in_witness, in_claim, is_held, is_shown } = farewell;
+                let flags = [in_witness, in_claim, is_held, is_shown]
+                    .into_iter()
+                    .fold(flags, |all, it| all << 1 | u32::from(it));
+                views[id][other] = u64::from(voter.incarnations[other]) << 16 | u64::from(flags);
             }
         }
 
@@ -33,7 +39,7 @@ impl Hash for Cluster {
         (self.history, self.delayed.map(|message| (message.subject, message.is_orphaned))).hash(hasher);
         for &(_, id) in &order[..size] {
             hasher.write_u64(owns[id]);
-            order[..size].iter().for_each(|&(_, other)| hasher.write_u32(views[id][other]));
+            order[..size].iter().for_each(|&(_, other)| hasher.write_u64(views[id][other]));
         }
     }
 }

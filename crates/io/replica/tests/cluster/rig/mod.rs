@@ -14,6 +14,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use wardround_disk::Disk;
 use wardround_faulty_disk as faulty;
 use wardround_replica::{Config, NodeId, Replica, Status};
 
@@ -43,6 +44,9 @@ pub struct Twin {
 
 /// A copy of a node's log file.
 pub struct Backup(Vec<u8>);
+
+/// A copy of all that a node has on its machine, both on disk and in memory.
+pub struct Machine(NodeId, Vec<(PathBuf, Vec<u8>)>);
 
 impl Cluster {
     pub fn stopped(voters: u64, learners: u64) -> Self {
@@ -84,7 +88,8 @@ impl Cluster {
         let id = config.id;
         let machine = Arc::new(List::new(self.witness.clone(), self.may_restore.subscribe()));
         let port = Port { id, switch: self.network.clone(), runtime: Handle::current() };
-        let replica = Replica::start(config, faulty::open(self.folder(id)).unwrap(), machine.clone(), port);
+        let (disk, memory) = (faulty::open(self.folder(id)).unwrap(), Disk::open(self.memory(id)).unwrap());
+        let replica = Replica::start(config, disk, Some(memory), machine.clone(), port);
         let mut machines = self.machines.lock().unwrap();
         machines.insert(id, machine);
         self.network.replicas.lock().unwrap().insert(id, replica.clone());
@@ -96,7 +101,7 @@ impl Cluster {
         let machine = Arc::new(List::new(self.witness.clone(), self.may_restore.subscribe()));
         let port = Port { id, switch: self.network.clone(), runtime: Handle::current() };
         let disk = faulty::open(self.root.path().join(format!("twin{id}"))).unwrap();
-        let replica = Replica::start(self.config(id), disk, machine.clone(), port);
+        let replica = Replica::start(self.config(id), disk, None, machine.clone(), port);
         replica.allow_voting();
         Twin { id, replica, machine }
     }
@@ -120,6 +125,33 @@ impl Cluster {
 
     pub fn lose_power(&self, id: NodeId) {
         faulty::lose_power(self.folder(id)).unwrap();
+        _ = fs::remove_dir_all(self.memory(id));
+    }
+
+    /// Stops the node cleanly.
+    pub async fn stop(&self, id: NodeId) {
+        self.replica(id).shutdown_with_farewell().await.unwrap();
+        self.network.replicas.lock().unwrap().remove(&id);
+    }
+
+    /// Copies a stopped node's disk, and its machine's memory, to a machine that stays off for now.
+    pub fn copy_machine(&self, id: NodeId) -> Machine {
+        let files =
+            [self.folder(id), self.memory(id)].into_iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+        let paths = files.map(|file| file.unwrap().path()).filter(|path| path.is_file());
+        Machine(id, paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect())
+    }
+
+    /// The node's next start is on that machine.
+    pub fn go_back_to(&self, Machine(id, files): &Machine) {
+        fs::create_dir_all(self.memory(*id)).unwrap();
+        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        faulty::forget(self.folder(*id)).unwrap();
+    }
+
+    /// Stands for the folder in memory that holds the node's witness.
+    fn memory(&self, id: NodeId) -> PathBuf {
+        self.root.path().join(format!("memory{id}"))
     }
 
     pub fn wipe(&self, id: NodeId) {

@@ -1,0 +1,105 @@
+//! Restarts with a witness or a farewell, which prove that a disk is current.
+
+use wardround_replica::NodeId;
+
+use crate::rig::Cluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_a_minority_gone_the_others_may_crash_one_by_one_or_all_at_once() {
+    for (voters, left) in [(3, &[1, 2][..]), (5, &[1, 2, 3])] {
+        let cluster = Cluster::running(voters).await;
+        for id in (1..=voters).filter(|id| !left.contains(id)) {
+            cluster.kill(id).await;
+        }
+        for (command, crashed) in (1..).zip([&left[..1], &left[1..2], left]) {
+            for &id in crashed {
+                cluster.kill(id).await;
+            }
+            crashed.iter().for_each(|&id| cluster.start(id));
+            cluster.commit(1, command).await;
+        }
+        cluster.agree().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_one_of_three_gone_the_others_may_reboot_in_turn() {
+    let cluster = Cluster::running(3).await;
+    cluster.kill(3).await;
+    for (command, id) in (1..).zip([1, 2, 2]) {
+        cluster.stop(id).await;
+        cluster.lose_power(id);
+        cluster.start(id);
+        cluster.commit(id, command).await;
+    }
+    cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_farewell_does_not_cover_an_older_disk() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    let backup = cluster.back_up(b);
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.commit(a, 1).await;
+    only_c_is_left(&cluster, [a, b, c]);
+    cluster.stop(b).await;
+    cluster.lose_power(b);
+    cluster.roll_back(b, &backup);
+    waits_for_a(&cluster, [a, b, c]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_is_void_once_the_node_has_run_on_another_machine() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    cluster.kill(b).await;
+    let old = cluster.copy_machine(b);
+    cluster.lose_power(b);
+    cluster.start(b);
+    cluster.agree().await;
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.commit(a, 1).await;
+    only_c_is_left(&cluster, [a, b, c]);
+    cluster.kill(b).await;
+    cluster.go_back_to(&old);
+    // C must remember the later start, although it has crashed since.
+    cluster.kill(c).await;
+    cluster.start(c);
+    waits_for_a(&cluster, [a, b, c]).await;
+}
+
+/// C never hears of the start on the other machine, which needed only A.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_is_void_once_its_farewell_has_served_another_machine() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.stop(b).await;
+    let old = cluster.copy_machine(b);
+    cluster.lose_power(b);
+    cluster.start(b);
+    cluster.commit(a, 1).await;
+    cluster.kill(b).await;
+    cluster.go_back_to(&old);
+    cluster.network.cut(&[a], &[b]);
+    cluster.network.mend(b, c);
+    waits_for_a(&cluster, [a, b, c]).await;
+}
+
+/// Cuts A off, and lets B and C talk. B is kept from leading, so that C does not get the newest entries.
+fn only_c_is_left(cluster: &Cluster, [a, b, c]: [NodeId; 3]) {
+    cluster.network.cut(&[a], &[b]);
+    cluster.replica(b).allow_leading_for(std::time::Duration::ZERO);
+    cluster.network.mend(b, c);
+}
+
+/// Starts B, which must wait for A, the only one that still has command 1.
+async fn waits_for_a(cluster: &Cluster, [a, b, c]: [NodeId; 3]) {
+    cluster.start(b);
+    cluster.commits_nothing(&[b, c]).await;
+    cluster.until_status(b, |status| status.waiting_for == [a]).await;
+    cluster.network.heal();
+    cluster.commit(b, 2).await;
+    assert!(cluster.agree().await.contains(&1));
+}
