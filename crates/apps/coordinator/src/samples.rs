@@ -214,6 +214,8 @@ fn documents() -> Samples {
         .json::<Signed<Restoration>>("Restoration")
         // The header of a model's file has these.
         .json::<Statistic>("Statistic")
+        // A charter has these only in its JSON.
+        .json::<wardround_protocol::Risk>("Risk")
         // A charter signs the digest of this.
         .binary::<Layout>("Layout");
     signed::<Charter>(&mut samples);

@@ -1,7 +1,7 @@
 //! Each kind of garbage, and each way of denying it.
 
 use wardround_fixtures::{CurrentStudy, admit, root, zeros};
-use wardround_protocol::{Conviction, Event, InquestCause, Offence, Steering};
+use wardround_protocol::{AbortReason, Conviction, Event, InquestCause, Offence, Steering};
 use wardround_secagg::encoding::SMALL_MODEL;
 use wardround_site::machine::Input;
 
@@ -128,6 +128,15 @@ fn colluders_who_pool_their_bounds_in_a_study_with_noise_are_convicted() {
     alliance.plot.trusts_honest_proofs = true;
     alliance.run_until(|alliance| !alliance.convicted().is_empty());
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![0]));
+}
+
+#[test]
+fn a_site_that_makes_it_seem_that_too_few_moved_costs_one_round_and_is_convicted() {
+    let mut alliance = small([3], Garbage::CancelledReports, Defence::Bluff);
+    alliance.save(2);
+    assert!(alliance.events.contains(&Event::Aborted { round: 2, reason: AbortReason::TooFewMoved }));
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![3]));
+    assert_clean(&mut alliance);
 }
 
 /// The review's attack F5.

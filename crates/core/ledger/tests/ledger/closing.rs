@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{Settings, Stage, Steering};
+use wardround_protocol::{Settings, SiteMessage, Stage, Steering};
 
 use crate::rig::*;
 
@@ -77,6 +77,23 @@ fn a_hung_site_holds_the_round_only_for_its_share_beyond_the_time_box() {
     let share_ms = 600_000 / QUORUM as u128;
     let waited_ms = Leader::new(0..INVITED).next(&with_a_quorum()).0;
     assert!(waited_ms.abs_diff(600_000 + share_ms) <= 100, "{waited_ms}");
+}
+
+/// Without the others, site 0 would have 100 of the 103 samples, and the sum could not be opened.
+#[test]
+fn a_round_that_one_site_outweighs_stays_open_for_the_sites_that_would_mend_that() {
+    let mut rig = with_a_long_box();
+    let settings = Settings { inclusion_hundredths: 0, ..rig.ledger.study().unwrap().settings.clone() };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    rig.play_until(Stage::Deal);
+    for (site, weight) in [100, 1, 1, 1].into_iter().enumerate() {
+        rig.send(site, SiteMessage::Deal(rig.deal(site, |dealing| dealing.weight = weight)));
+    }
+    rig.send_deals(QUORUM..INVITED).accept(0..QUORUM);
+    let mut leader = Leader::new(0..INVITED);
+    assert_eq!(leader.within(Duration::from_secs(60), &rig), None);
+    rig.accept([QUORUM]);
+    assert_eq!(leader.next(&rig), (0, Decision::Close));
 }
 
 /// A round that has just reached its quorum, in a study with the default `inclusion`.
