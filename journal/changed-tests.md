@@ -1096,3 +1096,7 @@ These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false 
 | The model checker's third property | The runbook's table now counts an empty replica as gone, and the property follows it |
 | `a_replaced_founder_that_kept_its_kit_…` | An empty folder now stops the old copies before the milestone is asked, so node 3 is on an old folder. The operator's and the auditor's kits are given the present addresses too: the test failed once because `cluster replace` had ended before the operator's kit listed the new node |
 | The simulator's scenarios | They are unchanged. But their power cuts leave the witnesses in place, so those nodes now start with a proof. The seeds and the `cluster` suite erase them |
+## A thief's invitation, after the fix for restores
+
+`one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study` failed every time. A site that sees the round number jump now [asks whether its receipt and version are still there](bug-restore-unnoticed.md), and the test's thief did not answer, so the site rightly never joined its round.
+The test did not notice, because it took any message for the site's keys, and then waited in vain for the site to stop. The thief now gives true answers to both questions, and the test waits for keys in the thief's round. Its assertions are the same.

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use axum::Router;
-use axum::routing::post;
+use axum::body::Bytes;
+use axum::http::{StatusCode, Uri};
+use axum::routing::{get, post};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -14,7 +16,8 @@ use wardround_client::{Error, Node};
 use wardround_disk::Disk;
 use wardround_identity::{Anchor, Certificate, Kit, Root, Rotation, Signed, Time, codec};
 use wardround_protocol::{
-    AllianceEvent, Checkpoint, Cursor, Event, Line, Poll, Refusal, SiteEvent, SiteEvents, Stage, route,
+    AllianceEvent, Checkpoint, Cursor, Event, Line, Poll, Refusal, SiteEvent, SiteEvents, SiteMessage, Stage,
+    route,
 };
 
 use super::revocation::revoke_node;
@@ -134,10 +137,29 @@ async fn one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_stud
     }));
     cluster.kill(3).await;
     let (stolen, joined) = (cluster.office.kit("node-3"), Arc::new(Notify::new()));
-    let on_keys = joined.clone();
+    let (on_keys, true_node) = (joined.clone(), node.clone());
+    let hear = async move |body: Bytes| {
+        if matches!(codec::decode(&body), Ok(SiteMessage::Keys(keys)) if keys.body.round == cursor.round) {
+            on_keys.notify_one();
+        }
+    };
+    // The jump makes the site ask whether its receipt and its version are still there. A node's kit can find that out.
+    let relay = async move |uri: Uri| {
+        let request = true_node.connections().get(format!("{}{uri}", true_node.url()));
+        let answer = async {
+            let (mut download, mut body) = (true_node.start(request).await?, Vec::new());
+            while let Some(piece) = download.next().await? {
+                body.extend(piece);
+            }
+            Ok::<_, Error>(body)
+        };
+        answer.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
+    };
     let router = Router::new()
         .route(route::POLL, post(async move || site_events))
-        .route(route::MESSAGE, post(async move || on_keys.notify_one()));
+        .route(route::MESSAGE, post(hear))
+        .route(route::CONSISTENCY, get(relay.clone()))
+        .route(route::VERSION, get(relay));
     let thief = serve_as(&stolen, router);
     let only_the_thief = |node: Node| node.beside(address_of(&stolen).clone());
     let mut misled = tokio::spawn(agent(&cluster, "a").map_links(only_the_thief).run());
