@@ -46,7 +46,7 @@ def run(alliance: Alliance) -> None:
     for hold in holds:
         hold.touch()
     for study, changes in STUDIES.items():
-        alliance.write_study(name=study, **changes)
+        alliance.write_study(name=study, accepted_risks=["same_model"], **changes)
         sizes = {"w": plain_trainer.PARAMETERS} | {name: 1 for name in ("frozen", "local") if name in changes}
         model = {name: np.zeros(size, np.float32) for name, size in sizes.items()}
         wardround.save_model(model, folder / "first.safetensors")
