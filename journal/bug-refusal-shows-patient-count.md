@@ -7,8 +7,13 @@ It is one bit for each charter that the hospital approves, and no model can chan
 
 **The cause.** The check uses the true number of patients.
 
-**What was considered.** Taking a random sample of the patients that fit lets one patient displace another, which moves the sum by two clips. Sharing the time out makes every patient's limit depend on the number. Rounding the number only moves the boundary.
+**What was considered.** None of these was built.
 
-**The fix that is left to try.** Have the hospital state a public bound on its number of patients, and check that instead. Until then, a hospital should approve only a study in which clearly more patients than it has would fit.
+- Rounding the number, or checking a bound that the hospital states, only moves the boundary. Something must still happen at the first patient beyond it.
+- Sharing the time out makes every patient's limit depend on the number.
+- Taking a random sample of the patients that fit lets one patient displace another, which moves the sum by two clips where epsilon allows one.
+- That sample would be sound if a site with *n* patients and time for *B* scaled its sum by 1 - *n*/2*B*, and by a half beyond *B*. But then every site of every study gives up to half of its signal, and the step is no longer the patients' mean. We judged that cure worse than the bug.
+
+A hospital should approve only a study in which clearly more patients than it has would fit. No one patient then decides anything.
 
 **The test.** `test_one_more_patient_does_not_decide_whether_the_site_takes_part`, in `make pytest/true_epsilon`, is expected to fail.
