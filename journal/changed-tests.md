@@ -961,6 +961,21 @@ Each new form was run on release 0.2.0, where it must still show the old bug. [T
 The verdicts on the first five rows are under [the check of the promises](#the-check-of-the-promises). An independent check found the last two as strict.
 A healthy site is excused only where the new retry rule forbids the set with it, or where it was not invited. An exit is excused only within the time that its episode recorded for it.
 
+### For the fifth check
+
+The checker, who wrote none of the fixes, made these changes. No limit, seed or workload was eased.
+
+| Episode or rule | Change, and why |
+|---|---|
+| `versions.one_chain`, and every rule that looks a version up | They took a version's number for its place in the chain, which [a restore now rightly ends](bug-restore-reuses-numbers.md). The numbers may jump only at a `versions_lost` line, upwards, from the newest version, and once for each `cluster_restored` line. Every replica must serve the same bytes under both numbers. The new `restore.uses_no_number_twice` holds all that any client saw to one meaning for each number. |
+| `steps.as_the_optimizer_says` | FedAdam and FedYogi start at the square of `tau`, [as their paper does](bug-fedadam-start.md). In the two episodes of upgrades, release 0.2.0 makes the first step, so the checker starts at zero there. The bound is 1e-3 as before. |
+| `two-disks-lost` | With one empty disk and one old one, the cluster [now waits](bug-empty-folder-beside-old-disk.md). That wait still counts as breaking D16. The episode then follows the runbook, so that the remaining faults are played and no version may be missing. |
+| `backups.one_state` | Stricter: a backup must hold the archived versions too. |
+| The storms of the episodes, and the timetables | A killed node now keeps its [witness](bug-restart-with-one-gone.md), so the old faults no longer led through the recovery gate. The storms draw three more faults, which erase it, and so does a timetable's loss of power. The exception is the one that also empties a disk, after which the cluster waits. The episode `power-and-a-lost-disk` plays that, and counts the wait as broken. |
+| `kept.no_abort` | It allows `too_few_moved` if the trainers' own records show that under three counted sites moved. The new `sums.hide_each_site` requires that such a sum is not opened. Only a new episode has such trainers. |
+| `kept.outlasts_minority` | Aggregators do not count among the nodes that were struck, so their loss excuses nothing. |
+| The first models, and the archive | Each study starts from values of its own, since [two studies from one model](bug-two-studies.md) are refused, and each node has [a second store](bug-archive-has-one-copy.md). These came with the fixes. The checker found them as strict, and `one-site-in-a-sum` now requires the refusal. |
+
 ## Smaller changes that had no entry
 
 An independent check looked for removed assertions in the tests, checkers and scenarios that changed after `e623c12`. No existing scenario changed. It ran nothing, and did not read again most of the changes that have a verdict above.

@@ -1,6 +1,6 @@
 """The episodes' rules for secrets, hostile requests, upkeep, validation and the length of waits."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -40,6 +40,18 @@ def _check_secrets(check: "Check") -> None:
             <= line.items()
         ]
         check.require("masks.one_update", len(row["hashes"]) == 1 and not offered, row)
+    for row in record.rows("twins"):
+        has_run = any(line.get("study") == row["study"] and line["kind"] == "invited" for line in check.lines)
+        check.require("sums.hide_each_site", row["code"] and not has_run, row)
+    for row in record.rows("signs"):
+        own = {"kind": "accepted", "study": row["study"], "round": row["round"], "site": f"s{row['site']}"}
+        check.require("sums.hide_each_site", not any(own.items() <= it.items() for it in check.lines), row)
+    still = defaultdict[tuple[str, int], set[int]](set)
+    for row in record.rows("still"):
+        still[row["study"], row["round"]].add(row["site"])
+    for key, sites in still.items():
+        movers = check.rounds[key].counted - sites
+        check.require("sums.hide_each_site", len(movers) > 2 or "opened" not in check.rounds[key].times, key)
     for name, trial in check.trials.items():
         for line in check.versions[name][1:] if trial.has_other_tensors else []:
             model, first = wardround.load_model(record.folder / "models" / line["hash"]), trial.first_model()
@@ -65,6 +77,11 @@ def _check_holders(check: "Check") -> None:
 def _check_requests(check: "Check") -> None:
     for row in check.record.rows("attacks"):
         check.require("requests.turned_down", row["status"] != 200, row)
+    for row in check.record.rows("crowds"):
+        lines = [line for line in check.lines if line["kind"] == "refused" and line["site"] is None]
+        check.require("strangers.add_few_lines", 0 < len(lines) <= row["most_lines"], row, len(lines))
+    for row in check.record.rows("guesses"):
+        check.require("studies.names_stay_hidden", row["right"] == row["wrong"], row)
     for row in check.record.rows("files"):
         check.require("upkeep.keeps_files", row["before"] and not row["missing"], row)
     for row in check.record.rows("sicknesses"):
@@ -91,3 +108,7 @@ def _check_waits(check: "Check") -> None:
     for row in check.record.rows("outages"):
         current = check.rounds[row["study"], row["round"]]
         check.require("waits.outage_aborts_nothing", "saved" in current.times, row, current.reason)
+    for row in check.record.rows("returns"):
+        saved = [line for line in check.versions[row["study"]][1:] if line["kind"] == "saved"]
+        waits = [line["at"] / 1000 - row["t"] for line in saved if f"s{row['site']}" in line["sites"]]
+        check.require("sites.are_counted_again", any(0 < wait < row["limit_s"] for wait in waits), row)

@@ -6,6 +6,7 @@ The requests are encoded by hand, as postcard. An enum is the number of its vari
 import contextlib
 import json
 import random
+import re
 import socket
 import time
 from pathlib import Path
@@ -146,3 +147,53 @@ def hostile_floods(stage: Stage) -> None:
     for thread in floods:
         thread.join()
     stage.expect_progress("after the floods")
+
+
+@episode
+def hostile_strangers(stage: Stage) -> None:
+    """For 60 s, strangers call with no credential and leave sockets open. A site guesses a study's name."""
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    stage.admit("pest")
+    stage.operate("roster", "add", "pest.admission", logs={"kind": "enrolled", "site": "pest"})
+    replies = [stage.call("status", "--study", name, "--kit", "pest") for name in ("adam", "eve0")]
+    right, wrong = (
+        [reply.returncode, re.sub(r"adam|eve0|\d+", "", (reply.stdout + reply.stderr).decode())]
+        for reply in replies
+    )
+    stage.record.add("guesses", right=right, wrong=wrong)
+    end = now() + 60
+
+    def call(node: int) -> None:
+        while now() < end:
+            with contextlib.suppress(OSError, SSL.Error):
+                status, _ = Courier(None, stage.port + node).ask("GET /v1/status")
+                stage.record.add("attacks", what="a stranger's request", node=node, status=status)
+            time.sleep(0.05)
+
+    callers = [in_background(call, node) for node in stage.nodes * 2]
+    with contextlib.ExitStack() as sockets:
+        for node in stage.nodes * 200:
+            sockets.enter_context(socket.create_connection(("127.0.0.1", stage.port + node)))
+        while now() < end - 5:
+            stage.expect_progress("among strangers", limit_s=15)
+    for caller in callers:
+        caller.join()
+    # The documents allow each node a burst of 64 lines, and then one in five minutes.
+    stage.record.add("crowds", most_lines=65 * len(stage.nodes))
+
+
+@episode
+def revoked_auditor(stage: Stage) -> None:
+    """An auditor is revoked while one node is cut off, and then asks each node for the audit log."""
+    stage.switched = {"n1", "n2", "n3"}
+    stage.begin(3, [Trial("mean", 5, 4)])
+    stage.offline("alliance", "issue", "auditor", "thief", "--out", "thief")
+    node = stage.followers()[0]
+    stage.cut_off(node)
+    logs = {"kind": "staff_revoked", "name": "thief"}
+    stage.operate("roster", "revoke", "thief", "--role", "auditor", logs=logs)
+    time.sleep(15)
+    for asked in stage.nodes:
+        stage.must_fail("thief", "audit", "export", "--unsigned", "--replica", asked)
+    stage.heal(node)
+    stage.expect_progress("after the cut")

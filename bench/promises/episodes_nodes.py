@@ -245,3 +245,23 @@ def upgrade(stage: Stage) -> None:
     stage.expect_progress("in the new format")
     back_up(stage, "backup")
     storm(stage, 4)
+
+
+@episode
+def upgrade_undone(stage: Stage) -> None:
+    """A study goes to the new release, back to 0.2.0 in mid-round, and forward again for good."""
+    new_program, old_program = stage.program, str(stage.old_program)
+    stage.program = old_program
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    for program in (new_program, old_program, new_program):
+        with stage.gate("adam"):
+            stage.kill(*stage.nodes)
+            stage.kill_sites(*range(stage.sites))
+        stage.program = program
+        stage.start(*stage.nodes)
+        stage.start_sites(*range(stage.sites))
+        for _ in range(2):
+            stage.expect_progress("after a change of release")
+    stage.settle()
+    stage.operate("cluster", "finish-upgrade", logs={"kind": "format_raised"})
+    stage.expect_progress("in the new format")

@@ -9,8 +9,8 @@ from pathlib import Path
 from blake3 import blake3
 from episodes import episode, while_the_leader_dies
 from record import now
-from stage import GaveUp, Stage
-from trials import Trial
+from stage import PATIENCE_S, GaveUp, Stage
+from trials import SLOW_START_S, Trial
 
 
 def revoke(stage: Stage, site: int) -> None:
@@ -163,3 +163,76 @@ def outage_of_sites(stage: Stage) -> None:
     stage.record.add("outages", study="mean", round=number)
     stage.expect_progress("after the links have returned")
     stage.release("mean", *away)
+
+
+@episode
+def one_site_in_a_sum(stage: Stage) -> None:
+    """A second study starts from the same model. One trainer sends signs. Then only two trainers move."""
+    trial = Trial("mean", 6, 4)
+    stage.begin(3, [trial])
+    for name, model in [("twin", "mean.safetensors"), ("later", "later.safetensors")]:
+        stage.run("model", "get", "--version", 1, "--out", "later.safetensors", "--kit", "operator")
+        text = replace(trial, name=name, sites=5).text().replace(f"{name}.safetensors", model)
+        Path(f"{name}.toml").write_text(text)
+        stage.offline("study", "sign", f"{name}.toml", "--out", f"{name}.json")
+        reply = stage.call("study", "start", f"{name}.toml", "--charter", f"{name}.json", "--kit", "operator")
+        stage.record.add("twins", study=name, code=reply.returncode, said=reply.stderr.decode()[-200:])
+    stage.hold("mean", 5, how="signs")
+    stage.expect_progress("with a site that sends signs")
+    stage.until("it has sent them", lambda: stage.record.rows("signs"))
+    stage.release("mean", 5, how="signs")
+    stage.pause("mean")
+    stage.hold("mean", 0, 1, 2, 3, how="still")
+    stage.steer("mean", "resume", kind="resumed")
+    stage.until("they have not moved", lambda: stage.record.rows("still"))
+    stage.pause("mean")
+    stage.release("mean", 0, 1, 2, 3, how="still")
+    stage.steer("mean", "resume", kind="resumed")
+    stage.expect_progress("after the trainers were mended")
+
+
+def expect_return(stage: Stage, site: int, why: str, limit_s: float = PATIENCE_S) -> None:
+    """Tells the checker that a version should now count this site, and waits for that."""
+    known = len(stage.lines("saved"))
+    stage.record.add("returns", study="mean", site=site, why=why, t=now(), limit_s=limit_s)
+    with contextlib.suppress(GaveUp):
+        stage.until(
+            why, lambda: any(f"s{site}" in it["sites"] for it in stage.lines("saved")[known:]), limit_s
+        )
+
+
+@episode
+def slow_start(stage: Stage) -> None:
+    """A trainer that had started at once crashes, and from then on needs 65 s to start."""
+    stage.begin(3, [Trial("mean", 6, 4, box_s=5, training_s=1.5)])
+    stage.hold("mean", 5, how="slow")
+    stage.hold("mean", 5, how="crash")
+    stage.until("it crashes", lambda: not (stage.record.folder / "crash-5").exists())
+    expect_return(stage, 5, "after a slow start", limit_s=2 * SLOW_START_S + PATIENCE_S)
+
+
+@episode
+def reboot_without_a_trainer(stage: Stage) -> None:
+    """Two of five sites reboot after their acceptance. Their agents run, and their trainers cannot start."""
+    stage.begin(3, [Trial("mean", 5, 4, box_s=40)])
+    stage.hold_round_open("mean", 0)
+    stage.kill_sites(3, 4)
+    stage.hold("mean", 3, 4, how="stuck")
+    stage.start_sites(3, 4)
+    stage.release("mean", 0)
+    expect_return(stage, 4, "in the round that had accepted it")
+    stage.release("mean", 3, 4, how="stuck")
+    stage.expect_progress("after the trainers have started")
+
+
+@episode
+def renamed_state(stage: Stage) -> None:
+    """A hospital renames its agent's state folder and begins a new one. Its trainer tries to read the old."""
+    stage.begin(3, [Trial("mean", 6, 4)])
+    stage.pause("mean")
+    stage.kill_sites(5)
+    Path("state-mean-5").rename("earlier-state-5")
+    known = len(stage.record.rows("reaches"))
+    stage.start_sites(5)
+    stage.steer("mean", "resume", kind="resumed")
+    stage.until("it has tried", lambda: any(it["site"] == 5 for it in stage.record.rows("reaches")[known:]))

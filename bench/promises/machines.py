@@ -1,10 +1,12 @@
 """Runs the replicas of some machines, restarts them as a service manager would, and strikes them on time."""
 
 import json
+import os
 import random
 import shutil
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -26,6 +28,8 @@ class Machine:
         self.disk, self.copy = Path(f"machine-{index}"), Path(f"old-copy-{index}")
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.is_upgraded = False
+        #: Where the nodes keep their witnesses. A machine of its own has only the usual place.
+        self.memory = Path("/dev/shm" if plan.is_separate else tempfile.mkdtemp(dir="/dev/shm"))
         #: Held while a fault has the processes, so that none is restarted meanwhile.
         self.lock = threading.RLock()
 
@@ -47,6 +51,8 @@ class Machine:
     def shut_down(self) -> None:
         self.lock.acquire()
         self._kill()
+        if not self.plan.is_separate:
+            shutil.rmtree(self.memory)
 
     def _note_reboot(self) -> None:
         """A real power loss ends this program too. It lasted from the last sign of life until now."""
@@ -68,7 +74,8 @@ class Machine:
             command += ["--data", str(self.disk / str(node))]
             command += ["--monitor", f"0.0.0.0:{self.plan.monitor_port(node)}"]
             with (self.record.folder / f"node-{node}.log").open("a") as log:
-                self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+                environment = dict(os.environ, RUNTIME_DIRECTORY=str(self.memory))
+                self.processes[node] = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
 
     def _signal(self, number: int) -> None:
         for process in self.processes.values():
@@ -183,6 +190,9 @@ class Machine:
         else:
             with self.lock:
                 self._end_processes(fault.action)
+                # With a lost disk as well, the rest wait for an operator. `power-and-a-lost-disk` plays that.
+                if fault.action == "power" and fault.disk != "empty":
+                    shutil.rmtree(self.memory / f"wardround-{os.geteuid()}", ignore_errors=True)
                 self._harm_disk(disk, random.Random(fault.draw + self.index))
                 self._stay_down(fault, end)
                 self._start_nodes()
