@@ -168,6 +168,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An old process that outlasted a restart of all the replicas could lose versions](bug-forgotten-process.md)
 - [An upload whose sender hung up got no audit line](bug-refusal-after-hang-up.md)
 - [Another cluster's log got in under the right cluster id](bug-folder-of-two-clusters.md)
+- [Each new leader started a round's deadlines again](bug-deadlines-restart.md)
 - [FedAdam and FedYogi started unlike the paper that we cite](bug-fedadam-start.md)
 - [Growing from three replicas to five could split the log](bug-growth-splits-the-log.md)
 - [Honest sites could be clipped beyond what the charter asks for](bug-unfair-clipping.md)
@@ -179,6 +180,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One failing site made a small study retry for ever, and `status` named nobody](bug-retry-livelock.md)
 - [One flipped bit in the archive lost a version](bug-archive-has-one-copy.md)
 - [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
+- [One hung trainer could hold a round far longer than ten time boxes](bug-hung-trainer.md)
 - [One long call into native code outlasted a patient's time limit](bug-long-native-calls.md)
 - [One lost old version blocked every replacement of a replica](bug-lost-version-blocks-replacement.md)
 - [One replica on the wrong data folder erased saved versions on all replicas](bug-wrong-folder.md)
@@ -246,11 +248,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An agent hangs when nobody reads its log](bug-agent-blocks-on-its-log.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
-- [Each new leader starts a round's deadlines again](bug-deadlines-restart.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
-- [One hung trainer can hold a round far longer than ten time boxes](bug-hung-trainer.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Three steps of the documented deployment fail](bug-deployment-fails.md)

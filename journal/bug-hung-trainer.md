@@ -1,11 +1,21 @@
-# One hung trainer can hold a round far longer than ten time boxes
+# One hung trainer could hold a round far longer than ten time boxes
 
-**This bug is open.**
+**How it showed.** An independent review found it (H4, K34). A round that needed the site waited 30 time boxes, and at least ten minutes, although other sites stood by. So did a retry that had its quorum. Each earlier round that lacked uploads doubled that wait, up to 26 days for rounds of ten minutes. And a site that claimed 30% of the records, and never delivered, made every round last ten boxes.
 
-**How it shows.** An independent review found it (H4, K34). A round that needs the site waits 30 time boxes, and at least ten minutes, although other sites stand by. So does a retry that has its quorum. Each earlier round that lacked uploads doubles that wait, up to 26 days for rounds of ten minutes. And a site that claims 30% of the records, and never delivers, makes every round last ten boxes.
+**The cause.** The limit of ten boxes applied only to a round that could be sealed. The wait doubled even after aborts in which no time had run out. The closing rule did not remember that it had waited in vain.
 
-**The cause.** The limit of ten boxes applies only to a round that may be sealed. `slowest_site` doubles the wait even after aborts in which no time ran out. The closing rule does not remember that it waited in vain.
+**The fix.** It is in [`scheduler/late_sites.rs`](../crates/core/ledger/src/scheduler/late_sites.rs), and [the page on closing](../docs/closing.md#giving-up) has the figures.
 
-**The planned fix.** Abort after ten boxes if the round has its quorum, or if sites that were not invited could replace the late ones. Double the wait only if it ran out. Do not go on awaiting a site that was awaited in vain.
+- Once some site has delivered, a round that cannot be sealed is given up after ten boxes. Outages of sites are not part of that time. While nobody has delivered, no single site is holding the round, and the old waits apply.
+- A hung trainer looks like a slow one. So if the same site runs the wait out again and again, and no other sites could make a round, it gets twice as long each time. Without that, a study that needs a site which takes eleven boxes would never save a version. As soon as others can take its place, the limit is ten boxes again.
+- A round that sites left at once lengthens no wait.
+- A site that was left out of the last version counts for no more than an average site when the round closes. It gets its full weight after 1, 2, 4 and so on missed versions, and in every 32nd. To drop it for good would bias the model against a large hospital that is merely slow.
 
-**The test.** [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs) has one for each of the four cases. That of the doubled wait passes with a trial of its fix.
+**The test.** [The ledger's `late_sites.rs`](../crates/core/ledger/tests/ledger/late_sites.rs) has the four cases, and tests of the slow site and the outage. `python bench/promises/play.py run --program target/release/wardround hung-trainer` shows it with real nodes.
+
+With a time box of 1 s, the least wait of 20 s is what ends such a round.
+
+**The cost.** A study whose quorum needs a site that takes more than ten boxes loses a round for each doubling, until two saved rounds have shown how long rounds take. A large, slow site that has missed three versions in a row waits up to 32 for its next chance.
+The ledger has one more field in format 7. In format 6 the leader uses the site's misses in its place, so quick aborts still lengthen the wait for a site that nobody can replace.
+
+A hostile site that claims many records can still make every round last nearly ten boxes, by delivering or withdrawing just before their end. That is within the promise.

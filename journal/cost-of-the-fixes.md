@@ -55,6 +55,8 @@ Where going on could lose or reveal something, the system now waits.
 | [A sum that clipped a site is lost, and more than `colluders` sites then exceed its bounds](bug-unfair-clipping.md) | Rounds are repeated until the updates fit, or the root signs a waiver |
 | [One word is too coarse](bug-inexact-steps.md) for an outlier's tensor or for a tiny `tau` | A round, and some versions with two words |
 | [Two words are too coarse, or a site's noise would spoil its update](bug-inexact-steps.md) | The study saves nothing until it is signed again with other settings |
+| The quorum needs [a site that takes more than ten time boxes](bug-hung-trainer.md) | The study loses a few rounds at its start |
+| [A large, slow site](bug-hung-trainer.md) keeps missing versions | It is awaited in full only now and then |
 
 ## Compatibility
 

@@ -3,6 +3,8 @@
 //! Every node times a round on its own monotonic clock, from the moment when it applied the invitation. So a new leader
 //! continues the round's clock, and no wall clock can close a round early. A node that lagged or restarted takes the
 //! round for younger than it is, so the nodes tell each other their figures and keep the highest.
+//!
+//! They also pass on the leader's [`Handover`] for each study, from which the next leader continues the waits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +14,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
-use wardround_ledger::Cursors;
+use wardround_identity::Digest;
+use wardround_ledger::{Cursors, Handover};
 use wardround_protocol::{RoundId, Work};
 
 use crate::signals::Wakers;
@@ -20,6 +23,8 @@ use crate::signals::Wakers;
 #[derive(Default)]
 pub struct OpenRounds {
     rounds: Mutex<BTreeMap<RoundId, (Instant, RoundNotes)>>,
+    /// By study, since there are waits between rounds too.
+    handovers: Mutex<BTreeMap<Digest, Handover>>,
     /// Wakes a study's tasks when one of its sites has got further, or has come online.
     pub wakers: Wakers,
 }
@@ -79,6 +84,22 @@ impl OpenRounds {
         }
     }
 
+    pub fn handovers(&self) -> BTreeMap<Digest, Handover> {
+        self.handovers.lock().clone()
+    }
+
+    pub fn handover(&self, study: Digest) -> Option<Handover> {
+        self.handovers.lock().get(&study).copied()
+    }
+
+    /// Keeps the later of two.
+    pub fn note_handover(&self, study: Digest, handover: Handover) {
+        let mut handovers = self.handovers.lock();
+        if handovers.get(&study).is_none_or(|kept| kept.as_of < handover.as_of) {
+            handovers.insert(study, handover);
+        }
+    }
+
     fn keep_only(&self, open: Vec<RoundId>) {
         let mut rounds = self.rounds.lock();
         rounds.retain(|round, _| open.contains(round));
@@ -110,7 +131,6 @@ fn as_of_now((taken, notes): &(Instant, RoundNotes)) -> RoundNotes {
 #[cfg(test)]
 mod tests {
     use tokio::time::advance;
-    use wardround_identity::Digest;
 
     use super::*;
 

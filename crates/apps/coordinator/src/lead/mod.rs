@@ -149,11 +149,16 @@ impl Leader {
             sites_have_reconnected: blind_for.is_none(),
             work: &|site| notes.work(site),
             round_age: notes.age,
+            handover: self.presence.rounds.handover(study.digest),
             alive: &inventories.keys().copied().collect(),
             held: &inventories.into_values().flatten().collect(),
             share_files: study.round().map_or(ShareFiles::AllHere, |round| self.shares.state_of(round)),
         };
-        match scheduler.decide(study, ledger.roster(), &liveness) {
+        let command = scheduler.decide(study, ledger.roster(), &liveness);
+        if let Some(handover) = scheduler.handover() {
+            self.presence.rounds.note_handover(study.digest, handover);
+        }
+        match command {
             Some(command) => Next::Propose(command.into()),
             None => Next::LookIn(scheduler.next_look_in().min(blind_for.unwrap_or(first_goes_offline_in))),
         }

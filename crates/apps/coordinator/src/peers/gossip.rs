@@ -173,6 +173,12 @@ impl Gossip {
                     throttle.note_answer(peer.id, began.elapsed());
                     presence.seen_elsewhere(report.boot_id, &report.sites);
                     presence.rounds.hear(&report.rounds);
+                    if self.peers.is_replica(peer.id) {
+                        report
+                            .handovers
+                            .iter()
+                            .for_each(|(&study, &it)| presence.rounds.note_handover(study, it));
+                    }
                     self.reports.send_modify(|reports| _ = reports.insert(peer.id, report));
                 }
                 Err(_) => self.pass_over(peer.id),

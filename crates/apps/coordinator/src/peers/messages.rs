@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, RoundTrip, Signature, Signed, Time};
-use wardround_ledger::{BootId, NodeId};
+use wardround_ledger::{BootId, Handover, NodeId};
 use wardround_protocol::{NodeStatus, RoundId, Upload};
 use wardround_secagg::Masks;
 
@@ -114,6 +114,7 @@ pub struct Report {
     /// False just after the node has started, when `sites` lacks those that have yet to reconnect.
     pub has_its_sites: bool,
     pub rounds: Vec<(RoundId, RoundNotes)>,
+    pub handovers: BTreeMap<Digest, Handover>,
     /// The training that the sites which poll this node have reported, summed for each study.
     pub training: BTreeMap<Digest, TrainingSum>,
     pub batches: BTreeSet<Digest>,

@@ -34,6 +34,7 @@ impl Reporter {
             sites: self.presence.here(),
             has_its_sites: self.lifecycle.has_its_sites(self.log.timing),
             rounds: self.presence.rounds.all(),
+            handovers: self.presence.rounds.handovers(),
             training: self.presence.training.sums(),
             batches: self.intake.batches.ids(),
             uploads: self.intake.staging.whole_hashes(),

@@ -6,7 +6,7 @@
 //! 2. Otherwise it stays open until its time box ends, and for a short grace after that.
 //! 3. After that it waits for each further update as long as the update is worth. At an `inclusion` of 1, an update
 //!    that adds 1% to the records is worth 1% of the time that the round has taken.
-//! 4. A site with 30% of the records or more is always worth the wait.
+//! 4. A site with 30% of the records or more is worth the wait, unless it was awaited in vain: see `late_sites`.
 //! 5. No round stays open for more than ten times its time box, or its time to the quorum if that is longer.
 //!
 //! They are a pure function, so `wardround plan` forecasts with the same code. `journal/closing-rule.md` compares
@@ -21,7 +21,7 @@ const GRACE_PERCENT: u32 = 2;
 /// The share of a round's records from which a version without the site would be a different model.
 const DOMINANT_SHARE: f64 = 0.3;
 /// The most by which a hung or hostile site can multiply the length of a round.
-const LONGEST_STRETCH: u32 = 10;
+pub(super) const LONGEST_STRETCH: u32 = 10;
 
 /// The settings that decide when a study's rounds close.
 #[derive(Clone, Copy, Debug)]

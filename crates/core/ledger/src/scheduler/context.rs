@@ -8,7 +8,7 @@ use wardround_protocol::{Timing, Work};
 use wardround_secagg::retry::Rule;
 
 use super::alarm::Alarm;
-use super::pace::Pace;
+use super::pace::{Handover, Pace};
 use super::waits::{Wait, Waits};
 use crate::{BootId, Roster, Round, Study};
 
@@ -26,6 +26,8 @@ pub struct Liveness<'a> {
     pub work: &'a dyn Fn(u32) -> Work,
     /// The time since that round's invitation, under this leader and earlier ones.
     pub round_age: Duration,
+    /// The latest that any leader has said of this study's waits.
+    pub handover: Option<Handover>,
     /// The nodes that answer, this one included.
     pub alive: &'a BTreeSet<BootId>,
     /// The batches that any of them has.
@@ -94,7 +96,7 @@ impl<'a> SchedulerContext<'a> {
         self.has_been_quiet_for(self.waits.abort_timeout)
     }
 
-    /// Whether this leader has wanted a round for long enough that sites which were about to answer have done so.
+    /// Whether the study has wanted a round for long enough that sites which were about to answer have done so.
     pub fn has_stood_still(&self) -> bool {
         self.alarm.has_reached(self.pace.wanted_for(), self.waits.abort_timeout)
     }

@@ -1,18 +1,21 @@
 //! The leader's policy: whom to invite, and when to stop waiting.
 //!
 //! The ledger checks every decision against its safety rules, so a bad one costs time and never a right answer.
-//! Deadlines live here and not in the log. A new leader makes a new scheduler, so none runs out during an election.
+//! Deadlines live here and not in the log. A new leader makes a new scheduler, which continues the waits from a
+//! [`Handover`]. None runs during an election, or runs out before the sites have had the time to find the new leader.
 //!
 //! - `invite` chooses each round's sites.
 //! - `waits` is the table of how long to wait for what.
 //! - `start`, `setup` and `uploads` say which wait applies, in the order of a round.
 //! - `closing` has the rules by which a round with a quorum stops taking uploads.
+//! - `late_sites` limits the time for which a few sites can hold a round.
 
 mod alarm;
 mod closing;
 mod context;
 mod giving_up;
 mod invite;
+mod late_sites;
 mod lost_batches;
 mod pace;
 mod retry;
@@ -30,7 +33,8 @@ pub use self::closing::{AtWork, ClosingRule, Tally};
 use self::context::SchedulerContext;
 pub use self::context::{Liveness, ShareFiles};
 use self::lost_batches::LostBatches;
-use self::pace::Pace;
+pub use self::pace::Handover;
+use self::pace::{Pace, START};
 use self::waits::Waits;
 use crate::round::Phase;
 use crate::{Command, Decision, Roster, Round, Study};
@@ -43,9 +47,11 @@ pub struct Scheduler {
     seed: u64,
     timing: Timing,
     last_look: Option<Duration>,
-    /// The time for which this leader has been looking.
+    /// The time for which this leader has been looking, added to [`START`].
     clock: Duration,
     pace: Pace,
+    /// Whether `pace` includes what earlier leaders have waited.
+    has_taken_over: bool,
     lost_batches: LostBatches,
     /// When the leader last had the shares that the round needed, by `clock`.
     had_shares: Duration,
@@ -59,10 +65,11 @@ impl Scheduler {
             seed,
             timing,
             last_look: None,
-            clock: Duration::ZERO,
-            pace: Pace::default(),
+            clock: START,
+            pace: Pace::new(),
+            has_taken_over: false,
             lost_batches: LostBatches::default(),
-            had_shares: Duration::ZERO,
+            had_shares: START,
             next_look_in: Duration::ZERO,
         }
     }
@@ -71,6 +78,11 @@ impl Scheduler {
     /// because nothing announces a jump of the wall clock, or that this process was frozen.
     pub fn next_look_in(&self) -> Duration {
         self.next_look_in
+    }
+
+    /// What the next leader needs to continue the waits. It is `None` while the last leader's still holds.
+    pub fn handover(&self) -> Option<Handover> {
+        self.has_taken_over.then(|| self.pace.hand_over(self.term))
     }
 
     /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Study::unmasking`].
@@ -82,8 +94,12 @@ impl Scheduler {
         self.clock += since_last_look;
         let (arrivals, needed) = study.round().map_or((study.inquests.findings, 0), Round::count);
         self.pace.observe(self.clock, study.cursor(), arrivals, needed);
-        let rule = study.retry_rule(roster);
         let waits = Waits::new(study, self.timing);
+        if !self.has_taken_over && alarm.has_reached(self.clock - START, self.timing.failover()) {
+            liveness.handover.iter().for_each(|earlier| self.pace.take_over(earlier, waits.outage));
+            self.has_taken_over = true;
+        }
+        let rule = study.retry_rule(roster);
         // Holders need their shares before the seal. The phases after it end by their own deadlines.
         if liveness.share_files == ShareFiles::AllHere || study.cursor().stage != Stage::Upload {
             self.had_shares = self.clock;

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use wardround_protocol::Cursor;
 
 use super::alarm::Alarm;
+
+/// What a scheduler's clock shows at first. It leaves room for the moments under earlier leaders.
+pub(super) const START: Duration = Duration::from_secs(1 << 30);
 
 /// What the scheduler remembers of a round's progress. Each moment is by the scheduler's clock.
 #[derive(Default)]
@@ -23,13 +27,35 @@ pub(super) struct Pace {
     held_up: Option<(Holdup, Duration)>,
     /// For how long the deadlines have stood still since the last arrival.
     stood_still: Duration,
+    /// For how long they have stood still in this round.
+    outages: Duration,
+    /// What the last leader was waiting for and for how long, until this one finds the same.
+    held_up_before: Option<(Holdup, Duration)>,
     most_online: (usize, Duration),
-    /// The round's age when this leader first saw it with enough uploads to close.
+    /// The round's age when a leader first saw it with enough uploads to close.
     pub quorum_at: Option<Duration>,
 }
 
+/// How far a study's waits have run. The nodes pass it on, so that a new leader goes on where the last one stopped.
+///
+/// It holds only time in which some leader was looking, so an election or a lost majority counts against no site.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Handover {
+    /// The leader's term and clock, by which the later of two is told.
+    pub as_of: (u64, Duration),
+    cursor: Cursor,
+    arrivals: usize,
+    quiet: Duration,
+    busy_for: Duration,
+    wanted_for: Duration,
+    held_up: Option<(Holdup, Duration)>,
+    stood_still: Duration,
+    outages: Duration,
+    quorum_at: Option<Duration>,
+}
+
 /// What a round without enough uploads is waiting for.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Holdup {
     /// Online sites that are fetching the model or training.
     Training,
@@ -40,10 +66,53 @@ pub(super) enum Holdup {
 }
 
 impl Pace {
+    pub fn new() -> Self {
+        let (now, round_began, phase_began, last_arrival) = (START, START, START, START);
+        Self { now, round_began, phase_began, last_arrival, most_online: (0, now), ..Self::default() }
+    }
+
+    pub fn hand_over(&self, term: u64) -> Handover {
+        let held_up = self.held_up.map(|(holdup, since)| (holdup, self.now - since));
+        Handover {
+            as_of: (term, self.now),
+            cursor: self.cursor,
+            arrivals: self.arrivals,
+            quiet: self.quiet(),
+            busy_for: self.busy_for(),
+            wanted_for: self.wanted_for(),
+            held_up: held_up.into_iter().chain(self.held_up_before).max_by_key(|(_, span)| *span),
+            stood_still: self.stood_still,
+            outages: self.outages,
+            quorum_at: self.quorum_at,
+        }
+    }
+
+    /// Adds what earlier leaders have waited, as far as it is for the same things. No figure of a peer can make this panic.
+    pub fn take_over(&mut self, earlier: &Handover, longest_outage: Duration) {
+        if earlier.cursor.round == self.cursor.round {
+            self.outages += earlier.outages.min(START);
+            self.quorum_at = self.quorum_at.into_iter().chain(earlier.quorum_at).min();
+        }
+        if (earlier.cursor, earlier.arrivals) != (self.cursor, self.arrivals) {
+            return;
+        }
+        self.last_paused = self.last_paused.max(START.saturating_sub(earlier.wanted_for));
+        // This leader may have stood still for an outage whose limit the earlier ones had used up.
+        let stood_still = self.stood_still.saturating_add(earlier.stood_still);
+        let excess = stood_still.saturating_sub(longest_outage).min(self.stood_still);
+        let quiet = earlier.quiet.saturating_add(excess);
+        self.stood_still = stood_still.min(longest_outage);
+        self.outages = self.outages.saturating_sub(excess);
+        self.last_arrival = self.last_arrival.saturating_sub(quiet);
+        self.phase_began = self.phase_began.saturating_sub(quiet).saturating_sub(earlier.busy_for);
+        self.held_up_before = earlier.held_up.map(|(holdup, span)| (holdup, span.saturating_add(excess)));
+    }
+
     pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize, needed: usize) {
         self.now = now;
         if cursor.round != self.cursor.round {
             (self.round_began, self.quorum_at, self.quickest_phase) = (now, None, None);
+            self.outages = Duration::ZERO;
         }
         if cursor != self.cursor {
             (self.phase_began, self.held_up, self.most_online) = (now, None, (0, now));
@@ -56,7 +125,7 @@ impl Pace {
         }
         if (cursor, arrivals) != (self.cursor, self.arrivals) {
             (self.cursor, self.arrivals, self.last_arrival) = (cursor, arrivals, now);
-            self.stood_still = Duration::ZERO;
+            (self.stood_still, self.held_up_before) = (Duration::ZERO, None);
         }
     }
 
@@ -64,9 +133,14 @@ impl Pace {
     pub fn stand_still(&mut self, span: Duration, limit: Duration) {
         let span = span.min(self.quiet()).min(limit.saturating_sub(self.stood_still));
         self.stood_still += span;
+        self.outages += span;
         self.phase_began += span;
         self.last_arrival += span;
         self.held_up = self.held_up.map(|(holdup, since)| (holdup, (since + span).min(self.now)));
+    }
+
+    pub fn outages(&self) -> Duration {
+        self.outages
     }
 
     /// For how long this leader has been looking at the round.
@@ -109,8 +183,12 @@ impl Pace {
     /// For how long every look has found this holdup, and no new arrival.
     pub fn held_up_for(&mut self, holdup: Holdup) -> Duration {
         self.held_up.take_if(|(before, _)| *before != holdup);
-        let (_, since) = *self.held_up.get_or_insert((holdup, self.now));
-        self.quiet().min(self.now - since)
+        let (_, since) = self.held_up.get_or_insert((holdup, self.now));
+        if let Some((_, span)) = self.held_up_before.take_if(|(before, _)| *before == holdup) {
+            *since = since.saturating_sub(span);
+        }
+        let lasted = self.now - *since;
+        self.quiet().min(lasted)
     }
 
     /// For how long `online` has not reached a new height.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use wardround_protocol::Timing;
 
+use super::closing::LONGEST_STRETCH;
 use crate::Study;
 
 /// A wait for answers that the round can do without. It ends once they have stopped coming.
@@ -49,8 +50,10 @@ pub(super) struct Waits {
     /// The wait for the deals of online sites that have sent keys. They are at work, and only a busy machine or link
     /// delays them.
     pub deals: Wait,
-    /// The wait for online sites that are still training, while the round lacks its quorum. After it, the round is
-    /// aborted.
+    /// The wait for online sites without which the round cannot be sealed, once others have delivered. After it, the
+    /// round is aborted.
+    pub late_sites: Wait,
+    /// The wait for online sites that are still training, while no site has delivered.
     pub trainers: Wait,
     /// The wait for uploads that have begun and do not end, if the round lacks its quorum and no site is training any
     /// more.
@@ -75,6 +78,8 @@ const THIN_LINK_BYTES_PER_S: u64 = 62_500;
 const TAIL: u32 = 30;
 /// The least wait for trainers, however badly a study has understated its training time.
 const LEAST_TRAINER_WAIT: Duration = Duration::from_secs(600);
+/// The least wait for the next upload, however short the time box is.
+const LEAST_UPLOAD_WAIT: Duration = Duration::from_secs(20);
 
 impl Waits {
     pub fn new(study: &Study, timing: Timing) -> Self {
@@ -95,8 +100,12 @@ impl Waits {
             open_cohort,
             unheard_deals: (training / 4).max(time_to_answer),
             deals: Wait { floor: open_cohort, ..Wait::after_silence(timing.silence()) },
+            late_sites: Wait {
+                floor: training.saturating_mul(LONGEST_STRETCH).max(2 * usual_round(study)),
+                quiet: abort_timeout.max(LEAST_UPLOAD_WAIT) + transfers(study),
+            },
             trainers: Wait::after_silence(slowest_site(study, training, LEAST_TRAINER_WAIT)),
-            uploads: slowest_site(study, training, Duration::from_secs(20)),
+            uploads: slowest_site(study, training, LEAST_UPLOAD_WAIT),
             abort_timeout,
             opened_sum: 3 * abort_timeout,
             // The least is time for a router or a server to restart.
@@ -108,6 +117,10 @@ impl Waits {
 }
 
 impl Wait {
+    pub fn times(self, factor: u32) -> Self {
+        Self { floor: self.floor.saturating_mul(factor), quiet: self.quiet.saturating_mul(factor) }
+    }
+
     fn after_silence(quiet: Duration) -> Self {
         Self { floor: Duration::ZERO, quiet }
     }
@@ -123,10 +136,16 @@ fn backoff(aborts_in_a_row: u32) -> Duration {
 }
 
 /// The longest that an honest site may take to fetch the model, train and upload. A study may understate its training
-/// time, so this is at least twice what recent rounds took, and doubles with each attempt that lacked uploads.
+/// time, so this is at least twice what recent rounds took, and doubles with each attempt that waited for uploads in vain.
 fn slowest_site(study: &Study, training: Duration, least: Duration) -> Duration {
-    let transfers = Duration::from_secs((study.newest().bytes / THIN_LINK_BYTES_PER_S).min(300));
-    let usual_round = Duration::from_millis(study.recent_rounds_ms.into_iter().min().unwrap_or(0));
-    let declared = training.saturating_mul(TAIL).max(least).saturating_add(transfers);
-    declared.max(2 * usual_round).saturating_mul(1 << study.attempts.short_of_uploads.min(7))
+    let declared = training.saturating_mul(TAIL).max(least).saturating_add(transfers(study));
+    declared.max(2 * usual_round(study)).saturating_mul(1 << study.attempts.short_of_uploads.min(7))
+}
+
+fn transfers(study: &Study) -> Duration {
+    Duration::from_secs((study.newest().bytes / THIN_LINK_BYTES_PER_S).min(300))
+}
+
+fn usual_round(study: &Study) -> Duration {
+    Duration::from_millis(study.recent_rounds_ms.into_iter().min().unwrap_or(0))
 }

@@ -4,6 +4,7 @@
 //! the operator whom to ask.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use wardround_identity::Name;
 use wardround_protocol::AbortReason;
@@ -13,10 +14,35 @@ use crate::Round;
 
 /// One failure may be chance.
 pub(crate) const MISSES_OF_A_FAILING_SITE: u32 = 2;
+/// The age, in time boxes and at least, from which a round that is given up has waited long for its uploads. The leader
+/// waits twice that, by another clock than the log's.
+const LONG_WAIT: (u32, Duration) = (5, Duration::from_secs(10));
 
 impl Study {
     pub(crate) fn misses(&self, site: &Name) -> u32 {
         self.attempts.misses.get(site).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn overruns(&self, site: &Name) -> u32 {
+        // Format 6 has no room for the count, and each overrun is a miss too.
+        let counts = if self.has_format_7() { &self.attempts.overruns } else { &self.attempts.misses };
+        counts.get(site).copied().unwrap_or(0)
+    }
+
+    /// Notes an abort that a longer wait might have avoided, since only such a one lengthens the waits of the next attempt.
+    pub(super) fn note_wait_in_vain(&mut self, ended: &Round, reason: AbortReason, lasted: Duration) {
+        let (accepted, quorum) = ended.count();
+        let could_have_finished = accepted + ended.owing().count() >= quorum;
+        let counts = could_have_finished || !self.has_format_7();
+        self.attempts.short_of_uploads += u32::from(reason == AbortReason::TooFewUploads && counts);
+
+        let lacked_uploads =
+            matches!(reason, AbortReason::TooFewUploads | AbortReason::RetryRule | AbortReason::WindowRule);
+        let (time_box, (boxes, least)) =
+            (Duration::from_millis(self.settings.expected_training_ms), LONG_WAIT);
+        if self.has_format_7() && lacked_uploads && lasted >= time_box.saturating_mul(boxes).max(least) {
+            ended.owing().for_each(|site| *self.attempts.overruns.entry(site.clone()).or_default() += 1);
+        }
     }
 
     /// Those of these sites that keep failing, the worst first.

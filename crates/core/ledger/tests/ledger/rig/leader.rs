@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Time;
-use wardround_ledger::{BootId, Command, Decision, Ledger, Liveness, Scheduler, ShareFiles};
+use wardround_ledger::{BootId, Command, Decision, Handover, Ledger, Liveness, Scheduler, ShareFiles};
 use wardround_protocol::{Timing, Work};
 
 use super::{Rig, boot_ids};
@@ -22,6 +22,7 @@ pub struct Leader {
     pub alive: BTreeSet<BootId>,
     /// Whether some node lists the round's batches.
     pub sees_batches: bool,
+    handover: Option<Handover>,
     scheduler: Scheduler,
 }
 
@@ -44,7 +45,17 @@ impl Leader {
             took_over_at: Duration::ZERO,
             alive,
             sees_batches: true,
+            handover: None,
             scheduler: Scheduler::new(1, 0, timing),
+        }
+    }
+
+    /// The next leader, after an election that takes so long. It sees the same sites.
+    pub fn succeeded_after(&self, election: Duration) -> Self {
+        Self {
+            took_over_at: self.took_over_at + self.now + election,
+            handover: self.scheduler.handover().or(self.handover),
+            ..Self::new(self.online.clone())
         }
     }
 
@@ -58,6 +69,7 @@ impl Leader {
             sites_have_reconnected: self.sites_have_reconnected,
             work: &|_| self.work,
             round_age: self.took_over_at + self.now,
+            handover: self.handover,
             alive: &self.alive,
             held: &batches.map(|(id, _)| *id).collect(),
             share_files: ShareFiles::AllHere,

@@ -1,0 +1,61 @@
+//! How long a few late sites can hold a round.
+//!
+//! A hung trainer looks like a slow one. So a round gives late sites ten time boxes, and goes on without them if it can.
+//! Only if the study cannot do without them do they get longer in the next attempt. `docs/closing.md` has the rules.
+
+use wardround_identity::Name;
+use wardround_protocol::Standing;
+
+use super::closing::AtWork;
+use super::context::SchedulerContext;
+use crate::round::Intake;
+
+/// A large site that keeps missing versions is awaited in full at least once in so many.
+const MOST_VERSIONS_BETWEEN_CHANCES: u32 = 32;
+/// With the least wait of 20 s, this allows for a day of training.
+const MOST_DOUBLINGS: u32 = 12;
+
+impl SchedulerContext<'_> {
+    /// Whether to give up a round that cannot be sealed without some of these online sites.
+    ///
+    /// Until some site has delivered, nobody is late, and the study may just have understated its training time.
+    pub(super) fn has_waited_for_late_sites(&self, intake: &Intake, late: &[&Name]) -> bool {
+        let has_waited = |times| {
+            let mut wait = self.waits.late_sites.times(times);
+            wait.floor = wait.floor.saturating_add(self.pace.outages());
+            self.has_passed(wait)
+        };
+        let Some(overruns) = late.iter().map(|site| self.study.overruns(site)).max() else { return false };
+        // A batch that no node lists has a wait of its own, after which its sites can send their uploads again.
+        !intake.accepted.is_empty()
+            && intake.batches.keys().all(|batch| self.liveness.held.contains(batch))
+            && has_waited(1)
+            && (has_waited(1 << overruns.min(MOST_DOUBLINGS)) || self.could_go_on_without(late))
+    }
+
+    /// The site as the closing rule is to see it. One that was awaited in vain counts for no more than an average site.
+    ///
+    /// It may merely be slow, and would then never be counted again. So it gets its full weight once more after 1, 2, 4
+    /// and so on versions without it.
+    pub(super) fn as_awaited(&self, intake: &Intake, site: &Name) -> AtWork {
+        let (at_work, missed) =
+            (self.at_work(intake, site), self.study.participation(site).left_out_in_a_row);
+        if missed.is_power_of_two() || missed.is_multiple_of(MOST_VERSIONS_BETWEEN_CHANCES) {
+            return at_work;
+        }
+        let average = intake.records() / intake.accepted.len().max(1) as u64;
+        AtWork { records: at_work.records.min(average as u32), ..at_work }
+    }
+
+    /// Whether other online sites, which have let no round on this version down, could make a new round.
+    fn could_go_on_without(&self, late: &[&Name]) -> bool {
+        let others =
+            self.study.standings(self.roster, self.liveness.wall_clock).filter(|(name, site, standing)| {
+                *standing == Standing::Clear
+                    && (self.liveness.online)(site.number)
+                    && self.study.misses(name) == 0
+                    && !late.contains(name)
+            });
+        self.allowed_set(others.map(|(name, ..)| name)).is_some()
+    }
+}

@@ -1,0 +1,142 @@
+//! No site holds a round beyond ten time boxes, and a site that is merely slow is still counted in the end.
+
+use std::time::Duration;
+
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::{Decision, Outcome};
+use wardround_protocol::{AbortReason, Settings, SiteMessage, Stage, Steering, Work};
+
+use crate::rig::*;
+
+/// Long enough that no least wait plays a part.
+const TIME_BOX: Duration = Duration::from_secs(100);
+
+#[test]
+fn a_hung_trainer_holds_a_round_for_ten_boxes_at_most_while_another_site_stands_by() {
+    assert_ends_within_ten_boxes(&lacks_one_upload(timed(Rig::sized(QUORUM, QUORUM), TIME_BOX)));
+}
+
+#[test]
+fn rounds_that_sites_left_at_once_do_not_lengthen_the_wait_for_a_hung_trainer() {
+    let wait_after = |aborts| {
+        let mut rig = Rig::sized(QUORUM, QUORUM);
+        for _ in 0..aborts {
+            rig.play_until(Stage::Upload);
+            rig.send_withdrawals(0..QUORUM).order(Decision::Abort(AbortReason::TooFewUploads));
+        }
+        Leader::new(0..QUORUM + 1).within(Duration::from_secs(3_600), &lacks_one_upload(rig)).map(|it| it.0)
+    };
+    let (usual, later) = (wait_after(0).unwrap(), wait_after(7));
+    assert!(later == Some(usual), "the wait grew from {usual} ms to {later:?}");
+}
+
+#[test]
+fn a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most() {
+    let mut rig = timed(Rig::new(), TIME_BOX);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM + 1);
+    rig.seal();
+    rig.send_confirmations(0..INVITED).send_mask_keys(0..INVITED).order(opening());
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM);
+    assert_ends_within_ten_boxes(&rig);
+}
+
+#[test]
+fn a_large_site_that_was_awaited_in_vain_is_not_awaited_in_every_round() {
+    let mut rig = timed(Rig::sized(QUORUM + 1, QUORUM), TIME_BOX);
+    let (large, sites) = (QUORUM, 0..QUORUM + 1);
+    let mut boxes = Vec::new();
+    while boxes.len() < 4 {
+        let (_, Decision::Invite(invited)) = Leader::new(sites.clone()).next(&rig) else { panic!() };
+        if !invited.contains(&name(large)) {
+            return;
+        }
+        rig.play_until(Stage::Deal);
+        let deal = rig.send_deals(0..large).deal(large, |dealing| dealing.weight = 100);
+        assert_eq!(rig.send(large, SiteMessage::Deal(deal)), Outcome::Done);
+        rig.accept(0..QUORUM);
+        let (waited_ms, decision) = Leader::new(sites.clone()).next(&rig);
+        assert_eq!(decision, Decision::Close);
+        boxes.push(waited_ms / TIME_BOX.as_millis());
+        rig.play_until(Stage::Ended);
+    }
+    assert!(boxes[3] < boxes[0], "the rounds lasted {boxes:?} boxes");
+}
+
+#[test]
+fn a_large_site_that_is_only_slow_keeps_getting_chances() {
+    let mut rig = timed(Rig::sized(QUORUM + 1, QUORUM), TIME_BOX);
+    let mut awaited_in_full = Vec::new();
+    for missed in 0..10 {
+        rig.order(Decision::Invite((0..=QUORUM).map(name).collect()));
+        rig.play_until(Stage::Deal);
+        let deal = rig.send_deals(0..QUORUM).deal(QUORUM, |dealing| dealing.weight = 100);
+        rig.send(QUORUM, SiteMessage::Deal(deal));
+        rig.accept(0..QUORUM);
+        if Leader::new(0..QUORUM + 1).within(2 * TIME_BOX, &rig).is_none() {
+            awaited_in_full.push(missed);
+        }
+        rig.play_until(Stage::Ended);
+    }
+    assert_eq!(awaited_in_full, [0, 1, 2, 4, 8]);
+}
+
+#[test]
+fn a_late_site_gets_twice_as_long_in_each_attempt_only_while_no_other_could_take_its_place() {
+    let time_box = Duration::from_secs(10);
+    let mut rig = timed(Rig::sized(QUORUM, QUORUM), time_box);
+    let boxes = [QUORUM, QUORUM, QUORUM + 1].map(|online| {
+        rig.order(Decision::Invite((0..QUORUM).map(name).collect()));
+        rig.play_until(Stage::Upload);
+        rig.accept(1..QUORUM);
+        let (waited_ms, abort) = Leader::new(0..online).next(&rig);
+        assert_eq!(abort, Decision::Abort(AbortReason::TooFewUploads));
+        rig.now = rig.now + Duration::from_millis(waited_ms as u64);
+        rig.order(abort);
+        waited_ms / time_box.as_millis()
+    });
+    assert_eq!(boxes, [10, 20, 10]);
+}
+
+#[test]
+fn an_upload_that_never_ends_holds_a_round_no_longer_than_a_hung_trainer() {
+    let (rig, mut leader) = (lacks_one_upload(timed(Rig::new(), TIME_BOX)), Leader::new(0..INVITED));
+    leader.work = Work::Uploading;
+    assert_eq!(leader.next(&rig).0, 10 * TIME_BOX.as_millis());
+}
+
+#[test]
+fn an_outage_is_not_part_of_the_ten_boxes() {
+    let (rig, mut leader) = (lacks_one_upload(timed(Rig::new(), TIME_BOX)), Leader::new(0..INVITED));
+    assert_eq!(leader.within(8 * TIME_BOX, &rig), None);
+    leader.online = 0..1;
+    assert_eq!(leader.within(5 * TIME_BOX, &rig), None);
+    leader.online = 0..INVITED;
+    assert_eq!(leader.next(&rig).0, 2 * TIME_BOX.as_millis());
+}
+
+fn assert_ends_within_ten_boxes(rig: &Rig) {
+    let decided = Leader::new(0..INVITED).within(11 * TIME_BOX, rig);
+    assert!(decided.is_some(), "the round is still open after eleven boxes");
+}
+
+/// Site 0 has dealt, and sends nothing more.
+pub fn lacks_one_upload(mut rig: Rig) -> Rig {
+    rig.play_until(Stage::Upload);
+    rig.accept(1..QUORUM);
+    rig
+}
+
+/// With this time box, and the default `inclusion`.
+pub fn timed(mut rig: Rig, time_box: Duration) -> Rig {
+    let settings = Settings {
+        rounds: 100,
+        expected_training_ms: time_box.as_millis() as u64,
+        inclusion_hundredths: 100,
+        ..rig.ledger.study().unwrap().settings.clone()
+    };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    rig
+}
