@@ -290,6 +290,21 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/exposed:
+    get:
+      summary: The sites that a waiver would have to name, if the study went back to a version
+      tags: [operate]
+      x-roles: [operator]
+      parameters:
+        - {name: study, in: query, description: "Needed while several of the caller's studies are unfinished.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: number, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 1}
+      responses:
+        "200":
+          description: The list is empty unless a site of that version's step has left.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Name"}}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/origin:
     get:
       summary: What an operator's signed order must name, so that it holds in no other cluster and after no restore

@@ -218,6 +218,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [`cluster restore` refuses a folder whose `log` is a new volume](bug-restore-refuses-new-volume.md)
 - [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
 - [`study amend` claimed success, and left a stopped study finished](bug-amend-stopped.md)
+- [`study restore` could leave a study waiting for a waiver that nobody had expected](bug-going-back-needs-a-waiver.md)
 - [`task.submit(None)` counted as an update of zeros](bug-submit-none.md)
 - [`wardround dev` could leave its processes behind](bug-dev-leaves-processes.md)
 - [`wardround dev` deleted a file that was written during a run under a name like its own](bug-dev-deletes-look-alikes.md)
@@ -259,4 +260,3 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update on a grid of its own](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
-- [`study restore` can leave a study waiting for a waiver](bug-going-back-needs-a-waiver.md)

@@ -1,11 +1,14 @@
-# `study restore` can leave a study waiting for a waiver
+# `study restore` could leave a study waiting for a waiver that nobody had expected
 
-**This bug is open.**
+**How it showed.** An independent review found it (H9). If a site had left since the step that was to be repeated, `study restore` succeeded, and then no round could start until the offline root had signed a waiver.
 
-**How it shows.** An independent review found it (H9). If a site has left since the step that is to be repeated, `study restore` succeeds, and then no round can start until the offline root has signed a waiver.
+**The cause.** The two published steps would differ by that one site, so the retry rule rightly forbids the round. No automatic fix can keep that site's update private. But nothing checked this before the restore, which cannot be undone. So the root learned only afterwards that it had to give up a hospital's protection.
 
-**The cause.** The two published steps would differ by that one site, so the retry rule rightly forbids the round. But nothing checks that before the restore is applied.
+**The fix.** `study restore` first asks a node whom a waiver would have to name, with every site online. If there is such a site, it changes nothing and prints the waiver to sign, unless `--waiver` brings that. It then applies the waivers right after the restore. If it is interrupted in between, the same command finishes the job.
 
-**The planned fix.** Have `study restore` refuse, unless the waiver comes with it.
+A study with fewer than three sites to spare also needs [a waiver for the same sites](bug-repeated-step-shows-records.md), even if nobody has left. `sign-restore` now tells the root so while it is at hand, and that waiver can come with the restore too.
+Its absence is no reason to refuse: it gives up no site's update, and a bad model should stop being the newest at once. Only the first repeated step is checked. A later one waits, and `status` says why, if it needs a site that has left and that the first did not count.
 
-**The test.** `test_going_back_after_a_site_has_left_is_refused_or_lets_the_study_go_on` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py).
+**The test.** [`test_going_back.py`](../python/tests/test_going_back.py).
+
+**The cost.** The API has one more route, `/v1/exposed`. In a small study, going back past a convicted site's update now needs that site's waiver first.

@@ -1116,8 +1116,9 @@ These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false 
 `one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study` failed every time. A site that sees the round number jump now [asks whether its receipt and version are still there](bug-restore-unnoticed.md), and the test's thief did not answer, so the site rightly never joined its round.
 The test did not notice, because it took any message for the site's keys, and then waited in vain for the site to stop. The thief now gives true answers to both questions, and the test waits for keys in the thief's round. Its assertions are the same.
 
-## Hung trainers and new leaders
+## Hung trainers, new leaders and going back
 
 | Test | Change |
 |---|---|
 | `a_doomed_round_is_given_up_although_the_leader_keeps_changing` | As an expected failure, it told each leader only the round's age, and allowed ten times the usual wait. Its leaders now get the last one's handover, as real ones do, and it allows the usual wait and one failover. |
+| `test_going_back_after_a_site_has_left_is_refused_or_lets_the_study_go_on` | As an expected failure it accepted either outcome. Its successor in `test_going_back.py` requires the refusal, and that the study goes on once the waivers come with the restore. |

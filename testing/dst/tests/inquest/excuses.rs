@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
-use wardround_protocol::{Event, InquestCause, Steering};
+use wardround_protocol::{Event, InquestCause, Operation, Steering};
 
 use crate::alliance::Alliance;
 use crate::cheats::{ALL_NEIGHBOURS, spoil_with_one_away};
@@ -47,6 +47,23 @@ fn a_site_that_is_silent_about_an_understated_sum_is_not_excused() {
     let (least, steps) = (0.5 * alliance.version() as f64, mean_weight(&alliance));
     assert!((least..=most).contains(&steps), "{steps} honest steps");
     alliance.export();
+}
+
+#[test]
+fn a_suspect_that_the_quorum_needs_is_invited_again_only_once_an_operator_reinstates_it() {
+    let mut alliance = small([SILENT], Garbage::Noise, Defence::Silence);
+    alliance.run_until(|alliance| alliance.rounds_lost() == 1);
+    alliance.plot.garbage = Garbage::None;
+    make_it_needed(&mut alliance);
+    let round = alliance.ledger.cursor().round;
+    alliance.run_for(LONG);
+    assert_eq!((alliance.ledger.cursor().round, alliance.suspended()), (round, vec![SILENT]));
+
+    alliance.operate(Operation::Reinstate(alliance.hospitals[SILENT].me.name.clone()));
+    bring_all_back(&mut alliance);
+    alliance.save(1);
+    assert_eq!(alliance.suspended(), [0; 0]);
+    assert_clean(&mut alliance);
 }
 
 #[test]

@@ -189,6 +189,7 @@ fn describe(status: &Status) -> String {
 /// What the study is doing now.
 pub fn activity(status: &Status) -> String {
     let Status { round, invited, accepted, quorum, .. } = status;
+    let suspects = status.standings.get(&Standing::Suspect).copied().unwrap_or(0);
     match status.stage {
         _ if status.finished => match status.target_reached_by {
             Some(version) => format!("finished; version {version} is the one that reached the target"),
@@ -208,6 +209,11 @@ pub fn activity(status: &Status) -> String {
             .unwrap_or_else(|| format!("round {round}: unmasking the sum of {accepted} updates")),
         Stage::Ended if let Some(wait) = status.spoiled_wait() => format!("waiting for an operator. {wait}"),
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
+        Stage::Ended if suspects > 0 && status.sites_online < quorum + suspects => format!(
+            "between rounds; the next needs {quorum} sites online that are no suspects. A suspect is cleared by its \
+             answer to the inquest, or by `wardround roster reinstate` if it has lost its state. `wardround roster list` \
+             names them"
+        ),
         Stage::Ended if status.sites_online >= *quorum => "between rounds".into(),
         Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),
     }

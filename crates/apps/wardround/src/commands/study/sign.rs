@@ -103,6 +103,8 @@ pub fn restore(args: RestoreArgs, output: Output) -> Result<()> {
          read versions can subtract the two results. An operator who shortens the time box or revokes sites in between \
          can make that difference one hospital's update, almost exactly. Afterwards, have the auditor look for \
          `amended` and `revoked` lines on both sides of the restore.\n\n\
+         A study with fewer than three sites to spare also needs a waiver to repeat its steps: run `study sign-waiver` \
+         with `--at-version {version} --same-sites`, for `study restore --waiver`.\n\n\
          If you accept that, give {out} to the operator for `study restore`. If not, delete it."
     );
     output.print(&restoration.body, text)

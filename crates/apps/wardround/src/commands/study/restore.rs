@@ -1,0 +1,64 @@
+//! `wardround study restore`: goes on from an earlier version, with the waivers that this needs.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use wardround_identity::{Name, Signed};
+use wardround_program::files;
+use wardround_program::output::Output;
+use wardround_protocol::{Restoration, RetryWaiver, Steering};
+
+use crate::session::StudySession;
+
+pub async fn run(path: &Path, waivers: &[PathBuf], session: &StudySession, output: Output) -> Result<()> {
+    let restoration: Signed<Restoration> =
+        files::read_json(path, "the root's permission from `wardround study sign-restore`")?;
+    let Restoration { study, from_version, version } = restoration.body;
+    let waivers = waivers.iter().map(|path| {
+        let waiver: Signed<RetryWaiver> =
+            files::read_json(path, "a waiver from `wardround study sign-waiver`")?;
+        ensure!(
+            (waiver.body.study, waiver.body.version) == (study, version),
+            "{} is not for the version that this restore makes; have it signed with --at-version {version}",
+            path.display()
+        );
+        Ok(waiver)
+    });
+    let waivers = waivers.collect::<Result<Vec<_>>>()?;
+    check_that_it_can_go_on(&restoration.body, &waivers, session).await?;
+    session.steer(Steering::Restore(restoration)).await?;
+    for waiver in waivers {
+        session.steer(Steering::AllowRetry(waiver)).await?;
+    }
+    let text =
+        format!("Version {version} is the model of version {from_version}, and the study goes on from it.");
+    output.print(json!({ "version": version, "from_version": from_version }), text)
+}
+
+/// A restore cannot be undone, so the root must learn beforehand whose protection it costs. The ledger keeps the retry
+/// rule with or without this check.
+async fn check_that_it_can_go_on(
+    &Restoration { study, from_version, version }: &Restoration,
+    waivers: &[Signed<RetryWaiver>],
+    session: &StudySession,
+) -> Result<()> {
+    let (_, client) = session.open().await?;
+    let status = client.status().await?;
+    // The ledger says what is wrong with any other restore, or that it has been carried out.
+    if status.charter != Some(study) || status.version + 1 != version {
+        return Ok(());
+    }
+    let exposed = client.exposed_by_going_back(from_version).await?;
+    let names = Vec::from_iter(exposed.iter().map(Name::as_str));
+    ensure!(
+        exposed.iter().all(|site| waivers.iter().any(|waiver| waiver.body.sites.contains(site))),
+        "nothing was changed, because no round could start after this restore. A site has left since version \
+         {from_version}, and repeating that step without it could expose the update of {}. Enrol more sites, or ask those \
+         hospitals, have the root run `wardround study sign-waiver` with `--at-version {version} --site {}`, and add that \
+         file to this command with --waiver",
+        names.join(", "),
+        names.join(" --site ")
+    );
+    Ok(())
+}

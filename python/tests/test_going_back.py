@@ -1,0 +1,29 @@
+"""`study restore` says beforehand whose protection it would cost."""
+
+from alliance import SITES
+
+
+def test_going_back_after_a_site_has_left_is_refused_unless_the_waiver_comes_with_it(mishaps):
+    mishaps.begin([*SITES, "d"])
+    mishaps.advance(2)
+    assert "d" in mishaps.audit("saved")[-1]["sites"]
+    mishaps.operate("roster revoke d")
+    sign = "charter.json --root root --out"
+    mishaps.run(f"study sign-restore {sign} restore.json --from-version 1 --at-version 2")
+    mishaps.run(f"study sign-waiver {sign} early.json --at-version 2 --site d")
+    mishaps.run(f"study sign-waiver {sign} same.json --at-version 3 --same-sites")
+    mishaps.run(f"study sign-waiver {sign} d.json --at-version 3 --site d")
+
+    for waivers, advice in [
+        ("", "--at-version 3 --site d`"),
+        ("--waiver same.json", "--at-version 3 --site d`"),
+        ("--waiver early.json", "--at-version 3"),
+    ]:
+        run = mishaps.attempt(f"study restore restore.json {waivers} --kit operator --timeout 300s")
+        assert run.returncode != 0
+        assert advice in run.stderr
+        assert mishaps.status()["version"] == 2
+
+    mishaps.operate("study restore restore.json --waiver d.json --waiver same.json")
+    mishaps.advance(1)
+    assert mishaps.audit("saved")[-1]["version"] == 4
