@@ -137,6 +137,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node that was cut off served a revoked reader](bug-revoked-reader.md)
 - [A read-only kit could show an older version as the newest](bug-read-only-kit.md)
 - [A replica could read gigabytes from an aggregator that it asked for a small model](bug-long-model-from-aggregator.md)
+- [A replica could not vote while it waited to install a snapshot](bug-snapshot-blocks-vote.md)
 - [A replica that was started empty beside an old disk could lose versions](bug-empty-folder-beside-old-disk.md)
 - [A restarting replica gave a revoked node new models](bug-revoked-node-after-restart.md)
 - [A restored kit got its privacy budget back](bug-restored-kit.md)
@@ -237,7 +238,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A patched agent can exceed its bound unseen](bug-hidden-boost.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
-- [A replica cannot vote while it installs a snapshot](bug-snapshot-blocks-vote.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A series stalls unless its runs are started in order](bug-series-stalls.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)

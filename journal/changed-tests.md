@@ -1110,6 +1110,7 @@ These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false 
 | `random_faults` in the `cluster` suite, and the seeds | They required the cluster to go on by itself when one replica has lost its disk and another its power, which cannot be told from the bug. Once the faults are over and no leader has come, an operator now restarts with `--trust-disk` the nodes that lost power and nothing else, and only while some disk is really lost. Every other wait still fails. The faults and their chances are the same. In 300 seeds, 44 needed that word |
 | The model checker's third property | The runbook's table now counts an empty replica as gone, and the property follows it |
 | `a_replaced_founder_that_kept_its_kit_…` | An empty folder now stops the old copies before the milestone is asked, so node 3 is on an old folder. The operator's and the auditor's kits are given the present addresses too: the test failed once because `cluster replace` had ended before the operator's kit listed the new node |
+| `a_voter_whose_snapshot_waits_for_the_dead_leader_still_helps_to_elect_another` | It is no longer expected to fail. Its machine now waits in the new step before a restore, as the coordinator does. Only the dead leader's snapshot is held up, since the third replica has the lines of its own, and it stays held up to the end. The old test held both, which no fix could pass. The survivors must now also agree |
 | The simulator's scenarios | They are unchanged. But their power cuts leave the witnesses in place, so those nodes now start with a proof. The seeds and the `cluster` suite erase them |
 ## A thief's invitation, after the fix for restores
 

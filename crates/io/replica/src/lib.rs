@@ -8,6 +8,7 @@
 //! aggregators and the nodes that are joining.
 
 mod applier;
+mod arrivals;
 mod barriers;
 mod changes;
 mod codec;

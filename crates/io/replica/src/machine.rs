@@ -32,8 +32,14 @@ pub trait Machine: Send + Sync + 'static {
     /// Encodes all that has been applied. It may block.
     fn snapshot(&self) -> io::Result<Vec<u8>>;
 
-    /// Replaces the state. It runs on the runtime that started the replica, and may take long: if it needs
-    /// peers, it should keep trying them rather than fail.
+    /// Fetches from peers whatever [`Self::restore`] will need for a leader's snapshot, and keeps trying them rather than
+    /// fail. Unlike the other methods it runs beside [`Self::apply`], so it must leave the state as it is.
+    fn prepare_to_restore(&self, _snapshot: &[u8]) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
+
+    /// Replaces the state. It runs on the runtime that started the replica, and may take long, but the node cannot vote
+    /// meanwhile. If it still needs peers, it should keep trying them rather than fail.
     fn restore(&self, snapshot: &[u8]) -> impl Future<Output = io::Result<()>> + Send;
 }
 
@@ -42,6 +48,7 @@ pub(crate) trait ByteMachine: Send + Sync {
     fn may_start(&self, is_new: bool, last_index: u64) -> io::Result<bool>;
     fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes>;
     fn snapshot(&self) -> io::Result<Vec<u8>>;
+    fn prepare_to_restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
 }
 
@@ -62,6 +69,10 @@ impl<M: Machine> ByteMachine for M {
 
     fn snapshot(&self) -> io::Result<Vec<u8>> {
         Machine::snapshot(self)
+    }
+
+    fn prepare_to_restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(Machine::prepare_to_restore(self, snapshot))
     }
 
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {

@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use wardround_disk::Disk;
 
 use crate::applier::{Applier, Raft};
+use crate::arrivals::{self, Arrival};
 use crate::codec::decode;
 use crate::machine::ByteMachine;
 use crate::node::Node;
@@ -25,6 +26,7 @@ pub(crate) struct Parts {
     pub machine: Arc<dyn ByteMachine>,
     pub owner: Handle,
     pub queue: mpsc::Receiver<Proposal>,
+    pub snapshots: mpsc::Receiver<Arrival>,
 }
 
 impl Node {
@@ -39,7 +41,7 @@ impl Node {
         }
         let store = self.store.get_or_init(|| store);
         self.pass_gate(store, &parts.machine).await?;
-        let raft = self.start_raft(store, parts.machine.clone(), parts.owner).await?;
+        let raft = self.start_raft(store, parts.machine.clone(), parts.owner.clone()).await?;
         let raft = self.raft.get_or_init(|| raft);
 
         tokio::spawn(monitor::finish_recovery(self.clone(), store.clone()));
@@ -48,6 +50,7 @@ impl Node {
             Err(fatal) = compaction::run(raft.clone(), store.clone(), &self.compaction_requests, self.config.timers) => {
                 Err(Error::Raft(fatal.to_string()))
             }
+            error = arrivals::run(parts.snapshots, &parts.machine, &parts.owner) => Err(error),
             never = self.gate.keep_watch(&self.link, store, &parts.machine) => never,
         }
     }

@@ -97,3 +97,38 @@ async fn until_refilled_by_snapshot(cluster: &Cluster) -> u64 {
     }
     panic!("the log was never purged");
 }
+
+/// The coordinator needs audit lines for a snapshot, which only a node that has applied them can give. The third voter
+/// may apply them only once it leads and has committed an entry, for which it must first send its own, older snapshot.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_whose_snapshot_waits_for_the_dead_leader_still_helps_to_elect_another() {
+    let cluster = Cluster::running(3).await;
+    let leader = until_a_snapshot_is_held_up(&cluster).await;
+    cluster.kill(leader).await;
+    cluster.leader_among(&cluster.up()).await;
+    cluster.agree().await;
+}
+
+/// Lets a follower fall behind until the leader must send it a snapshot, which is newer than the other follower's.
+/// Returns the leader.
+async fn until_a_snapshot_is_held_up(cluster: &Cluster) -> u64 {
+    for id in (1..20).step_by(2) {
+        let [leader, behind, other] = cluster.roles().await;
+        cluster.kill(behind).await;
+        cluster.commit(other, id).await;
+        let mut taken = cluster.machine(other).snapshots_taken.subscribe();
+        cluster.replica(other).compact();
+        taken.changed().await.unwrap();
+        cluster.commit(leader, id + 1).await;
+        cluster.replica(leader).compact();
+        sleep(A_WHILE).await;
+        cluster.held_command.send_replace(Some(id + 1));
+        cluster.start(behind);
+        let mut is_held_up = cluster.machine(behind).is_held_up.subscribe();
+        tokio::select! {
+            _ = is_held_up.wait_for(|&is_held_up| is_held_up) => return leader,
+            _ = cluster.agree() => {}
+        }
+    }
+    panic!("the log was never purged");
+}

@@ -28,7 +28,7 @@ const IN_A_STATE_FOLDER: [&str; 9] = [
     "receipts.jsonl",
     "uploads-paid-#",
 ];
-const IN_A_DATA_FOLDER: [&str; 14] = [
+const IN_A_DATA_FOLDER: [&str; 15] = [
     ".lock",
     "audit/audit.index",
     "audit/audit.jsonl",
@@ -36,6 +36,7 @@ const IN_A_DATA_FOLDER: [&str; 14] = [
     "cluster-#",
     "cluster-undecided",
     "format-#",
+    "incoming-audit-lines",
     "log/cluster-#",
     "log/cluster-undecided",
     "log/incarnations",

@@ -62,17 +62,28 @@ pub struct List {
     /// Restores wait while this is false.
     may_restore: watch::Receiver<bool>,
     pub restores_begun: watch::Sender<usize>,
+    /// The preparation for a snapshot with this command waits, as if no peer had what it needs.
+    held_command: watch::Receiver<Option<u64>>,
+    pub is_held_up: watch::Sender<bool>,
+    pub snapshots_taken: watch::Sender<usize>,
     /// While this is set, the machine tells the gate that the logs which it has found are too old.
     pub refuses_the_logs: AtomicBool,
 }
 
 impl List {
-    pub fn new(witness: Arc<Witness>, may_restore: watch::Receiver<bool>) -> Self {
+    pub fn new(
+        witness: Arc<Witness>,
+        may_restore: watch::Receiver<bool>,
+        held_command: watch::Receiver<Option<u64>>,
+    ) -> Self {
         Self {
             applied: Mutex::default(),
             witness,
             may_restore,
             restores_begun: watch::Sender::new(0),
+            held_command,
+            is_held_up: watch::Sender::new(false),
+            snapshots_taken: watch::Sender::new(0),
             refuses_the_logs: false.into(),
         }
     }
@@ -104,7 +115,18 @@ impl Machine for List {
     }
 
     fn snapshot(&self) -> io::Result<Vec<u8>> {
+        self.snapshots_taken.send_modify(|count| *count += 1);
         postcard::to_stdvec(&*self.applied.lock().unwrap()).map_err(io::Error::other)
+    }
+
+    async fn prepare_to_restore(&self, snapshot: &[u8]) -> io::Result<()> {
+        let applied: Applied = postcard::from_bytes(snapshot).map_err(io::Error::other)?;
+        let is_free = |held: &Option<u64>| applied.iter().all(|&(_, id)| Some(id) != *held);
+        let mut held = self.held_command.clone();
+        if !is_free(&held.borrow()) {
+            self.is_held_up.send_replace(true);
+        }
+        held.wait_for(is_free).await.map(drop).map_err(io::Error::other)
     }
 
     async fn restore(&self, snapshot: &[u8]) -> io::Result<()> {

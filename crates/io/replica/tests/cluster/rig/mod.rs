@@ -32,6 +32,7 @@ pub struct Cluster {
     pub network: Arc<Switch>,
     pub witness: Arc<Witness>,
     pub may_restore: watch::Sender<bool>,
+    pub held_command: watch::Sender<Option<u64>>,
     machines: Mutex<BTreeMap<NodeId, Arc<List>>>,
     root: TempDir,
 }
@@ -58,6 +59,7 @@ impl Cluster {
             network: Arc::default(),
             witness: Arc::default(),
             may_restore: watch::Sender::new(true),
+            held_command: watch::Sender::new(None),
             machines: Mutex::default(),
             root: tempfile::tempdir().unwrap(),
         }
@@ -86,7 +88,11 @@ impl Cluster {
 
     pub fn start_without_voting(&self, config: Config) -> Replica<List> {
         let id = config.id;
-        let machine = Arc::new(List::new(self.witness.clone(), self.may_restore.subscribe()));
+        let machine = Arc::new(List::new(
+            self.witness.clone(),
+            self.may_restore.subscribe(),
+            self.held_command.subscribe(),
+        ));
         let port = Port { id, switch: self.network.clone(), runtime: Handle::current() };
         let (disk, memory) = (faulty::open(self.folder(id)).unwrap(), Disk::open(self.memory(id)).unwrap());
         let replica = Replica::start(config, disk, Some(memory), machine.clone(), port);
@@ -98,7 +104,11 @@ impl Cluster {
 
     /// Starts a second process as node `id`, on an empty disk. It can call the others, but their calls do not reach it.
     pub fn start_twin(&self, id: NodeId) -> Twin {
-        let machine = Arc::new(List::new(self.witness.clone(), self.may_restore.subscribe()));
+        let machine = Arc::new(List::new(
+            self.witness.clone(),
+            self.may_restore.subscribe(),
+            self.held_command.subscribe(),
+        ));
         let port = Port { id, switch: self.network.clone(), runtime: Handle::current() };
         let disk = faulty::open(self.root.path().join(format!("twin{id}"))).unwrap();
         let replica = Replica::start(self.config(id), disk, None, machine.clone(), port);
