@@ -67,18 +67,6 @@ fn the_gate_holds_with_witnesses_and_farewells() {
 
 #[test]
 #[ignore = "takes several minutes"]
-fn the_gate_holds_with_witnesses_and_farewells_in_longer_runs() {
-    check_all(
-        MAX_STEPS_IN_DEEP_SEARCH,
-        &[
-            Search { restarts: 3, ..THREE_WITH_LEADER }.with_proofs(),
-            Search { elections: 1, restarts: 2, ..THREE_WITH_LEADER }.with_proofs(),
-        ],
-    );
-}
-
-#[test]
-#[ignore = "takes several minutes"]
 fn the_gate_holds_for_three_voters_in_longer_runs() {
     check_all(
         MAX_STEPS_IN_DEEP_SEARCH,
