@@ -124,11 +124,13 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 
 Independent reviews of commit `e623c12` found most of these, and the ids in the entries, such as R1, are theirs.
 
+- [A `--validate` command that hung on its first run held the round for two hours](bug-first-validation-hangs.md)
 - [A broken `--validate` command counted as a rejection, and stopped the study](bug-broken-validation-rejects.md)
 - [A founder that was replaced after a growth could bring the cluster of three back](bug-replaced-founder-comes-back.md)
 - [A late update from a thread or a child process was counted in the next round](bug-late-answer.md)
 - [A leader that lacked `--validate` saved unchecked versions](bug-leader-without-validation.md)
 - [A member could learn the names of studies that it is not in](bug-study-names.md)
+- [A model that killed the `--validate` command held its round for ever](bug-model-kills-validation.md)
 - [A new leader refused an honest holder's shares as malformed](bug-new-leader-blames-a-holder.md)
 - [A node could act in an operator's name or withdraw a site, and the audit log still verified](bug-unsigned-acts.md)
 - [A node could read a metric that only one hospital had records for](bug-lone-metric.md)
@@ -229,9 +231,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
-- [A `--validate` command that hangs on its first run holds the round for two hours](bug-first-validation-hangs.md)
 - [A hostile trainer can reach some of what its confinement is to hide](bug-trainer-escapes.md)
-- [A model that kills the `--validate` command holds its round for ever](bug-model-kills-validation.md)
 - [A node that is cut off shows its status and audit log to revoked staff](bug-revoked-staff.md)
 - [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A node's memory grows with every version](bug-memory-grows.md)

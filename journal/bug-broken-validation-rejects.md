@@ -20,5 +20,5 @@ We also thought of having a second node confirm each rejection. That would not n
 A command that fails once by chance, with an ordinary exit code, and then works still rejects that model. The nodes' reports and `status` have one more field. The unit has lost some hardening.
 
 **The independent attack.** A command rejected version 3 while the leader was killed or stopped 14 times, and one node lacked the option. That version was never saved, and every abort was a rejection.
-A command that the new model alone kills with SIGKILL saves nothing either. But [its round waits for ever](bug-model-kills-validation.md).
-A command that hangs on a node's very first run [holds the round for two hours](bug-first-validation-hangs.md). And the nodes must have the same command, since the next leader judges afresh a model on which the last one could give no verdict.
+A command that the new model alone kills with SIGKILL saves nothing either. But [its round waited for ever](bug-model-kills-validation.md).
+A command that hangs on a node's very first run [held the round for two hours](bug-first-validation-hangs.md). Both have since been mended. And the nodes must have the same command, since the next leader judges afresh a model on which the last one could give no verdict.

@@ -1,14 +1,16 @@
-# A `--validate` command that hangs on its first run holds the round for two hours
+# A `--validate` command that hung on its first run held the round for two hours
 
-**This bug is open.**
+**How it showed.** An independent attack on [the fix for broken commands](bug-broken-validation-rejects.md) found it by reading. The leader's command hung the first time that this process ran it for a study.
+The leader kept the lead although the other replicas could validate, and `status` did not say that the command was the cause. Nothing was saved unchecked.
 
-**How it shows.** An independent attack on [the fix for broken commands](bug-broken-validation-rejects.md) found it by reading. The leader's command hangs the first time that this process runs it for a study.
-The leader keeps the lead although the other replicas could validate, and `status` does not say that the command is the cause. Nothing is saved unchecked.
+**The cause.** A run is late once it has taken ten times as long as the longest before it, and a first run had nothing to be compared with. So only the limit of an hour ended it. The node then tested its command on the newest saved version, which took another hour.
 
-**The cause.** A run is late once it has taken ten times as long as the longest before it, and a first run has nothing to be compared with. So only the limit of an hour ends it. The node then tests its command on the newest saved version, which takes another hour.
+**The fix.** After six minutes of a first run, the node says that its command hangs, and hands the lead to a replica that can validate. If there is none, the run goes on.
+We had thought that no such limit would do, since an honest command may take most of an hour. But a run that is broken off counts as the longest so far, so that node's next run has ten times six minutes, which is the whole hour.
 
-**What to do.** Restart the leader, or give the command a limit of its own with `timeout`.
+We had planned to have each replica time its command on the newest saved version beforehand. That would run the operator's command on nodes that do not lead, and would learn nothing from a script that lets version 0 through at once.
 
-**The planned fix.** Each replica should time its command on the newest saved version before it is needed, and tell its peers. A shorter fixed limit would not do, since an honest command may take most of an hour.
+**The tests.** `a_first_run_that_never_ends_is_noticed_before_its_hour_is_over` and `a_command_that_needs_most_of_its_hour_is_broken_off_only_once` in [`runner.rs`](../crates/apps/coordinator/src/lead/validate/runner.rs), on a simulated clock.
 
-**The test.** `a_first_run_that_never_ends_is_noticed_before_its_hour_is_over` in [`runner.rs`](../crates/apps/coordinator/src/lead/validate/runner.rs). It shows the first hour, on a simulated clock.
+**The cost.** A command that needs more than six minutes loses that time once on each replica, for each study and after each restart.
+A node cannot tell that command from one that hangs. So if it leads again before its command is mended, the round does wait for two hours.

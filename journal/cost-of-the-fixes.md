@@ -57,6 +57,8 @@ Where going on could lose or reveal something, the system now waits.
 | [Two words are too coarse, or a site's noise would spoil its update](bug-inexact-steps.md) | The study saves nothing until it is signed again with other settings |
 | The quorum needs [a site that takes more than ten time boxes](bug-hung-trainer.md) | The study loses a few rounds at its start |
 | [A large, slow site](bug-hung-trainer.md) keeps missing versions | It is awaited in full only now and then |
+| [The `--validate` command is killed twice](bug-model-kills-validation.md) on one node in one round | The model is rejected, even if the kills were chance |
+| [The `--validate` command needs more than six minutes](bug-first-validation-hangs.md) | Its first run on each replica is broken off, and the lead moves |
 
 ## Compatibility
 

@@ -3,6 +3,9 @@
 //! Only the leader runs the command, and a command can be broken on one machine alone. A rejection costs a second sum, so
 //! **a failure is a verdict only if the same command then passes the newest saved version.** Otherwise this node cannot
 //! validate. It keeps the round waiting, hands the lead to a replica that can, and tests its command until that works again.
+//!
+//! A command that is killed gives no verdict either. But a model may itself exhaust the command's memory, so the second
+//! kill in one round on one node counts as a failure. The command has passed the saved version in between.
 
 mod runner;
 
@@ -11,12 +14,13 @@ use std::future::pending;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 use wardround_identity::{Digest, Name};
 use wardround_ledger::Command;
-use wardround_protocol::Version;
+use wardround_protocol::{RoundId, Version};
 
 pub use self::runner::Runner;
 use self::runner::Trouble;
@@ -33,11 +37,13 @@ pub struct Validator {
     runner: Option<Runner>,
     /// The studies for which the command does not work, each with the reason.
     broken: watch::Sender<BTreeMap<Digest, String>>,
+    /// For each study, the last round on whose model the command was killed.
+    killed_in: Mutex<BTreeMap<Digest, u64>>,
 }
 
 impl Validator {
     pub fn new(log: Arc<Log>, files: Files, lifecycle: Arc<Lifecycle>, runner: Option<Runner>) -> Self {
-        Self { log, files, lifecycle, runner, broken: watch::Sender::default() }
+        Self { log, files, lifecycle, runner, broken: watch::Sender::default(), killed_in: Mutex::default() }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -50,7 +56,8 @@ impl Validator {
     }
 
     /// Waits for as long as this node cannot tell, so drop it when the round is over or the lead is lost.
-    pub async fn passes(&self, study: Digest, version: u64, model: &Bytes) -> bool {
+    pub async fn passes(&self, round: RoundId, version: u64, model: &Bytes) -> bool {
+        let study = round.study;
         let Some(runner) = &self.runner else {
             let is_required = self.log.ledger().requires_validation();
             return if is_required { pending().await } else { true };
@@ -60,18 +67,21 @@ impl Validator {
             _ = self.broken.subscribe().wait_for(|broken| !broken.contains_key(&study)).await;
             let reason = match runner.run(&name, version, model.clone()).await {
                 Ok(()) => return true,
-                Err(Trouble::NotRun(why)) => {
+                Err(Trouble::NotRun(why)) => format!("its --validate command could not be run ({why})"),
+                Err(Trouble::Killed(why)) if self.note_first_kill_in(round) => {
                     format!("its --validate command could not run to its end ({why})")
                 }
-                Err(Trouble::Failed(objection)) => match self.test_command(runner, study).await {
-                    // The signal that stops this node may have reached the command too.
-                    Ok(()) if self.lifecycle.is_leaving() => "it is being stopped".into(),
-                    Ok(()) => {
-                        warn!("version {version} of {name} is rejected by --validate: {objection}");
-                        return false;
+                Err(Trouble::Killed(objection) | Trouble::Failed(objection)) => {
+                    match self.test_command(runner, study).await {
+                        // The signal that stops this node may have reached the command too.
+                        Ok(()) if self.lifecycle.is_leaving() => "it is being stopped".into(),
+                        Ok(()) => {
+                            warn!("version {version} of {name} is rejected by --validate: {objection}");
+                            return false;
+                        }
+                        Err(reason) => reason,
                     }
-                    Err(reason) => reason,
-                },
+                }
             };
             warn!("this node cannot validate {name}, because {reason}; see docs/runbook.md");
             self.broken.send_modify(|broken| _ = broken.insert(study, reason));
@@ -94,6 +104,11 @@ impl Validator {
     /// The worst lag of the command's runs that are under way.
     pub fn lag(&self) -> Lag {
         self.runner.as_ref().map(Runner::lag).unwrap_or_default()
+    }
+
+    /// Returns false if the command has been killed in this round before.
+    fn note_first_kill_in(&self, round: RoundId) -> bool {
+        self.killed_in.lock().insert(round.study, round.number) != Some(round.number)
     }
 
     /// Has the ledger record that models are validated, so that a replica without the command saves none.
@@ -139,9 +154,11 @@ impl Validator {
         let model = self.files.load(study, hash).await;
         let model =
             model.map_err(|_| format!("it cannot read version {number} to test its --validate command"))?;
-        runner.run(&name, number, model).await.map_err(|(Trouble::NotRun(why) | Trouble::Failed(why))| {
-            format!("its --validate command fails even on version {number}, which is saved ({why})")
-        })
+        runner.run(&name, number, model).await.map_err(
+            |(Trouble::NotRun(why) | Trouble::Killed(why) | Trouble::Failed(why))| {
+                format!("its --validate command fails even on version {number}, which is saved ({why})")
+            },
+        )
     }
 
     fn newest_of(&self, study: Digest) -> (Name, Version) {

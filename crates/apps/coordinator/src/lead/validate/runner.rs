@@ -20,9 +20,14 @@ use crate::peers::vitals::Lag;
 const TIME_LIMIT: Duration = Duration::from_secs(3600);
 /// A run is late once it has taken this many times as long as the study's longest on this node.
 const ALLOWANCE_PER_LONGEST: u32 = 10;
-/// The exit codes with which a shell says that a program cannot be executed or was not found, or that it was ended from
-/// outside by SIGHUP, SIGINT, SIGKILL or SIGTERM. A service manager sends those, and so does a kernel that lacks memory.
-const NOT_RUN: [i32; 6] = [126, 127, 129, 130, 137, 143];
+/// How long a study's first run on this node may take before another replica is tried. If it is broken off then, the next
+/// has the whole time limit, so a slow command loses at most one run on each node.
+const FIRST_ALLOWANCE: Duration = Duration::from_secs(TIME_LIMIT.as_secs() / ALLOWANCE_PER_LONGEST as u64);
+/// The exit codes with which a shell says that a program cannot be executed or was not found.
+const NOT_RUN: [i32; 2] = [126, 127];
+/// The exit codes of a program that was ended from outside by SIGHUP, SIGINT, SIGKILL or SIGTERM. A service manager sends
+/// those, and so does a kernel that lacks memory.
+const KILLED: [i32; 4] = [129, 130, 137, 143];
 
 pub struct Runner {
     program: String,
@@ -35,8 +40,10 @@ pub struct Runner {
 
 /// Why a model did not pass.
 pub enum Trouble {
-    /// The command did not start, or was ended from outside. That says nothing about the model.
+    /// The command did not start. That says nothing about the model.
     NotRun(String),
+    /// The command was ended from outside, which is seldom the model's fault.
+    Killed(String),
     /// The command failed or never ended, which may be the model's fault or its own.
     Failed(String),
 }
@@ -76,6 +83,7 @@ impl Runner {
         match status.code().or(status.signal().map(|signal| 128 + signal)) {
             Some(0) => Ok(()),
             Some(code) if NOT_RUN.contains(&code) => Err(Trouble::NotRun(status.to_string())),
+            Some(code) if KILLED.contains(&code) => Err(Trouble::Killed(status.to_string())),
             _ => Err(Trouble::Failed(status.to_string())),
         }
     }
@@ -86,8 +94,10 @@ impl Runner {
     }
 
     /// Whether a run has been late for so long that this node would have stepped aside, unless the others need it.
+    /// A first run may only be slow, so it makes no node sick. But the next replica gets its turn in the end.
     pub(super) fn hangs_on(&self, study: &Name) -> bool {
-        let lag = self.studies.lock().get(study).and_then(|times| self.lag_of(times));
+        let first_lag = |times: &Times| Some(Lag::new(times.under_way_since?.elapsed(), FIRST_ALLOWANCE));
+        let lag = self.studies.lock().get(study).and_then(|times| self.lag_of(times).or(first_lag(times)));
         lag.is_some_and(|lag| lag.ratio > 1.0 && lag.waited > 2 * self.timing.failover())
     }
 
@@ -158,13 +168,29 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: first-validation-hangs")]
     async fn a_first_run_that_never_ends_is_noticed_before_its_hour_is_over() {
         let (folder, study) = (tempfile::tempdir().unwrap(), "a".parse().unwrap());
         let runner =
             Runner::new(&["true".into()], Disk::open(folder.path()).unwrap(), Timing::default()).unwrap();
         let _stopwatch = Stopwatch::start(&runner, &study);
-        sleep(TIME_LIMIT - Duration::from_secs(1)).await;
-        assert!(runner.hangs_on(&study), "known issue: first-validation-hangs: the node keeps the lead");
+        sleep(Duration::from_secs(6 * 60 + 1)).await;
+        assert!(runner.hangs_on(&study), "the node keeps the lead");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_command_that_needs_most_of_its_hour_is_broken_off_only_once() {
+        let (folder, study) = (tempfile::tempdir().unwrap(), "a".parse().unwrap());
+        let runner =
+            Runner::new(&["true".into()], Disk::open(folder.path()).unwrap(), Timing::default()).unwrap();
+        let mut seconds_given = Vec::new();
+        for _ in 0..2 {
+            let (_stopwatch, began) = (Stopwatch::start(&runner, &study), Instant::now());
+            while !runner.hangs_on(&study) && began.elapsed() < TIME_LIMIT {
+                sleep(Duration::from_secs(1)).await;
+            }
+            assert!(runner.lag().ratio <= 1.0, "the node would step aside as sick");
+            seconds_given.push(began.elapsed().as_secs());
+        }
+        assert_eq!(seconds_given, [361, 3600]);
     }
 }

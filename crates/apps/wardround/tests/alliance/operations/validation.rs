@@ -76,7 +76,6 @@ async fn nodes_that_were_started_without_the_command_save_nothing() {
 
 /// A kernel that lacks memory would do this. The command passes every saved version, so each node's own test succeeds.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: model-kills-validation")]
 async fn a_model_that_kills_the_command_again_and_again_is_rejected() {
     const ENOUGH_KILLS: usize = 7;
     let (cluster, _agents) = validated_study().await;
@@ -92,7 +91,23 @@ async fn a_model_that_kills_the_command_again_and_again_is_rejected() {
     })
     .await;
     assert_eq!(cluster.status("").await.version, version, "a model was saved unchecked");
-    assert!(is_rejected, "known issue: model-kills-validation: the nodes try the same model for ever");
+    assert!(is_rejected, "the nodes try the same model for ever");
+}
+
+/// Until some node has passed a version, each node's first run on it is killed. So some node is killed in both rounds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_that_is_killed_now_and_then_rejects_nothing() {
+    let (cluster, _agents) = validated_study().await;
+    let version = pause(&cluster).await;
+    let script = format!(
+        "mark=$0-$WARDROUND_VERSION; \
+         [ $WARDROUND_VERSION -le {version} ] || [ -e $mark ] || [ -e saved-$WARDROUND_VERSION ] || \
+         {{ touch $mark; kill -KILL $$; }}; touch saved-$WARDROUND_VERSION"
+    );
+    (1..=3).for_each(|id| give(&cluster, id, &script));
+    cluster.run("study resume --kit operator").await;
+    until_status(&cluster, "two more versions", |status| status.version >= version + 2).await;
+    assert_eq!(cluster.audit("--kind aborted --reason rejected_by_validation").await, [""; 0]);
 }
 
 async fn validated_study() -> (Cluster, Agents) {
