@@ -189,7 +189,7 @@ paths:
         - {name: unsigned, in: query, schema: {type: boolean}, example: false}
       responses:
         "200":
-          description: JSON lines, as in audit.md. Unless `unsigned`, the last is a checkpoint. A site gets only the hashes of the lines about other studies, and gets the `unsigned` log only from a node that reaches a majority.
+          description: JSON lines, as in audit.md. Unless `unsigned`, the last is a checkpoint. A site gets only the hashes of the lines about other studies. A node that is cut off from the majority gives nobody its log.
           content: {application/jsonl: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}

@@ -232,7 +232,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
 - [A hostile trainer can reach some of what its confinement is to hide](bug-trainer-escapes.md)
-- [A node that is cut off shows its status and audit log to revoked staff](bug-revoked-staff.md)
+- [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
 - [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)

@@ -9,7 +9,7 @@ A revoked site could fetch them too, and its part of the audit log.
 We had planned to serve while in touch with a leader. That is cheaper, but a node that has just come back is in touch before it has caught up.
 A download that had begun before the revocation is not broken off.
 
-The runbook now says how to [take a model from a lone survivor's disk](../docs/runbook.md#take-a-model-from-a-lone-survivor). A cut-off node still [shows its status, and shows staff its audit log](bug-revoked-staff.md).
+The runbook now says how to [take a model from a lone survivor's disk](../docs/runbook.md#take-a-model-from-a-lone-survivor). A cut-off node still [shows its status](bug-revoked-staff.md).
 
 **The tests.** `test_a_node_that_is_cut_off_gives_a_revoked_member_no_model_and_a_site_no_log` in [`test_cut_off_node.py`](../python/tests/test_cut_off_node.py). Another test there runs the runbook's commands as they are printed.
 

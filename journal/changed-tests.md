@@ -1124,3 +1124,4 @@ The test did not notice, because it took any message for the site's keys, and th
 | `a_doomed_round_is_given_up_although_the_leader_keeps_changing` | As an expected failure, it told each leader only the round's age, and allowed ten times the usual wait. Its leaders now get the last one's handover, as real ones do, and it allows the usual wait and one failover. |
 | `test_going_back_after_a_site_has_left_is_refused_or_lets_the_study_go_on` | As an expected failure it accepted either outcome. Its successor in `test_going_back.py` requires the refusal, and that the study goes on once the waivers come with the restore. |
 | `a_first_run_that_never_ends_is_noticed_before_its_hour_is_over` | As an expected failure it allowed an hour less a second. It now allows six minutes. |
+| `test_a_node_that_is_cut_off_gives_a_revoked_auditor_no_log` | As an expected failure it accepted any failure within 60 s. It now tries both kinds of export for 5 s each, like the tests beside it, and requires the answer "unavailable". |

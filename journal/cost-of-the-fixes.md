@@ -59,6 +59,7 @@ Where going on could lose or reveal something, the system now waits.
 | [A large, slow site](bug-hung-trainer.md) keeps missing versions | It is awaited in full only now and then |
 | [The `--validate` command is killed twice](bug-model-kills-validation.md) on one node in one round | The model is rejected, even if the kills were chance |
 | [The `--validate` command needs more than six minutes](bug-first-validation-hangs.md) | Its first run on each replica is broken off, and the lead moves |
+| [No majority can be reached](bug-revoked-staff.md) | `audit export` fails for staff too. The log can be read on a node's disk |
 
 ## Compatibility
 

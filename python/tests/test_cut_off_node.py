@@ -48,10 +48,17 @@ def test_a_node_that_is_cut_off_gives_a_revoked_member_no_model_and_a_site_no_lo
     assert not run.stdout and not (cut_off.folder / "stolen").exists()
 
 
+@pytest.mark.parametrize("line", ["audit export", "audit export --unsigned"])
+def test_a_node_that_is_cut_off_gives_a_revoked_auditor_no_log(cut_off, line):
+    run = ask_node_3(cut_off, line, "auditor")
+    assert run.returncode != 0 and "unavailable" in run.stderr, run.stdout + run.stderr
+    assert not run.stdout
+
+
 @known_issue("revoked-staff")
-def test_a_node_that_is_cut_off_gives_a_revoked_auditor_no_log(cut_off):
-    run = cut_off.attempt("audit export --unsigned --kit auditor --replica 3 --timeout 60s")
-    promise(run.returncode != 0, f"it got {len(run.stdout.splitlines())} lines")
+def test_a_node_that_is_cut_off_tells_a_revoked_auditor_nothing_of_the_study(cut_off):
+    run = cut_off.attempt("status --json --kit auditor --replica 3 --timeout 60s")
+    promise(run.returncode != 0 or not json.loads(run.stdout)["study"], run.stdout)
 
 
 def test_the_runbook_takes_a_model_from_a_lone_survivor(cut_off):

@@ -15,7 +15,7 @@ use crate::session::Session;
 pub struct Args {
     #[command(flatten)]
     session: Session,
-    /// Take the lines as they stand. Otherwise the export ends on a checkpoint: an old one, if there is no majority
+    /// Take the lines as they stand. Otherwise the export ends on a checkpoint
     #[arg(long)]
     unsigned: bool,
     #[command(flatten)]
