@@ -6,6 +6,12 @@
 
 **The cause.** The honest outlier uses up the one that the charter tolerates, so a second makes the bound give way. The bound then falls again, a little with each version. The trainer's reports of its size are true, so it passes every inquest.
 
-**The planned fix.** None is chosen yet. The bound could fall more slowly after each such repeat, as packing already waits longer after each failure. Until then, a higher `colluders` tolerates both sites.
+**What we tried.** After such a repeat, we kept the bound from falling below any site that was within it. That passed this bug's test. But a single hostile site could then hold the bound up for good, and was not clipped again, so we undid it.
 
-**The test.** `one_trainer_beside_an_honest_outlier_costs_at_most_one_repeat` in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs).
+**Why no rule for the bound will do.** Between the repeats, the reports show one large site among small ones. That is the honest outlier, but a lone hostile site sends the same reports, and the charter asks for it to be clipped.
+So the bound must fall below that site in the end. When a second site then joins it, two are clipped where the charter allows one, and the round must not be saved.
+A slower fall only makes the repeats rarer, and lets poison go unclipped for as much longer. We would rather lose a round in about thirteen.
+
+**The planned fix.** There is none. A higher `colluders` tolerates both sites, and `clip_norm = "median"` or a number has no learned bound on the whole update.
+
+**The test.** `one_trainer_beside_an_honest_outlier_costs_at_most_one_repeat` in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs). The test after it fails with the fix that we tried.

@@ -224,6 +224,18 @@ fn one_trainer_beside_an_honest_outlier_costs_at_most_one_repeat() {
     assert!(repeats <= 1, "known issue: repeats-on-purpose: {repeats} repeats in 60 versions");
 }
 
+/// Here the site that stays large is the hostile one. Its reports are those of the honest outlier above, so a bound that
+/// stayed high for that one would never clip this one again.
+#[test]
+fn a_lone_outlier_is_clipped_again_soon_after_a_second_has_lifted_the_bound() {
+    let mut alliance = calibrated(8, Small, ClipNorm::Outliers);
+    alliance.run(1, honest(|site, _| if site == OUTLIER || site == 0 { 100.0 } else { 1.0 }));
+    // The bound is now eleven classes above both, and falls by one with each version.
+    alliance.run(14, honest(|site, _| if site == OUTLIER { 100.0 } else { 1.0 }));
+    assert_eq!(alliance.repeats.len(), 1);
+    assert!(alliance.clipped > 0, "one site holds the bound up by itself");
+}
+
 #[test]
 fn forged_reports_that_have_an_honest_site_cut_open_an_inquest() {
     let mut alliance = calibrated(40, Large, ClipNorm::Outliers);
