@@ -160,7 +160,7 @@ impl Study {
     }
 
     fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
-        let (graph, calibration) = (self.settings.graph, self.next_calibration());
+        let (graph, calibration) = (self.settings.graph, self.next_calibration(shared.roster));
         let Some(round) = &mut self.round else { return Outcome::NoOp };
         let outcome = round.form_cohort(graph, calibration, shared.authority, shared.audit);
         if outcome == Outcome::Done && self.has_format_7 {
