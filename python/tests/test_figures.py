@@ -134,6 +134,8 @@ def test_one_sites_false_loss_does_not_end_the_study(scripted):
     assert (status["finished"], status["target_reached_by"]) == (False, 0)
     text = scripted.attempt("status --kit operator --timeout 300s", check=True).stdout
     assert "version 0 has reached the target" in text and "wardround study stop" in text
+    fetched = scripted.attempt("model get --kit operator --out newest --timeout 300s", check=True)
+    assert "--version 0" in fetched.stderr
     scripted.operate("study resume")
     scripted.wait_for_version(2)
     assert not scripted.status()["finished"]

@@ -52,6 +52,7 @@ async fn list(session: StudySession, output: Output) -> Result<()> {
 
 async fn get(session: StudySession, version: Option<u64>, out: PathBuf, output: Output) -> Result<()> {
     let (study, client) = session.open().await?;
+    let at_target = if version.is_none() { client.status().await?.target_reached_by } else { None };
     let version = client.version(version).await?;
     check_and_record(session.session.kit_dir(), &study, &client, version).await?;
     let listed = client.versions().await?.into_iter().find(|listed| listed.version == version.number);
@@ -65,6 +66,12 @@ async fn get(session: StudySession, version: Option<u64>, out: PathBuf, output: 
             "this model is spoiled: since version {first}, it has an update whose sender was convicted for it; \
              version {} has none",
             first.saturating_sub(1)
+        );
+    }
+    if let Some(reached) = at_target.filter(|&reached| reached != version.number) {
+        tracing::warn!(
+            "version {reached} reached the study's target, and this newer one has not been measured; \
+             fetch that one with `--version {reached}`"
         );
     }
     if output.json {
