@@ -3,7 +3,7 @@
 import numpy as np
 
 from cluster import wait_for
-from scripted import error
+from scripted import SMALL_STEPS, error
 
 SIGN = "study sign study.toml --root root --out charter.json"
 
@@ -25,9 +25,38 @@ def test_a_very_wide_limit_is_refused_at_signing_or_in_the_round(scripted):
     assert scripted.status()["version"] == 0
 
 
+def test_a_step_that_a_wide_limit_rounds_away_altogether_is_refused(scripted):
+    scripted.open(f'{SMALL_STEPS}\nnew["v"] += 1e-7')
+    first = {"w": np.zeros(1000, np.float32), "v": np.zeros(4, np.float32)}
+    assert scripted.sign(first, max_abs_update={"default": 1.0, "v": 1e12})
+    scripted.launch()
+    scripted.allow(1)
+    wait_for(lambda: scripted.status()["version"] or scripted.audit("recalibrated"), "a verdict")
+    assert [line["cause"] for line in scripted.audit("recalibrated")][:1] == ["limit_too_wide"]
+
+
+def test_running_statistics_that_have_settled_do_not_stop_a_study(scripted):
+    """Each site measures its own inputs, as a first layer does. The limits are those that `init` writes."""
+    scripted.open(f'{SMALL_STEPS}\nnew["running_var"] = 1 + 0.1 * draw(4, site)', (100,) * 5)
+    first = {"w": np.zeros((1000, 1000), np.float32), "running_var": np.ones(4, np.float32)}
+    limits = {"default": 1.0, "*running_var": 1e5}
+    assert scripted.sign(first, max_abs_update=limits, clip_norm="none")
+    scripted.launch()
+    scripted.allow(2)
+    wait_for(lambda: scripted.status()["version"] == 2 or scripted.audit("recalibrated"), "a verdict")
+    assert not scripted.audit("recalibrated")
+    truth = np.mean([scripted.noted("new", 1, site)["running_var"] for site in range(5)], 0, float)
+    assert error(scripted.model(2)["running_var"], truth) < 1e-6
+
+
 def test_whole_numbers_in_a_float32_tensor_are_refused(scripted):
-    scripted.open('new["w"] += np.random.default_rng(site).integers(1, 109, 200) - 60')
-    assert not scripted.saves(1, {"w": np.full(200, 150, np.float32)}, max_abs_update=1000.0)
+    """One round fraction beside them is no sign of a trainer that works in half precision."""
+    scripted.open("""
+        new["w"] += np.random.default_rng(site).integers(1, 109, 200) - 60
+        new["rate"] /= 2
+    """)
+    first = {"w": np.full(200, 150, np.float32), "rate": np.ones(1, np.float32)}
+    assert not scripted.saves(1, first, max_abs_update=1000.0)
     assert any("give it an integer type" in scripted.log(site) for site in scripted.sites)
 
 
@@ -57,20 +86,31 @@ def test_fedadam_with_a_tiny_tau_is_refused_or_accurate_on_a_packed_model(script
 
 
 def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_the_root_waives_them(scripted):
-    """Round 2 clips one site, and its model is rejected. In the retry all updates have grown."""
+    """Round 2 clips one site, and its model is rejected. In the retry all updates have grown.
+
+    The waiver comes while a round is under way, as it nearly always does when training takes minutes.
+    """
     scripted.write("check.sh", "if rm veto; then touch rejected; exit 1; fi")
     scripted.node_options = "--validate 'sh check.sh'"
     scripted.open("""
         is_large = os.path.exists("rejected") or (task.version, site) == (1, 0)
         new["w"] += (0.1 if is_large else 1e-4) * draw(1000, task.version, site)
+        while os.path.exists("hold"):
+            open(f"held-{site}", "w").close()
+            __import__("time").sleep(0.1)
     """)
     scripted.play(1)
     scripted.write("veto")
     assert "sign-waiver" in wait_for_repeat(scripted, "bounds_fixed")
     assert scripted.status()["version"] == 1
 
+    scripted.write("hold")
+    wait_for(
+        lambda: (scripted.folder / "held-0").exists() and scripted.status()["stage"] == "upload", "a round"
+    )
     sites = " ".join(f"--site {site}" for site in scripted.sites)
     scripted.run(f"study sign-waiver charter.json --at-version 1 {sites} --root root --out waiver.json")
     scripted.operate("study allow-retry waiver.json")
+    (scripted.folder / "hold").unlink()
     wait_for(lambda: scripted.status()["version"] == 2, "version 2")
     assert error(scripted.step(2), scripted.mean_update(2)) < 1e-3

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::grid::Grid;
-use super::{Calibration, Encoding, NoisedEncoding, Review, Verdict, Weights, Width};
+use super::{BaseModel, Calibration, Encoding, NoisedEncoding, Review, Verdict, Weights, Width};
 use crate::inquest::{Bounds, Shape};
 
 /// The encoding of a round's uploads. The study's charter decides which kind it is.
@@ -76,9 +76,9 @@ impl UploadFormat {
     }
 
     /// See [`Encoding::decode`].
-    pub fn decode(&self, sum: Vec<u32>, counted: Weights, colluders: u32) -> Verdict {
+    pub fn decode(&self, base: &impl BaseModel, sum: Vec<u32>, counted: Weights, colluders: u32) -> Verdict {
         match self {
-            Self::Learned(encoding) => encoding.decode(sum, counted, colluders),
+            Self::Learned(encoding) => encoding.decode_on(base, sum, counted, colluders),
             Self::Noised(encoding) => encoding.decode(sum, counted.sites),
         }
     }

@@ -8,7 +8,8 @@
 //!
 //! One site can cancel another's report with a negative one, and so hide that a sum clipped somebody. A site that a learned
 //! bound has clipped therefore also sends a *clip mark*: secret random bits in the high halves of the first row's words.
-//! Nobody can cancel bits that they do not know. Anyone can send a false mark, but that only holds the bounds still.
+//! Nobody can cancel bits that they do not know. Anyone can send a false mark, but that does no more than being
+//! clipped would.
 //!
 //! A site that overflowed and is no outlier puts the same kind of mark in the second row too, its *overflow mark*. So an
 //! outlier's report cannot pass for the explanation of that site's clip mark.

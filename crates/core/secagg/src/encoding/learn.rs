@@ -32,7 +32,7 @@ pub(super) struct Count<'a> {
     /// Some site says that a learned bound clipped it. Unlike the reports, this cannot be hidden by another site.
     pub has_clip_mark: bool,
     /// Some site that is no outlier says that it was cut to fit a tensor's bound.
-    has_overflow_mark: bool,
+    pub has_overflow_mark: bool,
     /// How many sites may be outliers, or may lie about their size, without moving the bound.
     pub tolerated: u32,
 }
@@ -159,9 +159,9 @@ impl<'a> Count<'a> {
     /// The reports that an inquest should examine: the whole update's, then those in the row that caused a repeat, and then
     /// those of the tensors that are said to be smallest, since forged reports can do harm only by making a packing tight.
     pub fn doubtful_rows(&self, cause: Option<usize>) -> HistogramRows {
-        let mut tensors: Vec<_> =
-            self.tensors.iter().map(|tensor| (tensor.row, tensor.sizes.median_of_movers())).collect();
-        tensors.sort_by_key(|&(row, median)| (Some(row) != cause, median == 0, median));
+        let mut tensors = Vec::from_iter(&self.tensors);
+        tensors.sort_by_key(|tensor| (Some(tensor.row) != cause, tensor.order_of_doubt()));
+        let tensors = tensors.into_iter().map(|tensor| (tensor.row, tensor.sizes.median_of_movers()));
         let rows = std::iter::once((WHOLE_ROW, self.reported().size)).chain(tensors);
         HistogramRows::first_of(rows.flat_map(|(row, class)| rows_around(row, class)))
     }
@@ -190,6 +190,12 @@ impl TensorReports<'_> {
     /// How many sites, outliers aside, were cut to fit this tensor's bound.
     pub fn overflowed(&self) -> u32 {
         self.sizes.above(self.packing.bound)
+    }
+
+    /// Tensors that are said to be small come first, and those that nobody moved last.
+    pub fn order_of_doubt(&self) -> (bool, Class) {
+        let median = self.sizes.median_of_movers();
+        (median == 0, median)
     }
 
     /// Whether it is packed so coarsely that rounding spoils a mean of this norm.

@@ -145,8 +145,9 @@ pub(super) fn check(
         return Err(EncodeError::FinerThanFile);
     }
     let spoiled = coarser_than_file.iter().find(|(_, it)| it.noise > TOLERATED_ERROR.powi(2) * it.update);
+    let endings = coarser_than_file.iter().fold(0, |endings, (_, it)| endings | it.endings_of_fractions);
     match spoiled {
-        Some(&(tensor, _)) if coarser_than_file.iter().all(|(_, it)| !it.has_fractions) => {
+        Some(&(tensor, _)) if endings.count_ones() < CONVINCING_ENDINGS => {
             Err(EncodeError::WholeNumbers { tensor })
         }
         _ => Ok(()),
@@ -158,8 +159,8 @@ pub(super) fn check(
 struct Sizes {
     update: f64,
     noise: f64,
-    /// Some value that moved is no whole number now.
-    has_fractions: bool,
+    /// The [odd endings](Spacing::odd_endings) of the values that moved, and are no whole numbers now.
+    endings_of_fractions: u64,
 }
 
 /// Cuts the elements of a tensor into pieces.
@@ -203,7 +204,10 @@ impl Noise {
                 let (new, step) = (old + update, self.spacing.near(old + update));
                 sizes.update += update * update;
                 sizes.noise += step * step / 12.0;
-                sizes.has_fractions = sizes.has_fractions || (new - new.round()).abs() > own_rounding(update);
+                let is_needed = sizes.endings_of_fractions.count_ones() < CONVINCING_ENDINGS;
+                if is_needed && (new - new.round()).abs() > own_rounding(update) {
+                    sizes.endings_of_fractions |= odd_ending((new.abs() / step + 0.5) as u32);
+                }
             }
         }
         sizes
@@ -238,10 +242,14 @@ impl Spacing {
             if (new.abs() - f64::from(steps) * step).abs() > own_rounding(update) {
                 return None;
             }
-            endings |= u64::from(steps % 2) << (steps % 128 / 2);
+            endings |= odd_ending(steps);
         }
         Some(endings)
     }
+}
+
+fn odd_ending(steps: u32) -> u64 {
+    u64::from(steps % 2) << (steps % 128 / 2)
 }
 
 /// The float whose bits these are.

@@ -9,7 +9,7 @@
 //! bounds would clip unfairly is then repeated as it is, until the updates fit or the root lets the bounds give way.
 
 use super::calibration::{Calibration, RepeatCause};
-use super::classes::Class;
+use super::classes::{Class, TOP_CLASS};
 use super::learn::{Count, OUTLIER_GAP, TensorReports};
 use super::{Encoding, Weights};
 use crate::inquest::HistogramRows;
@@ -54,7 +54,8 @@ impl Count<'_> {
     /// The calibration for any attempt that follows the opening of this round's sum. It clips as this one did.
     pub fn after_opening(&self) -> Calibration {
         let mut calibration = self.unchanged();
-        calibration.is_fixed |= self.has_clip_mark;
+        // Without a bound on the whole update a mark is false, since a sum that may have cut a tensor is not opened.
+        calibration.is_fixed |= self.has_clip_mark && self.encoding.bound < TOP_CLASS;
         calibration
     }
 
@@ -86,11 +87,23 @@ impl Count<'_> {
             let next = Calibration { bound, trust, unpacked_versions, ..old.released() };
             return Some(self.repeat_with(RepeatCause::UpdatesGrew, None, next));
         }
-        if let Some(tensor) = self.tensors.iter().find(|tensor| !old.is_fixed && tensor.overflowed() > 0) {
+        if let Some(tensor) = self.overflowed_tensor().filter(|_| !old.is_fixed) {
             return Some(self.repeat_unpacked(RepeatCause::TensorOverflow, tensor.row, old.released()));
         }
         let is_too_coarse = |tensor: &&TensorReports| tensor.is_too_coarse(tensor.greatest_mean_norm());
         self.tensors.iter().find(is_too_coarse).map(|tensor| self.repeat_finer(tensor.row, old))
+    }
+
+    /// A tensor in which some site was cut. If a mark says so and no report does, a forger may have cancelled the report,
+    /// and the likeliest tensor is the one that is said to be smallest. A false mark costs no more than a true overflow,
+    /// which any site can cause.
+    fn overflowed_tensor(&self) -> Option<&TensorReports<'_>> {
+        // An upload from release 0.2.0 has only the clip mark.
+        let is_marked = self.has_overflow_mark || self.has_clip_mark && self.encoding.bound == TOP_CLASS;
+        let bounded =
+            self.tensors.iter().filter(|tensor| is_marked && tensor.grid.overflow_bound().is_some());
+        let reported = self.tensors.iter().find(|tensor| tensor.overflowed() > 0);
+        reported.or_else(|| bounded.min_by_key(|tensor| tensor.order_of_doubt()))
     }
 
     /// Whether the bound clipped more sites than the charter allows, or one that is not far beyond the others.

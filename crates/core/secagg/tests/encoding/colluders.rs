@@ -4,7 +4,7 @@
 //! known issues carry out attacks that still work.
 
 use rand::prelude::*;
-use wardround_secagg::encoding::{Calibration, ClipNorm, Clipped, Review, Verdict};
+use wardround_secagg::encoding::{Calibration, ClipNorm, Clipped, RepeatCause, Review, Verdict};
 
 use crate::alliance::{Alliance, Attempt, LENGTHS, Task, Trainers};
 use crate::repeats::{OUTLIER, assert_sent_alike, calibrated, honest, with_outlier};
@@ -99,12 +99,22 @@ fn shifting_down(alliance: &mut Alliance) -> impl Fn(&mut Attempt) + use<> {
     }
 }
 
+/// The first row has the clip mark, and the second the overflow mark.
+fn mark_falsely(attempt: &mut Attempt, row: usize) {
+    attempt.uploads[0].1.words[attempt.encoding.histogram_words().start + 96 * row] ^= 1 << 31;
+}
+
 #[test]
 fn a_forger_cannot_have_the_largest_site_cut_in_one_sum_and_not_in_the_next() {
     let mut alliance = calibrated(40, Large, ClipNorm::Outliers);
     let shift_down = shifting_down(&mut alliance);
     let (_, tightened) = alliance.save(with_victim(), &shift_down);
     assert!(!tightened.has_large_change && alliance.repeats.is_empty());
+
+    // A lost sum with a false mark fixes the bounds. Until then, a sum that cuts the victim is not opened at all.
+    let mut marked = alliance.attempt(honest(|_, _| 0.5));
+    mark_falsely(&mut marked, 0);
+    alliance.calibration = after_review(&marked);
 
     // This sum is opened and lost. The forger is honest from then on, so it would pass an inquest on a repeat.
     let mut first = alliance.attempt(with_victim());
@@ -261,7 +271,72 @@ fn a_forger_that_has_an_honest_site_cut_cannot_hide_behind_an_outlier() {
     let (words, sum) = (next.encoding.histogram_words(), next.sum());
     let own = &mut next.uploads[0].1.words[words.clone()][96..][..96];
     own.iter_mut().zip(&sum[words][96..]).for_each(|(own, all)| *own = own.wrapping_sub(all & 0xffff));
-    let Review::Open(_) = next.review() else { panic!("{:?}", next.review()) };
     assert_eq!(next.clipping_of(VICTIM).tensors, [0]);
-    assert!(!matches!(next.verdict(), Verdict::Good(mean) if !mean.has_large_change));
+    assert!(matches!(next.review(), Review::Repeat(repeat) if repeat.cause == RepeatCause::TensorOverflow));
+    assert!(
+        matches!(next.encoding.decode(next.sum(), next.counted, 1), Verdict::Good(it) if it.has_large_change)
+    );
+}
+
+#[test]
+fn no_sum_is_saved_in_which_forged_reports_had_an_honest_sites_tensor_cut() {
+    for clip_norm in [ClipNorm::Outliers, ClipNorm::None] {
+        let mut alliance = calibrated(40, Large, clip_norm);
+        let shift_down = shifting_down(&mut alliance);
+        alliance.save(with_victim(), &shift_down);
+        let (saved, _) = alliance.save(with_victim(), &shift_down);
+        assert_eq!(*saved.clipping_of(VICTIM), Clipped::NOTHING);
+        alliance.assert_clean(1);
+    }
+}
+
+#[test]
+fn false_marks_cost_at_most_one_repeat_of_a_version() {
+    for clip_norm in [ClipNorm::Outliers, ClipNorm::None] {
+        let mut alliance = calibrated(8, Large, clip_norm);
+        for _ in 0..4 {
+            alliance.save(honest(|_, _| 1.0), |attempt| (0..2).for_each(|row| mark_falsely(attempt, row)));
+        }
+        alliance.assert_clean(1);
+    }
+}
+
+/// It marks a sum that is then lost, and overflows a packed tensor in every retry.
+#[test]
+fn one_site_cannot_fix_the_bounds_of_a_study_that_clips_no_outliers() {
+    let mut alliance = calibrated(8, Large, ClipNorm::None);
+    let mut marked = alliance.attempt(honest(|_, _| 1.0));
+    mark_falsely(&mut marked, 0);
+    alliance.calibration = after_review(&marked);
+    alliance.run(1, honest(|site, tensor| if (site, tensor) == (0, 1) { 1e3 } else { 1.0 })).assert_clean(1);
+}
+
+/// The reports of two honest giants would have had the bound widened. The forger moves them to just within it.
+#[test]
+#[should_panic(expected = "known issue: forged-cut")]
+fn no_sum_is_saved_in_which_a_forger_has_hidden_that_honest_sites_were_clipped() {
+    let mut alliance = calibrated(12, Small, ClipNorm::Outliers);
+    let mut attempt = alliance.attempt(honest(|site, _| if site >= 10 { 100.0 } else { 1.0 }));
+    let (words, sum) = (attempt.encoding.histogram_words(), attempt.sum());
+    let usual = (0..96).max_by_key(|class| sum[words.start + class] as u16).unwrap();
+    let own = &mut attempt.uploads[0].1.words[words.clone()];
+    own.iter_mut().zip(&sum[words]).for_each(|(own, all)| *own = own.wrapping_sub(all & 0xffff));
+    own[usual + 11] = own[usual + 11].wrapping_add(2);
+    own[usual] = own[usual].wrapping_add(10);
+    assert!([10, 11].iter().all(|&site| attempt.clipping_of(site).is_outlier));
+    if let Verdict::Good(mean) = attempt.verdict() {
+        assert!(mean.has_large_change, "no inquest follows");
+        panic!("known issue: forged-cut: two sites were clipped, and the log says {}", mean.clipped_sites);
+    }
+}
+
+/// The lost sum clipped an honest outlier. A hostile trainer joins it in every retry.
+#[test]
+#[should_panic(expected = "known issue: fixed-bounds-wait")]
+fn one_hostile_trainer_cannot_hold_a_study_whose_bounds_are_fixed() {
+    let mut alliance = calibrated(8, Small, ClipNorm::Outliers);
+    alliance.open_and_lose(with_outlier(|_, _| 1.0));
+    let saved = alliance.try_to_save(with_outlier(|site, _| if site == 0 { 1e3 } else { 1.0 }));
+    assert!(alliance.repeats.iter().all(|(_, cause)| *cause == RepeatCause::BoundsFixed));
+    assert!(saved.is_some(), "known issue: fixed-bounds-wait: twenty rounds were repeated");
 }

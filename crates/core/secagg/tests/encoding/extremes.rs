@@ -1,7 +1,7 @@
 //! The corners of what a charter and a cohort allow: the most sites, the widest weights and limits, and the least values.
 
 use wardround_secagg::encoding::{
-    Calibration, ClipNorm, Encoding, Extent, Format, Terms, Verdict, Weights, ZeroModel,
+    Calibration, ClipNorm, Encoding, Extent, Format, RepeatCause, Terms, Verdict, Weights, ZeroModel,
 };
 
 use crate::alliance::{Alliance, LENGTHS, Task, any_calibration};
@@ -55,6 +55,9 @@ fn subnormal_updates_make_no_garbage_under_the_least_bounds() {
                     Verdict::Good(mean) => {
                         assert!(mean.values.iter().all(|it| it.abs() <= 2.0 * value.abs()))
                     }
+                    Verdict::Repeat(repeat) if repeat.cause == RepeatCause::LimitTooWide => {
+                        assert_eq!((limit, value), (1e30, least));
+                    }
                     Verdict::Repeat(_) => assert_eq!(unpacked_versions, 0),
                     Verdict::Garbage(_) => panic!("{value:e} under a limit of {limit:e} is garbage"),
                 }
@@ -101,4 +104,25 @@ fn a_packed_tensor_that_only_an_outlier_moves_is_accurate() {
     let error = norm(errors) / norm(exact.iter().copied());
     assert!(alliance.repeats.len() == 1, "{:?}", alliance.repeats);
     assert!(error < 1e-3, "the error is {error:.1e}");
+}
+
+/// The error is below 1e-9 in each element, so it is taken for negligible.
+#[test]
+#[should_panic(expected = "known issue: tiny-steps")]
+fn a_tensors_tiny_step_is_accurate_or_refused() {
+    let mut alliance = Alliance::new([100; 8], Small, &LENGTHS).with_limit(1e4);
+    alliance.try_to_save(honest(|_, tensor| if tensor == 1 { 1e-6 } else { 1.0 }));
+    assert!(alliance.error < 1e-3, "known issue: tiny-steps: the error is {:.1e}", alliance.error);
+}
+
+#[test]
+#[should_panic(expected = "known issue: tiny-steps")]
+fn a_tensors_step_is_not_rounded_away_altogether() {
+    let mut alliance = Alliance::new([100; 8], Small, &LENGTHS).with_limit(1e6);
+    let saved = alliance.try_to_save(honest(|_, tensor| if tensor == 4 { 1e-14 } else { 1.0 }));
+    let step = saved.map(|mean| mean.values[mean.values.len() - 1]);
+    assert!(
+        step != Some(0.0),
+        "known issue: tiny-steps: the last tensor was saved as if nobody had moved it"
+    );
 }
