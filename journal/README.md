@@ -237,6 +237,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A patched agent can exceed its bound unseen](bug-hidden-boost.md)
+- [A forger can hide that a sum clipped honest sites](bug-forged-cut.md)
+- [A tensor whose step is tiny beside its limit can be more than 1e-3 off](bug-tiny-steps.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A series stalls unless its runs are started in order](bug-series-stalls.md)
@@ -252,6 +254,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
+- [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
+- [Tied weights drift apart if the first model has them as separate copies](bug-ties-without-a-note.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Three steps of the documented deployment fail](bug-deployment-fails.md)

@@ -6,7 +6,7 @@
 
 **The fix.** A site fills the digits of a feature's mean and variance that lie below float64's last with secret random ones.
 
-**What remains.** The pooled mean and variance are still true to about 50 bits, and those two figures limit which counts are possible. Among very few hospitals of known sizes they can leave only one answer. Only noise would prevent that.
+**What remains.** The pooled mean and variance are still true to about 50 bits, and those two figures limit which counts are possible. Among very few hospitals of known sizes they can leave only one answer. Only noise would prevent that, so it is [a known issue](bug-values-show-in-sum.md).
 
 **The test.** `the_last_digits_of_one_sum_do_not_give_each_hospitals_number_of_cases` in [`evaluation.rs`](../crates/core/model/tests/evaluation.rs).
 

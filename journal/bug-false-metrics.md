@@ -16,3 +16,5 @@
 **The tests** are `test_one_sites_false_loss_does_not_end_the_study` in [`test_figures.py`](../python/tests/test_figures.py), and those of `cargo test --workspace --test ledger targets`.
 
 **The cost.** On a real cluster, a study that reaches its target waits for an operator. It needs format 7.
+
+**The attack on the fix.** An independent review ran the test with real processes, and read how the pause meets `study resume`, amendments and the study's last version. It found no way for a false figure to end a study.

@@ -9,3 +9,5 @@
 **The test.** `the_first_adaptive_step_matches_the_paper_for_a_small_update` in [`optimizers.rs`](../crates/core/model/tests/optimizers.rs).
 
 **The cost.** The ledger stores one more flag for each study. A new study's first steps differ from those that release 0.2.0 would take.
+
+**The attack on the fix.** An independent review ran FedAdam on a packed model with real trainers, and four steps were within 1.5e-4 of the paper's in float64. It only read the start after a restore and in format 6.

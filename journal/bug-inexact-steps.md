@@ -17,8 +17,20 @@ The plan for A19 was to stop packing below some `tau`. But what matters is `tau`
 That alone was not enough. With two words and a `tau` of 1e-9, the review's case was still 0.17% off by version 8, since the optimizer magnifies the noise in the last digits too. With 1e-6 it stayed below 0.015% for 20 versions.
 
 **What is not refused.** Two words may be off by up to 1e-9 in each element, however small the step. Many networks have a tensor whose gradient is zero but for rounding, such as the bias of an attention layer's keys, and it must not stop a study.
-A tensor whose whole sum is zero is taken for one that nobody moved. The limits at signing are there so that an ordinary update is not rounded away altogether.
+That is [a known issue](bug-tiny-steps.md).
 
 **The tests.** [`test_accuracy.py`](../python/tests/test_accuracy.py) has A9, A17, A18 and A19, with real trainers and a float64 reference. The others are in [`encoding/extremes.rs`](../crates/core/secagg/tests/encoding/extremes.rs), [`encoding/digits.rs`](../crates/core/secagg/tests/encoding/digits.rs) and [`compact.rs`](../crates/core/model/tests/compact.rs).
 
 **The cost.** A study that is refused must be signed again with other settings. A small `tau` costs a large model a round now and then, and doubles most of its uploads. A float64 tensor takes twice the bytes between the trainer and its agent, in a new kind of message. Uploads are as long as before.
+
+## The attack on the fix
+
+An independent review reran the cases A9, A17, A18, A19 and A23 on real processes, and each was accurate or refused. It also trained a PyTorch transformer with batch normalization and tied weights, in ten combinations of number format, size, optimizer and limit. It found three bugs, which are mended. Each has a test in `test_accuracy.py` that failed before.
+
+| What it found | The mend |
+|---|---|
+| The fix stopped an ordinary study. With the limits that `init` writes, five sites and `clip_norm = "none"`, a running variance settled, and every round was then refused as `limit_too_wide` | An error below the rounding of the tensor's own float32 weights is accepted |
+| With a limit of 1e12 by name, a step that was rounded away altogether was saved as no step | A sum of zeros is refused if a step of about 1e-6 could have vanished, or of 1e-4 of the weights if that is more. A tensor with so wide a limit that nobody moves must now be `frozen` |
+| One value of 0.5 in another tensor let counts get bfloat16's noise again, and the step was 0.8% off | The fractions must show a coarser format by themselves |
+
+A float32 trainer with a bfloat16 file is refused only if its whole update would drown. With AdamW at 2e-5 it was not, and the scales of its layer normalizations moved by 20 times their mean update. That is within the rounding of the file's format, which the promise excepts.

@@ -17,3 +17,5 @@ Only a conviction marks a version. A booster that is never asked, or keeps silen
 **The tests.** [`inquest/spoiled.rs`](../testing/dst/tests/inquest/spoiled.rs), and with real processes `a_boost_that_a_spot_check_finds_marks_its_version_and_stops_the_study_until_it_is_resumed` in [`sim.rs`](../testing/sim/tests/sim.rs).
 
 **The cost.** Each such conviction stops the study until an operator acts. No honest agent can be convicted, so a hostile trainer alone cannot cause that. `model get` makes two more small requests.
+
+**The attack on the fix.** An independent review ran the tests in `inquest/spoiled.rs`, and only read how the mark meets restores, pauses and targets. It found no fault.

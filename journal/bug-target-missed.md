@@ -9,4 +9,6 @@ The next version is still saved, since its sum has been opened. An AUROC or AUPR
 
 **The tests** are `test_a_study_that_ends_at_its_target_delivers_a_model_that_meets_it` in [`test_figures.py`](../python/tests/test_figures.py), and those of `cargo test --workspace --test ledger targets`.
 
-**The cost.** It needs format 7. `wardround model get` without `--version` still gives the newest version.
+**The cost.** It needs format 7. `wardround model get` without `--version` still gives the newest version, and warns that it is not the one that reached the target.
+
+**The attack on the fix.** An independent review found that `model get` gave the unmeasured version without a word. It now warns, which `test_one_sites_false_loss_does_not_end_the_study` checks. The review only read how a target meets amendments and restores.

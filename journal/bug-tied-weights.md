@@ -10,4 +10,6 @@ A NumPy array of one constant does not count either, because scripts reuse those
 
 **The tests.** The last three in [`test_special_tensors.py`](../python/tests/test_special_tensors.py).
 
-**The cost** is none. Both copies are still uploaded, so the layout is unchanged. A first model that another program wrote has no such note, unless it is added by hand.
+**The cost** is none. Both copies are still uploaded, so the layout is unchanged. A first model that another program wrote has no such note, unless it is added by hand. That is [a known issue](bug-ties-without-a-note.md).
+
+**The attack on the fix.** An independent review reran A10 for 24 versions, and the copies stayed equal. They still drifted after the first model had been through `load_model` and `save_model`, which is the known issue above.

@@ -13,3 +13,5 @@ The message lists the vectors in doubt. The answer goes into the notes in the fi
 **The test.** `test_a_numbered_scale_that_looks_like_a_variance_gets_the_optimizers_step`, in `make pytest/batch_norm`.
 
 **The cost.** Most Flower models with layer normalization need the line `running_variances = []` in such a study.
+
+**The attack on the fix.** An independent review ran the test, and only read the rule, also with an amendable learning rate and with noise. It found no fault.

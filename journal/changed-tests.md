@@ -891,7 +891,7 @@ The other expected failures accept a weaker attack than the old tests demanded. 
 
 ## Tests that went on from a spoiled version
 
-`a_site_that_forges_histograms_to_lift_a_bound_...` and `a_boost_that_the_sum_hides_is_caught_...` in `inquest/cheats.rs` saved further versions after a conviction for a saved round. [The study now waits there](bug-spoiled-version-built-on.md), so they require that wait, resume, and assert what they did before. This has not been checked independently yet.
+`a_site_that_forges_histograms_to_lift_a_bound_...` and `a_boost_that_the_sum_hides_is_caught_...` in `inquest/cheats.rs` saved further versions after a conviction for a saved round. [The study now waits there](bug-spoiled-version-built-on.md), so they require that wait, resume, and assert what they did before. An independent review read them, and found the new form as strict.
 
 ## Colluders in a study with noise
 
@@ -1028,6 +1028,8 @@ These were expected failures, and have changed beyond losing their marks.
 ## Local tensors and tied weights
 
 The three expected failures moved to `test_special_tensors.py`. Each keeps its scenario, and now asserts exact values. The binding test gained a fourth study, which has gone back, so that it sees the invitation's new field.
+An independent review read the tests of tied weights, and found them as strict.
+
 ## Receipts that outlast a restart
 
 These follow [the fix for lost updates](bug-accepted-updates-lost.md) and [that for refusals after a hang-up](bug-refusal-after-hang-up.md).
@@ -1051,6 +1053,16 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
 | The simulator's rule that an outlier is four times the rest | Stricter. The rest is all but the `c` largest again. |
 | `two_steps_match_the_papers_formulas`, and the reference optimizer in `bench/promises` | The second moment starts at the square of `tau`. The limits are the same. |
 | `test_noise_takes_no_numbered_variance_below_zero` | Its study names the variance, or it would not be signed. |
+
+An independent review read these against their diff, and found each new form as strict. It then changed the following itself, which nobody else has checked.
+
+| Test | The change |
+|---|---|
+| `a_forger_cannot_have_the_largest_site_cut_in_one_sum_and_not_in_the_next` | Its forged sum is no longer opened unless the bounds are fixed, so a lost sum with a false mark fixes them first. The assertions are the same. |
+| `a_forger_that_has_an_honest_site_cut_cannot_hide_behind_an_outlier` | It required that the sum is opened. It now requires a repeat, and still an inquest if the sum is decoded. |
+| `subnormal_updates_make_no_garbage_under_the_least_bounds` | A step of 1e-45 under a limit of 1e30 may be refused, where it was saved as none. |
+| The waiver and the whole numbers in `test_accuracy.py` | Stricter. The waiver comes in mid-round, and a fraction moves beside the counts. |
+
 ## Pooled figures and targets
 
 | Test | The change |
@@ -1065,6 +1077,8 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
 | The dashboard's table of metrics, in `test_dashboard.py` | Stricter. It also expects the figure's version and sites. |
 | The site machine's `specification` | Its site had no records, and so sent zeros as metrics. It now has two records, and every word is still compared. |
 | The expected failures of `pooled-figures` and `lone-metric` | Stricter. The very large site must now be shown and exact, `status` must have no figures for a model that predicts NaN, and the lone figure is tried for each kind of metric. |
+
+An independent review read these against their diff, but for the dashboard's, and found each new form as strict.
 
 ## Two studies from one model, and sums that show one site
 

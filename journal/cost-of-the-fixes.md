@@ -53,6 +53,7 @@ Where going on could lose or reveal something, the system now waits.
 | [The cluster grows to five replicas](bug-growth-splits-the-log.md) | The other four must be running |
 | [No replica can run its `--validate` command](bug-broken-validation-rejects.md) | The round waits |
 | [A sum that clipped a site is lost, and more than `colluders` sites then exceed its bounds](bug-unfair-clipping.md) | Rounds are repeated until the updates fit, or the root signs a waiver |
+| [A site sends a false overflow mark](bug-unfair-clipping.md) | A round, and some versions with two words, as for a true overflow |
 | [One word is too coarse](bug-inexact-steps.md) for an outlier's tensor or for a tiny `tau` | A round, and some versions with two words |
 | [Two words are too coarse, or a site's noise would spoil its update](bug-inexact-steps.md) | The study saves nothing until it is signed again with other settings |
 | The quorum needs [a site that takes more than ten time boxes](bug-hung-trainer.md) | The study loses a few rounds at its start |
@@ -60,6 +61,7 @@ Where going on could lose or reveal something, the system now waits.
 | [The `--validate` command is killed twice](bug-model-kills-validation.md) on one node in one round | The model is rejected, even if the kills were chance |
 | [The `--validate` command needs more than six minutes](bug-first-validation-hangs.md) | Its first run on each replica is broken off, and the lead moves |
 | [No majority can be reached](bug-revoked-staff.md) | `audit export` fails for staff too. The log can be read on a node's disk |
+| [Two words are too coarse, also to tell whether a tensor with a very wide limit moved, or a site's noise would spoil its update](bug-inexact-steps.md) | The study saves nothing until it is signed again with other settings |
 
 ## Compatibility
 
