@@ -9,3 +9,5 @@ It came with [the limit on each patient's time](bug-patient-epsilon.md), and an 
 **The fix.** Nothing is interrupted any more. [Each patient has a process of its own](bug-long-native-calls.md), and that page has the cost.
 
 **The test.** `test_what_befalls_one_patient_spoils_no_later_gradient`, in `make pytest/true_epsilon`. Its first case sets a hook and then runs out of time, in place of waiting for that to happen by chance.
+
+**An independent review** found no state inside the trainer that passes from one patient to the next. It [found two things outside it](bug-long-native-calls.md), which are mended.

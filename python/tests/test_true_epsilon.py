@@ -171,6 +171,45 @@ def test_what_befalls_one_patient_spoils_no_later_gradient(model, mishap):
     np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
 
 
+@pytest.mark.parametrize(
+    "start",
+    [
+        "os.system('true')",
+        "subprocess.run('true')",
+        "os.fork() or os._exit(0)",
+        "multiprocessing.util.spawnv_passfds(b'/bin/true', ['true'], [])",
+    ],
+)
+def test_a_patient_can_start_no_process_that_would_take_the_later_patients_time(model, start):
+    script = f"""
+        import multiprocessing.util, os, subprocess
+        def gradient(starts):
+            if starts:
+                {start}
+            return dict(b=[0.5])
+        for task in wardround.connect(samples=2):
+            task.submit_gradients([True, False], gradient, seconds_each=60)
+    """
+    np.testing.assert_allclose(gradient_step(script, model), [-0.05, 0, 0, 0, 0], rtol=1e-6)
+
+
+def test_patients_who_are_read_from_one_open_file_each_get_their_own_record(model, tmp_path):
+    """One patient moves the file's position. The next one's record begins in the buffer, and ends later."""
+    (tmp_path / "records").write_bytes(np.repeat([0.125, 0.25, 0.5], 100).tobytes())
+    script = f"""
+        import random
+        random.sample = lambda indices, _: list(indices)
+        records = open({str(tmp_path / "records")!r}, "rb", buffering=64)
+        records.read(1)
+        def gradient(patient):
+            records.seek(800 * patient)
+            return dict(b=np.frombuffer(records.read(800))[-1:])
+        for task in wardround.connect(samples=2):
+            task.submit_gradients([1, 0], gradient, seconds_each=60)
+    """
+    np.testing.assert_allclose(gradient_step(script, model), [-0.0375, 0, 0, 0, 0], rtol=1e-6)
+
+
 @pytest.mark.parametrize("draw", ["np.random.randint(4)", "int(torch.randint(4, []))"])
 def test_each_patient_draws_random_numbers_of_its_own(model, draw):
     script = f"""

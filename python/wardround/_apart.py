@@ -2,15 +2,20 @@
 
 Every such process is a fork of the same trainer. So nothing that happens for one patient reaches another:
 not a long call into native code, not a crash, and not a mode that an interruption would have left switched.
+Forks do share the cores and the positions of open files, so a patient may start no process, and opens
+the files again.
 """
 
 from __future__ import annotations
 
+import _posixsubprocess
 import contextlib
+import fcntl
 import mmap
 import os
 import select
 import signal
+import stat
 import sys
 import time
 import traceback
@@ -23,8 +28,11 @@ from numpy.typing import NDArray
 Values = NDArray[np.float64]
 
 _DONE = b"\0"
+_OPEN_FILES = "/proc/self/fd"
 # One write of this many bytes to a pipe arrives whole.
 _LONGEST_REPORT = select.PIPE_BUF
+# The audit events with which Python starts a process.
+_STARTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen"})
 
 
 class PatientError(Exception):
@@ -37,6 +45,7 @@ class Apart:
     def __init__(self, seconds_each: float) -> None:
         self._seconds = seconds_each
         self._dying: int | None = None
+        self._files = _files_being_read()
 
     def __enter__(self) -> Apart:
         return self
@@ -55,7 +64,7 @@ class Apart:
             try:
                 child = os.fork()
                 if child == 0:
-                    _work_and_exit(work, values, writer, self._seconds)
+                    _work_and_exit(work, values, writer, self._seconds, self._files)
             finally:
                 os.close(writer)
             try:
@@ -85,13 +94,17 @@ class Apart:
             self._dying = None
 
 
-def _work_and_exit(work: Callable[[Values], None], values: Values, reports: int, seconds: float) -> NoReturn:
+def _work_and_exit(
+    work: Callable[[Values], None], values: Values, reports: int, seconds: float, files: list[int]
+) -> NoReturn:
     try:
         try:
             # This ends the process if the trainer is killed meanwhile.
             signal.signal(signal.SIGALRM, signal.SIG_DFL)
             signal.alarm(int(min(seconds, 1e6)) + 2)
             _draw_new_seeds()
+            _forbid_processes()
+            _open_again(files)
             work(values)
             report = _DONE
         except BaseException:
@@ -100,6 +113,40 @@ def _work_and_exit(work: Callable[[Values], None], values: Values, reports: int,
         os.write(reports, report)
     finally:
         os._exit(0)
+
+
+def _files_being_read() -> list[int]:
+    """The descriptors of the regular files that are open for reading only."""
+    files = []
+    for descriptor in map(int, os.listdir(_OPEN_FILES) if os.path.isdir(_OPEN_FILES) else []):
+        with contextlib.suppress(OSError):
+            is_read = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
+            if is_read and stat.S_ISREG(os.fstat(descriptor).st_mode):
+                files.append(descriptor)
+    return files
+
+
+def _open_again(files: list[int]) -> None:
+    """A buffered file trusts its position, so it would give wrong bytes once another patient had moved it."""
+    for descriptor in files:
+        with contextlib.suppress(OSError):
+            position = os.lseek(descriptor, 0, os.SEEK_CUR)
+            own = os.open(f"{_OPEN_FILES}/{descriptor}", os.O_RDONLY)
+            os.lseek(own, position, os.SEEK_SET)
+            os.dup2(own, descriptor)
+            os.close(own)
+
+
+def _forbid_processes() -> None:
+    """They would outlive this one, and take time from the later patients. A confined trainer can make no
+    process group with which to kill them."""
+
+    def refuse(*_: object) -> NoReturn:
+        raise RuntimeError("a patient's gradient may not start a process")
+
+    sys.addaudithook(lambda event, _: refuse() if event in _STARTS else None)
+    # `multiprocessing` calls this directly, which makes no audit event.
+    _posixsubprocess.fork_exec = refuse
 
 
 def _draw_new_seeds() -> None:
