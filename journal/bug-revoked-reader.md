@@ -14,3 +14,6 @@ The runbook now says how to [take a model from a lone survivor's disk](../docs/r
 **The tests.** `test_a_node_that_is_cut_off_gives_a_revoked_member_no_model_and_a_site_no_log` in [`test_cut_off_node.py`](../python/tests/test_cut_off_node.py). Another test there runs the runbook's commands as they are printed.
 
 **The cost.** `model get` fails without a majority, and waits during an election. Each download begins up to two round trips between the nodes later. Downloads that begin together share those.
+
+**An independent review** ran the runbook's commands after a study had gone back to an earlier version. They gave the very model that it had gone back from, because they looked only at `saved` lines. They now read `restored` lines too,
+and `test_the_runbook_does_not_take_a_model_that_the_study_has_gone_back_from` shows it. A revoked reader and a revoked site were refused on all 39 paths of a node that had its majority. For a node that is cut off, the review only read the handlers.

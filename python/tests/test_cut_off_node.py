@@ -62,11 +62,26 @@ def test_a_node_that_is_cut_off_tells_a_revoked_auditor_nothing_of_the_study(cut
 
 
 def test_the_runbook_takes_a_model_from_a_lone_survivor(cut_off):
+    assert rescue(cut_off) == (1, (cut_off.folder / "first").read_bytes())
+
+
+def test_the_runbook_does_not_take_a_model_that_the_study_has_gone_back_from(mishaps):
+    mishaps.begin()
+    mishaps.advance(2)
+    mishaps.run("study sign-restore charter.json --from-version 1 --at-version 2 --root root --out back.json")
+    mishaps.operate("study restore back.json")
+    newest = wait_for(lambda: mishaps.ask_afresh(3, "model get --version 3 --out newest"), "version 3")
+    wait_for((mishaps.folder / "data-3/models" / newest["hash"]).exists, "node 3 to write it")
+    wait_for(lambda: b'"restored"' in (mishaps.folder / "data-3/audit/audit.jsonl").read_bytes(), "its line")
+    assert rescue(mishaps) == (3, (mishaps.folder / "newest").read_bytes())
+
+
+def rescue(mishaps: Mishaps) -> tuple[int, bytes]:
+    """Runs the runbook's commands as they are printed. Returns the version's number and its file."""
     runbook = (ROOT / "docs/runbook.md").read_text()
     section = runbook.partition("### Take a model from a lone survivor")[2].partition("\n#")[0]
     script = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL)).replace("sepsis", "test")
     run = subprocess.run(
-        ["sh", "-ec", script], cwd=cut_off.folder, capture_output=True, text=True, check=True
+        ["sh", "-ec", script], cwd=mishaps.folder, capture_output=True, text=True, check=True
     )
-    assert json.loads(run.stdout)["version"] == 1
-    assert (cut_off.folder / "rescued.safetensors").read_bytes() == (cut_off.folder / "first").read_bytes()
+    return json.loads(run.stdout)["version"], (mishaps.folder / "rescued.safetensors").read_bytes()
