@@ -242,6 +242,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A series stalls unless its runs are started in order](bug-series-stalls.md)
+- [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
+- [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A slow disk gets a punctual site left out](bug-slow-site-disk.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)

@@ -11,3 +11,5 @@
 **The test.** `the_last_digits_of_one_sum_do_not_give_each_hospitals_number_of_cases` in [`evaluation.rs`](../crates/core/model/tests/evaluation.rs).
 
 **The cost.** Each site's mean and variance move by less than their last binary digit. No format changed.
+
+**An independent review** only read the fix. A `mean` under `exact_metrics = true` still has zeros in those digits. By its estimate they give a node about ten bits in all, which could matter among three or four hospitals. It did not try that.

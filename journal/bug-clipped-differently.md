@@ -9,3 +9,5 @@
 **The test.** `a_site_that_moves_the_median_after_a_restore_gets_no_outliers_update` in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs).
 
 **The cost.** If the earlier run's updates collapsed, its bounds can clip the new run until that has got as far. That happens with `clip_norm = "median"`, or in a step in which the earlier run clipped a site. In the second case, a round that would clip more sites than the charter allows [is repeated as `bounds_fixed`](bug-unfair-clipping.md) until the root signs a waiver.
+
+**An independent review** only read the fix, and found no way around it beyond what this page says.

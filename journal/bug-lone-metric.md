@@ -10,3 +10,5 @@ a sum to which one hospital alone adds anything is like a weight that one site a
 **The test** is `the_node_that_unmasks_does_not_hold_the_figure_of_the_only_site_with_records` in [`evaluation.rs`](../crates/core/model/tests/evaluation.rs).
 
 **The cost.** One site without records withholds the figure in 94% of the rounds at a quorum of 8, and in 7% at a quorum of 200. To pool a test that only some hospitals run, name those in the study's `sites`.
+
+**An independent review** only read the fix, and found no way around it beyond what this page says.

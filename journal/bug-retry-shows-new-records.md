@@ -13,3 +13,5 @@ A change that leaves the weight as it was [is still open](bug-retry-shows-record
 **The tests.** [The ledger's `changed_weights.rs`](../crates/core/ledger/tests/ledger/changed_weights.rs).
 
 **The cost.** A study with fewer than three sites to spare waits for the root if a site's number of samples changes between an aborted sum and its retry.
+
+**An independent review** tried it on real processes. A sum was rejected, one site came back with one more sample, and two nodes were killed and restarted. No second sum was opened, `status` named the waiver, and with that the study went on and its log verified.

@@ -11,3 +11,5 @@ A request that has the digest of a study's charter is no guess, so its line stil
 **The tests.** Three tests in [`test_outsiders.py`](../python/tests/test_outsiders.py).
 
 **The cost.** An auditor no longer sees which study an outsider asked for by name. A site or a reader that mistypes a name gets a refusal with an audit line, where it got HTTP 422.
+
+**An independent review** asked a real node for 39 paths, as a reader and as a site that the charter leaves out, with the right name, a wrong one and none. No answer held the name, and the right guess was answered as the wrong one was. The site's audit export did not hold it either.

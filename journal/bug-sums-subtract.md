@@ -3,6 +3,7 @@
 **This bug is open.**
 
 **How it shows.** Independent reviews found it (V2, K9). One of 12 sites lost its link between two versions. Another hospital subtracted the two steps, with its own kit, and got that site's update with a cosine of 0.9997. No operator acted, and nobody cheated. The trainer took small steps, which favours the attacker. Two ordinary versions also gave a newly admitted patient's record at 0.90. A lying coordinator gets an exact update, from two rounds on one version.
+The same goes for two studies whose first models are [only nearly the same](bug-two-studies.md), and for the figures of two studies that train nothing.
 
 **The cause.** Two sums differ by the missing update, and by how much the other sites' updates have changed. That change vanishes as the steps get smaller.
 

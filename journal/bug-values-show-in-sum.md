@@ -3,6 +3,7 @@
 **This bug is open.**
 
 **How it shows.** Independent reviews found it (V10, K3). If only one hospital's patients have some code, the step of that code's embedding is that hospital's update. And if a trainer takes its difference in float16 and adds it to float32 weights, 67% of one site's update can be read from a sum of 50. Nothing warns of either.
+Signs with a strong weight decay, as Lion sends them, are such a grid too: with a decay of 0.1 on weights near 1, one version gave all four sites' signs.
 
 **The cause.** In the first case the sum has only one term. In the second, the site chooses its rounding noise by its new values, which do not show the grid.
 

@@ -1004,6 +1004,9 @@ These were expected failures, and have changed beyond losing their marks.
 - The private example's test gives its rounds the time that the example's new limit needs.
 - `test_the_package_imports_nothing_within_a_patients_time` compared the trainer's modules before and after, which would not show an import in a child. It now makes every import fail.
 - The expected failure of the checkpoint's hook called a function that is gone. Its case is now the first of `test_what_befalls_one_patient_spoils_no_later_gradient`, which goes through `submit_gradients`.
+
+An independent review read these entries and the changes to `test_true_epsilon.py`. It found those as strict. The longer limits follow from the fix's cost.
+
 ## The recovery gate's last bugs
 
 | Test | Change |
@@ -1095,6 +1098,8 @@ An independent review read these against their diff, but for the dashboard's, an
 | `a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round` | Its rig dropped a random upload in each round. Without one of its two giants, the other had 97% of the weight, which now rightly costs a round. All uploads arrive, and it asserts the same. |
 | The rigs that start several studies from one model, in `ledger`, `alliance`, the seeds and the simulator | The later charters accept that risk. In `bench/promises`, and in one test of `ledger`, each study has a first model of its own. They assert the same. |
 
+An independent review read the new Python tests, and found them stricter: they assert that nothing is opened, and not only that one attack fails. It read only this account of the changes in Rust.
+
 ## Changed records and clipping in repeated sums
 
 | Test | Change |
@@ -1107,6 +1112,8 @@ An independent review read these against their diff, but for the dashboard's, an
   It now requires the name in the line of the poll, which has the charter's digest, and no name in all the others.
 - `test_a_stranger_that_keeps_calling_soon_stops_adding_audit_lines` called until a deadline of minutes and allowed 87 lines. It now makes 192 requests and allows 65 lines, with one more for every five minutes. It also checks that each refusal that was heard is counted.
 - The test of [a revoked reader](bug-revoked-reader.md) took any failure within 60 s as the right outcome. It now waits 5 s, requires the failure to be that the node is unavailable, and covers a revoked site too.
+
+An independent review read the two Python tests, and found them stricter.
 
 ## Aggregators that take no uploads
 

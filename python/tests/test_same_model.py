@@ -10,7 +10,8 @@ import study
 import wardround
 from alliance import NODES, SMALLEST_STUDY
 from cluster import wait_for
-from scripted import Scripted
+from known_issue import known_issue, promise
+from scripted import SMALL_STEPS, Scripted
 
 START = "study start study.toml --charter charter.json --kit operator --timeout 300s"
 REFUSAL = "trains or has trained on this model"
@@ -76,6 +77,29 @@ def test_a_finished_study_is_not_reopened_once_another_has_started_from_its_last
     pilot.write_text(pilot.read_text().replace("\nrounds = 1\n", "\nrounds = 2\n"))
     assert REFUSAL in piloted.attempt("study amend pilot.toml --kit operator --timeout 300s").stderr
     assert piloted.operate("status --study test")["finished"]
+
+
+@known_issue("stop-blocks-next-study")
+def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round(scripted):
+    held = 'while site == 3 and task.study == "test" and not task.cancelled: __import__("time").sleep(0.1)'
+    scripted.open(f"{SMALL_STEPS}\n{held}", samples=[100] * 4)
+    assert scripted.sign()
+    scripted.launch()
+    scripted.allow(1)
+    wait_for(lambda: len(scripted.audit("accepted")) == 3, "the uploads")
+    scripted.operate("study stop")
+    scripted.end(*scripted.sites)
+    for site in scripted.sites:
+        (scripted.folder / f"{site}.state").rename(scripted.folder / f"{site}.pilot")
+    sign_second(scripted, scripted.model(0))
+    scripted.attempt(START, check=True)
+    scripted.start_agents(*scripted.sites[:3], options="--study second")
+
+    def refusals() -> list[dict]:
+        return [line for line in scripted.audit("withdrew") if line["cause"] == "same_model"]
+
+    wait_for(lambda: scripted.audit("saved") or refusals(), "the second study's first round")
+    promise(not refusals(), "the sites withdrew, although no sum was opened on that model")
 
 
 def test_a_series_whose_runs_share_their_values_is_not_signed(alliance):
