@@ -14,3 +14,6 @@ It is counted all the same, in the `count` of the next line, so the auditor and 
 **The tests.** `test_a_stranger_that_keeps_calling_soon_stops_adding_audit_lines` in [`test_outsiders.py`](../python/tests/test_outsiders.py), and `a_day_of_requests_by_a_caller_that_is_shut_out_adds_few_lines` in [`refusals.rs`](../crates/apps/coordinator/src/refusals.rs).
 
 **The cost.** During a flood, most strangers hear "try again" and not `unknown_credential`, and their requests are logged up to five minutes late. A former member that names many rounds takes up to nine lines at once, and then waits nine times as long.
+
+**An independent review** called 39 paths of a real node with three methods, as a stranger, a revoked reader and a revoked site. Each refusal had a reason with the slow pace, and the stranger added 65 lines.
+But a site that the root has admitted, and that was never enrolled, had a member's pace, and `roster revoke` does not know its name. It now has a former member's pace, and the unit test covers that.

@@ -144,7 +144,8 @@ impl Pace {
     fn of(reason: Refusal) -> Self {
         match reason {
             Refusal::UnknownCredential => Self::Stranger,
-            Refusal::Revoked | Refusal::MembershipEnded => Self::FormerMember,
+            // A site that was admitted and never enrolled cannot be revoked either.
+            Refusal::Revoked | Refusal::MembershipEnded | Refusal::NotEnrolled => Self::FormerMember,
             _ => Self::Member,
         }
     }
@@ -240,7 +241,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_day_of_requests_by_a_caller_that_is_shut_out_adds_few_lines() {
-        for reason in [Refusal::UnknownCredential, Refusal::Revoked, Refusal::MembershipEnded] {
+        for reason in
+            [Refusal::UnknownCredential, Refusal::Revoked, Refusal::MembershipEnded, Refusal::NotEnrolled]
+        {
             let (mut queue, began, mut lines) = (Queue::new(Pace::of(reason)), Instant::now(), 0);
             while began.elapsed() < Duration::from_secs(86_400) {
                 queue.add(None, reason);
