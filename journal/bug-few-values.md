@@ -13,3 +13,6 @@ What the agent cannot recognize [remains](bug-values-show-in-sum.md).
 **The tests.** `test_a_site_sends_no_signs` and the test after it in [`test_one_sum.py`](../python/tests/test_one_sum.py).
 
 **The cost.** A trainer that the time box stops after one step of a fresh Adam loses its part in that round. The withdrawal is one more that [a crafted model could make depend on the records](bug-telling-withdrawal.md).
+
+**An independent review** read every sign of four sites from one version of a model with 500 values, because a tensor in which fewer than 512 had moved was not judged. Such a tensor now counts as few-valued if it has 16 values for each magnitude,
+and `test_a_site_sends_no_signs_in_a_small_tensor_either` shows it. Signs in fewer than 16 values, or [under a strong weight decay](bug-values-show-in-sum.md), still pass.

@@ -22,3 +22,10 @@ They are the leader's rules. A coordinator that lies [has better attacks](../doc
 **The tests.** [`test_one_sum.py`](../python/tests/test_one_sum.py) on real processes, `a_site_that_makes_it_seem_that_too_few_moved_costs_one_round_and_is_convicted` in the `inquest` suite, and the last test of [`closing.rs`](../crates/core/ledger/tests/ledger/closing.rs).
 
 **The cost.** Such a study keeps aborting until its trainers or its `max_samples` are changed. With a spare site, a heavy site costs four rounds for each version, and is never counted.
+
+**An independent review** got past the first form of these rules twice, on real processes, each time with a cosine of 0.999999.
+
+- The sites weighed 4,000, 4,000, 3 and 3. Neither heavy site had nine tenths, but each took its own part off one version and had the other's update. So the second heaviest site no longer counts towards the weight that hides the heaviest.
+- The sites that moved weighed 4,000, 3 and 3, and a fourth of 1,000 did not move. The leader knows how many moved, but not which. So it now judges the worst case, the heaviest site with the lightest ones, and aborts as `too_few_moved` if that is lopsided. One or two movers always are.
+
+`test_one_sum.py` has both cases. The stricter rule stops more small studies: among three sites, the heaviest must weigh less than nine times the lightest. The review's third case, in which the others' updates are merely tiny, [is open](bug-large-update-shows.md).

@@ -1100,6 +1100,15 @@ An independent review read these against their diff, but for the dashboard's, an
 
 An independent review read the new Python tests, and found them stricter: they assert that nothing is opened, and not only that one attack fails. It read only this account of the changes in Rust.
 
+## Two heavy sites
+
+The sum of two heavy sites and some light ones [is no longer opened](bug-one-site-sum.md). These changes have not been checked independently yet.
+
+| Test | Change |
+|---|---|
+| `a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round`, and the rig `with_a_booster` in `inquest/spoiled.rs` | They have three giants in place of two, each of which could have read the other's update. The one test of that rig with dropouts has six, since it lost a round when one of three dropped out. They assert the same. |
+| `a_round_that_one_site_outweighs_stays_open_for_the_sites_that_would_mend_that` | It closed after one more site. It now requires that the round stays open then, and closes after a second. |
+
 ## Changed records and clipping in repeated sums
 
 | Test | Change |

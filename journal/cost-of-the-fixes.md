@@ -34,6 +34,7 @@ Where going on could lose or reveal something, the system now waits.
 | [A study goes back from a run whose updates collapsed](bug-clipped-differently.md) | That run's bounds may clip the steps that are repeated, or hold them up until the root signs a waiver |
 | [A study would train on another's model](bug-two-studies.md) | It needs new weights, or a charter that accepts the risk |
 | [Under three sites move, or one has nine tenths of the weight](bug-one-site-sum.md) | That round. A heavy site costs four rounds for each version and is then left out, or stops a study whose quorum needs it |
+| [One site has nine tenths of the weight once the second heaviest is set aside, or could have among those that moved](bug-one-site-sum.md) | That round. A study of three sites needs the heaviest to weigh under nine times the lightest, which a lower `max_samples` ensures |
 | [An update has few distinct values](bug-few-values.md) | That site's part in the round, unless the charter accepts the risk |
 | [A counted site is revoked](bug-revoked-site-counted.md) between the seal and the opening | That round |
 | [An agent restarts before it has masked](bug-restored-masks.md) | Its part in that round, and the round if the quorum needs it |

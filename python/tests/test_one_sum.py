@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 
 from cluster import wait_for
@@ -37,6 +38,16 @@ def test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight(script
     assert is_kept_closed(scripted, "a lower max_samples")
 
 
+def test_no_sum_is_opened_from_which_one_of_two_heavy_sites_could_read_the_others_update(scripted):
+    scripted.open(samples=[4000, 4000, 3, 3])
+    assert is_kept_closed(scripted, "a lower max_samples")
+
+
+def test_the_weight_of_sites_that_did_not_move_hides_nobody(scripted):
+    scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[4000, 3, 3, 1000, 1000])
+    assert is_kept_closed(scripted, "take at least one step")
+
+
 def test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it(scripted):
     scripted.open(samples=[10**9, 100, 100, 100])
     scripted.play(1, quorum=3)
@@ -64,6 +75,12 @@ def test_a_site_sends_no_signs(scripted):
     assert is_kept_closed(scripted, "few_values")
     assert not scripted.audit("accepted")
     assert {line["cause"] for line in scripted.audit("withdrew")} == {"few_values"}
+
+
+@pytest.mark.parametrize("values", [16, 500])
+def test_a_site_sends_no_signs_in_a_small_tensor_either(scripted, values):
+    scripted.open(SIGNS.replace("1000", str(values)), samples=[230, 310, 470, 690])
+    assert is_kept_closed(scripted, "few_values", first={"w": np.zeros(values, np.float32)})
 
 
 def test_it_sends_them_with_one_warning_if_the_charter_accepts_the_risk(scripted):

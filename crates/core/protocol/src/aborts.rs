@@ -61,11 +61,11 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::RejectedByValidation => "the validation command rejected its model",
         AbortReason::SiteShutOut => "one of its sites was revoked or convicted before its sum was opened",
         AbortReason::TooFewMoved => {
-            "only one or two sites changed the model, so its sum would have shown their updates; have the other \
+            "too few sites changed the model, so its sum could have shown one site's update; have the other \
              trainers take at least one step, with a longer expected_training_s if they run out of time"
         }
         AbortReason::OneSiteOutweighs => {
-            "one site had nine tenths of the weight, so its sum would have shown that site's update; count more \
+            "one or two sites had nearly all the weight, so its sum would have shown a site's update; count more \
              sites, or sign a study with a lower max_samples"
         }
         AbortReason::Operator => "an operator ordered that",

@@ -88,9 +88,9 @@ pub enum AbortReason {
     Operator,
     /// A sealed site was revoked, convicted or given a new key before the sum was opened.
     SiteShutOut,
-    /// Only one or two of the counted sites changed the model, so the sum would have shown their updates.
+    /// Too few of the counted sites changed the model, so the sum could have shown one site's update.
     TooFewMoved,
-    /// One counted site had nine tenths of the weight, so the sum would have been nearly its update.
+    /// One counted site had nine tenths of the weight without the second heaviest's, so the sum would have shown its update.
     OneSiteOutweighs,
 }
 

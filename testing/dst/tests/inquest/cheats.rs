@@ -184,8 +184,8 @@ fn colluders_who_pool_their_histogram_rows_cannot_forge_one_histogram_more_than_
 fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
     let mut alliance = Alliance::new(20, "invite = 20\nquorum = 19\nspot_check_rate = 0");
     // The sum has room for a giant at its bound, and so for a small site at ten times that.
-    alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(5000)));
-    // Without one of the giants, the other would have nine tenths of the weight.
+    alliance.hospitals[..3].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(5000)));
+    // Without one of the giants, each of the other two could read the other's update.
     alliance.counts_all = true;
     alliance.save(1);
     alliance.plot = Plot::new([3], Garbage::AdmittedBoost, Defence::Bluff);

@@ -13,14 +13,14 @@ use crate::small;
 
 const BOOSTER: usize = 3;
 
-/// Two large hospitals leave room in the sum for a small one that sends ten times its bound. Version 1 is sound.
+/// Three large hospitals leave room in the sum for a small one that sends ten times its bound. Version 1 is sound.
 pub fn with_a_booster() -> Alliance {
     with_a_booster_and_spot_checks(0)
 }
 
 pub fn with_a_booster_and_spot_checks(rate: u32) -> Alliance {
     let mut alliance = Alliance::new(20, &format!("invite = 20\nquorum = 16\nspot_check_rate = {rate}"));
-    alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(5000)));
+    alliance.hospitals[..3].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(5000)));
     (alliance.counts_all, alliance.plot.trusts_honest_proofs) = (true, true);
     alliance.save(1);
     alliance.plot = Plot::new([BOOSTER], Garbage::AdmittedBoost, Defence::Bluff);
@@ -118,6 +118,8 @@ fn a_conviction_for_an_aborted_round_marks_nothing() {
 #[test]
 fn with_every_round_checked_a_booster_that_answers_is_marked_and_dropouts_cost_no_round() {
     let mut alliance = with_a_booster_and_spot_checks(1);
+    // A round that only two large hospitals are left in would rightly be lost.
+    alliance.hospitals[4..7].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(5000)));
     (alliance.plot.trusts_honest_proofs, alliance.dropouts) = (true, (0.05, 1));
     alliance.resume_once_spoiled();
     assert_eq!(spoiled(&alliance).map(|spoiled| spoiled.version), Some(2));

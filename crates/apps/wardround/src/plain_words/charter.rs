@@ -70,7 +70,7 @@ pub fn describe(charter: &Charter) -> String {
                  - Within that round, this holds even if the coordinator lies and {colluders} hospital(s) collude with it. Those know their own part of the sum.\n\
                  - The sum still shows weights that only one hospital moves. It would also show an update that has only a few distinct values, such as signs. \
                  The agent withdraws if it recognizes one, unless that risk is accepted below.\n\
-                 - No sum is opened in which only one or two hospitals moved the model, or in which one has nine tenths of the weight.\n\
+                 - No sum is opened in which only one or two hospitals moved the model, or in which one could have nine tenths of the weight once another has taken off its own part.\n\
                  - The study adds no noise, so this does not hold across rounds. A coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
                  That can give it the hospital's exact update, and an update can reveal patients' records. \
                  The agent cannot prevent this. It warns in its log whenever it uploads again for the same model.\n\

@@ -92,7 +92,10 @@ fn a_round_that_one_site_outweighs_stays_open_for_the_sites_that_would_mend_that
     rig.send_deals(QUORUM..INVITED).accept(0..QUORUM);
     let mut leader = Leader::new(0..INVITED);
     assert_eq!(leader.within(Duration::from_secs(60), &rig), None);
+    // One more is not enough, since it could take its own part off the sum.
     rig.accept([QUORUM]);
+    assert_eq!(leader.within(Duration::from_secs(1), &rig), None);
+    rig.accept([QUORUM + 1]);
     assert_eq!(leader.next(&rig), (0, Decision::Close));
 }
 

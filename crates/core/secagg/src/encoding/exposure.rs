@@ -1,34 +1,49 @@
 //! Finds the sums that would be little more than one site's update, although they count a quorum of sites.
 
+use super::UploadFormat;
 use super::histograms::{self, WHOLE_ROW};
-use super::{UploadFormat, Weights};
 use crate::histogram_rows::CELLS;
 use crate::inquest::{HistogramRow, HistogramRows};
 
 /// Why a sum must stay closed.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Exposure {
-    /// Only one or two sites changed the model. A hostile site could feign that by cancelling the others' size reports,
-    /// and an inquest on these rows would convict it.
+    /// Too few sites changed the model to hide the heaviest one's update. A hostile site could feign that by cancelling the
+    /// others' size reports, and an inquest on these rows would convict it.
     TooFewMoved(HistogramRows),
-    /// One site has nine tenths of the weight, or more.
+    /// The weights [are lopsided](is_lopsided), however many sites moved.
     OneSiteOutweighs,
 }
 
-/// A sum of fewer updates than this is one site's, or gives either of two sites the other's.
-const LEAST_MOVERS: u32 = 3;
-
 impl UploadFormat {
-    /// Judges the unmasked sum of the `counted` sites' size histograms. A sum of zeros shows nothing, and neither does one
-    /// with noise.
-    pub fn exposure(&self, histograms: &[u32], counted: Weights) -> Option<Exposure> {
+    /// Judges the unmasked sum of the size histograms of the sites with these weights. A sum of zeros shows nothing, and
+    /// neither does one with noise.
+    pub fn exposure(&self, histograms: &[u32], mut weights: Vec<u32>) -> Option<Exposure> {
         let Self::Learned(_) = self else { return None };
-        match histograms::read(histograms, counted.sites).ok()?[WHOLE_ROW].above(0) {
-            0 => None,
-            1..LEAST_MOVERS => {
-                Some(Exposure::TooFewMoved(HistogramRows::first_of([HistogramRow::new(WHOLE_ROW, 0..CELLS)])))
-            }
-            _ => counted.is_lopsided().then_some(Exposure::OneSiteOutweighs),
+        let movers = histograms::read(histograms, weights.len() as u32).ok()?[WHOLE_ROW].above(0) as usize;
+        if movers == 0 {
+            return None;
         }
+        if is_lopsided(weights.iter().copied()) {
+            return Some(Exposure::OneSiteOutweighs);
+        }
+        // Nobody knows which sites moved. At worst they are the heaviest one and the lightest ones.
+        weights.sort_unstable();
+        let at_worst = weights[..movers - 1].iter().chain(weights.last()).copied();
+        let rows = HistogramRows::first_of([HistogramRow::new(WHOLE_ROW, 0..CELLS)]);
+        is_lopsided(at_worst).then_some(Exposure::TooFewMoved(rows))
+    }
+}
+
+/// Whether a sum with these weights would be nearly the heaviest site's update, to one of its sites or to everyone.
+///
+/// Each site can take its own part off the sum, and the second heaviest gains the most by that. The sum is lopsided if
+/// the heaviest has nine tenths of what is then left, as it always has among one or two sites.
+pub fn is_lopsided(weights: impl IntoIterator<Item = u32>) -> bool {
+    let mut weights = Vec::from_iter(weights.into_iter().map(u64::from));
+    weights.sort_unstable();
+    match &weights[..] {
+        [others @ .., _second, heaviest] => *heaviest >= 9 * others.iter().sum::<u64>(),
+        _ => true,
     }
 }

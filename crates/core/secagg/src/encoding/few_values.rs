@@ -9,11 +9,14 @@ use std::collections::BTreeSet;
 use super::noise::{self, BaseModel};
 use super::terms::{Extent, Terms};
 
-/// A tensor is judged by its first values that moved. One in which fewer moved is not judged.
+/// A tensor is judged by its first values that moved.
 const SAMPLE: usize = 512;
 
-/// The most magnitudes that count as few. Quantising to 8 bits leaves at most that many.
+/// The most magnitudes that count as few in a full sample. Quantising to 8 bits leaves at most that many.
 const FEW: usize = 128;
+
+/// A smaller sample has few if there are this many values for each magnitude. So signs are found from 16 values on.
+const VALUES_PER_MAGNITUDE: usize = 16;
 
 /// Magnitudes are the same if they agree in this many bits after the leading one, which is about three digits.
 const BITS: u32 = 10;
@@ -43,8 +46,9 @@ impl Terms {
             let noisy = values.iter().zip(&old.0[tensor]).zip(random);
             let noisy: Vec<f64> =
                 noisy.map(|((&value, &old), random)| noises[tensor].add(value, old, random)).collect();
-            let is_judged = extents[tensor].is_real() && values.len() == SAMPLE;
-            is_judged && magnitudes(&noisy).min(new_magnitudes(&noisy, &old.0[tensor])) <= FEW
+            let few = if values.len() == SAMPLE { FEW } else { values.len() / VALUES_PER_MAGNITUDE };
+            let is_judged = extents[tensor].is_real() && few > 0;
+            is_judged && magnitudes(&noisy).min(new_magnitudes(&noisy, &old.0[tensor])) <= few
         };
         (0..extents.len()).filter(|&tensor| is_few_valued(tensor)).collect()
     }

@@ -41,7 +41,7 @@ pub use calibration::{Calibration, Clipping, RepeatCause};
 pub use decode::{Mean, Packed, Verdict};
 pub use encode::{Clipped, Encoded, Rounding};
 pub use error::EncodeError;
-pub use exposure::Exposure;
+pub use exposure::{Exposure, is_lopsided};
 pub use format::UploadFormat;
 pub use learn::TOLERATED_ERROR;
 pub use noise::{BaseModel, ZeroModel};

@@ -22,11 +22,6 @@ impl Weights {
         })
     }
 
-    /// Whether one site has nine tenths of the weight or more, so that their sum would be nearly its update.
-    pub fn is_lopsided(self) -> bool {
-        10 * u64::from(self.heaviest) >= 9 * self.total
-    }
-
     pub(super) fn is_possible(self) -> bool {
         let heaviest = u64::from(self.heaviest);
         self.sites <= Encoding::MAX_SITES
