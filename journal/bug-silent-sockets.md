@@ -12,3 +12,5 @@ We had planned to close such a newcomer, but that would turn away an honest crow
 
 **The cost.** Waiting connections now take file descriptors: up to 4,096, or a tenth of the limit. If more than twice that many dial at once from one address, some must dial again.
 A caller that shares a flooder's address, as behind a proxy that hides addresses, competes with it, and so does everyone if the flooder has thousands of addresses.
+
+**An independent review** ran the first reproduction again, with 9,000 sockets for 45 s. `wardround status` took 0.1 to 0.5 s, and a restarted node was ready in 1.0 s.
