@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -28,6 +29,27 @@ pub enum KitError {
     NotOurs,
     #[error("the rotation is not signed by this alliance's root key; ask the alliance for the right file")]
     ForeignRotation,
+}
+
+/// Makes an empty file for the user who owns its folder, unless the file exists. Call it before opening a kit's file
+/// to change it in place.
+pub fn create_in_kit(path: &Path) -> io::Result<()> {
+    // Only a file that is new is given away. One that exists may be a link to a file of root's.
+    match fs::File::options().write(true).create_new(true).mode(0o600).open(path) {
+        Ok(file) => give_to_owner_of(std::path::absolute(path)?.parent().unwrap_or(path), &file),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// A service must still be able to read its kit after root has run a command on it.
+fn give_to_owner_of(folder: &Path, file: &fs::File) -> io::Result<()> {
+    let owner = fs::metadata(folder)?;
+    if file.metadata()?.uid() == 0 && owner.uid() != 0 {
+        // Where even root may not do this, as in some containers, the file stays root's.
+        _ = fchown(file, Some(owner.uid()), Some(owner.gid()));
+    }
+    Ok(())
 }
 
 /// A folder of credentials. Each file is replaced whole or not at all, and only its owner can read it.
@@ -107,6 +129,7 @@ impl<'a> Folder<'a> {
         // A new folder is a name in its parent, and a power cut could take it away with all its files.
         folder.ancestors().skip(1).take(new_folders).try_for_each(|parent| sync(&fs::File::open(parent)?))?;
         let mut draft = tempfile::NamedTempFile::new_in(self.path)?;
+        give_to_owner_of(&folder, draft.as_file())?;
         draft.write_all(text.as_bytes())?;
         sync(draft.as_file())?;
         draft.persist(path)?;
