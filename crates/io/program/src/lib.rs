@@ -6,10 +6,10 @@ pub mod files;
 pub mod log_queue;
 pub mod output;
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
-use anstream::eprintln;
+use anstream::adapter::strip_str;
 use anyhow::Result;
 use tracing_subscriber::EnvFilter;
 
@@ -25,10 +25,11 @@ pub fn main(body: impl FnOnce() -> Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     if logs_json() {
         tracing::error!("{error:#}");
-        log_queue::drain();
     } else {
-        eprintln!("error: {error:#}");
+        let line = strip_str(&format!("error: {error:#}\n")).to_string();
+        _ = log_queue::Writer.write_all(line.as_bytes());
     }
+    log_queue::drain();
     ExitCode::FAILURE
 }
 

@@ -3,9 +3,13 @@
 //! A write to a full pipe blocks, so a log collector that hangs would stop every task that logs. After [`start`], lines
 //! go through a queue to a thread of their own. Those that do not fit are dropped, and the log later says how many.
 
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::process::Command;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -16,6 +20,8 @@ const LAST_WAIT: Duration = Duration::from_secs(2);
 static QUEUE: OnceLock<SyncSender<Vec<u8>>> = OnceLock::new();
 static UNWRITTEN: AtomicU64 = AtomicU64::new(0);
 static DROPPED: AtomicU64 = AtomicU64::new(0);
+/// How many children may still have something to say.
+static RELAYS: AtomicU64 = AtomicU64::new(0);
 
 /// From now on, logging never waits for standard error.
 pub fn start() {
@@ -38,10 +44,31 @@ pub fn start() {
     });
 }
 
+/// Passes a child's output through the queue too, if it has been started and the log goes to a pipe or a socket. A file
+/// and a terminal stay the child's own, since a progress bar needs to know that it has a terminal.
+pub fn relay(child: &mut Command) -> io::Result<()> {
+    let describe = |stream: BorrowedFd| File::from(stream.try_clone_to_owned()?).metadata();
+    let (out, log) = (describe(io::stdout().as_fd())?, describe(io::stderr().as_fd())?);
+    if QUEUE.get().is_none() || !(log.file_type().is_fifo() || log.file_type().is_socket()) {
+        return Ok(());
+    }
+    let (mut reader, writer) = io::pipe()?;
+    if (out.dev(), out.ino()) == (log.dev(), log.ino()) {
+        child.stdout(writer.try_clone()?);
+    }
+    child.stderr(writer);
+    RELAYS.fetch_add(1, SeqCst);
+    std::thread::spawn(move || {
+        _ = io::copy(&mut reader, &mut Writer);
+        RELAYS.fetch_sub(1, SeqCst);
+    });
+    Ok(())
+}
+
 /// Waits a short while for the queue to be written.
 pub(crate) fn drain() {
     let began = Instant::now();
-    while UNWRITTEN.load(Relaxed) > 0 && began.elapsed() < LAST_WAIT {
+    while (RELAYS.load(SeqCst) > 0 || UNWRITTEN.load(Relaxed) > 0) && began.elapsed() < LAST_WAIT {
         std::thread::sleep(Duration::from_millis(1));
     }
 }

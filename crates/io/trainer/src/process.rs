@@ -25,6 +25,7 @@ impl Process {
         ours.set_nonblocking(true)?;
         let mut command = Command::new(program);
         command.args(args).env("WARDROUND_TRAINER", PROTOCOL.to_string()).stdin(OwnedFd::from(theirs));
+        wardround_program::log_queue::relay(command.as_std_mut())?;
         let child = watchdog.spawn(&mut command)?;
         Ok((Self { child, _watchdog: watchdog }, UnixStream::from_std(ours)?))
     }
