@@ -8,13 +8,34 @@ import errno
 import os
 import platform
 import struct
+import subprocess
 import sys
+from pathlib import Path
 
 ON_X86 = platform.machine() == "x86_64"
 SYSTEM_CALLS = {"namespaces": 272 if ON_X86 else 97, "landlock": 444, "seccomp": 317 if ON_X86 else 277}
 LOAD, JUMP_IF_EQUAL, RETURN = 0x20, 0x15, 0x06
 FAIL, ALLOW = 0x0005_0000 | errno.ENOSYS, 0x7FFF_0000
 PR_SET_SECCOMP, PR_SET_NO_NEW_PRIVS, SECCOMP_MODE_FILTER = 22, 38, 2
+
+# A program asks for Landlock's version, and then sets only the rules that this version has.
+OLDER_LANDLOCK = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+long syscall(long call, long a, long b, long c, long d, long e, long f) {
+    long (*real)(long, ...) = dlsym(RTLD_NEXT, "syscall");
+    long result = real(call, a, b, c, d, e, f);
+    return call == 444 && (int)c == 1 && result > VERSION ? VERSION : result;
+}
+"""
+
+
+def landlock_of_version(version: int, folder: Path) -> list[str]:
+    """The words to put before a command. It builds a small library in `folder`."""
+    library = folder / "older-landlock.so"
+    words = ["cc", "-shared", "-fPIC", f"-DVERSION={version}", "-o", library, "-xc", "-", "-ldl"]
+    subprocess.run(words, input=OLDER_LANDLOCK, text=True, check=True)
+    return ["env", f"LD_PRELOAD={library}"]
 
 
 def without(*features: str) -> list[str]:

@@ -15,9 +15,11 @@ from alliance import Alliance, command
 from cluster import TIMEOUT_S
 from old_kernel import without
 
-HAS_LANDLOCK = ctypes.CDLL(None).syscall(444, None, ctypes.c_size_t(0), 1) >= 2
+LANDLOCK_VERSION = ctypes.CDLL(None).syscall(444, None, ctypes.c_size_t(0), 1)
+HAS_LANDLOCK = LANDLOCK_VERSION >= 2
 HAS_NAMESPACES = subprocess.run("unshare -rm mount -t tmpfs none /tmp", shell=True).returncode == 0
 NO_NETWORK = "[trainer]\nnetwork = false\n"
+IF_POSSIBLE = 'confinement = "if_possible"\n'
 NETWORK = {"connect by TCP", "send by UDP"}
 WORK = {"work: read the records", "work: save a checkpoint", "work: use a worker"}
 # Root without its privileges is refused a mount namespace, so it takes the way that other users do.
@@ -67,11 +69,13 @@ def test_by_default_the_trainer_loses_the_agents_secrets_and_nothing_else(allian
 
 @pytest.mark.skipif(not HAS_LANDLOCK, reason="this kernel has no Landlock")
 def test_landlock_alone_keeps_the_secrets_too(alliance):
-    assert succeeded(pry(alliance, NO_NETWORK, without("namespaces"))) == WORK
+    # A worker connects to a Unix socket, which an older Landlock cannot tell from a local service's.
+    rules = NO_NETWORK + ("" if LANDLOCK_VERSION >= 9 else "local_services = true\n")
+    assert succeeded(pry(alliance, rules, without("namespaces"))) == WORK
 
 
 def test_a_hospital_can_deny_the_network_on_any_kernel(alliance):
-    attempts = succeeded(pry(alliance, NO_NETWORK, without("namespaces", "landlock")))
+    attempts = succeeded(pry(alliance, NO_NETWORK + IF_POSSIBLE, without("namespaces", "landlock")))
     assert attempts >= WORK | {"read the key"} and not attempts & NETWORK
     assert "CAN READ the agent's keys, since this kernel cannot confine it" in alliance.log("a")
 
@@ -87,8 +91,10 @@ def test_doctor_and_the_agent_say_plainly_when_the_kernel_cannot_confine(allianc
         findings = json.loads(alliance.attempt("--json doctor --kit a --timeout 1s", under=old).stdout)
         return next(finding for finding in findings if finding["code"].startswith("confine"))
 
+    (alliance.folder / "a/policy.toml").write_text("[trainer]\n" + IF_POSSIBLE)
     assert finding()["level"] == "warning" and "this kernel cannot confine it" in finding()["found"]
     for policy, words in [
+        ("", "policy requires confinement"),
         ('[trainer]\nconfinement = "required"\n', "policy requires confinement"),
         (NO_NETWORK, "denies the trainer the network, and this system cannot"),
     ]:
@@ -99,7 +105,11 @@ def test_doctor_and_the_agent_say_plainly_when_the_kernel_cannot_confine(allianc
         assert not (alliance.folder / "started").exists()
 
 
-@pytest.mark.parametrize("under", [[], without("namespaces")], ids=["as it is", "no namespaces"])
+@pytest.mark.parametrize(
+    "under",
+    [[], without("namespaces"), without("namespaces", "landlock")],
+    ids=["as it is", "no namespaces", "no confinement"],
+)
 def test_a_trials_trainers_can_write_in_the_folder_above_their_kits(alliance, under):
     alliance.write_study(rounds=1)
     script = alliance.folder / "train.py"

@@ -12,7 +12,6 @@ import pytest
 
 from alliance import Alliance, command
 from cluster import wait_for
-from known_issue import known_issue, promise
 from locks import is_locked
 from old_kernel import without
 from test_confinement import HAS_LANDLOCK, HAS_NAMESPACES, NO_NETWORK
@@ -33,7 +32,8 @@ METHODS = pytest.mark.parametrize(
     ],
 )
 
-# The kernel itself ends a process that is over its limit of processor time, so no rule about signals applies.
+# The kernel itself ends a process that is over its limit of processor time.
+# The test sets that limit, since a trainer cannot.
 MAKE_THE_AGENT_DUMP_CORE = """
 import contextlib, os, resource
 for limit, soft in [(resource.RLIMIT_CORE, resource.RLIM_INFINITY), (resource.RLIMIT_CPU, 1)]:
@@ -101,7 +101,6 @@ def test_in_a_namespace_a_trainer_cannot_kill_the_processes_that_would_end_its_h
     wait_for(lambda: not is_locked(alliance.folder / "work/lock"), "the helper's end")
 
 
-@known_issue("trainer-escapes")
 @pytest.mark.skipif(not HAS_LANDLOCK, reason="no Landlock")
 def test_under_landlock_a_trainer_cannot_starve_the_process_that_ends_it(alliance):
     """Each busy process that the trainer puts on the same core then delays its end by about a second."""
@@ -118,7 +117,7 @@ time.sleep(600)
     wait_for(lambda: any(alliance.folder.glob("work/watchdog-*")), "the trainer's attempt")
     [note] = alliance.folder.glob("work/watchdog-*")
     policy = os.sched_getscheduler(int(note.name.removeprefix("watchdog-")))
-    promise(policy != os.SCHED_IDLE, "that process now runs only when its core is idle")
+    assert policy != os.SCHED_IDLE, "that process now runs only when its core is idle"
 
 
 # In a namespace the trainer cannot name its agent.
@@ -126,6 +125,9 @@ time.sleep(600)
 @pytest.mark.skipif(not DUMPS_TO_FILES, reason="this system has hard limits, or pipes core dumps")
 def test_a_trainer_cannot_have_the_agents_memory_written_to_a_file(alliance):
     agent = alliance.start("a", without("namespaces") + agent_with(alliance, MAKE_THE_AGENT_DUMP_CORE))
+    wait_for(lambda: "Landlock keeps" in alliance.log("a"), "the agent")
+    assert resource.prlimit(agent.pid, resource.RLIMIT_CORE) == (0, 0)
+    resource.prlimit(agent.pid, resource.RLIMIT_CPU, (1, resource.RLIM_INFINITY))
     wait_for(lambda: os.waitid(os.P_PID, agent.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT), "the agent's end")
     end = os.waitid(os.P_PID, agent.pid, os.WEXITED | os.WNOWAIT)
     assert end.si_status == signal.SIGXCPU, alliance.log("a")

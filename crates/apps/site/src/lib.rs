@@ -13,8 +13,8 @@ pub mod policy;
 mod samples;
 
 pub use agent::{
-    ACCUSATION, Agent, RECEIPTS_FILE, SpendingHold, Stopped, accept_restore, is_state_folder, memory_on,
-    receipts_before_restores, stored_memory,
+    ACCUSATION, Agent, RECEIPTS_FILE, SpendingHold, Stopped, accept_restore, charter_served_by,
+    is_state_folder, memory_on, receipts_before_restores, stored_memory,
 };
 pub use wardround_client::failover::{Link, ModelPieces, UploadPieces};
 pub use wardround_site_machine as machine;

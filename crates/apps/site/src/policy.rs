@@ -31,6 +31,8 @@ pub struct Policy {
 #[serde(default, deny_unknown_fields)]
 pub struct TrainerRules {
     pub network: bool,
+    /// Whether a trainer without the network may still connect to the Unix sockets of other programs.
+    pub local_services: bool,
     pub confinement: Demand,
     /// Folders to keep from the trainer, beside the kit and the state folders. A relative path starts at the kit.
     pub hide: Vec<PathBuf>,
@@ -133,7 +135,9 @@ impl fmt::Display for Policy {
                 .or(require_privacy.then(|| "differential privacy".into())),
             self.hours_in_words().map(|hours| format!("rounds only in {hours}")),
             (!trainer.network).then(|| "no network for the trainer".into()),
-            (trainer.confinement == Demand::Required).then(|| "only a confined trainer".into()),
+            (!trainer.network && trainer.local_services).then(|| "the trainer may use local services".into()),
+            (trainer.confinement == Demand::IfPossible)
+                .then(|| "the trainer is confined only if possible".into()),
             (trainer.confinement == Demand::Off).then(|| "the trainer is not confined".into()),
         ];
         match Vec::from_iter(rules.into_iter().flatten()).join("; ") {
@@ -145,7 +149,7 @@ impl fmt::Display for Policy {
 
 impl Default for TrainerRules {
     fn default() -> Self {
-        Self { network: true, confinement: Demand::IfPossible, hide: Vec::new() }
+        Self { network: true, local_services: false, confinement: Demand::Required, hide: Vec::new() }
     }
 }
 

@@ -23,7 +23,11 @@ pub struct Plan {
 impl Plan {
     /// Hides the kit, this state folder, those of the kit's other agents, and whatever else the policy names.
     pub fn new(rules: &TrainerRules, kit: &Path, state: Option<&Path>) -> Result<Self> {
-        let confinement = Confinement { denies_network: !rules.network, ..Confinement::default() };
+        let confinement = Confinement {
+            denies_network: !rules.network,
+            denies_local_services: !rules.network && !rules.local_services,
+            ..Confinement::default()
+        };
         if let Some(obstacle) = confinement.denies_network.then(|| obstacle_to(&confinement)).flatten() {
             bail!("the hospital's policy denies the trainer the network, and this system cannot: {obstacle}");
         }
@@ -42,7 +46,11 @@ impl Plan {
         }
         ensure!(
             rules.confinement != Demand::Required,
-            "the hospital's policy requires confinement, but {plan}"
+            "the hospital's policy requires confinement, as it does by default, but this kernel cannot confine the trainer \
+             ({}). That needs unprivileged user namespaces, or Linux 5.19 with Landlock. To run a trainer that you would \
+             trust with the keys, set `confinement = \"if_possible\"` under [trainer] in the kit's {}",
+            plan.obstacles.join("; "),
+            Policy::FILE
         );
         Ok(plan)
     }
@@ -82,7 +90,10 @@ impl fmt::Display for Plan {
                 "the trainer CAN READ the agent's keys, since this kernel cannot confine it ({obstacles})"
             ),
         }?;
-        f.write_str(if self.confinement.denies_network {
+        f.write_str(if self.confinement.denies_own_sockets_too() {
+            ". It has no network, and on this kernel it cannot connect even to its own Unix sockets. If it needs those, as \
+             PyTorch's data workers do, set `local_services = true` under [trainer]"
+        } else if self.confinement.denies_network {
             ". It has no network"
         } else {
             ". It may use the network"
@@ -91,11 +102,13 @@ impl fmt::Display for Plan {
 }
 
 fn folders_to_hide(rules: &TrainerRules, kit: &Path, state: Option<&Path>) -> Result<Vec<PathBuf>> {
-    let others = state_folders::in_kit(kit)?.into_iter().map(|known| known.folder);
-    let states = others.filter(|folder| wardround_site::is_state_folder(folder));
+    let here = env::current_dir()?;
+    // A folder that was once meant for a state may since have become the place where the hospital works.
+    let states = state_folders::all_on_disk(kit)?.into_iter();
+    let states = states.filter(|folder| !here.starts_with(folder) || wardround_site::is_state_folder(folder));
     let states = states.chain(state.filter(|state| state.exists()).map(PathBuf::from));
     let named = rules.hide.iter().map(|folder| kit.join(folder));
-    let (mut hidden, here) = (BTreeSet::new(), env::current_dir()?);
+    let mut hidden = BTreeSet::new();
     for folder in states.chain(named).chain([kit.into()]) {
         let real = folder.canonicalize().ok().filter(|real| real.is_dir());
         let real = real
@@ -124,7 +137,9 @@ fn obstacle_to(confinement: &Confinement) -> Option<String> {
     }
 }
 
-fn words_for(Confinement { method, hidden, denies_network }: &Confinement) -> Vec<OsString> {
+fn words_for(
+    Confinement { method, hidden, denies_network, denies_local_services }: &Confinement,
+) -> Vec<OsString> {
     // This names the running program even if its file has been replaced, by an upgrade or by the trainer.
     let mut words = vec![format!("/proc/{}/exe", process::id()).into(), "confine".into()];
     words.extend(method.map(|method| match method {
@@ -133,6 +148,7 @@ fn words_for(Confinement { method, hidden, denies_network }: &Confinement) -> Ve
     }));
     words.extend(hidden.iter().flat_map(|folder| ["--hide".into(), folder.into()]));
     words.extend(denies_network.then(|| "--no-network".into()));
+    words.extend(denies_local_services.then(|| "--no-local-services".into()));
     words.push("--".into());
     words
 }

@@ -6,6 +6,7 @@
 extern crate anstream;
 
 mod commands;
+mod confined_trainer;
 mod confinement;
 mod plain_words;
 mod session;
@@ -110,7 +111,7 @@ fn main() -> ExitCode {
     })
 }
 
-/// A core dump holds the kit's key. Even a confined trainer can crash this process and raise its soft limit.
+/// A core dump holds the kit's key. The hard limit is lowered too, so that nothing can raise the soft one.
 fn forbid_core_dumps() -> Result<()> {
     Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
 }

@@ -1,17 +1,29 @@
 //! The kit's list of the state folders that its agents have used. With it, `report` finds every study's records, and
 //! each agent hides the other agents' secrets from its trainer too.
+//!
+//! A trainer that is running can reach a folder that is listed later. So while it runs, its agent holds a read lock on
+//! the part of the file that has not been written yet. An agent that adds a line waits until nobody has that line locked.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Name;
+use wardround_identity::{Name, create_in_kit};
+use wardround_site::is_state_folder;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct StateFolder {
     pub study: Name,
     pub folder: PathBuf,
+}
+
+/// The list as it was at one moment. While this value lives, no agent uses a folder that is added later.
+pub struct Seen {
+    file: File,
+    bytes: u64,
 }
 
 const FILE: &str = "state-folders.jsonl";
@@ -24,13 +36,75 @@ pub fn in_kit(kit: &Path) -> io::Result<Vec<StateFolder>> {
     }
 }
 
+/// The listed folders that exist, and those that the hospital has renamed to make room for another study's.
+pub fn all_on_disk(kit: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    let (mut listed, mut around_renamed) = (BTreeSet::new(), BTreeSet::new());
+    for StateFolder { study, folder } in in_kit(kit)? {
+        // The kit does not hear of a renaming. It leaves a folder that is missing, or is listed for a second time.
+        if !folder.is_dir() || !listed.insert(folder.clone()) {
+            let is_run_of_series = folder.ends_with(study.as_str());
+            let parents = folder.ancestors().skip(1).take(if is_run_of_series { 2 } else { 1 });
+            around_renamed.extend(parents.map(PathBuf::from));
+        }
+    }
+    let beside = Vec::from_iter(around_renamed.iter().flat_map(|parent| folders_in(parent)));
+    let runs_of_series = Vec::from_iter(beside.iter().flat_map(|folder| folders_in(folder)));
+    listed.extend(beside.into_iter().chain(runs_of_series).filter(|folder| is_state_folder(folder)));
+    Ok(listed)
+}
+
+/// Lists a folder, unless it is listed and in use. One that is new under an old name gets a second line.
 /// Several agents may start at once, so the line is appended in one write.
 pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
-    if in_kit(kit)?.contains(new) {
+    if is_state_folder(&new.folder) && in_kit(kit)?.contains(new) {
         return Ok(());
     }
-    let mut file = File::options().append(true).create(true).open(kit.join(FILE))?;
+    create_in_kit(&kit.join(FILE))?;
+    let mut file = File::options().append(true).open(kit.join(FILE))?;
     file.write_all((serde_json::to_string(new)? + "\n").as_bytes())?;
     file.sync_all()?;
     File::open(kit)?.sync_all()
+}
+
+impl Seen {
+    /// Returns `None` if the kit has no list, as when it is read-only. Read the list only after this call.
+    pub fn now(kit: &Path) -> io::Result<Option<Self>> {
+        let file = match File::open(kit.join(FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            opened => opened?,
+        };
+        let bytes = file.metadata()?.len();
+        lock_range(&file, libc::F_OFD_SETLK, libc::F_RDLCK, bytes, TO_THE_END)?;
+        Ok(Some(Self { file, bytes }))
+    }
+
+    pub fn is_outdated(&self) -> io::Result<bool> {
+        Ok(self.file.metadata()?.len() > self.bytes)
+    }
+}
+
+/// Whether a trainer is running that started before the list's last line was written.
+pub fn has_unaware_trainer(kit: &Path) -> io::Result<bool> {
+    let Some(Seen { file, bytes: bytes @ 1.. }) = Seen::now(kit)? else { return Ok(false) };
+    Ok(lock_range(&file, libc::F_OFD_GETLK, libc::F_WRLCK, bytes - 1, 1)? != libc::F_UNLCK)
+}
+
+/// The length of a lock that reaches to the file's end, however far the file grows.
+const TO_THE_END: i64 = 0;
+
+/// Takes or tests a lock that lasts until the file is closed. After a test, it returns the kind of lock that is in the way.
+#[expect(unsafe_code, reason = "rustix has no safe call that locks a part of a file")]
+fn lock_range(file: &File, command: i32, kind: i32, start: u64, length: i64) -> io::Result<i32> {
+    let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
+    let mut lock = libc::flock { l_type, l_whence, l_start: start as i64, l_len: length, l_pid: 0 };
+    // SAFETY: the file is open, and both commands take a pointer to a `flock`, which outlives the call.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) } {
+        0 => Ok(lock.l_type.into()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+fn folders_in(parent: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(parent).into_iter().flatten().flatten();
+    entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())).map(|entry| entry.path())
 }

@@ -34,6 +34,11 @@ impl ChildTrainer {
         supervisor.spawn(state.run(first));
         Ok(Self { jobs: Some(jobs), declared, supervisor })
     }
+
+    /// Kills the trainer, and all that it started. Unlike dropping it, this returns only once they have been sent the signal.
+    pub async fn kill(mut self) {
+        self.supervisor.shutdown().await;
+    }
 }
 
 impl Trainer for ChildTrainer {

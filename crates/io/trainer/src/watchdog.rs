@@ -3,10 +3,11 @@
 use std::io;
 use std::process::Stdio;
 
+use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::process::{Child, Command};
 
-/// Leads a process group, and kills the group when its input closes. Dropping it closes that, and so does the kernel,
-/// however this process ends. So even a process that is stuck in native code cannot outlive a parent that was killed.
+/// Leads a process group, and kills the group when its input closes. The kernel closes that however this process
+/// ends, and dropping the watchdog kills the group at once. So even a process that is stuck in native code cannot outlive a parent that was killed.
 pub struct Watchdog {
     group: i32,
     _shell: Child,
@@ -28,5 +29,12 @@ impl Watchdog {
     /// Starts `command` in the watched group.
     pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {
         command.process_group(self.group).kill_on_drop(true).spawn()
+    }
+}
+
+impl Drop for Watchdog {
+    fn drop(&mut self) {
+        // The number still names our group, because nothing has collected the shell yet.
+        _ = Pid::from_raw(self.group).map(|group| kill_process_group(group, Signal::KILL));
     }
 }

@@ -45,6 +45,11 @@ pub fn is_state_folder(folder: &Path) -> bool {
     folder.join(FILE).is_file()
 }
 
+/// The digest of the charter that this state folder serves, if an agent has used it.
+pub fn charter_served_by(folder: &Path) -> Option<Digest> {
+    newest(std::fs::read(folder.join(FILE)).ok()?).map(|(owner, _)| owner.study)
+}
+
 /// Like [`stored_memory`], for a state folder that is open already.
 pub fn memory_on(disk: &Disk) -> Option<Memory> {
     newest(disk.read(FILE).ok()?).map(|(_, memory)| memory)

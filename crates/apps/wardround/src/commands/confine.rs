@@ -18,15 +18,23 @@ pub struct Args {
     hide: Vec<PathBuf>,
     #[arg(long)]
     no_network: bool,
+    #[arg(long)]
+    no_local_services: bool,
     /// Without a command, it only shows whether this system allows the confinement
     #[arg(last = true)]
     command: Vec<OsString>,
 }
 
 /// Call it before any thread starts.
-pub fn run(Args { namespace, landlock, hide, no_network, command }: Args) -> Result<()> {
+pub fn run(Args { namespace, landlock, hide, no_network, no_local_services, command }: Args) -> Result<()> {
     let method = namespace.then_some(Method::Namespace).or(landlock.then_some(Method::Landlock));
-    Confinement { method, hidden: hide, denies_network: no_network }.enter()?;
+    Confinement {
+        method,
+        hidden: hide,
+        denies_network: no_network,
+        denies_local_services: no_local_services,
+    }
+    .enter()?;
     let Some((program, args)) = command.split_first() else { return Ok(()) };
     Err(Command::new(program).args(args).exec())
         .with_context(|| format!("cannot run `{}`", program.display()))

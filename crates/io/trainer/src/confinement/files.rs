@@ -12,14 +12,29 @@ use landlock::{
     RulesetError, Scope, path_beneath_rules,
 };
 
+/// Whether Landlock can stop a process from cutting a file short, as it can from Linux 6.2.
+pub fn can_deny_truncation() -> bool {
+    strict().handle_access(AccessFs::Truncate).is_ok()
+}
+
+/// Whether Landlock can stop a process from sending signals to those outside, as it can from Linux 6.12.
+pub fn can_deny_signals() -> bool {
+    strict().scope(Scope::Signal).is_ok()
+}
+
+/// Whether Landlock can tell the trainer's own Unix sockets from those of other programs, as it can from its version 9.
+pub fn can_deny_only_outside_sockets() -> bool {
+    strict().handle_access(AccessFs::ResolveUnix).is_ok()
+}
+
 /// Adds Landlock's other protections to a namespace's covers, if the kernel has it.
-pub fn allow_all(denies_network: bool) -> io::Result<()> {
+pub fn allow_all(denies_local_services: bool) -> io::Result<()> {
     let Ok(rules) = handling(AccessFs::Refer.into()) else { return Ok(()) };
-    restrict(rules, [("/".into(), AccessFs::Refer.into())], denies_network).map_err(io::Error::other)
+    restrict(rules, [("/".into(), AccessFs::Refer.into())], denies_local_services).map_err(io::Error::other)
 }
 
 /// Allows everything that lies beside a hidden folder, or beside a folder above one. File names stay visible.
-pub fn allow_all_but(hidden: &[&Path], denies_network: bool) -> io::Result<()> {
+pub fn allow_all_but(hidden: &[&Path], denies_local_services: bool) -> io::Result<()> {
     let all = AccessFs::from_all(ABI::V3) & !AccessFs::ReadDir;
     let rules =
         handling(all).map_err(|_| io::Error::other("the kernel has no Landlock of version 2 or later"))?;
@@ -31,26 +46,29 @@ pub fn allow_all_but(hidden: &[&Path], denies_network: bool) -> io::Result<()> {
         .filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_symlink()))
         .map(|entry| entry.path())
         .filter(|path| !on_the_way.contains(path.as_path()));
-    restrict(rules, allowed.map(|path| (path, all)), denies_network).map_err(io::Error::other)
+    restrict(rules, allowed.map(|path| (path, all)), denies_local_services).map_err(io::Error::other)
 }
 
 /// Fails before version 2 (Linux 5.19), under which no trainer could move a file from one folder to another.
 fn handling(access: BitFlags<AccessFs>) -> Result<Ruleset, RulesetError> {
-    Ruleset::default()
-        .set_compatibility(CompatLevel::HardRequirement)
-        .handle_access(AccessFs::Refer)?
-        .set_compatibility(CompatLevel::BestEffort)
-        .handle_access(access)
+    strict().handle_access(AccessFs::Refer)?.set_compatibility(CompatLevel::BestEffort).handle_access(access)
+}
+
+fn strict() -> Ruleset {
+    Ruleset::default().set_compatibility(CompatLevel::HardRequirement)
 }
 
 fn restrict(
     rules: Ruleset,
     allowed: impl IntoIterator<Item = (PathBuf, BitFlags<AccessFs>)>,
-    denies_network: bool,
+    denies_local_services: bool,
 ) -> Result<(), RulesetError> {
-    let scopes =
-        if denies_network { Scope::Signal | Scope::AbstractUnixSocket } else { Scope::Signal.into() };
-    let mut rules = rules.scope(scopes)?.create()?;
+    let mut rules = rules.scope(Scope::Signal)?;
+    if denies_local_services {
+        // No path is given this right, which leaves the sockets that the trainer makes itself.
+        rules = rules.scope(Scope::AbstractUnixSocket)?.handle_access(AccessFs::ResolveUnix)?;
+    }
+    let mut rules = rules.create()?;
     for (path, access) in allowed {
         rules = rules.add_rules(path_beneath_rules([path], access))?;
     }

@@ -23,6 +23,8 @@ pub struct Confinement {
     /// Folders that the trainer may neither read nor change. Each is an absolute path without symbolic links.
     pub hidden: Vec<PathBuf>,
     pub denies_network: bool,
+    /// Keeps the trainer from the Unix sockets of other programs. It has no effect without a `method`.
+    pub denies_local_services: bool,
 }
 
 /// A way to hide folders from a process without privileges.
@@ -49,12 +51,20 @@ impl Confinement {
             Some(Method::Namespace) => {
                 namespace::cover(&hidden)?;
                 processes::continue_inside()?;
-                files::allow_all(self.denies_network)?;
+                files::allow_all(self.denies_local_services)?;
             }
             Some(Method::Landlock) => {
-                files::allow_all_but(&hidden, self.denies_network)?;
+                files::allow_all_but(&hidden, self.denies_local_services)?;
                 terminal::leave()?;
                 system_calls::stay_in_process_group()?;
+                system_calls::leave_other_processes_alone()?;
+                system_calls::keep_permissions()?;
+                if !files::can_deny_truncation() {
+                    system_calls::deny_truncation_by_name()?;
+                }
+                if !files::can_deny_signals() {
+                    system_calls::spare_watchdog()?;
+                }
             }
             None => {}
         }
@@ -64,7 +74,15 @@ impl Confinement {
         if self.denies_network {
             system_calls::deny_network()?;
         }
+        if self.denies_own_sockets_too() {
+            system_calls::deny_connecting()?;
+        }
         Ok(())
+    }
+
+    /// Whether this kernel can keep the trainer from local services only by keeping it from every Unix socket.
+    pub fn denies_own_sockets_too(&self) -> bool {
+        self.denies_local_services && self.method.is_some() && !files::can_deny_only_outside_sockets()
     }
 }
 

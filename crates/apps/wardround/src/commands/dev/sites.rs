@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use wardround_local::LocalAlliance;
 use wardround_protocol::Charter;
-use wardround_site::policy::{Policy, TrainerRules};
+use wardround_site::policy::{Demand, Policy, TrainerRules};
 use wardround_trainer::Method;
 use wardround_trainer::Watchdog;
 
@@ -102,7 +102,8 @@ pub const UNCONFINED: &str = "[trainer]\nconfinement = \"off\"\n";
 pub fn confine_only_if_harmless(alliance: &LocalAlliance) -> Result<()> {
     let kits = Vec::from_iter(alliance.sites.iter().map(|site| alliance.kit_dir(site)));
     let Some(first) = kits.first() else { return Ok(()) };
-    if Plan::new(&TrainerRules::default(), first, None)?.confinement.method == Some(Method::Landlock) {
+    let rules = TrainerRules { confinement: Demand::IfPossible, ..TrainerRules::default() };
+    if Plan::new(&rules, first, None)?.confinement.method != Some(Method::Namespace) {
         for policy in kits.iter().map(|kit| kit.join(Policy::FILE)).filter(|policy| !policy.exists()) {
             fs::write(policy, UNCONFINED)?;
         }

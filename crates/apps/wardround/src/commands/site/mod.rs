@@ -1,22 +1,22 @@
 //! `wardround site`: runs a hospital's agent, with its trainer.
 
+mod series;
+
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tracing::{info, warn};
 use wardround_disk::Disk;
 use wardround_identity::{Approvals, Kit, Name, Role};
 use wardround_site::activity::Activity;
 use wardround_site::budget::Budget;
 use wardround_site::policy::Policy;
 use wardround_site::{Agent, Stopped};
-use wardround_trainer::{ChildTrainer, Timeouts};
 
-use crate::confinement::Plan;
+use crate::confined_trainer::{self, Recipe};
 use crate::spent_by_the_log::charge_forgotten_uploads;
-use crate::state_folders::{self, StateFolder};
+use crate::state_folders::StateFolder;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,8 +27,8 @@ pub struct Args {
     /// from a backup
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
-    /// The approved study to work for. It may be left out while only one is approved. Given the name of a series, it
-    /// works for each run in turn, with a subfolder of --state for each
+    /// The approved study to work for. It may be left out while only one is approved, or once --state serves it. Given the
+    /// name of a series, it works for the runs in the order in which they are started, with a subfolder of --state for each
     #[arg(long, value_name = "NAME")]
     study: Option<Name>,
     /// The longest that a connection is left silent. Lower it if a firewall cuts idle connections sooner
@@ -41,6 +41,7 @@ pub struct Args {
 
 pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Args) -> Result<()> {
     ensure!(longest_poll >= Duration::from_secs(1), "--longest-poll is too short; set it to 1s or more");
+    wardround_program::log_queue::start();
     let kit = Kit::load(&kit_dir)?;
     ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
     let approvals = Approvals::in_kit(&kit_dir);
@@ -49,41 +50,59 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Arg
         Disk::open(folder)?;
         // The agent follows no symbolic link from here on, since the trainer could point it elsewhere.
         let (kit_dir, folder) = (kit_dir.canonicalize()?, folder.canonicalize()?);
+        let state = state.canonicalize()?;
+        confined_trainer::claim(&kit_dir, &StateFolder { study: study.clone(), folder: folder.clone() })
+            .await?;
         let (approval, disk) = (Approvals::in_kit(&kit_dir).choose(Some(&study))?, Disk::open(&folder)?);
         let activity = Activity::open(&folder)?;
-        if let Err(error) = state_folders::add(&kit_dir, &StateFolder { study, folder }) {
-            warn!(%error, "the kit's folder cannot be written, so `wardround report` will need --state");
-        }
-        let plan = Plan::new(&policy.trainer, &kit_dir, Some(&state))?;
-        match plan.confinement.method {
-            Some(_) => info!("{plan}"),
-            None => warn!("{plan}"),
-        }
-        let trainer = ChildTrainer::spawn(&plan.command(&trainer)?, Timeouts::default())?;
+        let recipe =
+            Recipe { command: &trainer, rules: policy.trainer.clone(), kit: &kit_dir, state: &state };
+        let (trainer, keep_confined) = recipe.start()?;
         let has_budget = Budget::charged_for(&kit_dir, approval.charter)?.is_some();
         let agent = Agent::new(Kit::load(&kit_dir)?, approval, disk, trainer)
             .map_links(|link| activity.watch(link))
             .with_policy(policy)
             .with_record_of_models()
             .with_longest_hold(longest_poll);
-        if !has_budget {
-            return Ok(agent.run().await?);
-        }
-        let (agent, hold) = agent.with_spending_held();
-        let check_budget = async {
-            charge_forgotten_uploads(&kit_dir).await?;
-            hold.release();
-            std::future::pending().await
+        let work = async {
+            if !has_budget {
+                return Ok(agent.run().await?);
+            }
+            let (agent, hold) = agent.with_spending_held();
+            let check_budget = async {
+                charge_forgotten_uploads(&kit_dir).await?;
+                hold.release();
+                std::future::pending().await
+            };
+            tokio::select! {
+                ended = agent.run() => Ok(ended?),
+                failed = check_budget => failed,
+            }
         };
         tokio::select! {
-            ended = agent.run() => Ok(ended?),
-            failed = check_budget => failed,
+            ended = work => ended,
+            failed = keep_confined => failed,
         }
     };
-    let Some(name) = study else { return work_for(None, &state).await };
-    for study in approvals.called(&name)? {
-        let state = if study == name { state.clone() } else { state.join(study.as_str()) };
-        work_for(Some(&study), &state).await?;
+    match study {
+        None => work_for(study_served_by(&state, &approvals)?.as_ref(), &state).await,
+        Some(name) if approvals.called(&name)? == [name.clone()] => work_for(Some(&name), &state).await,
+        Some(name) => {
+            series::work_through(&kit_dir, &name, async |run| {
+                work_for(Some(run), &state.join(run.as_str())).await
+            })
+            .await
+        }
     }
-    Ok(())
+}
+
+/// The approved study that this state folder already serves. Approving a later one must not keep a service from restarting.
+fn study_served_by(state: &Path, approvals: &Approvals) -> Result<Option<Name>> {
+    let Some(charter) = wardround_site::charter_served_by(state) else { return Ok(None) };
+    for study in approvals.studies()? {
+        if approvals.get(&study)?.is_some_and(|approval| approval.charter == charter) {
+            return Ok(Some(study));
+        }
+    }
+    Ok(None)
 }

@@ -1,0 +1,142 @@
+"""Steps of the documented deployment that need no systemd. `under_systemd.py` has the others."""
+
+import contextlib
+import fcntl
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import study
+import wardround
+from agent import ROOT
+from alliance import SITES, SMALLEST_STUDY, command, free_port
+from cluster import TIMEOUT_S, wait_for
+from middleboxes import tool
+from mishaps import Mishaps
+
+NOBODY = 65534
+
+
+def test_an_agent_restarts_as_the_service_starts_it_after_a_second_study_was_approved(mishaps):
+    mishaps.begin()
+    mishaps.advance(1)
+    mishaps.end("a")
+    mishaps.write_study(name="second", parameters=7)
+    mishaps.run("study sign study.toml --root root --out second.json")
+    mishaps.run("approve second.json --kit a")
+    mishaps.start_agents("a")
+    goal = mishaps.allow(1)
+    wait_for(lambda: mishaps.has_exited("a") or mishaps.status()["version"] == goal, "an outcome")
+    assert not mishaps.has_exited("a"), "it exits, because it has approved several studies"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write into another user's kit")
+def test_a_command_that_root_runs_leaves_the_kit_readable_for_the_service(mishaps):
+    """`doctor` writes a renewed certificate as `enrol accept` writes this one."""
+    mishaps.admit("a")
+    kit = mishaps.folder / "a"
+    for path in [kit, *kit.iterdir()]:
+        os.chown(path, NOBODY, NOBODY)
+    mishaps.run("enrol accept a.admission --kit a")
+    mishaps.run("budget --epsilon 1 --kit a")
+    taken = [path.name for path in kit.iterdir() if path.stat().st_uid != NOBODY]
+    assert not taken, f"only root can read {taken}"
+
+
+def test_the_proxy_starts_although_one_nodes_name_does_not_resolve():
+    # The C library asks no resolver about a name that begins with a dash.
+    nodes = {"NODE_1": "127.0.0.1:7001", "NODE_2": "127.0.0.1:7002", "NODE_3": "-gone.invalid:7003"}
+    environment = os.environ | nodes | {"LISTEN": f"127.0.0.1:{free_port()}"}
+    words = [tool("haproxy"), "-c", "-f", ROOT / "deploy/haproxy.cfg"]
+    run = subprocess.run(words, env=environment, capture_output=True, text=True)
+    assert run.returncode == 0, run.stderr
+
+
+def sign_series(mishaps: Mishaps, runs: int) -> None:
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    for run in range(1, runs + 1):
+        wardround.save_model({"w": np.full(4, run, np.float32)}, mishaps.folder / f"first-{run}.safetensors")
+    study.write(mishaps.folder, SMALLEST_STUDY | {"runs": runs, "model": "first-{run}.safetensors"})
+    mishaps.run("study sign study.toml --root root --out charter.json")
+
+
+def start_run(mishaps: Mishaps, run: int) -> None:
+    mishaps.operate(f"study start study.toml --charter charter.json --run {run}")
+
+
+def wait_for_end(mishaps: Mishaps, run: int) -> None:
+    wait_for(lambda: mishaps.operate(f"status --study test-{run}")["finished"], f"the end of run {run}")
+
+
+def test_agents_for_a_series_work_for_the_run_that_was_started(mishaps):
+    sign_series(mishaps, 3)
+    start_run(mishaps, 2)
+    mishaps.start_agents(*SITES, options="--study test")
+    wait_for_end(mishaps, 2)
+    wait_for(lambda: all("study=test-1" in mishaps.log(site) for site in SITES), "the agents to await run 1")
+    for run in (3, 1):
+        start_run(mishaps, run)
+        wait_for_end(mishaps, run)
+    assert [mishaps.processes[site].wait(TIMEOUT_S) for site in SITES] == [0, 0, 0]
+
+
+def test_agents_for_a_series_agree_on_a_run_although_they_have_seen_different_runs_start(mishaps):
+    sign_series(mishaps, 2)
+    start_run(mishaps, 2)
+    mishaps.start_agents("a", options="--study test")
+    wait_for(lambda: "study=test-2" in mishaps.log("a"), "the first agent")
+    start_run(mishaps, 1)
+    mishaps.start_agents("b", "c", options="--study test")
+    wait_for_end(mishaps, 2)
+    wait_for_end(mishaps, 1)
+
+
+def test_a_hospital_that_withdraws_from_one_run_still_works_for_the_later_ones(mishaps):
+    sign_series(mishaps, 3)
+    mishaps.write("hold-a")
+    start_run(mishaps, 1)
+    mishaps.start_agents(*SITES, options="--study test")
+    wait_for(lambda: mishaps.given("a"), "the first round")
+    mishaps.run("approve --withdraw test-2 --kit a")
+    (mishaps.folder / "hold-a").unlink()
+    start_run(mishaps, 3)
+    wait_for_end(mishaps, 3)
+    assert mishaps.processes["a"].wait(TIMEOUT_S) == 0
+
+
+def test_an_agent_and_its_trainer_go_on_while_nobody_reads_their_log(mishaps):
+    """The trainer prints a line for each task."""
+    mishaps.begin()
+    mishaps.end("a")
+    unread, log = os.pipe()
+    mishaps.callback(os.close, unread)
+    mishaps.callback(os.close, log)
+    os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
+    words = command(f"site --kit a --state a.state -- {sys.executable} train.py")
+    environment = os.environ | {"SITE": "a"}
+    agent = subprocess.Popen(words, cwd=mishaps.folder, env=environment, stdout=log, stderr=log)
+    mishaps.callback(agent.wait)
+    mishaps.callback(agent.kill)
+    mishaps.advance(1)
+    os.set_blocking(unread, False)
+    received = bytearray()
+
+    def has_trainers_line() -> bool:
+        with contextlib.suppress(BlockingIOError):
+            received.extend(os.read(unread, 1 << 20))
+        return b"given version" in received
+
+    wait_for(has_trainers_line, "the lines that were held back")
+
+
+def test_an_agent_that_fails_exits_although_nobody_reads_its_log(tmp_path):
+    """Otherwise nothing would restart it, or report that it has stopped."""
+    unread, log = os.pipe()
+    with open(unread), open(log, "w"):
+        os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
+        words = command("site --kit missing --state state -- true")
+        assert subprocess.run(words, cwd=tmp_path, stderr=log, timeout=TIMEOUT_S).returncode == 1
