@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples upgrade-test
+.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples upgrade-test services-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -110,6 +110,10 @@ endif
 	WARDROUND_OLD=$(abspath $(or $(OLD),$(UPGRADE)/release/wardround)) \
 	WARDROUND_NEW=$(abspath $(or $(NEW),$(CARGO_TARGET_DIR)/release/wardround)) \
 	.venv/bin/pytest -s python/tests/test_upgrade.py
+
+# Starts the service files under a real systemd, in namespaces of its own. It needs root.
+services-test: built .venv/ready
+	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest --exitfirst python/tests/under_systemd.py
 
 # First by deterministic simulation and model checking, as `test` does too, and then with real processes, which takes some minutes.
 planted-bugs:
