@@ -221,6 +221,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [`cluster restore` refuses a folder whose `log` is a new volume](bug-restore-refuses-new-volume.md)
 - [`inf` in `[settings]` reached trainers as `None`](bug-unsendable-settings.md)
 - [`study amend` claimed success, and left a stopped study finished](bug-amend-stopped.md)
+- [A series stalled unless its runs were started in order](bug-series-stalls.md)
+- [An agent hung when nobody read its log](bug-agent-blocks-on-its-log.md)
+- [Three steps of the documented deployment failed](bug-deployment-fails.md)
 - [`study restore` could leave a study waiting for a waiver that nobody had expected](bug-going-back-needs-a-waiver.md)
 - [`task.submit(None)` counted as an update of zeros](bug-submit-none.md)
 - [`wardround dev` could leave its processes behind](bug-dev-leaves-processes.md)
@@ -231,7 +234,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
-- [A hostile trainer can reach some of what its confinement is to hide](bug-trainer-escapes.md)
+- [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
 - [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
@@ -241,7 +244,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A tensor whose step is tiny beside its limit can be more than 1e-3 off](bug-tiny-steps.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
-- [A series stalls unless its runs are started in order](bug-series-stalls.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
@@ -250,7 +252,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
-- [An agent hangs when nobody reads its log](bug-agent-blocks-on-its-log.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
@@ -260,7 +261,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Tied weights drift apart if the first model has them as separate copies](bug-ties-without-a-note.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
-- [Three steps of the documented deployment fail](bug-deployment-fails.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)

@@ -1,11 +1,10 @@
-# An agent hangs when nobody reads its log
+# An agent hung when nobody read its log
 
-**This bug is open.**
+**How it showed.** An independent review found it (H11). If the pipe of an agent's standard error filled, as when a log collector hangs, the site dropped out of the study.
 
-**How it shows.** An independent review found it (H11). If the pipe of an agent's standard error fills, as when a log collector hangs, the site drops out of the study.
+**The cause.** The agent wrote each line itself, and waited. Only a node put its lines in a queue. The trainer writes to the same pipe, so any trainer that prints would have hung too.
 
-**The cause.** The agent writes each line itself, and waits. Only a node puts its lines in a queue.
+**The fix.** The agent starts that queue too. If the log goes to a pipe or a socket, the trainer's output passes through the queue as well. So does the last line of a program that fails, which could keep an agent or a node from exiting.
+A trainer's standard output that goes to a pipe of its own is left alone.
 
-**The planned fix.** Start that queue in the agent too.
-
-**The test.** `test_an_agent_goes_on_while_nobody_reads_its_log` in [`test_open_deployment.py`](../python/tests/test_open_deployment.py). It passes with a trial of the fix.
+**The tests.** The two about a log that nobody reads, in [`test_deployment.py`](../python/tests/test_deployment.py).

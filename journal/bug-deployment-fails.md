@@ -1,17 +1,15 @@
-# Three steps of the documented deployment fail
+# Three steps of the documented deployment failed
 
-**This bug is open.**
+**How it showed.** An independent review followed the guides under systemd. It also found [the read-only archive folder](bug-archive-folder-read-only.md).
 
-**How it shows.** An independent review followed the guides under systemd. A fourth, [the read-only archive folder](bug-archive-folder-read-only.md), is fixed.
+| Finding | What happened | The cause | The fix |
+|---|---|---|---|
+| O4 | After a second study was approved, the site's service exited at its next start. | The unit gives no `--study`. | The agent takes the study whose charter its state folder names. That also holds after the folder has been moved. |
+| O7 | After root had run `doctor` or `enrol accept`, the service could not read its kit. | A new file belonged to whoever wrote it. | Each file that root makes in a kit gets the folder's owner. That includes the budget, and the records of versions seen. |
+| O12 | HAProxy did not start if one node's name did not resolve. | Its configuration had no `init-addr`. | It has `init-addr libc,none`, and `resolvers`, so that the node can return. |
 
-| Finding | What happens | The cause |
-|---|---|---|
-| O4 | After a second study is approved, the site's service exits at its next start. | The unit gives no `--study`, and the agent does not look at which study its state folder serves. |
-| O7 | After root has run `doctor` or `enrol accept`, the service cannot read its kit. | A renewed file belongs to whoever wrote it. |
-| O12 | HAProxy does not start if one node's name does not resolve. | Its configuration has no `init-addr`. |
+**A wrong first try.** With `resolvers` alone, a trial against a made-up DNS server showed that 30 s without DNS took every node out. The `hold` lines keep the last addresses.
+HAProxy's own look-ups do not read `/etc/hosts`, so a node must now be given by its name in DNS, or by its address.
 
-**The cause.** No test starts the real units.
-
-**The planned fix.** Use the study that the state folder already serves. Give a new file its folder's owner. Add `init-addr libc,none` and `resolvers` to the proxy. Keep a check that starts the real units.
-
-**The test.** [`test_open_deployment.py`](../python/tests/test_open_deployment.py) has one for each. That of O7 runs only as root. They pass with a trial of the fixes.
+**The tests.** [`test_deployment.py`](../python/tests/test_deployment.py) has one for each. That of O7 runs only as root.
+No test had started the real units. Now `make services-test` [does](../python/tests/under_systemd.py). It needs root and namespaces, so it is not part of `make test`.

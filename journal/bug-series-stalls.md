@@ -1,11 +1,11 @@
-# A series stalls unless its runs are started in order
+# A series stalled unless its runs were started in order
 
-**This bug is open.**
+**How it showed.** An independent review found it (O11). [The page on studies](../docs/studies.md#a-series-of-runs) starts run 3, and agents with `--study sweep` waited for run 1. A hospital that withdrew from run 2 during run 1 also lost its agent for runs 3 and 4.
 
-**How it shows.** An independent review found it (O11). [The page on studies](../docs/studies.md#a-series-of-runs) starts run 3, and agents with `--study sweep` wait for run 1. A hospital that withdraws from run 2 during run 1 also loses its agent for runs 3 and 4.
+**The cause.** The agent listed the approved runs once, and worked through them by their numbers.
 
-**The cause.** The agent lists the approved runs once, and works through them in order.
+**The fix.** Before each run, the agent reads its approvals again, and takes the run that the operator started first. The log gives every agent the same order.
+"The started run with the lowest number" would not: two runs that start close together could split the hospitals, and leave neither with a quorum.
+While no run is started, the agent waits for the lowest, and asks every 5 s whether another has begun.
 
-**The planned fix.** Choose the next run that is both started and approved. Until then, start the runs in order, or give the agents `--study sweep-3`.
-
-**The test.** `test_agents_for_a_series_work_for_the_run_that_was_started` in [`test_open_deployment.py`](../python/tests/test_open_deployment.py).
+**The tests.** The three about a series in [`test_deployment.py`](../python/tests/test_deployment.py).

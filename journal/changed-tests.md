@@ -1142,6 +1142,21 @@ These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false 
 | `a_replaced_founder_that_kept_its_kit_…` | An empty folder now stops the old copies before the milestone is asked, so node 3 is on an old folder. The operator's and the auditor's kits are given the present addresses too: the test failed once because `cluster replace` had ended before the operator's kit listed the new node |
 | `a_voter_whose_snapshot_waits_for_the_dead_leader_still_helps_to_elect_another` | It is no longer expected to fail. Its machine now waits in the new step before a restore, as the coordinator does. Only the dead leader's snapshot is held up, since the third replica has the lines of its own, and it stays held up to the end. The old test held both, which no fix could pass. The survivors must now also agree |
 | The simulator's scenarios | They are unchanged. But their power cuts leave the witnesses in place, so those nodes now start with a proof. The seeds and the `cluster` suite erase them |
+
+## The trainer's escapes, and the deployment
+
+`test_open_trainers.py` is now `test_hostile_trainers.py`, and `test_open_deployment.py` is `test_deployment.py`. Their tests are no longer expected to fail.
+
+| Test | What changed |
+|---|---|
+| `test_a_running_trainer_cannot_read_the_state_folder_of_a_later_study` | It opens `memory` by name, since a hidden folder has no first file to list. It also runs under Landlock, with the folder in a place that Landlock allows |
+| `test_under_landlock_a_trainer_cannot_change_who_may_read_the_sites_key` | It looks at the files' modes, because `chmod` now reports success and does nothing. It has two more attacks |
+| `test_the_sites_service_cannot_read_the_kit_of_a_node_on_the_same_machine` | It looks for the setting that the fix uses. `make services-test` has a real trainer try |
+| `test_a_trainer_cannot_have_the_agents_memory_written_to_a_file` | The trainer can no longer set its agent's limit on processor time, so the test sets it. It also asserts that the hard limit on core dumps is 0 |
+| `test_a_hospital_can_deny_the_network_on_any_kernel`, `test_doctor_and_the_agent_say_plainly_when_the_kernel_cannot_confine` | They ask for `if_possible`, which was the default. The second also checks the new default |
+| `test_landlock_alone_keeps_the_secrets_too` | Before version 9 of Landlock it sets `local_services`, which its worker then needs |
+| The tests of the series and of the unread log | They wait for finished runs and for a version, as long as any other test, where they waited 10 s for less. The trainer now prints into the full pipe too |
+
 ## A thief's invitation, after the fix for restores
 
 `one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study` failed every time. A site that sees the round number jump now [asks whether its receipt and version are still there](bug-restore-unnoticed.md), and the test's thief did not answer, so the site rightly never joined its round.

@@ -37,6 +37,9 @@ Where going on could lose or reveal something, the system now waits.
 | [One site has nine tenths of the weight once the second heaviest is set aside, or could have among those that moved](bug-one-site-sum.md) | That round. A study of three sites needs the heaviest to weigh under nine times the lightest, which a lower `max_samples` ensures |
 | [An update has few distinct values](bug-few-values.md) | That site's part in the round, unless the charter accepts the risk |
 | [A counted site is revoked](bug-revoked-site-counted.md) between the seal and the opening | That round |
+| [A further agent starts with a new state folder](bug-trainer-escapes.md) | It waits for the tasks of the kit's other trainers, which are then restarted. A folder under `hide` costs neither |
+| [A kernel cannot confine the trainer](bug-trainer-escapes.md) | The agent does not start until the hospital sets `confinement = "if_possible"` |
+| [A trainer has no network](bug-trainer-escapes.md), on a kernel without version 9 of Landlock | It cannot use PyTorch's data workers, unless the hospital sets `local_services` |
 | [An agent restarts before it has masked](bug-restored-masks.md) | Its part in that round, and the round if the quorum needs it |
 | [An agent with a privacy budget starts](bug-restored-kit.md) | It reads the audit log before it uploads, which needs a majority of the replicas |
 | [A read-only kit is used](bug-read-only-kit.md) while no majority of the replicas runs | `status`, `study list` and the `model` commands fail |
@@ -77,4 +80,6 @@ Where going on could lose or reveal something, the system now waits.
 - A charter with `accepted_risks` needs format 7. An agent that withdraws for a cause that 0.2.0 lacked raises its state folder to format 2, which 0.2.0 does not open.
 - [Each agent hashes the values of every model that it trains on](bug-two-studies.md), and adds a line to a file in its kit. `study start` reads one model of each other study, and no longer prints `same_model_as`.
 - `cluster archive` needs [a second store](bug-archive-has-one-copy.md), and so twice the space. Backups grow by the archive's size, a download of an archived version reads it twice, and the leader reads both stores once a week.
+- [With Landlock alone](bug-trainer-escapes.md), a trainer's `chmod` does nothing, its files are private to its user, and a thread can pin only itself to a core. The site's service no longer sees records under `/var/lib` unless its unit names them.
+- [The proxy's file](bug-deployment-fails.md) needs the nodes' names in DNS, or their addresses.
 - `answer_deadline_s` is still read, and has no effect.
