@@ -66,7 +66,8 @@ pub async fn run(Args { session, state, audit, offline, rounds }: Args, output: 
     for (study, folder) in known.chain(state) {
         studies.entry(study.clone()).or_default();
         let folder = folder.canonicalize().unwrap_or(folder);
-        displaced.extend(folders.insert(folder.clone(), study).map(|earlier| (earlier, folder)));
+        let earlier = folders.insert(folder.clone(), study.clone()).filter(|earlier| *earlier != study);
+        displaced.extend(earlier.map(|earlier| (earlier, folder)));
     }
     for (study, folder) in displaced {
         if !folders.values().any(|user| *user == study) {

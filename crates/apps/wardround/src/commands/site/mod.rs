@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rustix::fs::{FileType, fstat};
 use wardround_disk::Disk;
 use wardround_identity::{Approvals, Kit, Name, Role};
 use wardround_site::activity::Activity;
@@ -41,7 +42,10 @@ pub struct Args {
 
 pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Args) -> Result<()> {
     ensure!(longest_poll >= Duration::from_secs(1), "--longest-poll is too short; set it to 1s or more");
-    wardround_program::log_queue::start();
+    // A file has no reader to wait for. Written directly, it has the last lines even of an agent that is killed.
+    if !fstat(std::io::stderr()).is_ok_and(|log| FileType::from_raw_mode(log.st_mode).is_file()) {
+        wardround_program::log_queue::start();
+    }
     let kit = Kit::load(&kit_dir)?;
     ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
     let approvals = Approvals::in_kit(&kit_dir);
