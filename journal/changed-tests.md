@@ -974,6 +974,8 @@ The checker, who wrote none of the fixes, made these changes. No limit, seed or 
 | The storms of the episodes, and the timetables | A killed node now keeps its [witness](bug-restart-with-one-gone.md), so the old faults no longer led through the recovery gate. The storms draw three more faults, which erase it, and so does a timetable's loss of power. The exception is the one that also empties a disk, after which the cluster waits. The episode `power-and-a-lost-disk` plays that, and counts the wait as broken. |
 | `kept.no_abort` | It allows `too_few_moved` if the trainers' own records show that under three counted sites moved. The new `sums.hide_each_site` requires that such a sum is not opened. Only a new episode has such trainers. |
 | `kept.outlasts_minority` | Aggregators do not count among the nodes that were struck, so their loss excuses nothing. |
+| `uploads` | It failed once, with seed 4005. It made an offer at the moment of the leader's death and took only a refusal for right, but that election needed two terms, and after 1.5 s with no leader a node answers 503, as in 0.2.0. That is no verdict, and D5 allows none without a majority. The same node is now asked again for up to 10 s, and must give the same refusal as before. No second person has checked this change. |
+| The timetable's spoiled record for `kept.outlasts_minority` | It voided an acceptance of the first round. With seed 4003 that round met a fault of all nodes, so the spoiled record was lawful. It now voids one after the last fault. |
 | The first models, and the archive | Each study starts from values of its own, since [two studies from one model](bug-two-studies.md) are refused, and each node has [a second store](bug-archive-has-one-copy.md). These came with the fixes. The checker found them as strict, and `one-site-in-a-sum` now requires the refusal. |
 
 ## Smaller changes that had no entry

@@ -171,7 +171,7 @@ def one_site_in_a_sum(stage: Stage) -> None:
     trial = Trial("mean", 6, 4)
     stage.begin(3, [trial])
     for name, model in [("twin", "mean.safetensors"), ("later", "later.safetensors")]:
-        stage.run("model", "get", "--version", 1, "--out", "later.safetensors", "--kit", "operator")
+        stage.run("model", "get", "--study=mean", "--version=1", "--out=later.safetensors", "--kit=operator")
         text = replace(trial, name=name, sites=5).text().replace(f"{name}.safetensors", model)
         Path(f"{name}.toml").write_text(text)
         stage.offline("study", "sign", f"{name}.toml", "--out", f"{name}.json")
