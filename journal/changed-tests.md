@@ -1172,3 +1172,8 @@ The test did not notice, because it took any message for the site's keys, and th
 | `test_going_back_after_a_site_has_left_is_refused_or_lets_the_study_go_on` | As an expected failure it accepted either outcome. Its successor in `test_going_back.py` requires the refusal, and that the study goes on once the waivers come with the restore. |
 | `a_first_run_that_never_ends_is_noticed_before_its_hour_is_over` | As an expected failure it allowed an hour less a second. It now allows six minutes. |
 | `test_a_node_that_is_cut_off_gives_a_revoked_auditor_no_log` | As an expected failure it accepted any failure within 60 s. It now tries both kinds of export for 5 s each, like the tests beside it, and requires the answer "unavailable". |
+
+## The planted bug of a log that is not synced
+
+`a_log_that_is_not_synced_forks_after_a_power_cut` stopped finding a fork. The planted bug also skipped the sync of a new log file, so a power cut lost the whole file, and nodes [now notice that and stop](bug-lost-logs-unnoticed.md).
+The bug now skips only the syncs of commits, as its description always said. The test, its seeds and the promise that it must see broken are the same.
