@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 
 from agent import ROOT
-from alliance import NODES
+from alliance import NODES, command
 from archives import FOLDERS, use_two_folders
-from cluster import wait_for
+from cluster import TIMEOUT_S, wait_for
 from mishaps import Mishaps, flip_a_bit
 
 
@@ -19,7 +19,13 @@ def get_version_1(mishaps: Mishaps) -> bytes:
     return (mishaps.folder / "model").read_bytes()
 
 
-@pytest.mark.parametrize("harm", [flip_a_bit, Path.unlink])
+def make_unreadable(path: Path) -> None:
+    """A link to itself stands in for a bad sector, which also gives an error and not wrong bytes."""
+    path.unlink()
+    path.symlink_to(path.name)
+
+
+@pytest.mark.parametrize("harm", [flip_a_bit, Path.unlink, make_unreadable])
 def test_one_flipped_bit_in_the_archive_loses_no_version(mishaps, harm):
     first, second = use_two_folders(mishaps)
     intact = get_version_1(mishaps)
@@ -65,6 +71,25 @@ def test_a_backup_holds_archived_versions_and_can_fill_an_archive_that_is_lost(m
     line = re.search(r"^for model in .*", (ROOT / "docs/operations.md").read_text(), re.M)[0]
     line = line.replace("/backups/sepsis", "backup").replace("/mnt/shared/sepsis", "archive")
     subprocess.run(["sh", "-ec", line], cwd=mishaps.folder, check=True)
+    mishaps.restore()
+    assert get_version_1(mishaps) == intact
+
+
+def test_versions_are_archived_up_to_and_across_the_gap_that_a_restore_leaves(mishaps):
+    intact = use_two_folders(mishaps)[0].read_bytes()
+    mishaps.operate("cluster backup backup")
+    mishaps.restore()
+    mishaps.waive()
+    renumbered = mishaps.status()["version"]
+    mishaps.advance_after_restore(1)
+    for before in (100, renumbered, renumbered + 1):
+        line = f"cluster archive --before {before} --kit operator --timeout 300s"
+        assert mishaps.start("archiving", command(line)).wait(TIMEOUT_S) == 0
+    kept = [listed["version"] for listed in mishaps.operate("model list") if not listed["archived"]]
+    assert kept == [renumbered + 1]
+    shutil.rmtree(mishaps.folder / "backup")
+    assert mishaps.operate("cluster backup backup")["versions"] == 5
+    mishaps.run("audit verify backup/audit.jsonl --kit operator")
     mishaps.restore()
     assert get_version_1(mishaps) == intact
 

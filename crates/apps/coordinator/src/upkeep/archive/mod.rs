@@ -152,7 +152,8 @@ impl Archive {
     }
 }
 
-/// Whether the error says that a copy is missing or damaged, and not just that its store is in trouble.
+/// Whether a new copy may help. It does if the copy is missing or damaged, and also if it cannot be read: a bad sector, or
+/// rot on a file system with checksums, shows only as an I/O error. A store that hangs would just take more threads.
 fn is_loss(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData)
+    error.kind() != io::ErrorKind::TimedOut
 }
