@@ -71,7 +71,7 @@ Where going on could lose or reveal something, the system now waits.
 
 - A study with [a very wide `max_abs_update` or a `tau` below 1e-6](bug-inexact-steps.md) is not signed. Nor is one whose optimizer or noise makes it matter [which vectors are variances](bug-vector-like-a-variance.md), until `running_variances` says.
 - Release 0.3.0 does not talk to the nodes, agents or commands of 0.2.0, so this upgrade is not a rolling one. It reads all that 0.2.0 stored.
-- After `cluster restore`, [the numbers of versions and rounds have 16 digits](bug-restore-reuses-numbers.md) and a gap. Trainers must take schedules and seeds from `task.step`.
+- After `cluster restore`, [the numbers of versions and rounds have 16 digits](bug-restore-reuses-numbers.md) and a gap. Trainers must take schedules and seeds from `task.step`. A cluster that is restored from a backup of 0.2.0 must go over to format 7 before its studies go on.
 - Most fixes to the ledger need format 7, and so `wardround cluster finish-upgrade`.
 - A site or a reader that [names an unknown study](bug-study-names.md) is refused as `not_in_study`, and the line of such a refusal does not say which name was asked for.
 - With the patient as the unit, [a trainer must limit each patient's time](bug-patient-epsilon.md) and say so.

@@ -109,6 +109,36 @@ def test_the_backup_is_restored_and_serves_every_version_also_from_the_archive(s
     stored.operate("roster add not-on-the-roster.admission")
 
 
+@pytest.mark.parametrize("stored", [ROOT / "testing/samples/stored/0.2.0"], ids=["0.2.0"], indirect=True)
+def test_a_backup_of_format_6_gives_out_no_number_before_the_format_is_raised(stored):
+    # The lost cluster may have started this study after the backup.
+    stored.write_study(name="later")
+    stored.run("study sign study.toml --root root --out later.json")
+    for node in NODES:
+        shutil.rmtree(stored.folder / f"data-{node}")
+    stored.run("cluster restore backup --kit node-1 --data data-1")
+    stored.start_nodes()
+    stored.operate("cluster wait")
+    formed = stored.audit("restored_cluster_formed")[-1]["at"]
+    terms = f"--at-version {stored.operate('status --study open')['version']} --after-backup {formed}"
+    stored.run(f"study sign-waiver open.charter.json {terms} --root root --out after-backup.json")
+    lines = [
+        "study allow-retry after-backup.json --study open",
+        "study start study.toml --charter later.json",
+    ]
+    for line in lines:
+        run = stored.attempt(f"{line} --kit operator --timeout {TIMEOUT_S}s")
+        assert run.returncode != 0 and "finish-upgrade" in run.stderr, line
+
+    stored.operate("cluster finish-upgrade")
+    for line in lines:
+        stored.operate(line)
+    gaps = {line["study"]: line["version"] // 1_000_000 for line in stored.audit("versions_lost")}
+    assert gaps == {"open": formed // 1000, "later": formed // 1000}
+    stored.operate("cluster backup second-backup")
+    stored.run("audit verify second-backup/audit.jsonl --kit operator")
+
+
 def test_the_signed_documents_and_the_audit_export_are_accepted(stored):
     receipts = " ".join(f"--against {path}" for path in stored.folder.glob("*.state/receipts.jsonl"))
     stored.run(f"audit verify export.jsonl --kit operator --against backup/audit.jsonl {receipts}")

@@ -30,11 +30,19 @@ pub fn step_of(version: u64) -> u64 {
 
 /// Where the numbers of a cluster begin that was restored at this time. That is above `last`, the backup's, even if a
 /// clock is wrong.
-pub fn first_after_restore(last: u64, restored_at: Time) -> u64 {
+fn first_after_restore(last: u64, restored_at: Time) -> u64 {
     let seconds = restored_at.0 / 1000;
     // A clock that has only just started from 1970 must not give a number that looks like a plain count.
     let seconds = if seconds < BLOCK { seconds + BLOCK } else { seconds };
-    seconds.max(last / BLOCK + 1).saturating_mul(BLOCK)
+    let next = last / BLOCK + 1;
+    // If a clock was once ahead, so are the backup's numbers. Two restores of it must still not begin at the same one.
+    let block = if seconds + 1 < next { next + seconds % BLOCK } else { seconds.max(next) };
+    block.saturating_mul(BLOCK)
+}
+
+/// The number from which the rounds of a restored study go on. `last` has been moved on by a million already.
+pub fn round_after_restore(last: u64, restored_at: Time) -> u64 {
+    last.max(first_after_restore(last.saturating_sub(BLOCK), restored_at))
 }
 
 /// The new number of a backup's newest version, or `None` if the study has made too many versions to go on.

@@ -1,7 +1,7 @@
 //! What of a study a backup holds, and how the study goes on from that without using a number twice.
 
 use wardround_identity::Time;
-use wardround_protocol::numbering::{LAST_STEP_AFTER_A_RESTORE, first_after_restore, version_after_restore};
+use wardround_protocol::numbering::{LAST_STEP_AFTER_A_RESTORE, round_after_restore, version_after_restore};
 use wardround_protocol::{AbortReason, Event, Return, Version};
 
 use super::Study;
@@ -53,7 +53,7 @@ impl Study {
     /// Goes on above every round that was played before this time, also in an earlier restore of the same backup.
     pub(crate) fn skip_lost_rounds(&mut self, restored_at: Time) {
         if self.has_format_7 {
-            self.last_round = self.last_round.max(first_after_restore(0, restored_at));
+            self.last_round = round_after_restore(self.last_round, restored_at);
         }
     }
 
@@ -65,11 +65,8 @@ impl Study {
         // The study may have been started, or the format raised, since the cluster formed.
         self.skip_lost_rounds(restored_at);
         let newest = self.newest();
-        let Some(number) = version_after_restore(newest.number, restored_at) else {
-            // Going on would reuse numbers, so the study goes on waiting.
-            self.opened_sums.restored_at = Some(restored_at);
-            return;
-        };
+        // A study that has no step left is given no waiver.
+        let Some(number) = version_after_restore(newest.number, restored_at) else { return };
         audit.record(Event::VersionsLost { after: newest.number, version: number });
         self.versions.push(Version { number, ..newest });
         self.returns.push(Return { version: number, from_version: newest.number });

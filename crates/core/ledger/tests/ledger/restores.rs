@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
+use wardround_identity::codec;
 use wardround_ledger::{Backup, Command, Outcome};
 use wardround_protocol::release::formats;
-use wardround_protocol::{Event, Operation, Stage, Steering};
+use wardround_protocol::{Event, Operation, Stage, Steering, Version};
 
 use crate::retries::{save_a_version, waiver_after_backup};
 use crate::rig::*;
@@ -87,6 +88,50 @@ fn a_backup_of_format_6_gets_new_numbers_only_if_the_format_is_raised_before_the
         waive(&mut rig);
         assert_eq!((rig.version() > 0, rig.round() > 1_000_000), (is_raised, is_raised));
     }
+}
+
+#[test]
+fn a_backup_of_format_6_without_any_study_uses_no_number_again() {
+    let mut rig = Rig::founded_in(6, 6, 4);
+    let backup = Backup::of(&rig.ledger);
+    restore(&mut rig, &backup);
+    assert!(rig.ledger.has_format_7());
+    assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
+    assert!(rig.version() > 0);
+}
+
+#[test]
+fn no_number_is_used_twice_although_the_clocks_were_once_ahead() {
+    let mut rig = Rig::new();
+    let (first, now) = (Backup::of(&rig.ledger), rig.now);
+    rig.now = now + Duration::from_secs(10);
+    restore(&mut rig, &first);
+    waive(&mut rig);
+    let second = Backup::of(&rig.ledger);
+    rig.now = now;
+    let [once, again] = [(); 2].map(|()| {
+        restore(&mut rig, &second);
+        waive(&mut rig);
+        (rig.version(), rig.round())
+    });
+    assert!(again.0 > once.0 && again.1 > once.1, "{once:?} and then {again:?}");
+}
+
+#[test]
+fn a_study_that_has_no_step_left_after_a_restore_says_so_when_it_is_given_the_waiver() {
+    let mut rig = Rig::new();
+    let backup = Backup::of(&rig.ledger);
+    // Playing a million rounds would take too long, so the number is changed in the backup's bytes.
+    let newest = rig.ledger.study().unwrap().newest();
+    let [old, new] = [newest, Version { number: 999_999, ..newest }].map(|it| codec::encode(&vec![it]));
+    let mut bytes = codec::encode(&backup);
+    let at = bytes.windows(old.len()).position(|window| window == old).unwrap();
+    bytes.splice(at..at + old.len(), new);
+    restore(&mut rig, &codec::decode(&bytes).unwrap());
+    let Outcome::Rejected(why) = rig.steer(Steering::AllowRetry(waiver_after_backup(&rig))) else {
+        panic!("the waiver was taken, and the study waits for it all the same")
+    };
+    assert!(why.to_string().contains("start another"), "{why}");
 }
 
 /// Forms a new cluster from the backup, a second later.
