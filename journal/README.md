@@ -185,6 +185,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One hostile site could have a scaled, wrong step saved](bug-scaled-sums.md)
 - [One hung trainer could hold a round far longer than ten time boxes](bug-hung-trainer.md)
 - [One long call into native code outlasted a patient's time limit](bug-long-native-calls.md)
+- [One lost old version blocked every backup, and one rotten file a whole restore](bug-lost-version-blocks-backup.md)
 - [One lost old version blocked every replacement of a replica](bug-lost-version-blocks-replacement.md)
 - [One replica on the wrong data folder erased saved versions on all replicas](bug-wrong-folder.md)
 - [One request could stop every replica, again at each restart](bug-command-stops-replicas.md)
@@ -259,6 +260,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
 - [Tied weights drift apart if the first model has them as separate copies](bug-ties-without-a-note.md)
+- [One lost old version keeps the later ones out of the archive](bug-lost-version-blocks-archive.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)

@@ -1,8 +1,28 @@
 """A version of which every copy is damaged holds up nothing else."""
 
 from alliance import NODES, command, free_port
+from archives import FOLDERS
 from cluster import TIMEOUT_S, wait_for
-from mishaps import flip_a_bit
+from known_issue import known_issue, promise
+from mishaps import Mishaps, flip_a_bit
+
+
+def damage_every_copy(mishaps: Mishaps, version: int) -> None:
+    files = [mishaps.folder / f"data-{node}/models/{mishaps.versions()[version]}" for node in NODES]
+    wait_for(lambda: all(file.exists() for file in files), "every node to have the version")
+    mishaps.end(*(f"node-{node}" for node in NODES))
+    for file in files:
+        flip_a_bit(file)
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+
+
+def begin_with_an_archive(mishaps: Mishaps) -> None:
+    for folder in FOLDERS:
+        (mishaps.folder / folder).mkdir()
+    mishaps.node_options = "--archive archive --second-archive second"
+    mishaps.begin()
+    mishaps.advance(3)
 
 
 def test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_the_others(mishaps):
@@ -25,3 +45,65 @@ def test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_th
     kept = {file.name for file in (mishaps.folder / "data-4/models").iterdir()}
     assert {mishaps.versions()[0], mishaps.versions()[2]} <= kept
     mishaps.advance(1)
+
+
+def test_a_backup_holds_all_else_although_an_old_version_is_damaged_on_every_node(mishaps):
+    mishaps.begin()
+    mishaps.advance(3)
+    versions = mishaps.versions()
+    damage_every_copy(mishaps, 1)
+    # The short timeout is for the lost version. On a busy machine it may also end a run before that.
+    line = "cluster backup backup --kit operator --timeout 1s"
+    wait_for(
+        lambda: "lacks 1 of the versions" in (run := mishaps.attempt(line)).stderr and run.returncode, line
+    )
+    del versions[1]
+    assert {path.name for path in (mishaps.folder / "backup/models").iterdir()} == set(versions.values())
+    mishaps.run("cluster restore backup --kit node-1 --data restored --skip-damaged-versions")
+
+
+def test_a_backup_is_restored_although_an_old_version_has_rotted_in_it(mishaps):
+    mishaps.begin()
+    mishaps.advance(2)
+    versions = mishaps.versions()
+    mishaps.operate("cluster backup backup")
+    mishaps.lose(*NODES)
+    old, newest = (mishaps.folder / f"backup/models/{versions[number]}" for number in (1, 2))
+    flip_a_bit(old)
+    refused = mishaps.attempt("cluster restore backup --kit node-1 --data unasked")
+    assert refused.returncode != 0 and "version 1 of test" in refused.stderr
+    line = "cluster restore backup --kit node-1 --skip-damaged-versions"
+    assert "version 1 of test" in mishaps.attempt(f"{line} --data data-1", check=True).stderr
+    flip_a_bit(newest)
+    refused = mishaps.attempt(f"{line} --data without-the-newest")
+    assert refused.returncode != 0 and "the study's newest" in refused.stderr
+
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.waive()
+    mishaps.advance_after_restore(1)
+    assert mishaps.operate("model get --version 0 --out model")["hash"] == versions[0]
+    assert mishaps.attempt("model get --version 1 --out model --kit operator --timeout 1s").returncode != 0
+
+
+def test_archiving_names_a_version_that_no_node_has_and_goes_on_once_it_is_put_back(mishaps):
+    begin_with_an_archive(mishaps)
+    file = mishaps.folder / f"data-1/models/{mishaps.versions()[1]}"
+    mishaps.operate("model get --version 1 --out kept")
+    damage_every_copy(mishaps, 1)
+    line = "cluster archive --before 3"
+    wait_for(lambda: file.name in mishaps.attempt(f"{line} --kit operator --timeout 1s").stderr, "its name")
+    mishaps.end("node-1")
+    (mishaps.folder / "kept").rename(file)
+    mishaps.start_node(1)
+    mishaps.operate("cluster wait")
+    assert mishaps.operate(line)["archived_before"] == 3
+
+
+@known_issue("lost-version-blocks-archive")
+def test_later_versions_can_be_archived_although_an_old_one_is_damaged_on_every_node(mishaps):
+    begin_with_an_archive(mishaps)
+    damage_every_copy(mishaps, 1)
+    run = mishaps.attempt("cluster archive --before 3 --kit operator --timeout 3s")
+    is_archived = {listed["version"]: listed["archived"] for listed in mishaps.operate("model list")}
+    promise(is_archived[2], run.stderr)
