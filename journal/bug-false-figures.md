@@ -10,3 +10,5 @@
 **The tests.** Two in [`test_restores.py`](../python/tests/test_restores.py), and two in [`test_report.py`](../python/tests/test_report.py).
 
 **The cost.** The dashboard fetches one more line at each look. It also reads the log afresh if it moves to a node that lags.
+
+**An independent review** read the fix and switched parts of it off. The test of `report` failed, as it should. That of the dashboard passed without the comparison of the last line, since its dashboard saw the log shrink. It now has a second dashboard, which sleeps until the restored log is the longer one.

@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +16,8 @@ from watched import fetch
 
 # It is given each model and sends no update, so it has no receipt by which it could notice a restore.
 ONLOOKER = "d"
+# The second sleeps until the restored audit log is longer than the one that it has read.
+DASHBOARDS = "watching", "sleeping"
 
 
 def lose_versions(mishaps: Mishaps, **changes) -> None:
@@ -37,23 +40,24 @@ def history(tmp_path_factory):
         mishaps.advance(6)
         for role in ("reader", "auditor"):
             mishaps.run(f"alliance issue {role} {role} --root root --out {role}")
-        view = start_dashboard(mishaps)
-        wait_for(lambda: view().keys() == levels(mishaps).keys(), "the dashboard to show the study")
+        views = {name: start_dashboard(mishaps, name) for name in DASHBOARDS}
+        shown = levels(mishaps).keys()
+        wait_for(lambda: all(view().keys() == shown for view in views.values()), "the dashboards")
+        mishaps.processes["sleeping"].send_signal(signal.SIGSTOP)
         lost = SimpleNamespace(versions=mishaps.versions("reader"), saved=mishaps.audit("saved"))
         mishaps.end(ONLOOKER)
         mishaps.write("step", "0.2")
         mishaps.restore()
         mishaps.waive()
         mishaps.advance_after_restore(len(lost.versions) + 1)
-        yield SimpleNamespace(mishaps=mishaps, lost=lost, view=view)
+        mishaps.processes["sleeping"].send_signal(signal.SIGCONT)
+        yield SimpleNamespace(mishaps=mishaps, lost=lost, views=views)
 
 
-def start_dashboard(mishaps: Mishaps):
+def start_dashboard(mishaps: Mishaps, name: str):
     """Returns a function that gives the metric as the dashboard shows it, by version."""
-    mishaps.start("dashboard", command("dashboard --kit auditor"))
-    address, token = wait_for(
-        lambda: re.search(r"(http://\S+)#(\S+)\n", mishaps.log("dashboard")), "it"
-    ).groups()
+    mishaps.start(name, command("dashboard --kit auditor"))
+    address, token = wait_for(lambda: re.search(r"(http://\S+)#(\S+)\n", mishaps.log(name)), "it").groups()
     _, session = fetch(f"{address}api/sign-in", token.encode())
 
     def view() -> dict[int, float]:
@@ -114,10 +118,11 @@ def test_every_saved_version_outlasts_the_loss_of_all_disks(history):
     promise(not gone, f"versions {gone}, which no backup holds, are gone")
 
 
-def test_a_dashboard_that_ran_through_a_restore_shows_the_figures_of_the_audit_log(history):
-    logged = levels(history.mishaps)
-    wait_for(lambda: max(logged) in history.view(), "the dashboard to show the newest version")
-    assert history.view() == logged
+@pytest.mark.parametrize("name", DASHBOARDS)
+def test_a_dashboard_that_ran_through_a_restore_shows_the_figures_of_the_audit_log(history, name):
+    logged, view = levels(history.mishaps), history.views[name]
+    wait_for(lambda: max(logged) in view(), "the dashboard to show the newest version")
+    assert view() == logged
 
 
 def test_the_report_does_not_deny_updates_that_were_counted_in_lost_versions(history):
