@@ -11,4 +11,7 @@ A reader's kit remembers the newest model that it was shown, with its hash, and 
 
 **The tests.** [`test_restores.py`](../python/tests/test_restores.py) has one for each case. Their site is given models and never uploads, so that no check of a receipt can stop it by chance. `test_a_site_stops_over_a_lost_receipt_alone_and_a_site_that_lost_nothing_goes_on` covers the receipt.
 
-**The cost.** A site makes two small requests after a restore, or after an absence of 1,000 rounds. The `model` commands make up to two more, and keep one more file in the kit. A read-only kit keeps no record, so it sees only the gap in the numbers.
+**The cost.** A site makes two small requests after a restore, or after an absence of 1,000 rounds. The `model` commands make up to two more, and keep one more file in the kit. A read-only kit keeps no record, so it is warned at every use that the study has been restored.
+
+**An independent review** ran the first case twice on real processes. Every site that had seen a lost version stopped, also the two that had been away, and the reader was told. That held too with the clocks set back between two restores. Each of the three checks has a test that fails without it.
+A reader with a read-only kit was told nothing. The warning is new, and `test_a_reader_whose_kit_is_read_only_is_told_of_the_restore` tests it.

@@ -17,6 +17,9 @@ from OpenSSL import SSL
 from alliance import NODES, SITES, Alliance, command, free_port
 from cluster import wait_for
 
+# Root's capabilities would let it write to a read-only folder.
+UNPRIVILEGED = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
+
 # A file `hold-SITE` keeps that site at work, and `skip-SITE` has it take the model and send nothing.
 TRAINER = """
 import os, sys, time, wardround

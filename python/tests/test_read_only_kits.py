@@ -1,15 +1,12 @@
 """A kit that cannot remember which versions it has seen still never goes back."""
 
 import json
-import os
 
 import pytest
 
 from cluster import wait_for
-from mishaps import Mishaps
+from mishaps import UNPRIVILEGED, Mishaps
 
-# Root's capabilities would let it write to a read-only folder.
-UNPRIVILEGED = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
 # The second is a folder that can be written, with a record that cannot.
 READ_ONLY = {"folder": "folder", "record": "record/seen-version-test"}
 COMMANDS = ["model get --out model", "model list", "status", "study list"]

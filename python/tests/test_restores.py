@@ -11,7 +11,7 @@ from agent import ROOT
 from alliance import NODES, SITES, command
 from cluster import wait_for
 from known_issue import known_issue, promise
-from mishaps import Mishaps
+from mishaps import UNPRIVILEGED, Mishaps
 from watched import fetch
 
 # It is given each model and sends no update, so it has no receipt by which it could notice a restore.
@@ -89,6 +89,16 @@ def test_a_reader_that_saw_a_lost_version_is_told(history):
         assert not run.stdout and not (history.mishaps.folder / "got").exists()
     history.mishaps.forget_versions("reader")
     assert history.mishaps.versions("reader") == history.mishaps.versions()
+
+
+def test_a_reader_whose_kit_is_read_only_is_told_of_the_restore(history):
+    mishaps = history.mishaps
+    mishaps.run("alliance issue reader read-only --root root --out read-only")
+    (mishaps.folder / "read-only").chmod(0o500)
+    mishaps.callback((mishaps.folder / "read-only").chmod, 0o700)
+    for line in ("model list", "model get --out newest"):
+        run = mishaps.attempt(f"{line} --kit read-only --timeout 300s", under=UNPRIVILEGED)
+        assert run.returncode == 0 and "restored from a backup" in run.stderr, run.stderr
 
 
 def test_the_lost_numbers_are_logged_and_the_versions_on_both_sides_of_them_are_served(history):

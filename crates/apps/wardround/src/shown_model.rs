@@ -35,8 +35,14 @@ pub async fn check_and_record(kit: &Path, study: &Name, client: &Client, next: V
         }
     }
     match raise(&path, next) {
-        // A read-only kit keeps no record.
+        // A read-only kit keeps no record, so its reader must look for itself whether it has fetched a lost version.
         Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => {
+            if next.number != next.step() {
+                tracing::warn!(
+                    "{study} has been restored from a backup, and this kit is read-only, so it cannot tell whether it \
+                     was shown a version that was lost. Discard any whose number `model list` no longer has"
+                );
+            }
             Ok(())
         }
         written => written.with_context(|| format!("cannot write {}; make room there", path.display())),
