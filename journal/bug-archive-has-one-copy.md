@@ -15,3 +15,6 @@
 **The tests** are in [`test_archive.py`](../python/tests/test_archive.py). That of the peers that are away is in [`test_slow_archive.py`](../python/tests/test_slow_archive.py), since it needs a store that it can hold up.
 
 **The cost.** Archiving needs a second store, and twice the space. A node that has only one still reads from it. Backups grow by the archive's size. A download reads its copy twice, and each weekly check reads both stores.
+
+**An independent review** switched off the second read, the mending and the weekly check, and a test failed for each. It found two flaws, which are mended and have tests in `test_archive.py`. A copy that gave an I/O error, as a bad sector does, was never made again. And `cluster archive --before` never ended if its number lay in the gap that a restore leaves, or at the end of that gap.
+It also found that [a lost version stops archiving](bug-lost-version-blocks-archive.md).

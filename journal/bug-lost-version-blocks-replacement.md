@@ -11,3 +11,5 @@ The leader still changes the voters only once a majority of the next replicas ha
 **The test** is in [`test_lost_versions.py`](../python/tests/test_lost_versions.py).
 
 **The cost** is none.
+
+**An independent review** ran the first case again, and the replacement ended. The test fails with the fix switched off. The review found the same mistake in [backups](bug-lost-version-blocks-backup.md) and in [archiving](bug-lost-version-blocks-archive.md).

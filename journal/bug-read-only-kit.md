@@ -11,3 +11,5 @@ If the kit looked writable and the write fails all the same, as on a full disk, 
 **The test** is in [`test_read_only_kits.py`](../python/tests/test_read_only_kits.py).
 
 **The cost.** With a read-only kit, `status`, `study list` and the `model` commands need a majority of the replicas, and take a round trip or two longer.
+
+**An independent review** read the fix, and saw the test fail with it switched off. Such a kit was [not told of a restore](bug-restore-unnoticed.md), which is mended.

@@ -9,3 +9,5 @@
 **The test.** `test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_study` in [`test_restores.py`](../python/tests/test_restores.py). It takes the file's name from the documented command.
 
 **The cost.** The root's machine needs the backup's `ledger` as well as its `audit.jsonl`.
+
+**An independent review** ran the first case ten times on real processes, and the rotation was taken each time. The test fails with the fix switched off.

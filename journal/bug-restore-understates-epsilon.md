@@ -9,3 +9,5 @@
 **The test.** `test_the_log_of_a_private_study_verifies_after_a_backup_from_the_middle_of_a_round_is_restored` in [`test_restores.py`](../python/tests/test_restores.py).
 
 **The cost.** None. The log cannot know of uploads that came after the backup, so for those only each hospital's own budget is exact.
+
+**An independent review** ran the first case nine times on real processes, with `--validate` on the restored nodes too, and the log verified each time. The test fails with the fix switched off.

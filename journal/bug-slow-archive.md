@@ -10,3 +10,5 @@ A file is written in parts of 5 MiB, since the library shows no progress within 
 **The tests** are in [`test_slow_archive.py`](../python/tests/test_slow_archive.py), and those of writing are beside the code in [`store.rs`](../crates/apps/coordinator/src/upkeep/archive/store.rs).
 
 **The cost.** A bucket must allow uploads in parts. `AWS_TIMEOUT` no longer has an effect.
+
+**An independent review** ran the first case with both stores hanging and 60 readers. The study saved about four versions a second for 200 s, and no node had more than 153 threads. The tests fail without the limit on threads, and without heartbeats. It only read the writing in parts.

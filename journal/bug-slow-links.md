@@ -15,3 +15,5 @@ The relay of a new model down the chain of nodes keeps its limit. Nothing depend
 **The tests** are in [`test_slow_links.py`](../python/tests/test_slow_links.py), for the operator's link and for those between nodes, and beside the code in `stall.rs`. With the fix, the review's case of 10 million parameters over links of 10 Mbit/s saved a version within its ten minutes.
 
 **The cost.** Where all links are slow, a transfer that takes more than 30 s is made to one peer more than is needed. A client may be answered with 202, but only if it asks for heartbeats.
+
+**An independent review** limited every connection to a node to 200 kB/s, with a model of 4 MB, and killed a replica in the middle of `study start`. The command succeeded, and a version was saved with no round aborted. The test of the operator's link fails without heartbeats. It did not try Raft's snapshots over a slow link.

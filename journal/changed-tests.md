@@ -997,6 +997,16 @@ These were expected failures, and have changed beyond losing their marks.
 |---|---|
 | `test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_the_others` | It waits for the command as long as other tests wait, and not for 10 s. It also checks that the new replica has the other versions, and that the study goes on. |
 | `test_a_read_only_kit_never_shows_an_older_version_as_the_newest` | It tries four commands, and a kit in which only the record is read-only. Each must fail at the node that is behind. Their timeout is 1 s and not 60 s, which they would now use up. |
+| `test_one_flipped_bit_in_the_archive_loses_no_version`, `test_a_backup_holds_archived_versions` | The nodes have two stores, since they no longer archive to one. The first also deletes the copy, compares the bytes and waits for the mending. The second restores the backup after both stores are lost. |
+| `test_a_study_goes_on_while_readers_keep_asking_an_archive_that_hangs` | Both copies hang. It asked until a node had 512 threads, which now never happens, so it sends each node 672 requests. It checks the threads, and that a round ends. |
+| `test_a_study_can_go_back_to_a_version_that_the_archive_is_slow_to_give` | Both stores are slow, and take 33 s where the one took 13 s. That covers the limit of 30 s too. |
+| `test_the_nodes_unit_lets_it_write_to_the_documented_archive_folders` | It checks both folders. |
+| `operations/archive.rs`, `test_system_calls.py`, the simulator, `store_alliance.py` and `bench/promises/stage.py`, which were no expected failures | Their nodes have a second store. The first tries each of the two as a folder that is not shared, and the second checks the syncs of both. |
+| `test_a_first_model_gets_through_a_slow_link_that_keeps_moving` | Its set-up moved into a function that two new tests share. The sizes, rates and timeout are the same. |
+
+An independent review compared these with their old forms, and found each as strict or stricter. The replacement may now take longer, but the old 10 s only kept an expected failure short, and the test still fails without its fix. Of the Rust and Python tests that gained a second store, it read `operations/archive.rs` and `test_system_calls.py`.
+
+The simulated HTTP in `testing/dst` changed with [the fix for slow links](bug-slow-links.md). It used to stop sending a request's body once the head of the reply had come. After a reply with status 202 it now goes on sending, as the real client does, since heartbeats come while the body is still on its way. The same review read that change and found it as strict: no fault, chance or limit changed, and other replies are treated as before.
 
 ## A process for each patient
 
@@ -1014,12 +1024,6 @@ An independent review read these entries and the changes to `test_true_epsilon.p
 | Test | Change |
 |---|---|
 | `test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version`, `test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags`, `a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_torn_write` | They are no longer expected to fail. The faults are the same, and each now also asserts that the node stops, and why |
-| `test_one_flipped_bit_in_the_archive_loses_no_version`, `test_a_backup_holds_archived_versions` | The nodes have two stores, since they no longer archive to one. The first also deletes the copy, compares the bytes and waits for the mending. The second restores the backup after both stores are lost. |
-| `test_a_study_goes_on_while_readers_keep_asking_an_archive_that_hangs` | Both copies hang. It asked until a node had 512 threads, which now never happens, so it sends each node 672 requests. It checks the threads, and that a round ends. |
-| `test_a_study_can_go_back_to_a_version_that_the_archive_is_slow_to_give` | Both stores are slow, and take 33 s where the one took 13 s. That covers the limit of 30 s too. |
-| `test_the_nodes_unit_lets_it_write_to_the_documented_archive_folders` | It checks both folders. |
-| `operations/archive.rs`, `test_system_calls.py`, the simulator, `store_alliance.py` and `bench/promises/stage.py`, which were no expected failures | Their nodes have a second store. The first tries each of the two as a folder that is not shared, and the second checks the syncs of both. |
-| `test_a_first_model_gets_through_a_slow_link_that_keeps_moving` | Its set-up moved into a function that two new tests share. The sizes, rates and timeout are the same. |
 
 ## Restoring a backup
 
@@ -1030,11 +1034,14 @@ An independent review read these entries and the changes to `test_true_epsilon.p
 | `test_a_running_site_that_saw_a_lost_version_stops_although_no_round_can_start`, and the test of the dashboard | They wait for the event, and not for 10 s or 5 s. The dashboard must be right as soon as it shows the newest version. |
 | `test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_study` | It took backups until one's audit log ran past its ledger by chance. It now always puts a later export into the backup. |
 
+An independent review compared the last three rows with their old forms, and found the new ones as strict. The running site has longer to stop, but never stops without its fix. The review ran the test in the first row, and took its change from this table. It added a second dashboard, [without which a part of that fix was untested](bug-false-figures.md).
+
 ## Local tensors and tied weights
 
 The three expected failures moved to `test_special_tensors.py`. Each keeps its scenario, and now asserts exact values. The binding test gained a fourth study, which has gone back, so that it sees the invitation's new field.
 An independent review read the tests of tied weights, and found them as strict.
 
+The three expected failures moved to `test_special_tensors.py`. Each keeps its scenario, and now asserts exact values. The binding test gained a fourth study, which has gone back, so that it sees the invitation's new field. An independent review found the two tests of local tensors stricter than before.
 ## Receipts that outlast a restart
 
 These follow [the fix for lost updates](bug-accepted-updates-lost.md) and [that for refusals after a hang-up](bug-refusal-after-hang-up.md).
