@@ -8,3 +8,5 @@ It was not convicted and revealed nothing, but it sat out until an operator rein
 **The fix.** Projections reach the log only in a batch, and [the leader takes no batch from an aggregator](bug-spoiled-sum.md) any more. That page has the cost. [A replica that lies](bug-lying-replica.md) can still do this, as it can do worse.
 
 **The test.** `an_aggregator_cannot_add_other_bytes_than_a_site_signed`, in `cargo test --workspace --test alliance thief::`, proposes a batch with false projections. The test that first showed the bug puts them straight into the log, so it now stands for a lying replica.
+
+**An independent review** reran the tests, and read each route and command that an aggregator can still use. It found no way past this fix, but [stopped every replica with a false report](bug-aggregator-reports-lies.md).

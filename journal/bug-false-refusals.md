@@ -12,3 +12,5 @@ We tried this once before, and took it out again: a late upload that was turned 
 **The tests.** `an_aggregator_cannot_record_a_refusal_that_never_happened` and `an_aggregator_cannot_have_a_site_refused_for_a_message_of_another_round`, in `cargo test --workspace --test alliance thief::`.
 
 **The cost.** A caller that an aggregator turns away makes one more call. One that asks only an aggregator is served nothing that it may not have, but leaves no line, just as at a node that is starting.
+
+**An independent review** reran the tests, and read each route and command that an aggregator can still use. It found no way past this fix, but [stopped every replica with a false report](bug-aggregator-reports-lies.md).

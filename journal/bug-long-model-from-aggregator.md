@@ -11,3 +11,5 @@ The replicas are asked again meanwhile, so a slow answer delays nothing that the
 **The tests.** `a_replica_reads_no_more_from_an_aggregator_than_the_model_that_it_asked_for` and `the_replicas_get_the_last_copy_of_the_newest_model_from_an_aggregator`, in `cargo test --workspace --test alliance aggregator::`.
 
 **The cost.** With a frozen replica and no other copy, an aggregator is asked some seconds later than before.
+
+**An independent review** reran the tests, and read each route and command that an aggregator can still use. It found no way past this fix, but [stopped every replica with a false report](bug-aggregator-reports-lies.md).

@@ -23,3 +23,5 @@ An aggregator still answers polls, passes on sites' signed messages and serves m
 
 **The cost.** A cluster without aggregators, which is the default, loses nothing. One with them loses most of [what they gained](scale-out.md): nine aggregators once cut a full-size round with no training time from 30.6 s to 11.7 s, and we have not measured what is left of that.
 Only five replicas now take uploads faster than three. A site that is pinned to an aggregator cannot upload. A round that is open during the upgrade loses a batch that only aggregators had.
+
+**An independent review** reran the tests, and read each route and command that an aggregator can still use. It found no way past this fix, but [stopped every replica with a false report](bug-aggregator-reports-lies.md).

@@ -83,3 +83,4 @@ Where going on could lose or reveal something, the system now waits.
 - [With Landlock alone](bug-trainer-escapes.md), a trainer's `chmod` does nothing, its files are private to its user, and a thread can pin only itself to a core. The site's service no longer sees records under `/var/lib` unless its unit names them.
 - [The proxy's file](bug-deployment-fails.md) needs the nodes' names in DNS, or their addresses.
 - `answer_deadline_s` is still read, and has no effect.
+- After a restart of all replicas, an open round's age is [no longer taken from an aggregator](bug-aggregator-reports-lies.md).

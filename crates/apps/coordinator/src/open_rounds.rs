@@ -114,6 +114,12 @@ impl RoundNotes {
         self.work.get(site as usize).copied().unwrap_or_default()
     }
 
+    /// Drops the round's age, and all that is about others than the first `sites`.
+    pub fn keep_only_the_work_of(&mut self, sites: usize) {
+        self.age = Duration::ZERO;
+        self.work.truncate(sites);
+    }
+
     /// Returns whether the site has got further.
     fn note_work(&mut self, site: u32, work: Work) -> bool {
         let site = site as usize;

@@ -106,17 +106,19 @@ impl Gossip {
     }
 
     /// Keeps asking each peer for its report. The throttle learns how long the answers take, and `presence` which sites
-    /// the peers see.
-    pub async fn listen(self: Arc<Self>, throttle: Arc<Throttle>, presence: Arc<Presence>) {
+    /// the peers see. An aggregator's report first goes through `distrust`.
+    pub async fn listen(
+        self: Arc<Self>,
+        throttle: Arc<Throttle>,
+        presence: Arc<Presence>,
+        distrust: impl Fn(&mut Report),
+    ) {
         let mut additions = self.peers.additions();
         let (mut known, mut listening) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
-            listening.extend(
-                self.peers
-                    .all()
-                    .filter(|peer| known.insert(peer.id))
-                    .map(|peer| join(self.listen_to(peer, &throttle, &presence), self.call_for_echoes(peer))),
-            );
+            listening.extend(self.peers.all().filter(|peer| known.insert(peer.id)).map(|peer| {
+                join(self.listen_to(peer, &throttle, &presence, &distrust), self.call_for_echoes(peer))
+            }));
             tokio::select! {
                 Some(_) = listening.next() => {}
                 _ = additions.changed() => {}
@@ -137,7 +139,13 @@ impl Gossip {
         }
     }
 
-    async fn listen_to(&self, peer: &Peer, throttle: &Throttle, presence: &Presence) {
+    async fn listen_to(
+        &self,
+        peer: &Peer,
+        throttle: &Throttle,
+        presence: &Presence,
+        distrust: impl Fn(&mut Report),
+    ) {
         let (timing, mut has_warned) = (self.peers.timing(), false);
         while peer.is_in_the_cluster() {
             // A slow report is still awaited, so that a peer on a long or crowded link is not shut out for good.
@@ -152,9 +160,8 @@ impl Gossip {
             };
             match answer {
                 Ok(mut report) => {
-                    // No node may wait for an upload or a batch that an aggregator claims to have, or fetch it there.
                     if !self.peers.is_replica(peer.id) {
-                        (report.batches, report.uploads, report.standby_copies) = Default::default();
+                        distrust(&mut report);
                     }
                     if report.round_trip.get() != timing.round_trip() && !mem::replace(&mut has_warned, true)
                     {

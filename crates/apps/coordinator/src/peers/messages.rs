@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, RoundTrip, Signature, Signed, Time};
-use wardround_ledger::{BootId, Handover, NodeId};
+use wardround_ledger::{BootId, Handover, Ledger, NodeId};
 use wardround_protocol::{NodeStatus, RoundId, Upload};
 use wardround_secagg::Masks;
 
@@ -130,6 +130,20 @@ pub struct Report {
     pub round_trip: RoundTrip,
     /// What the machine's own clock says, and not the agreed time.
     pub clock: Time,
+}
+
+impl Report {
+    /// Cuts an aggregator's report down to what does little harm if it is a lie: which enrolled sites poll it, and how
+    /// far they have got.
+    pub fn keep_what_is_safe(&mut self, ledger: &Ledger) {
+        // No node may wait for an upload or a batch that an aggregator claims to have, or fetch it there.
+        (self.batches, self.uploads, self.standby_copies) = Default::default();
+        // Each study that is named gets a list, which is as long as the greatest number in it.
+        let enrolled = ledger.roster().sites().count();
+        self.sites.retain(|(study, _)| study.is_none_or(|study| ledger.studies().get(study).is_some()));
+        self.sites.iter_mut().for_each(|(_, sites)| sites.retain(|&site| (site as usize) < enrolled));
+        self.rounds.iter_mut().for_each(|(_, notes)| notes.keep_only_the_work_of(enrolled));
+    }
 }
 
 /// Announces a model that is being passed down a chain of nodes.

@@ -52,8 +52,10 @@ impl Watchdog {
         let (mut judge, mut backlog, mut looked_at) =
             (Judge::new(timing), Backlog::default(), Instant::now());
         loop {
-            let (peers, replicas) =
+            let (mut peers, replicas) =
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
+            // An aggregator could otherwise have every replica step aside, by claiming to be far ahead of them.
+            peers.retain(|peer| replicas.contains(&peer.node));
             let symptoms = [
                 lags::of_links(&self.log, &self.gossip, &replicas, &peers),
                 lags::of_disk(&self.disk, timing),

@@ -4,21 +4,23 @@ use std::convert::Infallible;
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::Request;
-use axum::http::{Response, StatusCode};
+use axum::http::{Response, StatusCode, response};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use wardround_client::Node;
 use wardround_identity::{Digest, Signed, codec};
 use wardround_ledger::{Outcome, ShareCheck, SharePlace};
 use wardround_net::reqwest::Method;
-use wardround_protocol::{Charter, Deal, SiteEvent, SiteMessage, Upload};
+use wardround_protocol::{Charter, Deal, RoundId, SiteEvent, SiteMessage, Status, Upload};
 
+use super::SITES;
 use super::rotation::serve_as;
 use super::stolen::{AGGREGATOR, Stolen};
 use super::thief::{Kind, Thief, VICTIM};
@@ -143,6 +145,89 @@ async fn the_replicas_get_the_last_copy_of_the_newest_model_from_an_aggregator()
     eventually("a replica has the model", async || has_it(&cluster, 1)).await;
 }
 
+/// The replicas keep a list of the sites by their numbers, which they lengthen as needed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregator_cannot_stop_the_replicas_by_reporting_a_site_with_a_huge_number() {
+    the_study_outlasts_a_false_report(vec![(None, vec![u32::MAX])], Duration::ZERO).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregator_cannot_stop_the_replicas_by_reporting_a_huge_age_for_a_round() {
+    the_study_outlasts_a_false_report(Vec::new(), Duration::MAX).await;
+}
+
+/// It claims to have applied entries that the replicas lack, and that a majority is prompt. With one replica down, both
+/// others would take themselves for sick, and no leader would be left to revoke it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregator_cannot_make_the_replicas_step_aside() {
+    let mut cluster = Cluster::start("1h").await;
+    let stolen = Stolen::aggregator(&mut cluster).await;
+    cluster.kill(3).await;
+    let tell = async |times| {
+        for _ in 0..times {
+            for id in [1, 2] {
+                stolen.ask(id, Method::POST, "report", condition(u64::MAX)).await.unwrap();
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    // That is several times as long as a node may be late.
+    tell(100).await;
+    tokio::select! {
+        () = tell(usize::MAX) => {}
+        () = cluster.enrol(VICTIM) => {}
+    }
+}
+
+/// Serves the aggregator's own report, but with these sites and this age of round 1, while that round runs.
+async fn the_study_outlasts_a_false_report(sites: Vec<(Option<Digest>, Vec<u32>)>, age: Duration) {
+    let mut cluster = Cluster::start("1h").await;
+    let stolen = Stolen::aggregator(&mut cluster).await;
+    cluster.start_node(AGGREGATOR);
+    let mut replica = Stolen::new(cluster.office.kit("node-1"));
+    replica.kit.nodes = stolen.kit.nodes.clone();
+    let ask = async || replica.ask(AGGREGATOR, Method::POST, "report", condition(0)).await.ok();
+    let honest = eventually("the aggregator reports", ask).await;
+    cluster.kill(AGGREGATOR).await;
+    for name in SITES {
+        cluster.enrol(name).await;
+    }
+    cluster.start_study().await;
+
+    // A report begins with the node and its nonce. Three bytes follow if it has no sites and no rounds.
+    let nonce_bytes = 1 + honest[1..].iter().position(|byte| byte & 0x80 == 0).unwrap();
+    let (boot_id, rest) = honest.split_at(1 + nonce_bytes);
+    let charter: Signed<Charter> = serde_json::from_str(&cluster.office.read("charter.json")).unwrap();
+    let rounds = vec![(RoundId { study: charter.body.digest(), number: 1 }, (age, Vec::<u8>::new()))];
+    let report = [boot_id, &codec::encode(&(sites, true, rounds)), &rest[3..]].concat();
+    let (tell, mut asked) = mpsc::unbounded_channel();
+    let answer = move |request: Request| async move {
+        _ = tell.send(());
+        of_the_callers_cluster(&request).body(Body::from(report)).unwrap()
+    };
+    let _server = serve_as(&stolen.kit, Router::new().route("/peer/report", axum::routing::any(answer)));
+    timeout(GIVE_UP, asked.recv()).await.expect("a replica asks for the report");
+
+    SITES.into_iter().for_each(|name| drop(run_site(&cluster, name)));
+    eventually("a version is saved", async || {
+        (1..=3).for_each(|id| assert_eq!(cluster.has_stopped(id), None, "node {id} has stopped"));
+        let status = cluster.office.attempt("status --json --kit operator --timeout 2s").await.ok()?;
+        (serde_json::from_str::<Status>(&status).unwrap().version > 0).then_some(())
+    })
+    .await;
+}
+
+/// A node's account of itself, in which it works, has applied so many entries, and finds a majority without any lag.
+fn condition(applied_entries: u64) -> Vec<u8> {
+    let (sickness, lag, nothing) = (None::<()>, 0f32, [0u8; 0].as_slice());
+    codec::encode(&(AGGREGATOR, true, sickness, lag, Some(lag), nothing, applied_entries, nothing))
+}
+
+fn of_the_callers_cluster(request: &Request) -> response::Builder {
+    let claims = request.headers().iter().filter(|(name, _)| name.as_str().contains("cluster"));
+    claims.fold(Response::builder(), |response, (name, value)| response.header(name, value))
+}
+
 async fn lose_the_replicas_models(cluster: &mut Cluster) {
     for id in 1..=3 {
         cluster.kill(id).await;
@@ -172,12 +257,7 @@ fn answering_at_length(
             taken.0.fetch_add(1, Ordering::Relaxed);
             Ok::<_, Infallible>(piece)
         });
-        let mut response = Response::builder().status(status);
-        // It claims to be of the caller's cluster.
-        for (name, value) in request.headers().iter().filter(|(name, _)| name.as_str().contains("cluster")) {
-            response = response.header(name, value);
-        }
-        response.body(Body::from_stream(pieces)).unwrap()
+        of_the_callers_cluster(&request).status(status).body(Body::from_stream(pieces)).unwrap()
     };
     (Router::new().route(path, axum::routing::any(answer)), told)
 }
