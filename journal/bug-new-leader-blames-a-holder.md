@@ -7,6 +7,7 @@ It logged them as unchecked, and the ledger takes unchecked shares for malformed
 
 **The fix.** A node that does not know the round's cohort yet answers with an error, and the site sends its shares again.
 
-**The test.** `the_first_seeds_keep_every_promise_and_reach_the_rare_paths` failed without the fix, and its seed 218 passed with it. Later changes have given that seed another run, so only the `Honesty` check of random seeds guards this now.
+**The test.** `the_first_seeds_keep_every_promise_and_reach_the_rare_paths` failed without the fix, and its seed 218 passed with it. Later changes have given that seed another run. `a_leader_that_knows_no_cohort_yet_logs_no_holders_message`, in `cargo test --workspace --test alliance thief::`, now has an aggregator pass a holder's message to a leader that knows no cohort.
+By reading, [a later fix](bug-false-refusals.md) turns that message down even earlier, so the test guards the outcome, and would pass with either check alone.
 
 **The cost.** The holder sends its shares once more.
