@@ -100,6 +100,8 @@ async fn two_old_disks_from_before_the_fifth_voter_do_not_help_to_forget_a_comma
     cluster.network.cut(&[laggard], &[a, b, c, 5]);
     change_voters(&mut cluster, [a, b, c, laggard, 5]).await;
     cluster.commit(a, 1).await;
+    // Until it has caught up, node 5 would be a third voter without its data.
+    cluster.until_status(5, |status| !status.recovering).await;
     cluster.network.cut(&[a, 5], &[b, c]);
     for (id, backup) in &backups {
         cluster.kill(*id).await;

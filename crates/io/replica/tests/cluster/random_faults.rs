@@ -174,7 +174,11 @@ impl Nemesis<'_> {
         cluster.network.heal();
         let down = cluster.voters.iter().chain(&cluster.learners).filter(|id| !cluster.up().contains(id));
         down.for_each(|&id| cluster.start(id));
-        if !self.forgetful.is_empty() && timeout(A_WHILE, cluster.agree()).await.is_err() {
+        // On a busy machine, a node may take more than one look to say whom it waits for.
+        for _ in 0..3 {
+            if self.forgetful.is_empty() || timeout(A_WHILE, cluster.agree()).await.is_ok() {
+                break;
+            }
             self.vouch_for_intact_disks().await;
         }
         cluster.agree().await;
@@ -184,7 +188,8 @@ impl Nemesis<'_> {
     async fn vouch_for_intact_disks(&mut self) {
         let cluster = self.cluster;
         for &id in self.powerless.difference(&self.forgetful).filter(|id| cluster.voters.contains(id)) {
-            if cluster.status(id).recovering {
+            let awaited = cluster.status(id).waiting_for;
+            if !awaited.is_empty() && awaited.iter().all(|peer| self.forgetful.contains(peer)) {
                 cluster.kill(id).await;
                 cluster
                     .start_without_voting(Config { trust_disk: true, ..cluster.config(id) })
