@@ -12,7 +12,7 @@ A replica that starts could not tell whether its disk was an old copy, so it had
 ## The fix
 
 A replica can now prove that its disk is current. It is then like a process that was only frozen: it needs a majority of replicas that have lost nothing, itself included, and has no floor ([`proof.rs`](../crates/io/replica/src/recovery/proof.rs)).
-Both kinds of proof name an incarnation and a hash of the disk's vote, last entry and known incarnations.
+Both kinds of proof name an incarnation and a hash of the node's id, its vote and its last entry. A witness covers the known incarnations too.
 
 - **The witness** covers a crash. It is a file in the machine's memory, under `$RUNTIME_DIRECTORY` or `/dev/shm`, which must be a tmpfs. No backup or snapshot of a disk has it, and a loss of power erases it.
   Each write to the log notes its result there before it is confirmed. The witness makes no claim until the node has caught up.
@@ -33,9 +33,18 @@ No replica is voted out automatically.
 ## What stays
 
 - [A loss of power](bug-power-loss-with-one-gone.md) still needs an operator if another replica is gone. So does a clean stop, if the peer that took the farewell is the one that is lost, or if both replicas reboot at once.
+- After `--trust-disk`, [a proof can outlive the forced start](bug-forced-start-leaves-a-proof.md).
 - The machine's memory must never go back in time. The model checker showed that: its first model let a witness come back after a later process had used it, as a snapshot of a virtual machine *with its memory* would, and found a lost entry in eight steps.
   Such a snapshot could already bring back a running process, which passes no gate at all. Reboot a machine that is restored in that way before it reaches the network.
 
 ## The cost
 
 Each write to the log also writes one page of memory twice. A clean stop takes two more round trips, or up to 6 s if no peer answers. Raft has one more message, and an answer to a probe carries up to one farewell for each replica.
+
+## An independent review
+
+It found three bugs: [another node's witness let an old disk vote](bug-witness-of-another-node.md), [a probe spoiled a farewell](bug-probe-spoils-farewell.md), and [a proof outlives a forced start](bug-forced-start-leaves-a-proof.md). The first two are mended.
+
+- The first case, on real processes, found a leader after each restart in ten runs of ten, and none with an old disk.
+- [Random moves](../crates/io/replica/tests/cluster/random_moves.rs) among machines, with crashes, farewells, old disks, cut links and changes of voters, forked no log in six runs on real Raft, with 120 moves each. In one run each, they caught three of the four planted bugs, and missed a farewell that is believed for any disk.
+- Each of the four planted bugs now fails a test in `proofs.rs`. The test of a farewell that served another machine had passed with its bug planted, and [is mended](changed-tests.md#the-tests-of-proofs-and-of-a-fifth-voter).

@@ -1184,3 +1184,15 @@ The test did not notice, because it took any message for the site's keys, and th
 
 `a_log_that_is_not_synced_forks_after_a_power_cut` stopped finding a fork. The planted bug also skipped the sync of a new log file, so a power cut lost the whole file, and nodes [now notice that and stop](bug-lost-logs-unnoticed.md).
 The bug now skips only the syncs of commits, as its description always said. The test, its seeds and the promise that it must see broken are the same.
+## The tests of proofs and of a fifth voter
+
+An independent review of the gate's last fixes made these changes. Nobody else has checked them yet.
+
+| Test | Change |
+|---|---|
+| `a_witness_is_void_once_its_farewell_has_served_another_machine` | Stricter. The rig's cut links delivered their messages when they healed, so C did hear of the start that it was meant to miss, and the test passed with its bug planted. Its links now lose them, and it fails with that bug |
+| `two_old_disks_from_before_the_fifth_voter_do_not_help_to_forget_a_command` | It failed in 4 of 32 runs on a busy machine. Node 5 had sometimes not yet caught up when two other disks were put back, so three voters of five lacked their data, and the cluster [rightly waited](bug-empty-folder-beside-old-disk.md). It now waits for node 5 first. The faults and the assertions are the same |
+
+The same review compared the entries above for the gate, receipts and aggregators with the tests. It found them as strict, given what the fixes now promise, but for one.
+`random_faults` gave the operator's word to any replica that was still recovering while some disk was in doubt, which could have hidden another wait. It now gives it only to one that waits for nothing but such disks, as the seeds do, and looks up to three times.
+It did not compare the changes to the model checker's third property, to the script `lost-upload` or to `thief.rs`.

@@ -35,7 +35,7 @@ impl Node {
         tokio::spawn(proposals::run(self.clone(), parts.queue));
         self.config.check()?;
         let (store, _writer) =
-            Store::open(parts.disk, parts.witness, self.config.voters.len(), self.failure.clone()).await?;
+            Store::open(parts.disk, parts.witness, &self.config, self.failure.clone()).await?;
         if let Ok(stored) = decode(&store.incarnations()) {
             self.link.learn(&stored).map_err(|_| Error::Replaced)?;
         }

@@ -32,7 +32,9 @@ impl Evidence {
     pub fn claim(&self, answers: &BTreeMap<NodeId, Answer>) -> Option<Claim> {
         let by_farewell = answers.iter().filter_map(|(&peer, answer)| {
             let farewell = answer.farewells.get(&self.me)?;
-            (farewell.disk == self.disk || is_planted(Bug::FarewellOfAnyDisk))
+            // The incarnations on the disk change with each probe that it answers meanwhile. They need not match,
+            // since the peer has learned them all with the farewell, and has just told them back.
+            (farewell.disk.log == self.disk.log || is_planted(Bug::FarewellOfAnyDisk))
                 .then_some(Claim { incarnation: farewell.incarnation, farewell_at: Some(peer) })
         });
         let has_answered = |peer| {

@@ -36,7 +36,7 @@ pub(crate) use self::witness::{Claim, Fingerprint, Witness};
 use crate::codec::encode;
 use crate::error::Failure;
 use crate::types::{Entry, LogId, Snapshot, Vote, lock};
-use crate::{Error, Members};
+use crate::{Config, Error, Members, NodeId};
 
 /// An election takes about this many writes in a row, across the candidate and a voter.
 const WRITES_PER_ELECTION: u32 = 4;
@@ -58,6 +58,7 @@ struct Shared {
 
 /// What a [`Fingerprint`] is made of.
 struct OnDisk {
+    node: NodeId,
     vote: Option<Vote>,
     last: Option<LogId>,
     incarnations: Bytes,
@@ -92,13 +93,14 @@ impl Store {
     pub async fn open(
         disk: Disk,
         witness: Option<Disk>,
-        voters: usize,
+        config: &Config,
         failure: Failure,
     ) -> Result<(Self, Writer), Error> {
+        let (node, voters) = (config.id, config.voters.len());
         let opened = spawn_blocking(move || {
             let (log, image) = LogFile::open(disk)?;
             let incarnations = log.read_incarnations()?;
-            let on_disk = OnDisk { vote: image.head.vote, last: image.position().last, incarnations };
+            let on_disk = OnDisk { node, vote: image.head.vote, last: image.position().last, incarnations };
             let witness = Witness::open(witness, on_disk.fingerprint()).map_err(storage_error)?;
             Ok::<_, Error>((log.is_noted_as_lost()?, Files { log, on_disk }, image, witness))
         });
@@ -320,8 +322,9 @@ impl State {
 
 impl OnDisk {
     fn fingerprint(&self) -> Fingerprint {
-        let encoded = encode(&(self.vote, self.last, &self.incarnations)).expect("they are only numbers");
-        Fingerprint(blake3::hash(&encoded).into())
+        let hash = |bytes: &[u8]| *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer");
+        let log = encode(&(self.node, self.vote, self.last)).expect("they are only numbers");
+        Fingerprint { log: hash(&log), incarnations: hash(&self.incarnations) }
     }
 }
 

@@ -23,9 +23,14 @@ pub(crate) struct Witness {
     note: Mutex<Note>,
 }
 
-/// A hash of the vote, the last entry's id and the incarnations on a disk. The last entry's id stands for the whole log.
+/// What a node's disk holds. It is made of two hashes, so that a farewell can do without the second.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Fingerprint(pub [u8; blake3::OUT_LEN]);
+pub(crate) struct Fingerprint {
+    /// Of the node's id, its vote and its last entry's id, which stands for the whole log. Peers' disks are often alike,
+    /// so without the node's id one node's witness could vouch for another.
+    pub log: [u8; 16],
+    pub incarnations: [u8; 16],
+}
 
 /// Says that a disk holds all that its node had promised by the end of one incarnation.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

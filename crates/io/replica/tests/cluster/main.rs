@@ -7,6 +7,7 @@ mod open_bugs;
 mod proofs;
 mod proposals;
 mod random_faults;
+mod random_moves;
 mod recovery;
 mod rig;
 mod snapshots;

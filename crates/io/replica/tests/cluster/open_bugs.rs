@@ -1,6 +1,7 @@
 //! Bugs that are still open. Each test asserts the promise, and `journal/bug-NAME.md` has the cause.
 
 use tokio::time::timeout;
+use wardround_replica::Config;
 
 use crate::rig::{A_WHILE, Cluster};
 
@@ -14,4 +15,28 @@ async fn two_replicas_of_three_elect_a_leader_after_one_of_them_has_lost_power()
     cluster.start(2);
     let goes_on = timeout(2 * A_WHILE, cluster.commit(2, 1)).await.is_ok();
     assert!(goes_on, "known issue: power-loss-with-one-gone: a majority runs, and commits nothing");
+}
+
+/// The operator's word is true when it is given. But C, which has B's farewell, never hears that B ran again.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: forced-start-leaves-a-proof")]
+async fn an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    cluster.network.lose_messages();
+    cluster.network.cut(&[a], &[b]);
+    cluster.stop(b).await;
+    cluster.lose_power(b);
+    let old = cluster.copy_machine(b);
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.network.mend(a, b);
+    cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(b) }).allow_voting();
+    cluster.commit(b, 1).await;
+    cluster.kill(a).await;
+    cluster.kill(b).await;
+    cluster.go_back_to(&old);
+    cluster.network.heal();
+    cluster.start(b);
+    let votes = timeout(10 * A_WHILE, cluster.until_status(b, |status| !status.recovering)).await.is_ok();
+    assert!(!votes, "known issue: forced-start-leaves-a-proof: a disk that lacks command 1 may vote");
 }

@@ -1,5 +1,7 @@
 //! Restarts with a witness or a farewell, which prove that a disk is current.
 
+use std::fs;
+
 use wardround_replica::NodeId;
 
 use crate::rig::Cluster;
@@ -74,6 +76,7 @@ async fn a_witness_is_void_once_the_node_has_run_on_another_machine() {
 async fn a_witness_is_void_once_its_farewell_has_served_another_machine() {
     let cluster = Cluster::running(3).await;
     let [a, b, c] = cluster.roles().await;
+    cluster.network.lose_messages();
     cluster.network.cut(&[c], &[a, b]);
     cluster.stop(b).await;
     let old = cluster.copy_machine(b);
@@ -84,6 +87,54 @@ async fn a_witness_is_void_once_its_farewell_has_served_another_machine() {
     cluster.go_back_to(&old);
     cluster.network.cut(&[a], &[b]);
     cluster.network.mend(b, c);
+    waits_for_a(&cluster, [a, b, c]).await;
+}
+
+/// A node that answers a probe notes the prober's start on its disk, even while it waits at the gate.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_farewell_still_counts_after_the_waiting_node_has_answered_a_probe() {
+    let cluster = Cluster::stopped(3, 1);
+    cluster.start_all();
+    cluster.agree().await;
+    cluster.kill(3).await;
+    cluster.kill(4).await;
+    cluster.stop(2).await;
+    cluster.lose_power(2);
+    let incarnations = || fs::read(cluster.folder(2).join("incarnations")).unwrap();
+    let before = incarnations();
+    cluster.network.cut(&[1], &[2]);
+    cluster.start(2);
+    cluster.start(4);
+    cluster.until("the learner's probe", async || (incarnations() != before).then_some(())).await;
+    cluster.kill(2).await;
+    cluster.start(2);
+    cluster.network.heal();
+    cluster.commit(2, 1).await;
+}
+
+/// A has moved to a new machine. B is then started on A's old one, with the folder and the witness that A left there.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_proves_nothing_for_another_node() {
+    let cluster = Cluster::running(3).await;
+    let [_, a, _] = cluster.roles().await;
+    // Each start raises A's incarnation, until it would pass for a later one than any of B's.
+    for _ in 0..20 {
+        cluster.kill(a).await;
+        cluster.start(a);
+        cluster.until_status(a, |status| !status.recovering).await;
+    }
+    cluster.kill(a).await;
+    let old = cluster.copy_machine(a);
+    cluster.lose_power(a);
+    cluster.start(a);
+    cluster.agree().await;
+    let [b, c] = cluster.others(a).try_into().unwrap();
+    cluster.network.lose_messages();
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.commit(a, 1).await;
+    only_c_is_left(&cluster, [a, b, c]);
+    cluster.kill(b).await;
+    cluster.take_over(b, &old);
     waits_for_a(&cluster, [a, b, c]).await;
 }
 

@@ -45,7 +45,7 @@ fn advice(restarted: &BTreeSet<u64>, silent: &BTreeSet<u64>) -> String {
         "The cluster waits for an operator: {restarted} restarted, and cannot rule out an old disk without hearing from {silent}.\n\
          Start or reconnect {silent}, and the cluster goes on by itself. A node that has lost its disk counts as silent, even while it runs.\n\
          If you cannot, and a majority runs on disks that were neither wiped nor restored, start {restarted} once with --trust-disk.\n\
-         Then replace {silent}, if still gone. See NoLeader in docs/runbook.md."
+         Then replace {silent}, or reboot each such machine before it is reconnected. See NoLeader in docs/runbook.md."
     )
 }
 

@@ -70,7 +70,7 @@ impl Disk {
 
     fn fingerprint(self) -> Fingerprint {
         let mut fingerprint = Fingerprint::default();
-        fingerprint.0[..2].copy_from_slice(&[self.term, self.log.0]);
+        fingerprint.log[..2].copy_from_slice(&[self.term, self.log.0]);
         fingerprint
     }
 

@@ -4,8 +4,9 @@ mod machine;
 mod network;
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -47,7 +48,15 @@ pub struct Twin {
 pub struct Backup(Vec<u8>);
 
 /// A copy of all that a node has on its machine, both on disk and in memory.
-pub struct Machine(NodeId, Vec<(PathBuf, Vec<u8>)>);
+pub struct Machine {
+    id: NodeId,
+    pub disk: Files,
+    pub memory: Files,
+}
+
+/// The names and contents of a folder's files.
+#[derive(Clone, Default)]
+pub struct Files(Vec<(OsString, Vec<u8>)>);
 
 impl Cluster {
     pub fn stopped(voters: u64, learners: u64) -> Self {
@@ -144,19 +153,27 @@ impl Cluster {
         self.network.replicas.lock().unwrap().remove(&id);
     }
 
+    /// Stops the node cleanly, although no peer may be there to take its farewell.
+    pub async fn stop_anyhow(&self, id: NodeId) {
+        _ = self.replica(id).shutdown_with_farewell().await;
+        self.network.replicas.lock().unwrap().remove(&id);
+    }
+
     /// Copies a stopped node's disk, and its machine's memory, to a machine that stays off for now.
     pub fn copy_machine(&self, id: NodeId) -> Machine {
-        let files =
-            [self.folder(id), self.memory(id)].into_iter().flat_map(|folder| fs::read_dir(folder).unwrap());
-        let paths = files.map(|file| file.unwrap().path()).filter(|path| path.is_file());
-        Machine(id, paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect())
+        Machine { id, disk: Files::of(&self.folder(id)), memory: Files::of(&self.memory(id)) }
     }
 
     /// The node's next start is on that machine.
-    pub fn go_back_to(&self, Machine(id, files): &Machine) {
-        fs::create_dir_all(self.memory(*id)).unwrap();
-        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-        faulty::forget(self.folder(*id)).unwrap();
+    pub fn go_back_to(&self, machine: &Machine) {
+        self.take_over(machine.id, machine);
+    }
+
+    /// This node's next start is on that machine, whichever node had it before.
+    pub fn take_over(&self, id: NodeId, machine: &Machine) {
+        machine.disk.replace(&self.folder(id));
+        machine.memory.replace(&self.memory(id));
+        faulty::forget(self.folder(id)).unwrap();
     }
 
     /// Stands for the folder in memory that holds the node's witness.
@@ -272,6 +289,19 @@ impl Cluster {
             let describe = |&id: &NodeId| (id, self.status(id), self.replica(id).failed().now_or_never());
             panic!("waited in vain for {what}: {:#?}", self.up().iter().map(describe).collect::<Vec<_>>())
         })
+    }
+}
+
+impl Files {
+    fn of(folder: &Path) -> Self {
+        let files = fs::read_dir(folder).into_iter().flatten().flatten().filter(|file| file.path().is_file());
+        Self(files.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect())
+    }
+
+    fn replace(&self, folder: &Path) {
+        _ = fs::remove_dir_all(folder);
+        fs::create_dir_all(folder).unwrap();
+        self.0.iter().for_each(|(name, bytes)| fs::write(folder.join(name), bytes).unwrap());
     }
 }
 

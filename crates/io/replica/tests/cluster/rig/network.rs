@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -21,10 +21,16 @@ pub struct Switch {
     pub one_way_delay: Mutex<Duration>,
     /// How many calls the nodes have made to each other.
     pub calls: AtomicUsize,
+    loses_messages: AtomicBool,
     cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
 }
 
 impl Switch {
+    /// From now on, a cut link loses its messages. A node behind it then never hears of the starts that it missed.
+    pub fn lose_messages(&self) {
+        self.loses_messages.store(true, Relaxed);
+    }
+
     pub fn cut_one_way(&self, from: &[NodeId], to: &[NodeId]) {
         let links = from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to)));
         self.cuts.send_modify(|cuts| cuts.extend(links));
@@ -45,19 +51,23 @@ impl Switch {
 
     async fn carry(self: Arc<Self>, from: NodeId, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
         self.calls.fetch_add(1, Relaxed);
-        self.cross(from, to).await;
+        self.cross(from, to).await?;
         let replica = self.replicas.lock().unwrap().get(&to).cloned();
         let reply = replica.ok_or(io::ErrorKind::ConnectionRefused)?.handle(&body).await;
-        self.cross(to, from).await;
+        self.cross(to, from).await?;
         reply
     }
 
-    async fn cross(&self, from: NodeId, to: NodeId) {
+    async fn cross(&self, from: NodeId, to: NodeId) -> io::Result<()> {
         let delay = *self.one_way_delay.lock().unwrap();
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
+        if self.loses_messages.load(Relaxed) && self.cuts.borrow().contains(&(from, to)) {
+            return Err(io::ErrorKind::HostUnreachable.into());
+        }
         self.cuts.subscribe().wait_for(|cuts| !cuts.contains(&(from, to))).await.unwrap();
+        Ok(())
     }
 }
 
