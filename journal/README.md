@@ -138,6 +138,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node that caught up by a snapshot raised a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md)
 - [A node that was cut off served a revoked reader](bug-revoked-reader.md)
 - [A read-only kit could show an older version as the newest](bug-read-only-kit.md)
+- [A probe could make a rebooted replica's farewell useless](bug-probe-spoils-farewell.md)
 - [A replica could read gigabytes from an aggregator that it asked for a small model](bug-long-model-from-aggregator.md)
 - [A replica could not vote while it waited to install a snapshot](bug-snapshot-blocks-vote.md)
 - [A replica that was started empty beside an old disk could lose versions](bug-empty-folder-beside-old-disk.md)
@@ -165,6 +166,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An aggregator could use up a replica's memory and open files](bug-aggregator-fills-memory.md)
 - [An aggregator that lied could record refusals that never happened](bug-false-refusals.md)
 - [An aggregator that lied could spoil or poison a round's sum](bug-spoiled-sum.md)
+- [An aggregator's false report could stop every replica](bug-aggregator-reports-lies.md)
 - [An aggregator's false projections could bench an honest site](bug-false-projections.md)
 - [An archive that hung stopped all studies, and a slow one could not be restored from](bug-slow-archive.md)
 - [An empty node kept a survivor's cluster id, and the restored cluster never formed](bug-empty-node-keeps-a-survivors-id.md)
@@ -217,6 +219,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Two studies from one model gave a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted could be lost](bug-accepted-updates-lost.md)
 - [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)
+- [One node's witness could let another vote on an old disk](bug-witness-of-another-node.md)
 - [With one replica gone, a restart of another stopped all studies](bug-restart-with-one-gone.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
 - [`cluster restore` refuses a folder whose `log` is a new volume](bug-restore-refuses-new-volume.md)
@@ -265,6 +268,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
+- [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update on a grid of its own](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)

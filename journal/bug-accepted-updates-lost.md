@@ -17,3 +17,6 @@ The deterministic simulation now checks at each step that every accepted batch i
 We counted them with `strace` in three rounds of 100 sites with 2 million parameters, no training time and three replicas. The nodes wrote 52 copies, which is 416 MB and 104 syncs, where the last batches alone are 18 copies, 144 MB and 36 syncs.
 That is a sixth of the bytes uploaded. In a full-size round, [an earlier trial](keeping-uploads.md) of this design wrote 9.4 GB, where the last batches are 480 MB.
 A receipt waits for those writes, and a slower disk makes fewer and larger batches. If every copy of a batch really is gone with its node, the round waits 30 s or more, where it waited 3 s.
+
+**An independent review** froze two sites after their receipts, on real processes, and then tried six faults once each: a kill and a clean stop of all nodes, both without witnesses; the loss of one copy's disk with that node staying down;
+wiping each disk in turn; the loss of both first copies, one after the other; and damage to one copy during a restart of all. No receipt was voided, and each round was saved with the same three uploads.

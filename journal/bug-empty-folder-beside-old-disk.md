@@ -16,3 +16,5 @@ The model checker finds that the cluster waits in exactly the runbook's cases.
 
 **The cost.** If one replica of three loses its disk while another loses power, the cluster waits for `--trust-disk`, as it does if the first stays down. That includes a power cut of all three that damages one log.
 It also includes a clean stop of a replica whose farewell went to the one that lost its disk. The random faults of the `cluster` suite and of the seeds [now give that word](changed-tests.md#the-recovery-gates-last-bugs).
+
+**An independent review** reran R6's five cases ten times each on real processes, and no version was withdrawn. It found that this fix had made one test of a fifth voter fail now and then, and [mended the test](changed-tests.md#the-tests-of-proofs-and-of-a-fifth-voter).

@@ -12,3 +12,5 @@ A node that lost the file learns the incarnations again at the gate. The file is
 **The test.** `test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version` in [`test_disks.py`](../python/tests/test_disks.py).
 
 **The cost.** When a node starts, each of the others rewrites that small file about four times, and the start waits for up to three of those writes. The list of replaced starts in each message no longer shrinks when all nodes restart.
+
+**An independent review** reran both cases of R3 ten times each, and the old process stopped every time. [Random moves](../crates/io/replica/tests/cluster/random_moves.rs) among machines, which rely on the stored incarnations, forked no log.

@@ -13,3 +13,5 @@ A node now removes its note of the loss before it says that it has recovered. Ot
 **The test.** `test_two_replicas_that_have_lost_logs_do_not_follow_one_that_lags` in [`test_disks.py`](../python/tests/test_disks.py).
 
 **The cost.** Both cases now need an operator, even if the third replica is current.
+
+**An independent review** reran R6's `two-damaged` and `empty` ten times each, and no version was withdrawn. It only read the code for the two cases above, and found no fault.

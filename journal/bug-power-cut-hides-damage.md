@@ -11,3 +11,5 @@ Refusing `--trust-disk` after any unfinished record would have been cheaper. But
 **The test.** `a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_torn_write`, in `cargo test --workspace --test cluster recovery`.
 
 **The cost.** Each write to the log takes two syncs in place of one, so the disk's share of a commit's time doubles. Entries that arrive together still share a write.
+
+**An independent review** reran R6's `last-record` ten times, and the node called its log damaged and served nothing. It only read the order of the two syncs, and found no fault.

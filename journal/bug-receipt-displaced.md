@@ -14,3 +14,5 @@ We first meant to leave out the sites that are still at work. But one of them is
 **The tests.** `a_site_that_a_retry_keeps_is_not_displaced_while_it_sends_again` and `a_site_that_never_sends_its_voided_upload_again_does_not_hold_the_retry`, in [the ledger's `failing_sites.rs`](../crates/core/ledger/tests/ledger/failing_sites.rs).
 
 **The cost.** A voided site that stays online and sends nothing delays its round by that wait. A retry may void a batch once more, to leave the later upload out.
+
+**An independent review** only read this fix, and found no fault.
