@@ -119,6 +119,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Four independent checks of the promises, on real processes](promise-check.md)
 - [Bugs](bugs.md)
 - [What the fixes of release 0.3.0 cost](cost-of-the-fixes.md)
+- [Rerunning the cases that lost data](reruns-of-lost-data.md)
 
 ## Bugs of release 0.2.0 that are fixed
 
