@@ -153,13 +153,16 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A search for garbage that met a failing site retried for ever](bug-search-needs-failing-site.md)
 - [A second `report` or `evaluate` replaced the first in silence](bug-second-report.md)
 - [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
+- [A slow disk got a punctual site left out](bug-slow-site-disk.md)
 - [A slow link stopped a transfer for good](bug-slow-links.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
 - [A stranger could grow the audit log without limit](bug-stranger-flood.md)
 - [A study that ended at its target could deliver a model that missed it](bug-target-missed.md)
 - [A trained vector that looked like a running variance could miss the optimizer's step](bug-vector-like-a-variance.md)
+- [A trainer that started more slowly than before never started again](bug-slow-trainer-start.md)
 - [A version whose update later convicts its sender stays unmarked, and is built on](bug-spoiled-version-built-on.md)
 - [After a power cut, damage to a log's last record passed for a torn write](bug-power-cut-hides-damage.md)
+- [After a reboot, an agent did nothing until its trainer had started](bug-reboot-waits-for-trainer.md)
 - [After a restore, a private study understates its epsilon, and the audit log never verifies again](bug-restore-understates-epsilon.md)
 - [After a restore, numbers of versions and rounds are used again](bug-restore-reuses-numbers.md)
 - [After a restore, one colluder could get an outlier's update](bug-clipped-differently.md)
@@ -252,11 +255,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
-- [A slow disk gets a punctual site left out](bug-slow-site-disk.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
-- [A trainer that starts more slowly than before never starts again](bug-slow-trainer-start.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
-- [After a reboot, an agent does nothing until its trainer has started](bug-reboot-waits-for-trainer.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)

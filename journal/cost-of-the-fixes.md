@@ -46,6 +46,8 @@ Where going on could lose or reveal something, the system now waits.
 | [A model is asked for](bug-revoked-reader.md) while no majority of the replicas runs | No node sends it, and an operator must copy it from a disk. Otherwise each download begins up to two round trips later |
 | [A stranger or a former member keeps calling](bug-stranger-flood.md) | It gets HTTP 503 in place of a refusal, and is counted in the audit log minutes later |
 | [Over 8,192 connections come at once from one address](bug-silent-sockets.md), or fewer with a low limit on open files | Some are closed and must dial again |
+| [A site's disk hangs](bug-slow-site-disk.md) | One round waits for it as for a hung trainer |
+| [A trainer hangs at every start](bug-slow-trainer-start.md) | It is tried less and less often, and in the end once an hour |
 | [A transfer between nodes takes over 30 s](bug-slow-links.md) | It is also made to one more peer |
 | [A replica is on the wrong data folder](bug-wrong-folder.md), or [two of three have lost their logs](bug-missing-logs-follow-a-laggard.md) | They stay out until an operator acts |
 | [A site whose receipt was voided](bug-receipt-displaced.md) stays online and does not send again | The round waits for it as for an upload that has begun |

@@ -18,6 +18,7 @@ use crate::wire::{self, Answer, Reader, Writer};
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
     /// The time allowed for the first start. Later starts get ten times what the last took, and at least a minute.
+    /// That doubles after each start that runs out of time, until it reaches this.
     pub first_start: Duration,
     /// The least that cancelled work may run on. It gets as long as a restart would take, if that is more:
     /// waiting first and restarting then costs at most twice what the better choice would have.
@@ -50,6 +51,8 @@ pub(crate) struct Supervisor {
     declared: watch::Sender<Declared>,
     /// How long the last successful start took.
     start_took: Option<Duration>,
+    /// The time allowed for the next start.
+    start_limit: Duration,
     crashes_in_a_row: u32,
     /// With differential privacy, the end of the last task's least training time. No abort has the trainer replaced
     /// before then, because a coordinator could use the restart to make it late for the next task.
@@ -85,7 +88,17 @@ impl Supervisor {
         declared: watch::Sender<Declared>,
     ) -> Self {
         let (inbox, spared_until) = (Inbox::new(jobs), Instant::now());
-        Self { program, args, timeout, inbox, declared, start_took: None, crashes_in_a_row: 0, spared_until }
+        Self {
+            program,
+            args,
+            timeout,
+            inbox,
+            declared,
+            start_took: None,
+            start_limit: timeout.first_start,
+            crashes_in_a_row: 0,
+            spared_until,
+        }
     }
 
     pub fn spawn(&self) -> io::Result<Running> {
@@ -163,12 +176,16 @@ impl Supervisor {
 
     /// Waits for a new process to ask for its first task, and returns the samples that it declares.
     async fn start(&mut self, Running { process, reader, .. }: &mut Running) -> Result<u64, End> {
-        let began = Instant::now();
-        let limit = self.start_took.map_or(self.timeout.first_start, |took| (took * 10).max(MINUTE));
+        let (began, limit) = (Instant::now(), self.start_limit);
         let ready = self.inbox.during(timeout(limit, process.during(reader.ready()))).await?;
+        if ready.is_err() {
+            // A start can become slower for good, as when a cache is lost.
+            self.start_limit = limit.saturating_mul(2).min(self.timeout.first_start).max(limit);
+        }
         let hung = |_| Err(Failure::Crashed(format!("took more than {limit:?} to start")));
         let samples = ready.unwrap_or_else(hung).map_err(End::FailedToStart)?;
-        self.start_took = Some(began.elapsed());
+        let took = began.elapsed();
+        (self.start_took, self.start_limit) = (Some(took), (took * 10).max(MINUTE));
         Ok(samples)
     }
 

@@ -235,7 +235,6 @@ async fn a_trainer_outlives_neither_the_study_nor_its_handle() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: slow-trainer-start")]
 async fn a_trainer_that_starts_more_slowly_than_before_is_given_the_time_in_the_end() {
     let script = r#"
         if first_life; then next; exit 1; fi
@@ -258,7 +257,7 @@ async fn a_trainer_that_starts_more_slowly_than_before_is_given_the_time_in_the_
             Ok(_) = update(&mut trainer) => return,
         }
     }
-    panic!("known issue: slow-trainer-start: six starts in a row were ended");
+    panic!("six starts in a row were ended");
 }
 
 fn start(script: &str, timeout: Timeouts) -> (ChildTrainer, TempDir) {

@@ -13,13 +13,13 @@ use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, error, info, warn};
 use wardround_client::failover::{Link, Nodes, Route, upkeep};
 use wardround_disk::Disk;
-use wardround_identity::{Approval, Time};
+use wardround_identity::{Approval, Name, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::release::STATE_FORMATS;
 use wardround_protocol::{
-    KeepUp, Poll, SiteEvent, SiteEvents, SiteMessage, Withdrawal, WithdrawalCause, Work,
+    Cursor, KeepUp, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Withdrawal, WithdrawalCause, Work,
 };
 use wardround_trainer::Trainer;
 
@@ -57,6 +57,8 @@ pub(super) struct Driver<T, L> {
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
     study_over: CancellationToken,
+    /// Cancelled once the state machine has the trainer's count of samples, without which it must join no round.
+    trainer_ready: CancellationToken,
     /// Whether the log has said that the coordinator has started other studies, and not this one.
     has_told_of_other_studies: bool,
     hold: Duration,
@@ -124,6 +126,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
             study_over: CancellationToken::new(),
+            trainer_ready: CancellationToken::new(),
             has_told_of_other_studies: false,
             round_began: Instant::now(),
         }
@@ -142,15 +145,26 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     async fn take_part(&mut self, mut site: Site) -> Result<(), Stopped> {
-        self.poll(&site);
+        self.await_trainer(site.name().clone());
+        // An upload, shares or a proof that the site still owes need no trainer. Otherwise it has no reason to poll yet.
+        let polls_at_once = site.open_round().is_some() || site.may_owe_proofs();
+        if polls_at_once {
+            self.poll(&site, Duration::ZERO);
+        }
         while let Some(mut input) = next_input(&mut self.tasks).await? {
             let was_site_events = matches!(input, Input::SiteEvents(_));
+            let was_samples = matches!(input, Input::Samples(_));
+            let mut pause = Duration::ZERO;
             if let Input::SiteEvents(site_events) = &mut input {
                 let age = Duration::from_millis(site_events.round_age_ms.unwrap_or(0));
                 self.round_began = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
+                if !self.trainer_ready.is_cancelled() && put_off_new_round(&site, site_events) {
+                    // A node answers at once for as long as that round lasts.
+                    pause = self.hold;
+                }
             }
             if let Input::Trained { round, base, .. } | Input::Noised { round, base, .. } = &input {
                 self.nodes.note_work(*round, Work::Trained);
@@ -159,7 +173,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             let was_masked = matches!(input, Input::Masked(_));
             let effects;
             (site, effects) = self.step(site, input).await;
-            self.raise_format_for(&effects)?;
+            self.raise_format_for(&effects).await?;
             self.keep_upload(&effects).await;
             for effect in effects {
                 match effect {
@@ -175,12 +189,33 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             if !site.needs_upload() {
                 self.erase_upload();
             }
-            if was_site_events {
+            if was_samples {
+                self.trainer_ready.cancel();
+            }
+            if was_site_events || was_samples && !polls_at_once {
                 self.policy_filter.check(&site)?;
-                self.poll(&site);
+                self.poll(&site, pause);
             }
         }
-        unreachable!("a poll is always under way")
+        unreachable!("a poll or the trainer's start is always under way")
+    }
+
+    /// The trainer reports its own failures to start.
+    fn await_trainer(&mut self, site: Name) {
+        let (training, mut backoff) = (self.training.clone(), self.nodes.backoff());
+        let Approval { study, charter, .. } = self.approval.clone();
+        self.spawn_until(self.study_over.clone(), async move {
+            let mut training = training.lock().await;
+            let samples = loop {
+                match training.trainer.samples().await {
+                    Ok(samples) => break samples,
+                    Err(_) => sleep(backoff.after_trouble()).await,
+                }
+            };
+            // `wardround dev` recognizes this line by its field `samples`.
+            info!(%site, %study, %charter, samples, "the trainer is ready; waiting for an invitation");
+            Ok(Some(Input::Samples(samples)))
+        });
     }
 
     /// An agent waits for a study that has not been started. But a name is used only once, so if another charter has
@@ -259,14 +294,25 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         Ok(ControlFlow::Continue(()))
     }
 
-    fn poll(&mut self, site: &Site) {
+    /// Until its trainer is ready, a site polls only after `pause`, and as resting unless it is in a round. It would
+    /// otherwise be invited to rounds that it cannot train for.
+    fn poll(&mut self, site: &Site, pause: Duration) {
         let poll = Poll { resting: self.policy_filter.is_resting(site), ..site.poll() };
         let (nodes, hold) = (self.nodes.clone(), self.hold);
         let seen =
             Seen { round: poll.after.round, version: site.last_base(), receipts: self.receipts.clone() };
         let evidence = self.evidence.clone();
+        let trainer_ready = self.trainer_ready.clone();
+        let resting = poll.resting || site.open_round().is_none();
         self.spawn(async move {
-            let site_events = nodes.site_events(poll, hold).await?;
+            let without_trainer = async {
+                sleep(pause).await;
+                nodes.site_events(Poll { resting, ..poll }, hold).await
+            };
+            let site_events = match trainer_ready.run_until_cancelled(without_trainer).await {
+                Some(site_events) => site_events?,
+                None => nodes.site_events(poll, hold).await?,
+            };
             seen.check(site_events.cursor.round, &nodes, &evidence).await?;
             Ok(Some(Input::SiteEvents(site_events)))
         });
@@ -337,12 +383,13 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     /// Marks the state folder before it takes a cause of withdrawal that release 0.2.0 could not read.
-    fn raise_format_for(&self, effects: &[Effect]) -> Result<(), Stopped> {
+    async fn raise_format_for(&mut self, effects: &[Effect]) -> Result<(), Stopped> {
         for effect in effects {
             if let Effect::Send(SiteMessage::Withdraw(Withdrawal { cause, .. })) = effect
                 && cause.in_format_6() != *cause
             {
-                self.disk.raise_format(STATE_FORMATS.newest)?;
+                let disk = self.disk.clone();
+                blocking(move || disk.raise_format(STATE_FORMATS.newest)).await?;
             }
         }
         Ok(())
@@ -438,6 +485,20 @@ impl RoundTasks {
         self.over.cancel();
         self.work_stopped.cancel();
     }
+}
+
+/// Takes a round that the site has not joined out of the site events, and returns whether there was one. The cursor is
+/// set back, so that the next poll brings the invitation again.
+fn put_off_new_round(site: &Site, site_events: &mut SiteEvents) -> bool {
+    let round = site_events.cursor.round;
+    let is_invited = site_events.events.iter().any(|event| matches!(event, SiteEvent::Invited(_)));
+    let is_new = is_invited && site.open_round() != Some(round);
+    if is_new {
+        site_events.events.clear();
+        site_events.cursor =
+            Cursor { round: round.saturating_sub(1), stage: Stage::Ended, voidings: u32::MAX };
+    }
+    is_new
 }
 
 /// `None` once no task is left.

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod credentials;
+mod delays;
 mod failover;
 mod fake;
 mod keeping_up;

@@ -51,6 +51,8 @@ pub(super) struct Polls {
     pub stepped_aside: watch::Sender<usize>,
     /// How far the site has got in the round of this number. Each poll says so.
     pub work: watch::Sender<(u64, Work)>,
+    /// From a long poll's answer until the next long poll, the probe that stands in for it.
+    pub between_polls: watch::Sender<Option<Poll>>,
     learned: Mutex<Learned>,
 }
 
@@ -239,6 +241,7 @@ impl Polls {
             cluster_config_revision: watch::Sender::default(),
             stepped_aside: watch::Sender::default(),
             work: watch::Sender::default(),
+            between_polls: watch::Sender::default(),
             learned: Mutex::new(learned),
         }
     }

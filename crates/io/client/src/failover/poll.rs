@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
@@ -16,6 +17,7 @@ impl<L: Link> Nodes<L> {
     /// Polls until some node answers.
     pub async fn site_events(&self, poll: Poll, hold: Duration) -> Result<SiteEvents, ShutOut> {
         self.learned().last_poll = poll;
+        self.polls.between_polls.send_replace(None);
         let (mut backoff, mut outage) = (self.backoff(), Outage::new(self.timing.outage()));
         loop {
             let (node, hold, began) = (self.current(), self.learned().silence.hold(hold), Instant::now());
@@ -28,6 +30,7 @@ impl<L: Link> Nodes<L> {
                     outage.end();
                     self.polls.cluster_config_revision.send_replace(site_events.cluster_config_revision);
                     self.note_answer();
+                    self.polls.between_polls.send_replace(Some(probe_after(poll, &site_events)));
                     return Ok(site_events);
                 }
                 Err(error) => error,
@@ -62,6 +65,37 @@ impl<L: Link> Nodes<L> {
             _ = self.ask(node, &Poll { hold_ms: 0, work: Work::Trained, ..poll }, || {}).await;
         }
         std::future::pending().await
+    }
+
+    /// Keeps the site online while it is slow to send its next poll, as when it waits for its disk. No round waits for a
+    /// site that is silent.
+    pub(super) async fn stay_online(&self) -> ! {
+        let mut between_polls = self.polls.between_polls.subscribe();
+        loop {
+            let probe = *between_polls.borrow_and_update();
+            tokio::select! {
+                biased;
+                _ = between_polls.changed() => {}
+                Some(()) = OptionFuture::from(probe.map(|probe| self.probe_for_one_round(probe))) => {
+                    _ = between_polls.changed().await;
+                }
+            }
+        }
+    }
+
+    /// Probes until the round that the site is in, or is about to join, has ended. A site whose disk hangs for good
+    /// must go offline, or every later round would wait for it. The next poll gets the answers' events again.
+    async fn probe_for_one_round(&self, mut probe: Poll) {
+        let round = probe.after.round.saturating_add((probe.after.stage == Stage::Ended).into());
+        while (probe.after.round, probe.after.stage) < (round, Stage::Ended) {
+            sleep(self.timing.suspicion()).await;
+            let node = self.current();
+            match timeout(self.allowance(), self.ask(node, &probe, || {})).await {
+                Ok(Ok(site_events)) => probe = probe_after(probe, &site_events),
+                Ok(Err(Error::Refused { .. })) => return,
+                Ok(Err(_)) | Err(_) => self.leave(node),
+            }
+        }
     }
 
     pub fn note_training(&self, report: TrainingKept) {
@@ -143,6 +177,12 @@ impl<L: Link> Nodes<L> {
             self.addresses.links().for_each(|link| link.limit_idleness(silence.limit()));
         }
     }
+}
+
+/// A poll that is answered at once, and does not ask for these site events again.
+fn probe_after(poll: Poll, site_events: &SiteEvents) -> Poll {
+    let pending_proofs = site_events.pending_proofs.as_ref().map_or(poll.pending_proofs, |new| new.digest);
+    Poll { hold_ms: 0, after: poll.after.max(site_events.cursor), pending_proofs, ..poll }
 }
 
 /// Tells the hospital about a lasting outage, once.
