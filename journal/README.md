@@ -138,6 +138,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node on a new volume was said to be on the wrong data folder](bug-new-volume-not-empty.md)
 - [A node that caught up by a snapshot raised a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md)
 - [A node that was cut off served a revoked reader](bug-revoked-reader.md)
+- [A node's failure could cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A read-only kit could show an older version as the newest](bug-read-only-kit.md)
 - [A probe could make a rebooted replica's farewell useless](bug-probe-spoils-farewell.md)
 - [A replica could read gigabytes from an aggregator that it asked for a small model](bug-long-model-from-aggregator.md)
@@ -244,7 +245,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
-- [A node's failure can cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A patched agent can exceed its bound unseen](bug-hidden-boost.md)

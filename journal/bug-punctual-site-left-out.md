@@ -1,11 +1,16 @@
-# A node's failure can cost a punctual site its round
+# A node's failure could cost a punctual site its round
 
-**This bug is open.**
+**How it showed.** An independent review found it (H10, P11, K27). A site whose node froze just before the time box ended, or as a short round began, was left out. With boxes of 3 s, that happened in 16 of 4,267 cases. The leader's death could do the same to a slow upload, since it undoes up to 30 s of it, and the grace of a ten-minute box is 12 s.
 
-**How it shows.** An independent review found it (H10, P11, K27). A site whose node freezes just before the time box ends, or as a short round begins, is left out. With boxes of 3 s, that happened in 16 of 4,267 cases. The leader's death can do the same to a slow upload, since it undoes up to 30 s of it, and the grace of a ten-minute box is 12 s.
+**The cause.** The times at which the cohort forms and the round closes took no account of the nodes.
 
-**The cause.** The times at which the cohort forms and the round closes take no account of the nodes.
+**The fix.** Every node notes [when a peer last failed](../crates/apps/coordinator/src/peers/failures.rs), so a new leader knows of the old one's death. The scheduler then [lengthens the set-up and the box](../crates/core/ledger/src/scheduler/node_failures.rs) by the time that a site needs to move and to repeat its upload,
+and that node's sites count as online for as long. [The page on closing](../docs/closing.md#when-a-node-fails) has the figures.
+A frozen peer is known to have failed only after a second, which is more than the grace of a short box. So the leader also holds the round while a peer's report is overdue.
 
-**The planned fix.** After a node has fallen silent, lengthen the set-up and the box by the time that its sites need to move. Only such rounds get longer.
+Every online site gets the time, and not only those that polled the failed node, because an upload can be at another node than its site's poll.
 
-**The test.** Two in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs), for a node that falls silent at a round's beginning and at its end. The upload that a leader's death undoes has no test of its own.
+**The test.** [The ledger's `node_failures.rs`](../crates/core/ledger/tests/ledger/node_failures.rs) covers a failure at a round's beginning and end, a leader's death in a ten-minute round, and a node that keeps failing. `failures.rs` tests what counts as a failure.
+
+**The cost.** A round in which a node fails waits longer for sites that are late for reasons of their own: up to 74 s more with a box of ten minutes, and twice that if failures keep coming.
+So a round in which the leader is killed can now miss [the target of 630 s](../docs/targets.md). We have not timed that at full size.

@@ -1124,6 +1124,10 @@ The sum of two heavy sites and some light ones [is no longer opened](bug-one-sit
 |---|---|
 | The expected failure of [a retry that shows records](bug-retry-shows-records.md) | Its case, a changed weight, now passes in `changed_weights.rs`. The expected failure is now the case that remains, a changed update with the same weight. |
 | `a_run_that_collapsed_does_not_clip_the_one_that_replaces_it` | It asserted the exception that [the colluder used](bug-clipped-differently.md). It asserts the same for format 6, and that format 7 clips as the earlier run did. |
+## Tests of a node's failure
+
+The two tests of [a punctual site that was left out](bug-punctual-site-left-out.md) moved to `node_failures.rs`. Besides taking the node out of those that answer, they now tell the scheduler when it failed, as a node does. Their limits are the same.
+
 ## Strangers and outsiders
 
 - The test of a charter's lists of members in `alliance/studies.rs` required every `not_in_study` line to name the study. That [let a site confirm a guess at the name](bug-study-names.md).

@@ -142,6 +142,18 @@ impl Timing {
         self.online_after_poll()
             + 2 * (self.hold(time_box, quorum).min(Self::LONGEST_HOLD) + self.queueing(quorum))
     }
+
+    /// The time that an upload must take to get a standby copy at another node. A shorter one starts again if its node
+    /// fails.
+    pub fn slow_upload(self, time_box: Duration) -> Duration {
+        self.outage().max(time_box / 20)
+    }
+
+    /// The most time that a punctual site loses when its node fails. It must reach another node, and may have to send
+    /// its upload again, which took no longer than the time box.
+    pub fn lost_with_its_node(self, time_box: Duration, quorum: u32) -> Duration {
+        self.online_after_its_node(time_box, quorum) + self.slow_upload(time_box).min(time_box)
+    }
 }
 
 #[cfg(test)]

@@ -36,8 +36,6 @@ type Copied = BTreeMap<Digest, (NodeId, usize)>;
 const MOST_PIECE_BYTES: usize = 4 << 20;
 /// The fewest bytes that are worth copying. Fewer can be sent again in a moment, even on a thin link.
 const LEAST_PIECE_BYTES: usize = 128 << 10;
-/// An upload is slow if it takes more than this part of the time box, and more than `Timing::outage`.
-const BOX_PER_SLOW_UPLOAD: u32 = 20;
 
 impl StandbyCopier {
     /// One piece is under way at a time. On a full link the copies then get no more than any one upload does.
@@ -65,7 +63,7 @@ impl StandbyCopier {
         let ledger = self.log.ledger();
         let Some(study) = ledger.studies().get(slot.upload.body.study) else { return false };
         let time_box = Duration::from_millis(study.settings.expected_training_ms);
-        slot.will_take_longer_than(self.log.timing.outage().max(time_box / BOX_PER_SLOW_UPLOAD))
+        slot.will_take_longer_than(self.log.timing.slow_upload(time_box))
     }
 
     /// Copies go to the next live replica by id, as batches do, and stay with one node for as long as it lives.

@@ -138,10 +138,14 @@ impl Leader {
         let study = ledger.studies().get(study).expect("no study is ever removed");
         let time_box = Duration::from_millis(study.settings.expected_training_ms);
         let time_to_move = self.log.timing.online_after_its_node(time_box, study.settings.quorum);
+        let lost_with_a_node = self.log.timing.lost_with_its_node(time_box, study.settings.quorum);
         let (online, first_goes_offline_in) =
-            self.presence.online_or_moving(Some(study.digest), time_to_move);
+            self.presence.online_or_moving(Some(study.digest), lost_with_a_node);
         let blind_for = time_to_move.checked_sub(self.watch.unbroken_for()).filter(|left| !left.is_zero());
         let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();
+        let since_own_failure = Some(self.watch.unbroken_for()).filter(|&since| since < notes.age);
+        let since_node_failure =
+            self.gossip.failures.since_the_last().into_iter().chain(since_own_failure).min();
         let liveness = Liveness {
             now,
             wall_clock: self.log.now(),
@@ -151,6 +155,7 @@ impl Leader {
             round_age: notes.age,
             handover: self.presence.rounds.handover(study.digest),
             alive: &inventories.keys().copied().collect(),
+            since_node_failure,
             held: &inventories.into_values().flatten().collect(),
             share_files: study.round().map_or(ShareFiles::AllHere, |round| self.shares.state_of(round)),
         };
@@ -160,6 +165,10 @@ impl Leader {
         }
         match command {
             Some(command) => Next::Propose(command.into()),
+            // Nothing announces that an overdue report has come.
+            None if since_node_failure == Some(Duration::ZERO) => {
+                Next::LookIn(scheduler.next_look_in().min(self.log.timing.retry_pause()))
+            }
             None => Next::LookIn(scheduler.next_look_in().min(blind_for.unwrap_or(first_goes_offline_in))),
         }
     }

@@ -15,6 +15,7 @@ use wardround_identity::Digest;
 use wardround_ledger::{BootId, NodeId};
 use wardround_protocol::NodeStatus;
 
+use super::failures::Failures;
 use super::vitals::{Probe, Vitals};
 use super::{Peer, Peers, Report};
 use crate::presence::Presence;
@@ -25,12 +26,18 @@ use crate::training_reports::TrainingSum;
 pub struct Gossip {
     pub peers: Peers,
     pub vitals: Vitals,
+    pub failures: Failures,
     reports: watch::Sender<BTreeMap<NodeId, Report>>,
 }
 
 impl Gossip {
     pub fn new(peers: Peers) -> Self {
-        Self { vitals: Vitals::new(peers.0.own, peers.timing()), peers, reports: watch::Sender::default() }
+        Self {
+            vitals: Vitals::new(peers.0.own, peers.timing()),
+            failures: Failures::new(peers.timing()),
+            peers,
+            reports: watch::Sender::default(),
+        }
     }
 
     /// The peers that answer, by id.
@@ -128,6 +135,7 @@ impl Gossip {
 
     fn pass_over(&self, peer: NodeId) {
         self.peers.hear_clock(peer, None);
+        self.failures.note_not_working(peer);
         self.reports.send_modify(|reports| _ = reports.remove(&peer));
     }
 
@@ -177,6 +185,10 @@ impl Gossip {
                     let is_prompt = began.elapsed() < timing.suspicion();
                     self.peers.hear_clock(peer.id, is_prompt.then_some(report.clock));
                     self.vitals.hear(report.condition.clone());
+                    match report.status.sickness {
+                        None => self.failures.note_working(peer.id, report.boot_id),
+                        Some(_) => self.failures.note_not_working(peer.id),
+                    }
                     throttle.note_answer(peer.id, began.elapsed());
                     presence.seen_elsewhere(report.boot_id, &report.sites);
                     presence.rounds.hear(&report.rounds);

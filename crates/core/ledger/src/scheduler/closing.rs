@@ -3,7 +3,8 @@
 //! A site is *at work* if it is online and still owes its update. The rules are:
 //!
 //! 1. The round closes as soon as no site is at work, or at once if the study's `inclusion` is 0.
-//! 2. Otherwise it stays open until its time box ends, and for a short grace after that.
+//! 2. Otherwise it stays open until its time box ends, and for a short grace after that. A node's failure lengthens
+//!    the box: see `node_failures`.
 //! 3. After that it waits for each further update as long as the update is worth. At an `inclusion` of 1, an update
 //!    that adds 1% to the records is worth 1% of the time that the round has taken.
 //! 4. A site with 30% of the records or more is worth the wait, unless it was awaited in vain: see `late_sites`.

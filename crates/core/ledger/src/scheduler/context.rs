@@ -30,6 +30,8 @@ pub struct Liveness<'a> {
     pub handover: Option<Handover>,
     /// The nodes that answer, this one included.
     pub alive: &'a BTreeSet<BootId>,
+    /// The time since a node last stopped serving its sites, if one has. It is zero while a peer's report is overdue.
+    pub since_node_failure: Option<Duration>,
     /// The batches that any of them has.
     pub held: &'a BTreeSet<Digest>,
     pub share_files: ShareFiles,

@@ -9,6 +9,7 @@
 //! - `start`, `setup` and `uploads` say which wait applies, in the order of a round.
 //! - `closing` has the rules by which a round with a quorum stops taking uploads.
 //! - `late_sites` limits the time for which a few sites can hold a round.
+//! - `node_failures` lengthens the set-up and the time box when a node fails.
 
 mod alarm;
 mod closing;
@@ -17,6 +18,7 @@ mod giving_up;
 mod invite;
 mod late_sites;
 mod lost_batches;
+mod node_failures;
 mod pace;
 mod retry;
 mod setup;

@@ -7,7 +7,8 @@
 //! 2. That ends early once a tenth of the dealers have finished training and are waiting to upload, if the site is
 //!    offline or has not answered its invitation in a quarter of the box.
 //!
-//! A time box can be shorter than a set-up, so online sites also get a few round trips, which `waits` lists.
+//! A time box can be shorter than a set-up, so online sites also get a few round trips, which `waits` lists. They
+//! also get the time to leave a node that has failed.
 
 use std::time::Duration;
 
@@ -58,7 +59,8 @@ impl SchedulerContext<'_> {
         let is_free = !self.is_round_as_old_as(self.waits.open_cohort) && 10 * answers.trained < answers.done;
         let waits = answers.offline + answers.unheard > 0 && is_free
             || answers.under_way > 0 && !self.has_passed(self.waits.deals)
-            || self.awaits_unheard(round, &answers, self.waits.unheard_deals);
+            || self.awaits_unheard(round, &answers, self.waits.unheard_deals)
+            || answers.under_way + answers.unheard > 0 && self.keeps_cohort_open_after_a_failure();
         (!waits).then_some(Decision::FormCohort)
     }
 

@@ -42,6 +42,8 @@ pub(super) struct Waits {
     pub spread_of_holders: Duration,
     /// The time for which online sites are awaited if many are missing. A frozen node may hold their polls.
     pub site_failover: Duration,
+    /// The time that a site may lose when its node fails.
+    pub node_failure: Duration,
     /// The round's age until which the cohort stays open for a site that is missing.
     pub open_cohort: Duration,
     /// The round's age until which the cohort stays open at any cost for a site that has not answered its invitation,
@@ -97,6 +99,7 @@ impl Waits {
             after_the_quorum: timing.suspicion(),
             spread_of_holders: training / 100,
             site_failover: timing.failover(),
+            node_failure: timing.lost_with_its_node(training, study.settings.quorum),
             open_cohort,
             unheard_deals: (training / 4).max(time_to_answer),
             deals: Wait { floor: open_cohort, ..Wait::after_silence(timing.silence()) },

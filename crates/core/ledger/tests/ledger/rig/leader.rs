@@ -20,6 +20,8 @@ pub struct Leader {
     /// How old the round was when this leader took over.
     pub took_over_at: Duration,
     pub alive: BTreeSet<BootId>,
+    /// How old the round was when a node last failed.
+    pub node_failed_at: Option<Duration>,
     /// Whether some node lists the round's batches.
     pub sees_batches: bool,
     handover: Option<Handover>,
@@ -44,6 +46,7 @@ impl Leader {
             sites_have_reconnected: true,
             took_over_at: Duration::ZERO,
             alive,
+            node_failed_at: None,
             sees_batches: true,
             handover: None,
             scheduler: Scheduler::new(1, 0, timing),
@@ -71,6 +74,9 @@ impl Leader {
             round_age: self.took_over_at + self.now,
             handover: self.handover,
             alive: &self.alive,
+            since_node_failure: self
+                .node_failed_at
+                .map(|at| (self.took_over_at + self.now).saturating_sub(at)),
             held: &batches.map(|(id, _)| *id).collect(),
             share_files: ShareFiles::AllHere,
         };

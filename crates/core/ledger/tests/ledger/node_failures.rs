@@ -1,0 +1,77 @@
+//! A node's failure costs no punctual site its round, and holds no round for long.
+
+use std::time::Duration;
+
+use wardround_ledger::Decision;
+use wardround_protocol::{Stage, Timing};
+
+use crate::late_sites::timed;
+use crate::rig::*;
+
+const SHORT_BOX: Duration = Duration::from_secs(3);
+const LONG_BOX: Duration = Duration::from_secs(600);
+
+#[test]
+fn sites_get_the_time_to_leave_a_node_that_falls_silent_as_the_box_ends() {
+    assert_allows_for_a_silent_node(&lacking_one_upload(SHORT_BOX), SHORT_BOX - Duration::from_millis(500));
+}
+
+#[test]
+fn sites_get_the_time_to_leave_a_node_that_is_silent_as_the_round_begins() {
+    assert_allows_for_a_silent_node(&lacking_one_deal(), Duration::ZERO);
+}
+
+/// The site needs 44 s to notice and to move, and the failure undoes 30 s of its upload.
+#[test]
+fn a_new_leader_gives_back_what_the_last_ones_death_undid_wherever_in_the_box_that_came() {
+    let rig = lacking_one_upload(LONG_BOX);
+    let closes_at = |failed_at: Option<u64>| {
+        let mut leader = Leader::new(0..INVITED);
+        leader.node_failed_at = failed_at.map(Duration::from_secs);
+        leader.took_over_at = leader.node_failed_at.unwrap_or_default();
+        assert_eq!(leader.next(&rig).1, Decision::Close);
+        (leader.took_over_at + leader.now).as_secs()
+    };
+    assert_eq!(closes_at(Some(10)), closes_at(Some(599)));
+    assert_eq!(closes_at(Some(599)), closes_at(None).max(612 + 44 + 30));
+}
+
+#[test]
+fn a_node_that_keeps_failing_holds_a_round_for_twice_the_lost_time_at_most() {
+    let lost = Timing::default().lost_with_its_node(SHORT_BOX, QUORUM as u32);
+    for rig in [lacking_one_deal(), lacking_one_upload(SHORT_BOX)] {
+        let mut leader = Leader::new(0..INVITED);
+        leader.node_failed_at = Some(Duration::MAX);
+        assert!(leader.within(SHORT_BOX + 2 * lost + Duration::from_secs(1), &rig).is_some());
+    }
+}
+
+#[test]
+fn a_failure_holds_no_round_whose_online_sites_have_all_delivered() {
+    let mut leader = Leader::new(0..INVITED - 1);
+    leader.node_failed_at = Some(Duration::ZERO);
+    assert_eq!(leader.next(&lacking_one_upload(SHORT_BOX)), (0, Decision::Close));
+}
+
+fn lacking_one_deal() -> Rig {
+    let mut rig = timed(Rig::new(), SHORT_BOX);
+    rig.play_until(Stage::Keys);
+    rig.send_keys(0..INVITED - 1).order(Decision::FormCommittee);
+    rig.send_deals(0..INVITED - 1);
+    rig
+}
+
+fn lacking_one_upload(time_box: Duration) -> Rig {
+    let mut rig = timed(Rig::new(), time_box);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..INVITED - 1);
+    rig
+}
+
+/// Node 2 falls silent when the round is `from` old. The last site still counts as online, and may be at that node.
+fn assert_allows_for_a_silent_node(rig: &Rig, from: Duration) {
+    let mut leader = Leader::new(0..INVITED);
+    assert_eq!(leader.within(from, rig), None);
+    (leader.alive, leader.node_failed_at) = (boot_ids(&[0, 1]).into_iter().collect(), Some(from));
+    assert_eq!(leader.within(Timing::default().failover(), rig), None);
+}
