@@ -103,7 +103,7 @@ About 2% of the `--any` worlds from seed 10000 to 49999 also end with no violati
 | 2,401 to 3,000 | 0.079 | 0.188 | 100 | 125 | 0.61 | 43 | 23 | 3.6 |
 
 - **Memory levels off** at about 100 MB, and its peak was 107 MB. Restarts could hide a leak, so we also ran the same study without any event on a busy 32-core machine, and stopped it after 8,443 versions.
-  From version 850 to 7,200, each node's anonymous memory rose by 7 to 10 MB, to between 56 and 69 MB. That is under 2 kB a version, and we have not found out where it goes. Open files kept within a band of eight.
+  From version 850 to 7,200, each node's anonymous memory rose by 7 to 10 MB, to between 56 and 69 MB. That is under 2 kB a version, and [a later profile](bug-memory-grows.md) explains part of it. Open files kept within a band of eight.
 - **Open files are not flat: the largest node's rose by 27.** We sorted all three nodes' files by their other end every 15 s. Only the sites' connections grew, from 104 to 143, while the sites that call grew from 17 to 21.
   The scenario replaces five revoked sites, and the simulator keeps those calling, which a real agent does not. So each site holds six or seven throughout. A run at `37b43d4d` on the 32-core machine stayed between 112 and 116.
 - The nodes wrote 8.5 GB.

@@ -1,5 +1,9 @@
 //! Bugs that are still open. Each test asserts the promise, and `journal/bug-NAME.md` has the cause.
 
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::Outcome;
+use wardround_protocol::{Settings, Stage, Steering};
+
 use crate::retries::{open_and_abort, seals};
 use crate::rig::*;
 
@@ -12,4 +16,23 @@ fn an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced() {
     rig.update /= 2.0;
     let is_sealed = seals(&mut rig, 0..QUORUM);
     assert!(!is_sealed, "known issue: retry-shows-records: the same sites were sealed again");
+}
+
+/// Every node keeps the whole ledger in memory, so a snapshot's length is a measure that no allocator blurs.
+#[test]
+#[should_panic(expected = "known issue: memory-grows")]
+fn the_ledger_is_no_larger_for_having_saved_more_versions() {
+    let mut rig = Rig::new();
+    let settings = Settings { rounds: 100, ..rig.ledger.study().unwrap().settings.clone() };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    let [before, after] = [20, 40].map(|version| {
+        for _ in 0..20 {
+            rig.play_until(Stage::Unmask);
+            rig.play_until(Stage::Ended);
+        }
+        assert_eq!(rig.version(), version);
+        rig.snapshot().len()
+    });
+    // Counters take more digits as they grow, and so does the audit log's frontier.
+    assert!(after < before + 400, "known issue: memory-grows: from {before} to {after} bytes in 20 versions");
 }
