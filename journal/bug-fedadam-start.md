@@ -10,4 +10,4 @@
 
 **The cost.** The ledger stores one more flag for each study. A new study's first steps differ from those that release 0.2.0 would take.
 
-**The attack on the fix.** An independent review ran FedAdam on a packed model with real trainers, and four steps were within 1.5e-4 of the paper's in float64. It only read the start after a restore and in format 6.
+**The attack on the fix.** An independent review ran FedAdam on a packed model with real trainers, and four steps were within 1.5e-4 of the paper's in float64. It only read the start after a restore and in format 6. With the old start put back, the test failed.

@@ -28,4 +28,4 @@ A bin still has one word. The total of each class travels beside the bins, so a 
 **The cost.** Every upload is 16 kB longer. Versions whose scores lie very close together get no areas. The pooled sum shows the scores four times as finely, and shows the ties.
 A cluster in format 6 keeps the upload's old length, so that it can finish the rounds of release 0.2.0. It has no AUROC or AUPRC until `cluster finish-upgrade`. It cannot log a figure's sites either, so it withholds a figure that lacks some. It still keeps its last figures, and its loss in millionths.
 
-**The attack on the fix.** An independent review reran A3, A4, A6, A12 and A15 on real processes. Each figure was right, withheld, or named its 13 of 14 sites, and the target of 1e-8 was refused. It read the bounds on both areas, with ties, and found no fault.
+**The attack on the fix.** An independent review reran A3, A4, A6, A12 and A15 on real processes. Each figure was right, withheld, or named its 13 of 14 sites, and the target of 1e-8 was refused. It read the bounds on both areas, with ties, and found no fault. With the withholding of areas or the check for every site switched off, the test of each failed.

@@ -18,4 +18,4 @@ Only a conviction marks a version. A booster that is never asked, or keeps silen
 
 **The cost.** Each such conviction stops the study until an operator acts. No honest agent can be convicted, so a hostile trainer alone cannot cause that. `model get` makes two more small requests.
 
-**The attack on the fix.** An independent review ran the tests in `inquest/spoiled.rs`, and only read how the mark meets restores, pauses and targets. It found no fault.
+**The attack on the fix.** An independent review ran the tests in `inquest/spoiled.rs`, and only read how the mark meets restores, pauses and targets. It found no fault. With the wait switched off, four tests failed.

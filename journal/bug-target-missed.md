@@ -11,4 +11,4 @@ The next version is still saved, since its sum has been opened. An AUROC or AUPR
 
 **The cost.** It needs format 7. `wardround model get` without `--version` still gives the newest version, and warns that it is not the one that reached the target.
 
-**The attack on the fix.** An independent review found that `model get` gave the unmeasured version without a word. It now warns, which `test_one_sites_false_loss_does_not_end_the_study` checks. The review only read how a target meets amendments and restores.
+**The attack on the fix.** An independent review found that `model get` gave the unmeasured version without a word. It now warns, which `test_one_sites_false_loss_does_not_end_the_study` checks. The review only read how a target meets amendments and restores. A test failed when the newest version was named in place of the measured one.

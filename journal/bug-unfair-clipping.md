@@ -22,3 +22,5 @@ An independent review reran A8 on real processes, and no round was saved. It fou
 | A waiver that came while a round was under way was lost, since that round's end wrote the fixed bounds back. The study then went on repeating | Each new cohort asks whether all sites are waived. After a restore that covers the later steps too, as the waiver itself does | The waiver in `test_accuracy.py` now comes in mid-round |
 | The first sum in which a forger had an honest site's tensor cut was saved | The overflow mark has the round repeated without bounds on the tensors. [A hidden outlier](bug-forged-cut.md) is still open | `no_sum_is_saved_in_which_forged_reports_had_an_honest_sites_tensor_cut` |
 | With `clip_norm = "none"`, one site could fix a packed model's bounds with a false mark, and then stop the study | No opened sum can have clipped anybody there, so a mark fixes nothing | `one_site_cannot_fix_the_bounds_of_a_study_that_clips_no_outliers` |
+
+With `bounds_fixed` switched off, six tests failed.
