@@ -6,7 +6,7 @@ It then waited for an operator. No release had this bug.
 **The cause.** The farewell had to match the incarnations on the disk, and a node writes the prober's start there before it answers.
 
 **The fix.** A farewell must match only the node's id, its vote and its last entry. The incarnations need not match: the peer learned them all with the farewell, and the starting node counts the farewell only with that peer's answer, which tells them back.
-A witness must still match them too. The model checker's fingerprints never had the incarnations, which is why it did not show this.
+A witness must still match them too. The model checker's fingerprints never had the incarnations, which is why it did not show this. Its searches with proofs also passed in a trial in which every start after a farewell and a reboot had forgotten all incarnations.
 
 **The test.** `a_farewell_still_counts_after_the_waiting_node_has_answered_a_probe`, in `cargo test --workspace --test cluster proofs`. It failed without the fix.
 
