@@ -9,3 +9,5 @@
 **The tests.** `a_site_that_has_lost_its_upload_answers_no_false_residue` in [`inquest/lying_coordinator.rs`](../testing/dst/tests/inquest/lying_coordinator.rs), and `a_site_that_has_lost_its_upload_considers_no_residue_with_noise_or_without` in [`hostile/inquest.rs`](../crates/core/site-machine/tests/hostile/inquest.rs).
 
 **The cost.** Such a site is suspended, like one that has lost its whole state folder, until an operator reinstates it or the quorum needs it. That takes a disk that is too full for the upload, a reboot before the question, and an inquest into that very round.
+
+**An independent review** only read the fix and ran the `inquest` suite. It found no way around it.
