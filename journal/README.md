@@ -218,6 +218,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
 - [The simulator passes a version with a boosted update](bug-simulator-passes-a-boost.md)
+- [The sites refused the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
@@ -252,7 +253,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A tensor whose step is tiny beside its limit can be more than 1e-3 off](bug-tiny-steps.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
-- [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)

@@ -1,14 +1,14 @@
-# The sites refuse the last version of a study that was stopped in mid-round
+# The sites refused the last version of a study that was stopped in mid-round
 
-**This bug is open.** It came with [the fix for two studies from one model](bug-two-studies.md), which mended a worse one.
+**How it showed.** An independent review found it while attacking [the fix for two studies from one model](bug-two-studies.md), which caused it. `study stop` aborted a round after three of four sites had uploaded. A new study started from the last version, as the guide advises, and the cluster allowed that, since no sum had been opened on it.
+But those three sites withdrew from every round as `same_model`, so the study never saved a version.
 
-**How it shows.** An independent review found it. `study stop` aborted a round after three of four sites had uploaded. A new study started from the last version, as the guide advises, and the cluster allowed that, since no sum had been opened on it.
-But those three sites withdrew from every round as `same_model`. `status` says so, and the study never saves a version unless the other sites make a quorum.
+**The cause.** A site records a model when it sends an update for it, and did not learn whether a sum with that update was ever opened.
 
-**The cause.** A site records a model when it sends an update for it, and does not learn whether a sum with that update was ever opened.
+**The fix.** The news that a study has ended names its last version if no sum was opened on that. A site whose record forbids a model asks for this news of the earlier study, and strikes the line if it names that model.
+It asks when the question arises, so its agent need not have been running when the study was stopped. Without an answer it withdraws, and asks again in the next round.
+Another cluster knows nothing of the earlier study, so there the site still refuses.
 
-**How to avoid it.** End a study at a version: run `study pause --at-version N`, wait for that version, and then run `study stop`. If it is too late for that, check in the audit log that no `opened` line follows the last `saved` one, and sign the new study with `accepted_risks = ["same_model"]`.
+**The tests.** `test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round` in [`test_same_model.py`](../python/tests/test_same_model.py). The test after it shows that a model on which a sum was opened is still refused.
 
-**The planned fix.** The news that a study has ended says whether a sum was opened on its last version. If none was, the site strikes that model from its record. That changes a message, and nothing has been tried yet.
-
-**The test.** `test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round` in [`test_same_model.py`](../python/tests/test_same_model.py).
+**The cost.** One field in the answer to a poll. The site takes the coordinator's word, so one that lies can get past this check. It could already [get any update from two rounds of one study](../docs/threat-model.md#what-sums-reveal).

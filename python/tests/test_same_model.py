@@ -10,7 +10,6 @@ import study
 import wardround
 from alliance import NODES, SMALLEST_STUDY
 from cluster import wait_for
-from known_issue import known_issue, promise
 from scripted import SMALL_STEPS, Scripted
 
 START = "study start study.toml --charter charter.json --kit operator --timeout 300s"
@@ -79,7 +78,6 @@ def test_a_finished_study_is_not_reopened_once_another_has_started_from_its_last
     assert piloted.operate("status --study test")["finished"]
 
 
-@known_issue("stop-blocks-next-study")
 def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round(scripted):
     held = 'while site == 3 and task.study == "test" and not task.cancelled: __import__("time").sleep(0.1)'
     scripted.open(f"{SMALL_STEPS}\n{held}", samples=[100] * 4)
@@ -99,7 +97,17 @@ def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_rou
         return [line for line in scripted.audit("withdrew") if line["cause"] == "same_model"]
 
     wait_for(lambda: scripted.audit("saved") or refusals(), "the second study's first round")
-    promise(not refusals(), "the sites withdrew, although no sum was opened on that model")
+    assert not refusals(), "the sites withdrew, although no sum was opened on that model"
+
+
+def test_the_sites_still_refuse_a_model_on_which_the_finished_study_opened_a_sum(piloted):
+    """In another number format, the cluster does not recognize it."""
+    sign_second(piloted, {"w": piloted.model(0)["w"].astype(np.float64)})
+    piloted.attempt(START, check=True)
+    piloted.start_agents(*piloted.sites[:3], options="--study second")
+    wait_for(lambda: piloted.audit("withdrew"), "a withdrawal")
+    assert {line["cause"] for line in piloted.audit("withdrew")} == {"same_model"}
+    assert not list(piloted.folder.glob("notes/second-*")), "a trainer was given the model"
 
 
 def test_a_series_whose_runs_share_their_values_is_not_signed(alliance):
