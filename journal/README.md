@@ -220,6 +220,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The simulator passes a version with a boosted update](bug-simulator-passes-a-boost.md)
 - [The sites refused the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
+- [Tied weights drifted apart if the first model had them as separate copies](bug-ties-without-a-note.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
 - [Two studies from one model gave a hospital's exact update](bug-two-studies.md)
@@ -263,7 +264,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
-- [Tied weights drift apart if the first model has them as separate copies](bug-ties-without-a-note.md)
 - [One lost old version keeps the later ones out of the archive](bug-lost-version-blocks-archive.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)

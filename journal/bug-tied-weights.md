@@ -8,8 +8,8 @@ With the patient as the unit it was worse, as we saw while reading the code. PyT
 **The fix.** `save_model` notes in the header which names share their memory, and each step makes the copies from their source ([`ties.rs`](../crates/core/model/src/ties.rs)). Equal values would not do as a sign, since PyTorch's transformer starts all its layers alike.
 A NumPy array of one constant does not count either, because scripts reuse those. Weights whose tied names differ are refused with a reason, so a tie that was not meant cannot pass in silence.
 
-**The tests.** The last three in [`test_special_tensors.py`](../python/tests/test_special_tensors.py).
+**The tests.** Those on tied weights in [`test_special_tensors.py`](../python/tests/test_special_tensors.py).
 
-**The cost** is none. Both copies are still uploaded, so the layout is unchanged. A first model that another program wrote has no such note, unless it is added by hand. That is [a known issue](bug-ties-without-a-note.md).
+**The cost** is none. Both copies are still uploaded, so the layout is unchanged. A first model that another program wrote has no such note, unless it is added by hand. That case is [refused where it matters](bug-ties-without-a-note.md).
 
-**The attack on the fix.** An independent review reran A10 for 24 versions, and the copies stayed equal. They still drifted after the first model had been through `load_model` and `save_model`, which is the known issue above.
+**The attack on the fix.** An independent review reran A10 for 24 versions, and the copies stayed equal. They still drifted after the first model had been through `load_model` and `save_model`, which is that case.

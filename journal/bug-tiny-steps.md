@@ -12,4 +12,4 @@ A sum of zeros is now refused if its error could be above about 1e-6, where any 
 
 **The planned fix.** A size report for every tensor would tell an unmoved one from one that was rounded away, and a third word would make the error smaller. Both change the upload. Until then, keep `max_abs_update` near the real size of an update.
 
-**The tests.** The last two in [`encoding/extremes.rs`](../crates/core/secagg/tests/encoding/extremes.rs).
+**The tests.** The expected failures in [`encoding/extremes.rs`](../crates/core/secagg/tests/encoding/extremes.rs).

@@ -1072,7 +1072,7 @@ An independent review read these against their diff, and found each new form as 
 |---|---|
 | `a_forger_cannot_have_the_largest_site_cut_in_one_sum_and_not_in_the_next` | Its forged sum is no longer opened unless the bounds are fixed, so a lost sum with a false mark fixes them first. The assertions are the same. |
 | `a_forger_that_has_an_honest_site_cut_cannot_hide_behind_an_outlier` | It required that the sum is opened. It now requires a repeat, and still an inquest if the sum is decoded. |
-| `subnormal_updates_make_no_garbage_under_the_least_bounds` | A step of 1e-45 under a limit of 1e30 may be refused, where it was saved as none. |
+| `subnormal_updates_make_no_garbage_under_the_least_bounds` | It let a step of 1e-45 under a limit of 1e30 be refused, which was looser. That [has been undone](#ties-without-a-note-tiny-steps-and-forged-cuts). |
 | The waiver and the whole numbers in `test_accuracy.py` | Stricter. The waiver comes in mid-round, and a fraction moves beside the counts. |
 
 ## Pooled figures and targets
@@ -1200,3 +1200,10 @@ An independent review of the gate's last fixes made these changes. Nobody else h
 The same review compared the entries above for the gate, receipts and aggregators with the tests. It found them as strict, given what the fixes now promise, but for one.
 `random_faults` gave the operator's word to any replica that was still recovering while some disk was in doubt, which could have hidden another wait. It now gives it only to one that waits for nothing but such disks, as the seeds do, and looks up to three times.
 It did not compare the changes to the model checker's third property, to the script `lost-upload` or to `thief.rs`.
+
+## Ties without a note, tiny steps and forged cuts
+
+| Test | The change |
+|---|---|
+| `test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies` | It was expected to fail, and wanted six versions. It now requires that the sites withdraw with a reason, which is [the fix](bug-ties-without-a-note.md). The workload and the limit on the drift are the same. |
+| `subnormal_updates_make_no_garbage_under_the_least_bounds` | It has its first assertions again, which allow no repeat with two words. Four of its five cases pass. The fifth, a step of 1e-45 under a limit of 1e30, is now `a_subnormal_update_is_saved_under_the_widest_limit`, an expected failure of [the tiny steps](bug-tiny-steps.md). Garbage still fails it. It used to pass only because that step was saved as none. |

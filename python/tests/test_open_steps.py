@@ -23,13 +23,3 @@ def test_one_sites_false_loss_is_not_pooled(scripted):
     scripted.play(1)
     loss = scripted.status()["metrics"]["loss"]
     promise(loss > 0.4, f"the true loss is 0.7, and {loss} is shown")
-
-
-@known_issue("ties-without-a-note")
-def test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies(scripted):
-    """As in PyTorch's `load_state_dict`, both names are loaded into one tensor, and the last wins."""
-    scripted.open('new["embedding"] = new["w"] = new["w"] + 1e-3 * draw(1000, task.version, site)')
-    shared = np.random.default_rng(0).normal(0, 0.02, 1000).astype(np.float32)
-    scripted.play(6, {"embedding": shared, "w": shared.copy()}, optimizer={"learning_rate": 3.16})
-    first, last = (np.linalg.norm(np.subtract(*scripted.model(version).values())) for version in (1, 6))
-    promise(last <= 10 * first, f"their difference has grown from {first:.1e} to {last:.1e}")

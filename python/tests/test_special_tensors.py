@@ -81,6 +81,49 @@ def test_tied_weights_stay_equal(scripted):
         assert error(scripted.step(version), 3.16 * scripted.mean_update(version)) < 1e-3
 
 
+def two_copies(scripted) -> dict[str, np.ndarray]:
+    """A first model that does not note its trainers' tie, as after `load_model`."""
+    scripted.open('new["embedding"] = new["w"] = new["w"] + 1e-3 * draw(1000, task.version, site)')
+    shared = np.random.default_rng(0).normal(0, 0.02, 1000).astype(np.float32)
+    return {"embedding": shared, "w": shared.copy()}
+
+
+def assert_no_drift(scripted) -> None:
+    versions = (1, scripted.status()["version"])
+    first, last = (np.linalg.norm(np.subtract(*scripted.model(version).values())) for version in versions)
+    assert last <= 10 * first
+
+
+def test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies(scripted):
+    is_saved = scripted.saves(6, two_copies(scripted), optimizer={"learning_rate": 3.16})
+    assert_no_drift(scripted)
+    assert not is_saved
+    assert any("the tied network's own state_dict" in scripted.log(site) for site in scripted.sites)
+
+
+def test_two_copies_of_a_tied_weight_do_not_stop_a_study_whose_optimizer_is_stable(scripted):
+    assert scripted.saves(6, two_copies(scripted), optimizer={"learning_rate": 1.5})
+    assert_no_drift(scripted)
+
+
+@pytest.mark.parametrize(
+    ("given", "submitted", "answer"),
+    [
+        ([1, 2.001], [[3, 4], [3, 4]], "wrong_shape"),
+        ([1, 2.001], [[3, 4], [3, 5]], "update"),
+        ([1, 2.001], [[3, 3], [3, 3]], "update"),
+        ([1, 2], [[3, 4], [3, 4]], "update"),
+        ([1, 2 + 2**-22], [[3, 4], [3, 4]], "update"),
+    ],
+)
+def test_only_tensors_that_a_trainer_makes_equal_are_taken_for_a_tie(tmp_path, given, submitted, answer):
+    wardround.save_model({"a": np.float32([1, 2]), "b": np.float32(given)}, tmp_path / "model")
+    weights = f"dict(zip('ab', np.float32({submitted})))"
+    with Agent.running(f"for task in wardround.connect(samples=1): task.submit({weights})") as agent:
+        agent.give(tmp_path / "model", needs_noted_ties=True)
+        assert agent.receive()["kind"] == answer
+
+
 @pytest.mark.parametrize(("values", "answer"), [([1.0, 2.0], "wrong_shape"), ([0.0, 0.0], "update")])
 def test_tied_weights_that_a_trainer_moves_apart_are_refused_unless_they_were_a_constant(
     tmp_path, values, answer

@@ -54,7 +54,8 @@ def _next_task(link: Link, turns: Turns, samples: int) -> Task | None:
         deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
         file = link.read(message["bytes"])
     frozen, local = frozenset(message.get("frozen", ())), frozenset(message.get("local", ()))
-    model = dataclasses.replace(parse(file), frozen=frozen, local=local)
+    needs_noted_ties = message.get("needs_noted_ties", False)
+    model = dataclasses.replace(parse(file), frozen=frozen, local=local, needs_noted_ties=needs_noted_ties)
     settings = json.loads(message["settings"] or "{}")
     privacy = Privacy(**message["privacy"]) if message.get("privacy") else None
     if privacy and privacy.unit == "patient":

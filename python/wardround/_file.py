@@ -66,6 +66,8 @@ class Model:
     """The names of the tensors that stay at this site."""
     ties: Mapping[str, str] = field(default_factory=dict)
     """For each tensor that is a copy of another, the name of that source."""
+    needs_noted_ties: bool = False
+    """Whether the study's optimizer could take tied weights apart that are not in `ties`."""
     bfloat16: frozenset[str] = frozenset()
     """The names of the tensors that the file has in that type."""
 

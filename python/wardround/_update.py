@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from ._file import Model
 from ._tensors import to_array
+from ._ties import find_drifting_tie
 
 
 class WrongShapeError(Exception):
@@ -45,6 +46,14 @@ def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float
             raise WrongShapeError(
                 f"`{copy}` and `{source}` differ, but were one tensor when the first model was saved (tie "
                 "them in the trainer too, or save a first model in which each has its own memory)"
+            )
+    if model.needs_noted_ties:
+        averaged = {name: new[name] for name in old if name in new and name not in model.local}
+        if pair := find_drifting_tie(old, averaged):
+            raise WrongShapeError(
+                f"`{pair[0]}` and `{pair[1]}` are one tensor in the trainer and two in the study's model, "
+                "and its optimizer.learning_rate can drive them apart (sign a study with a lower rate, or "
+                "with a first model that wardround.save_model wrote from the tied network's own state_dict)"
             )
     return list(steps.values())
 

@@ -18,6 +18,8 @@ pub struct Task {
     pub model: Model,
     /// The names of the tensors in `model` that stay at this site.
     pub local: Vec<String>,
+    /// The study's optimizer could take tied weights apart, unless the model's header notes the tie.
+    pub needs_noted_ties: bool,
     /// The study's settings for trainers, as a JSON object.
     pub settings_json: String,
     /// What is left of the round's time box, counted from the moment at which the trainer is called. See [`Task::time_allowed`].

@@ -105,6 +105,25 @@ impl Hyperparameters {
         })
     }
 
+    /// Whether the optimizer, with any amendment that is allowed, can make a difference between two tensors grow although
+    /// every update undoes it. That is what a trainer's updates do to two copies of a tied weight.
+    pub fn may_magnify_differences(&self) -> bool {
+        let range = |key: &str| self.amendable.get(&format!("optimizer.{key}"));
+        let least = |key, signed: Real| range(key).map_or(signed, |range| range.min).0;
+        let most_rate = |signed: Real| range("learning_rate").map_or(signed, |range| range.max).0;
+        // These are the limits within which gradient descent is stable on a quadratic whose curvature is 1.
+        match self.optimizer {
+            Optimizer::FedAvg { learning_rate } => most_rate(learning_rate) > 2.0,
+            Optimizer::FedAvgM { learning_rate, momentum } => {
+                most_rate(learning_rate) > 2.0 * (1.0 + least("momentum", momentum))
+            }
+            Optimizer::FedAdam(adaptive) | Optimizer::FedYogi(adaptive) => {
+                let (beta1, tau) = (least("beta1", adaptive.beta1), least("tau", adaptive.tau));
+                most_rate(adaptive.learning_rate) * (1.0 - beta1) / tau > 2.0 * (1.0 + beta1)
+            }
+        }
+    }
+
     /// The signed value of the setting with this name, if it has one that is a number.
     pub fn number(&self, name: &str) -> Option<serde_json::Number> {
         if let Some(wanted) = name.strip_prefix("optimizer.") {

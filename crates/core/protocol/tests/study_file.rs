@@ -295,3 +295,28 @@ fn the_example_in_the_reference_is_a_valid_study() {
     let example = REFERENCE.split("```").find_map(|block| block.strip_prefix("toml\n")).unwrap();
     define(example, 0.0).unwrap();
 }
+
+/// The one weight stands for the difference between two copies of a tied weight, which every update undoes.
+#[test]
+fn trainers_are_told_just_when_the_optimizer_can_drive_tied_weights_apart() {
+    let hyperparameters =
+        |more: &str| define(&format!("{SMALLEST}{more}"), 0.0).unwrap().charter.hyperparameters;
+    for (name, limit) in [("FedAvg", 2.0), ("FedAvgM", 3.8), ("FedAdam", 0.038)] {
+        for (rate, grows) in [(0.9 * limit, false), (1.1 * limit, true)] {
+            let signed = hyperparameters(&format!("[optimizer]\nname = '{name}'\nlearning_rate = {rate}\n"));
+            let (mut difference, mut state) = (1e-9f32, None);
+            // FedAdam's second moment takes hundreds of steps to decay.
+            for _ in 0..2000 {
+                if difference.abs() > 1e-6 {
+                    break;
+                }
+                let tensor = (Tensor::new("w", [1], DType::F32), difference.to_le_bytes());
+                let model = Model::from_tensors([tensor]).unwrap();
+                let next = signed.optimizer.step(&model, state.as_deref(), &[-difference]).unwrap();
+                (difference, state) = (f32::from_le_bytes(*next.model.last_chunk().unwrap()), next.state);
+            }
+            assert_eq!((signed.may_magnify_differences(), difference.abs() > 1e-6), (grows, grows), "{name}");
+        }
+    }
+    assert!(hyperparameters("[amendable]\noptimizer.learning_rate = [0.5, 3.0]\n").may_magnify_differences());
+}

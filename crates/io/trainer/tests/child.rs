@@ -279,6 +279,7 @@ fn task() -> Task {
         settings_json: "{}".into(),
         time_left: None,
         least_time: Duration::ZERO,
+        needs_noted_ties: false,
         spare_words: 100,
     }
 }

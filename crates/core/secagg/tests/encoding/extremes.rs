@@ -1,7 +1,7 @@
 //! The corners of what a charter and a cohort allow: the most sites, the widest weights and limits, and the least values.
 
 use wardround_secagg::encoding::{
-    Calibration, ClipNorm, Encoding, Extent, Format, RepeatCause, Terms, Verdict, Weights, ZeroModel,
+    Calibration, ClipNorm, Encoding, Extent, Format, Terms, Verdict, Weights, ZeroModel,
 };
 
 use crate::alliance::{Alliance, LENGTHS, Task, any_calibration};
@@ -41,29 +41,38 @@ fn the_most_sites_at_their_limits_do_not_wrap_a_sum() {
     }
 }
 
-#[test]
-fn subnormal_updates_make_no_garbage_under_the_least_bounds() {
-    let (weights, least) = ([1, u32::MAX, 7], f32::from_bits(1));
+/// Every site moves each element by `value`, and the calibration has the least bounds. Returns whether the round was
+/// repeated although it had two words.
+fn is_refused_under_the_least_bounds(limit: f64, value: f32) -> bool {
+    let (weights, mut is_refused) = ([1, u32::MAX, 7], false);
     for clip_norm in [ClipNorm::Outliers, ClipNorm::MEDIAN, ClipNorm::Fixed(f32::MIN_POSITIVE)] {
-        for (limit, value) in [(1e-30, least), (1e30, least), (1e-30, 1e-30), (1e30, 1e30), (1.0, -0.0)] {
-            for unpacked_versions in [0, 1] {
-                let terms = Terms { clip_norm, small_model: 0, ..Terms::uniform([2000], limit) };
-                let calibration =
-                    any_calibration(0, Some((0, 0)), vec![(0, 0, None)], unpacked_versions, None);
-                let encoding = Encoding::new(&terms, &calibration, Weights::of(weights)).unwrap();
-                match verdict_on_equal_updates(&encoding, &weights, &[value; 2000]) {
-                    Verdict::Good(mean) => {
-                        assert!(mean.values.iter().all(|it| it.abs() <= 2.0 * value.abs()))
-                    }
-                    Verdict::Repeat(repeat) if repeat.cause == RepeatCause::LimitTooWide => {
-                        assert_eq!((limit, value), (1e30, least));
-                    }
-                    Verdict::Repeat(_) => assert_eq!(unpacked_versions, 0),
-                    Verdict::Garbage(_) => panic!("{value:e} under a limit of {limit:e} is garbage"),
-                }
+        for unpacked_versions in [0, 1] {
+            let terms = Terms { clip_norm, small_model: 0, ..Terms::uniform([2000], limit) };
+            let calibration = any_calibration(0, Some((0, 0)), vec![(0, 0, None)], unpacked_versions, None);
+            let encoding = Encoding::new(&terms, &calibration, Weights::of(weights)).unwrap();
+            match verdict_on_equal_updates(&encoding, &weights, &[value; 2000]) {
+                Verdict::Good(mean) => assert!(mean.values.iter().all(|it| it.abs() <= 2.0 * value.abs())),
+                Verdict::Repeat(_) => is_refused |= unpacked_versions != 0,
+                Verdict::Garbage(_) => panic!("{value:e} under a limit of {limit:e} is garbage"),
             }
         }
     }
+    is_refused
+}
+
+#[test]
+fn subnormal_updates_make_no_garbage_under_the_least_bounds() {
+    for (limit, value) in [(1e-30, f32::from_bits(1)), (1e-30, 1e-30), (1e30, 1e30), (1.0, -0.0)] {
+        assert!(!is_refused_under_the_least_bounds(limit, value), "{value:e} under a limit of {limit:e}");
+    }
+}
+
+/// The words are those of a step of 1e-4 too, which must not be saved as none.
+#[test]
+#[should_panic(expected = "known issue: tiny-steps")]
+fn a_subnormal_update_is_saved_under_the_widest_limit() {
+    let is_refused = is_refused_under_the_least_bounds(1e30, f32::from_bits(1));
+    assert!(!is_refused, "known issue: tiny-steps: the round is refused");
 }
 
 /// The relative error of the first step, if a site of this weight drops out. A step that is not saved has none.
