@@ -259,6 +259,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
+- [An honest heavy site can be left out of one version](bug-heavy-site-sits-out.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)

@@ -6,17 +6,17 @@ Each bug's entry has its own cost. This page adds them up.
 
 We found no cost beyond the spread between runs. These are three runs of `wardround sim scenarios/NAME.toml --report r.json` for each commit, in turn, with release builds on an otherwise idle machine with 32 cores. The figure is the report's `wall_s`: the median, and then the range.
 
-| Scenario | `e623c12` (0.2.0) | `ade3f68` |
+| Scenario | `e623c12` (0.2.0) | `7344d90` |
 |---|---|---|
-| `small_rounds`: 60 rounds of 24 sites | 7.0 s (6.0 to 7.9) | 6.9 s (6.9 to 7.4) |
-| `fanout_tenth`: 3 rounds of 300 sites | 29.2 s (28.0 to 29.2) | 28.5 s (27.9 to 29.4) |
-| `flat_out`: 3 rounds with 20 million parameters | 41.6 s (41.0 to 49.6) | 43.6 s (40.3 to 43.7) |
+| `small_rounds`: 60 rounds of 24 sites | 7.0 s (6.1 to 8.6) | 6.8 s (6.0 to 7.7) |
+| `fanout_tenth`: 3 rounds of 300 sites | 29.5 s (28.1 to 29.7) | 29.5 s (28.8 to 31.5) |
+| `flat_out`: 3 rounds with 20 million parameters | 40.0 s (39.6 to 78.3) | 40.5 s (39.4 to 44.3) |
 
-No run aborted a round or broke a promise. None of them has aggregators, differential privacy or a restart, where the fixes add work that we have not timed.
+No run broke a promise. None of them has aggregators, differential privacy or a restart, where the fixes add work. A disk that syncs more slowly than that machine's may also show these costs:
 
-Since those runs, [each write to the log takes a second sync](bug-power-cut-hides-damage.md), and [a node's start waits for a few syncs at its peers](bug-forgotten-process.md).
+- [Each write to the log takes a second sync](bug-power-cut-hides-damage.md), and [a node's start waits for a few syncs at its peers](bug-forgotten-process.md).
+- [Every batch is written before its receipts](bug-accepted-updates-lost.md). With 100 sites, that tripled the bytes and the syncs for batches. At full size it is about 9 GB a round, in place of 0.5 GB.
 
-[Every batch is now written before its receipts](bug-accepted-updates-lost.md), which came after those runs. With 100 sites, that tripled the bytes and the syncs for batches. At full size it is about 9 GB a round, in place of 0.5 GB.
 [Aggregators take no uploads any more](bug-spoiled-sum.md), so a cluster that has them loses most of their gain. With nine of them, that gain was a factor of 2.6 in a full-size round with no training time.
 
 ## Availability
@@ -62,7 +62,6 @@ Where going on could lose or reveal something, the system now waits.
 | [A sum that clipped a site is lost, and more than `colluders` sites then exceed its bounds](bug-unfair-clipping.md) | Rounds are repeated until the updates fit, or the root signs a waiver |
 | [A site sends a false overflow mark](bug-unfair-clipping.md) | A round, and some versions with two words, as for a true overflow |
 | [One word is too coarse](bug-inexact-steps.md) for an outlier's tensor or for a tiny `tau` | A round, and some versions with two words |
-| [Two words are too coarse, or a site's noise would spoil its update](bug-inexact-steps.md) | The study saves nothing until it is signed again with other settings |
 | The quorum needs [a site that takes more than ten time boxes](bug-hung-trainer.md) | The study loses a few rounds at its start |
 | [A large, slow site](bug-hung-trainer.md) keeps missing versions | It is awaited in full only now and then |
 | [The `--validate` command is killed twice](bug-model-kills-validation.md) on one node in one round | The model is rejected, even if the kills were chance |
