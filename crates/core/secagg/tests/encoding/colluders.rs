@@ -330,6 +330,24 @@ fn no_sum_is_saved_in_which_a_forger_has_hidden_that_honest_sites_were_clipped()
     }
 }
 
+/// The report that is left explains the clip mark. All others are raised a little, so that the sum does not look too large.
+#[test]
+#[should_panic(expected = "known issue: forged-cut")]
+fn a_forger_cannot_hide_one_clipped_site_behind_another() {
+    let mut alliance = calibrated(12, Small, ClipNorm::Outliers);
+    let mut attempt = alliance.attempt(honest(|site, _| if site >= 10 { 1e3 } else { 1.0 }));
+    let (words, sum) = (attempt.encoding.histogram_words(), attempt.sum());
+    let usual = (0..96).max_by_key(|class| sum[words.start + class] as u16).unwrap();
+    let giant = sum[words.clone()].iter().rposition(|&word| word as u16 > 0).unwrap();
+    let own = &mut attempt.uploads[0].1.words[words.clone()];
+    own.iter_mut().zip(&sum[words]).for_each(|(own, all)| *own = own.wrapping_sub(all & 0xffff));
+    own[giant] = own[giant].wrapping_add(1);
+    own[usual + 4] = own[usual + 4].wrapping_add(11);
+    assert!([10, 11].iter().all(|&site| attempt.clipping_of(site).is_outlier));
+    let is_unnoticed = matches!(attempt.verdict(), Verdict::Good(mean) if !mean.has_large_change);
+    assert!(!is_unnoticed, "known issue: forged-cut: two sites were clipped, and no inquest follows");
+}
+
 /// The lost sum clipped an honest outlier. A hostile trainer joins it in every retry.
 #[test]
 #[should_panic(expected = "known issue: fixed-bounds-wait")]

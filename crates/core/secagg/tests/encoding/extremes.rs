@@ -4,7 +4,7 @@ use wardround_secagg::encoding::{
     Calibration, ClipNorm, Encoding, Extent, Format, Terms, Verdict, Weights, ZeroModel,
 };
 
-use crate::alliance::{Alliance, LENGTHS, Task, any_calibration};
+use crate::alliance::{Alliance, LENGTHS, Task, any_calibration, draws};
 use crate::repeats::{OUTLIER, honest};
 use crate::world::Size::{Large, Small};
 use crate::world::{add_words, norm, rounding};
@@ -121,6 +121,17 @@ fn a_packed_tensor_that_only_an_outlier_moves_is_accurate() {
 fn a_tensors_tiny_step_is_accurate_or_refused() {
     let mut alliance = Alliance::new([100; 8], Small, &LENGTHS).with_limit(1e4);
     alliance.try_to_save(honest(|_, tensor| if tensor == 1 { 1e-6 } else { 1.0 }));
+    assert!(alliance.error < 1e-3, "known issue: tiny-steps: the error is {:.1e}", alliance.error);
+}
+
+/// A bias that starts at zero before a batch normalization moves only by its trainer's rounding. These sizes are from
+/// PyTorch.
+#[test]
+#[should_panic(expected = "known issue: tiny-steps")]
+fn a_bias_whose_gradient_is_zero_but_for_rounding_is_saved_accurately() {
+    let lengths = [20_000, 64];
+    let mut alliance = Alliance::new([100; 300], Small, &lengths).with_limit(1.0);
+    alliance.run(1, draws(&lengths, 0.0, |_, tensor| [6e-5, 4e-12][tensor]));
     assert!(alliance.error < 1e-3, "known issue: tiny-steps: the error is {:.1e}", alliance.error);
 }
 
