@@ -15,9 +15,10 @@ from agent import ROOT
 from alliance import SITES, SMALLEST_STUDY, command, free_port
 from cluster import TIMEOUT_S, wait_for
 from middleboxes import tool
-from mishaps import Mishaps
+from mishaps import TRAINER, Mishaps
 
 NOBODY = 65534
+AS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="only root can write into another user's kit")
 
 
 def test_an_agent_restarts_as_the_service_starts_it_after_a_second_study_was_approved(mishaps):
@@ -108,17 +109,20 @@ def test_a_hospital_that_withdraws_from_one_run_still_works_for_the_later_ones(m
     assert mishaps.processes["a"].wait(TIMEOUT_S) == 0
 
 
-def test_an_agent_and_its_trainer_go_on_while_nobody_reads_their_log(mishaps):
-    """The trainer prints a line for each task."""
+@pytest.mark.parametrize("stream", ["stderr", "stdout"])
+def test_an_agent_and_its_trainer_go_on_while_nobody_reads_their_log(mishaps, stream):
+    """The trainer prints a line for each task. In a container, standard output has a pipe of its own."""
     mishaps.begin()
     mishaps.end("a")
+    mishaps.write("train.py", TRAINER.replace("sys.stderr", f"sys.{stream}"))
     unread, log = os.pipe()
     mishaps.callback(os.close, unread)
     mishaps.callback(os.close, log)
     os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
     words = command(f"site --kit a --state a.state -- {sys.executable} train.py")
     environment = os.environ | {"SITE": "a"}
-    agent = subprocess.Popen(words, cwd=mishaps.folder, env=environment, stdout=log, stderr=log)
+    errors = log if stream == "stderr" else subprocess.DEVNULL
+    agent = subprocess.Popen(words, cwd=mishaps.folder, env=environment, stdout=log, stderr=errors)
     mishaps.callback(agent.wait)
     mishaps.callback(agent.kill)
     mishaps.advance(1)

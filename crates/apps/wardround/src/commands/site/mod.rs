@@ -46,6 +46,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Arg
     if !fstat(std::io::stderr()).is_ok_and(|log| FileType::from_raw_mode(log.st_mode).is_file()) {
         wardround_program::log_queue::start();
     }
+    wardround_program::log_queue::start_for_childrens_output();
     let kit = Kit::load(&kit_dir)?;
     ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
     let approvals = Approvals::in_kit(&kit_dir);
