@@ -13,3 +13,11 @@ HAProxy's own look-ups do not read `/etc/hosts`, so a node must now be given by 
 
 **The tests.** [`test_deployment.py`](../python/tests/test_deployment.py) has one for each. That of O7 runs only as root.
 No test had started the real units. Now `make services-test` [does](../python/tests/under_systemd.py). It needs root and namespaces, so it is not part of `make test`.
+
+**An independent review** ran `make services-test`, which passed, and found three faults around the fix of O7. Each has a test in `test_deployment.py`, which failed before its fix.
+
+- A kit's owner could plant a link, and have root's `wardround budget` overwrite any file. Root now refuses a link to another user's file.
+- `doctor --state`, run as root, left a new state folder that the service could not use. It now removes the folders that it made.
+- `alliance create`, run as root, gave the root key to whoever had made the folder. A new root's files now stay with their writer.
+
+It found no fault in the fixes of O4 and O12, which it read and whose tests it ran.

@@ -9,3 +9,5 @@
 While no run is started, the agent waits for the lowest, and asks every 5 s whether another has begun.
 
 **The tests.** The three about a series in [`test_deployment.py`](../python/tests/test_deployment.py).
+
+**An independent review** read the fix and ran its tests. It found no fault, and tried no further cases on real processes.

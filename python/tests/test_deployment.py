@@ -34,7 +34,7 @@ def test_an_agent_restarts_as_the_service_starts_it_after_a_second_study_was_app
     assert not mishaps.has_exited("a"), "it exits, because it has approved several studies"
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write into another user's kit")
+@AS_ROOT
 def test_a_command_that_root_runs_leaves_the_kit_readable_for_the_service(mishaps):
     """`doctor` writes a renewed certificate as `enrol accept` writes this one."""
     mishaps.admit("a")
@@ -45,6 +45,34 @@ def test_a_command_that_root_runs_leaves_the_kit_readable_for_the_service(mishap
     mishaps.run("budget --epsilon 1 --kit a")
     taken = [path.name for path in kit.iterdir() if path.stat().st_uid != NOBODY]
     assert not taken, f"only root can read {taken}"
+
+
+@AS_ROOT
+@pytest.mark.parametrize("link", [os.symlink, os.link])
+def test_root_does_not_write_through_a_link_that_a_kits_owner_has_planted(mishaps, link):
+    mishaps.admit("a")
+    mishaps.write("roots-file", "a line without an end")
+    os.chown(mishaps.folder / "a", NOBODY, NOBODY)
+    link(mishaps.folder / "roots-file", mishaps.folder / "a/budget-records.jsonl")
+    run = mishaps.attempt("budget --epsilon 1 --kit a")
+    assert (mishaps.folder / "roots-file").read_text() == "a line without an end"
+    assert run.returncode == 1 and "is a link" in run.stderr
+
+
+@AS_ROOT
+def test_a_doctor_that_root_runs_leaves_no_state_folder_that_the_service_cannot_use(mishaps):
+    mishaps.admit("a")
+    os.chown(mishaps.folder / "a", NOBODY, NOBODY)
+    assert "disk_ok" in mishaps.attempt("--json doctor --kit a --state new/state --timeout 1s").stdout
+    assert not (mishaps.folder / "new").exists()
+
+
+@AS_ROOT
+def test_root_does_not_give_the_alliances_key_to_whoever_made_its_folder(mishaps):
+    (mishaps.folder / "planted").mkdir()
+    os.chown(mishaps.folder / "planted", NOBODY, NOBODY)
+    mishaps.run("alliance create --root planted --node https://127.0.0.1:7001")
+    assert {path.stat().st_uid for path in (mishaps.folder / "planted").iterdir()} == {0}
 
 
 def test_the_proxy_starts_although_one_nodes_name_does_not_resolve():

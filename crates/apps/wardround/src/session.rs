@@ -150,8 +150,7 @@ const SEEN: &str = "seen-version-";
 
 /// Several commands may use one kit at once. The number has a fixed width, so that one small write replaces it.
 fn raise_seen(path: &Path, version: u64) -> io::Result<()> {
-    wardround_identity::create_in_kit(path)?;
-    let mut file = File::options().read(true).write(true).open(path)?;
+    let mut file = wardround_identity::open_in_kit(path, File::options().read(true).write(true))?;
     file.lock()?;
     let mut text = String::new();
     file.read_to_string(&mut text)?;

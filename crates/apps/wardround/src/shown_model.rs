@@ -60,8 +60,7 @@ fn read(path: &Path) -> io::Result<Option<Version>> {
 
 /// Several commands may use one kit at once. The record has a fixed width, so that one small write replaces it.
 fn raise(path: &Path, version: Version) -> io::Result<()> {
-    wardround_identity::create_in_kit(path)?;
-    let mut file = File::options().read(true).write(true).open(path)?;
+    let mut file = wardround_identity::open_in_kit(path, File::options().read(true).write(true))?;
     file.lock()?;
     if parse(&file)?.is_none_or(|shown| shown.number < version.number) {
         file.rewind()?;

@@ -11,7 +11,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Name, create_in_kit};
+use wardround_identity::{Name, open_in_kit};
 use wardround_site::is_state_folder;
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -59,8 +59,7 @@ pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
     if is_state_folder(&new.folder) && in_kit(kit)?.contains(new) {
         return Ok(());
     }
-    create_in_kit(&kit.join(FILE))?;
-    let mut file = File::options().append(true).open(kit.join(FILE))?;
+    let mut file = open_in_kit(&kit.join(FILE), File::options().append(true))?;
     file.write_all((serde_json::to_string(new)? + "\n").as_bytes())?;
     file.sync_all()?;
     File::open(kit)?.sync_all()

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use rustix::process::geteuid;
 use serde::Serialize;
 use zeroize::Zeroizing;
 
@@ -31,15 +32,26 @@ pub enum KitError {
     ForeignRotation,
 }
 
-/// Makes an empty file for the user who owns its folder, unless the file exists. Call it before opening a kit's file
-/// to change it in place.
-pub fn create_in_kit(path: &Path) -> io::Result<()> {
+/// Opens a kit's file to change it in place. A missing one is made, for the user who owns its folder.
+pub fn open_in_kit(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::File> {
+    let path = &std::path::absolute(path)?;
+    let folder = path.parent().unwrap_or(path);
     // Only a file that is new is given away. One that exists may be a link to a file of root's.
-    match fs::File::options().write(true).create_new(true).mode(0o600).open(path) {
-        Ok(file) => give_to_owner_of(std::path::absolute(path)?.parent().unwrap_or(path), &file),
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-        Err(error) => Err(error),
+    match options.clone().create_new(true).mode(0o600).open(path) {
+        Ok(file) => return give_to_owner_of(folder, &file).map(|()| file),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+        Err(error) => return Err(error),
     }
+    let file = options.open(path)?;
+    let (opened, owner) = (file.metadata()?, fs::metadata(folder)?.uid());
+    if geteuid().is_root() && owner != 0 && opened.uid() != owner {
+        let named = fs::symlink_metadata(path)?;
+        if (named.dev(), named.ino(), 1) != (opened.dev(), opened.ino(), opened.nlink()) {
+            let refusal = "it is a link to another user's file; run this command as the kit's owner";
+            return Err(io::Error::other(refusal));
+        }
+    }
+    Ok(file)
 }
 
 /// A service must still be able to read its kit after root has run a command on it.
@@ -57,15 +69,22 @@ fn give_to_owner_of(folder: &Path, file: &fs::File) -> io::Result<()> {
 pub(crate) struct Folder<'a> {
     path: &'a Path,
     durable: bool,
+    /// Whether a file that root writes goes to the folder's owner.
+    gives_away: bool,
 }
 
 impl<'a> Folder<'a> {
     pub fn at(path: &'a Path) -> Self {
-        Self { path, durable: true }
+        Self { path, durable: true, gives_away: true }
     }
 
     pub fn unsynced(self) -> Self {
         Self { durable: false, ..self }
+    }
+
+    /// For secrets that no service reads. Whoever made the folder must not get them for that alone.
+    pub fn kept_by_the_writer(self) -> Self {
+        Self { gives_away: false, ..self }
     }
 
     pub fn has(self, name: &str) -> bool {
@@ -129,7 +148,9 @@ impl<'a> Folder<'a> {
         // A new folder is a name in its parent, and a power cut could take it away with all its files.
         folder.ancestors().skip(1).take(new_folders).try_for_each(|parent| sync(&fs::File::open(parent)?))?;
         let mut draft = tempfile::NamedTempFile::new_in(self.path)?;
-        give_to_owner_of(&folder, draft.as_file())?;
+        if self.gives_away {
+            give_to_owner_of(&folder, draft.as_file())?;
+        }
         draft.write_all(text.as_bytes())?;
         sync(draft.as_file())?;
         draft.persist(path)?;

@@ -29,7 +29,7 @@ pub use clock::Clock;
 pub use cluster::{ClusterKey, NodeAddress};
 pub use digest::Digest;
 pub use enrolment::{Admission, EnrolmentRequest};
-pub use files::{KitError, create_in_kit};
+pub use files::{KitError, open_in_kit};
 pub use fixed_bytes::BadHex;
 pub use kit::Kit;
 pub use membership::{FIRST_EPOCH, Membership, RENEWAL_NOTICE, Role};

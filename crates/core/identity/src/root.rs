@@ -80,6 +80,7 @@ impl Root {
     /// Refuses a folder that holds another root.
     pub fn save(&self, dir: impl AsRef<Path>) -> Result<(), KitError> {
         let folder = Folder::at(dir.as_ref());
+        let folder = if folder.has(ROOT_KEY) { folder } else { folder.kept_by_the_writer() };
         folder.write_key(ROOT_KEY, &self.key)?;
         self.cluster.save(folder)?;
         if let Some(newest) = &self.newest_key {

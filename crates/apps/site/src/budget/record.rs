@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Time, create_in_kit};
+use wardround_identity::{Digest, Name, Time, open_in_kit};
 use wardround_protocol::privacy::{Privacy, Unit};
 
 use super::BudgetError;
@@ -81,7 +81,7 @@ impl Record {
 
     /// Creates the file if need be, and waits until no other process uses it.
     pub fn lock(path: &Path) -> Result<Self, BudgetError> {
-        let opened = create_in_kit(path).and_then(|()| OpenOptions::new().read(true).write(true).open(path));
+        let opened = open_in_kit(path, OpenOptions::new().read(true).write(true));
         let file = opened.and_then(|file| file.lock().map(|()| file)).map_err(disk_error(path))?;
         Ok(Self { contents: Contents::of(&file, path)?, path: path.into(), file })
     }

@@ -129,8 +129,7 @@ impl UsedModels {
 
     /// The line goes in one write, and begins with its own line break in case the last one is torn.
     fn append(&self, used: &UsedModel) -> io::Result<()> {
-        wardround_identity::create_in_kit(&self.kit.join(FILE))?;
-        let mut file = File::options().append(true).open(self.kit.join(FILE))?;
+        let mut file = wardround_identity::open_in_kit(&self.kit.join(FILE), File::options().append(true))?;
         file.write_all(format!("\n{}", serde_json::to_string(used)?).as_bytes())?;
         file.sync_all()?;
         File::open(&self.kit)?.sync_all()

@@ -1,16 +1,19 @@
 //! Whether a folder will keep what is put in it.
 
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use indicatif::DecimalBytes;
+use rustix::process::geteuid;
 
 use super::Finding;
 
 /// Far more than a site's receipts for a study. Nodes warn by themselves, since they know the model's size.
 const ENOUGH_BYTES: u64 = 100_000_000;
 
-pub fn check(dir: &Path) -> Vec<Finding> {
+pub fn check(dir: &Path, kit: &Path) -> Vec<Finding> {
+    let missing = Vec::from_iter(dir.ancestors().take_while(|folder| !folder.exists()));
     let usable = match free_bytes(dir) {
         Ok(free) => judge_space(dir, free),
         Err(error) => {
@@ -18,7 +21,12 @@ pub fn check(dir: &Path) -> Vec<Finding> {
             Finding::problem("disk_unwritable", format!("cannot write to {}: {error}", dir.display()), fix)
         }
     };
-    [Some(usable), volatile(dir), evidence(dir)].into_iter().flatten().collect()
+    let findings = [Some(usable), volatile(dir), evidence(dir)].into_iter().flatten().collect();
+    // The service that owns the kit could not write in a folder that root has made.
+    if geteuid().is_root() && kit.metadata().is_ok_and(|kit| kit.uid() != 0) {
+        missing.into_iter().for_each(|folder| _ = std::fs::remove_dir(folder));
+    }
+    findings
 }
 
 /// Makes the folder if need be, as the agent would, and syncs a file in it.

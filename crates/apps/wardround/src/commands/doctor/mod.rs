@@ -76,7 +76,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         }
     }
     if let Some(state) = &args.state {
-        report(disk::check(state));
+        report(disk::check(state, &args.kit));
     }
     let trainer = trainer.unwrap_or_else(|error| {
         report(vec![trainer::missing(error)]);
