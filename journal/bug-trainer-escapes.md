@@ -1,6 +1,6 @@
 # A hostile trainer could reach some of what its confinement is to hide
 
-**Every case that the reviews found is fixed. One more, which came up during the fix, [is open](#what-is-still-open).**
+**This bug is open.** Every case below is fixed, but [one remains](#what-is-still-open) on kernels before Linux 6.12.
 
 **How it showed.** Independent reviews found these cases.
 
@@ -21,12 +21,31 @@ The reviews proposed to run the trainer as another user. The agent has no privil
 **The tests.** [`test_hostile_trainers.py`](../python/tests/test_hostile_trainers.py), `test_under_landlock_a_trainer_cannot_starve_the_process_that_ends_it` in [`test_escapes.py`](../python/tests/test_escapes.py),
 and the last test of `make services-test`. Older kernels are imitated, by a library that reports version 2 of Landlock. No real one was tried, and no GPU.
 
+## An independent review of the fix
+
+It attacked real processes, and broke the fix in these ways. Each has a test in `test_hostile_trainers.py`, which failed before its fix.
+
+| What happened | The cause | The fix |
+|---|---|---|
+| The hospital renamed an earlier study's state folder while another agent ran. That agent's trainer crashed on purpose, and then read the folder. In a namespace it could instead never start again, also if the folder had only been deleted | A trainer was started again with the paths of its first start | `wardround confine` looks the folders up at each start. If one that the policy names has gone, the trainer does not start, and the log says why |
+| A trainer made a folder under the old name of a renamed one. The renaming then went unnoticed, or a later agent took that folder for one that was hidden already | The kit knew a folder only by its path | The kit also records the folder's inode and time of birth |
+| With Landlock alone, a trainer raised the `oom_score_adj` of its agent and of the process that cleans up after it, so that the kernel would kill those first | Those files in `/proc` belonged to its user | Both processes mark themselves as not dumpable, which gives the files to root. Starting a shell clears that mark, so `wardround` itself now does the cleaning up |
+| With Landlock alone, a trainer took a lease on a file of the kit, which holds up whoever opens it next | Landlock does not check an `open` for neither reading nor writing | The filter refuses leases |
+| A trainer was killed while it saved a checkpoint after its task | The restart for a later study began as soon as the update was submitted | The agent waits up to a minute for it to ask for its next task |
+| An agent that returned to its own folder waited for another study's trainer | It waited for the list's last line | It waits for its own line |
+| An agent that could not start still listed its folder, and had the other trainers restarted | The list came first | The command and the confinement are checked first |
+| With the state folder directly below `/`, `/proc/pressure` was taken for a renamed one, and hidden | It holds a file named `memory` | `/proc` is left out |
+
+One short gap remains when a folder is renamed in the moment between a trainer's look-up and its confinement.
+The mark protects neither an agent that runs as root, which the guide forbids, nor a process that is just starting while another study's trainer runs. The service hides such processes from the trainer, and ends all of its own together.
+
+**The cost.** With Landlock alone, each trainer has a further `wardround` process in place of a shell, and only root can attach a debugger to the agent. An agent tries its confinement once more when it starts.
+
 ## What is still open
 
-With Landlock alone, a trainer can write to `oom_score_adj` in `/proc`, for its agent and for the process that cleans up after it. If it then fills the memory, the kernel kills those first.
-Outside a service or a container, it could so outlive its agent. Before Linux 6.12 it can also end its agent with a signal, which ends the trainer too.
+Before Linux 6.12, with Landlock alone, a trainer can send signals to its user's other processes, and so end or freeze its agent. If the agent ends, the trainer ends too.
 
-We considered two fixes, and built neither. Landlock could deny all writing in `/proc`, but threads are named by writing there, and we have no GPU on which to see whether its libraries need that.
-A process that is not dumpable has its files in `/proc` owned by root, but the process that cleans up is a shell, and starting a program clears that mark. The planned fix is to replace that shell with `wardround` itself, and to mark it and the agent.
+A seccomp filter protects the one process that cleans up after it. That cannot protect the agent, since a signal can also be sent to the id of any of its threads, and the filter cannot tell those from the trainer's own workers.
+Refusing all signals would break data loaders and `multiprocessing`.
 
-**The test.** `test_under_landlock_a_trainer_cannot_have_its_agent_killed_first_when_memory_runs_out` is expected to fail.
+**The test.** `test_under_the_landlock_of_linux_5_19_a_trainer_cannot_signal_its_agent` is expected to fail.

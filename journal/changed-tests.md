@@ -1170,6 +1170,17 @@ These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false 
 | `test_landlock_alone_keeps_the_secrets_too` | Before version 9 of Landlock it sets `local_services`, which its worker then needs |
 | The tests of the series and of the unread log | They wait for finished runs and for a version, as long as any other test, where they waited 10 s for less. The trainer now prints into the full pipe too |
 
+An independent review compared each of these with its form before `dab65984`. All are as strict.
+
+- The later study's folder, the key's modes and the plain words about the kernel: stricter, with more cases. The first test's open of `memory` does succeed where the folder is not hidden.
+- The node's kit: both forms only read the unit's text. The real attempt in `make services-test` is refused.
+- The core dump: the agent is still ended by the same signal, and must leave no file. That a trainer cannot set the limit has its own test.
+- `if_possible` and `local_services`: the assertions are the same, and the new defaults have their own tests. On an older Landlock, nothing checks a trainer's ordinary work without `local_services`.
+- The series and the log: both bugs were waits without end, which the longer limit still catches, and the tests now ask for more.
+
+The same review then changed two tests. The one about `oom_score_adj` was expected to fail, and ran its agent as root, who owns those files whatever the agent does. It now runs it as another user, and also attacks the process that cleans up.
+It fails without its fix. The one about the unread log has a second case, and the first is unchanged.
+
 ## A thief's invitation, after the fix for restores
 
 `one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study` failed every time. A site that sees the round number jump now [asks whether its receipt and version are still there](bug-restore-unnoticed.md), and the test's thief did not answer, so the site rightly never joined its round.

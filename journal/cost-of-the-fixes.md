@@ -84,6 +84,8 @@ Where going on could lose or reveal something, the system now waits.
 - [Each agent hashes the values of every model that it trains on](bug-two-studies.md), and adds a line to a file in its kit. `study start` reads one model of each other study, and no longer prints `same_model_as`.
 - `cluster archive` needs [a second store](bug-archive-has-one-copy.md), and so twice the space. Backups grow by the archive's size, a download of an archived version reads it twice, and the leader reads both stores once a week.
 - [With Landlock alone](bug-trainer-escapes.md), a trainer's `chmod` does nothing, its files are private to its user, and a thread can pin only itself to a core. The site's service no longer sees records under `/var/lib` unless its unit names them.
+  A trainer there cannot take leases on files, a `wardround` process cleans up after it in place of a shell, and only root can attach a debugger to its agent.
+- [A trainer's standard output](bug-agent-blocks-on-its-log.md) drops lines while its pipe is not read.
 - [The proxy's file](bug-deployment-fails.md) needs the nodes' names in DNS, or their addresses.
 - `answer_deadline_s` is still read, and has no effect.
 - After a restart of all replicas, an open round's age is [no longer taken from an aggregator](bug-aggregator-reports-lies.md).

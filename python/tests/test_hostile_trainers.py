@@ -1,6 +1,8 @@
 """A trainer reaches no secret of another study or of a node, and cannot turn on its agent."""
 
 import os
+import re
+import shutil
 import signal
 import socket
 import textwrap
@@ -13,6 +15,7 @@ from cluster import TIMEOUT_S, wait_for
 from known_issue import known_issue, promise
 from old_kernel import landlock_of_version, without
 from test_confinement import HAS_LANDLOCK, HAS_NAMESPACES
+from test_deployment import NOBODY
 from test_escapes import METHODS, agent_with
 
 CONFINED = pytest.mark.skipif(not (HAS_LANDLOCK or HAS_NAMESPACES), reason="this kernel cannot confine it")
@@ -22,7 +25,7 @@ AS_THE_SERVICE = (["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else [
 
 TRAINER = """
 import fcntl, os, resource, signal, socket, struct, time
-open("work/started", "w")
+open("work/started", "a").write("once more\\n")
 while not os.path.exists("work/go"):
     time.sleep(0.05)
 try:
@@ -40,8 +43,13 @@ def start_trying(alliance: Alliance, attempt: str, under=(), rules="") -> list[s
     with open(alliance.folder / "a/policy.toml", "a") as policy:
         policy.write(rules)
     alliance.start("a", words)
-    wait_for((alliance.folder / "work/started").exists, "the trainer")
+    started = alliance.folder / "work/started"
+    wait_for(lambda: started.exists() and started.read_text(), "the trainer")
     return words
+
+
+def wait_until_restarted(alliance: Alliance) -> None:
+    wait_for(lambda: (alliance.folder / "work/started").read_text().count("\n") > 1, "the next trainer")
 
 
 def has_succeeded(alliance: Alliance) -> bool:
@@ -113,6 +121,117 @@ def test_a_trainer_is_restarted_only_once_its_task_is_done(mishaps):
     mishaps.wait_for_version(goal)
     wait_for((mishaps.folder / "later.state/memory").exists, "the later study's state")
     assert not mishaps.audit("withdrew")
+
+
+SAVE_AFTER_SUBMITTING = """
+import os, time, wardround
+for task in wardround.connect(samples=10):
+    task.submit({name: array + 0.125 for name, array in task.weights.items()})
+    open("saving", "w")
+    while not os.path.exists("may-finish"):
+        time.sleep(0.05)
+    open("saved", "w")
+"""
+
+
+@pytest.mark.skipif(not HAS_NAMESPACES, reason="no namespaces")
+def test_a_trainer_is_not_restarted_while_it_saves_a_checkpoint_after_its_task(mishaps):
+    mishaps.begin()
+    mishaps.end("a")
+    mishaps.write("train.py", SAVE_AFTER_SUBMITTING)
+    mishaps.start_agents("a")
+    mishaps.advance(1)
+    wait_for((mishaps.folder / "saving").exists, "the checkpoint's beginning")
+    start_later_study(mishaps, "later.state")
+    wait_for(lambda: "starting the trainer again" in mishaps.log("a"), "the first agent")
+    mishaps.write("may-finish")
+    wait_for((mishaps.folder / "later.state/memory").exists, "the later study's state")
+    assert (mishaps.folder / "saved").exists()
+
+
+@CONFINED
+def test_an_agent_returns_to_its_own_folder_without_waiting_for_another_studys_trainer(alliance):
+    """It may hold shares that its round needs."""
+    start_trying(alliance, "pass")
+    start_later_study(alliance, "later.state")
+    wait_for((alliance.folder / "later.state/memory").exists, "the later study's state")
+    alliance.processes["later"].kill()
+    alliance.processes["later"].wait()
+    alliance.processes["a"].send_signal(signal.SIGSTOP)
+    alliance.start("third", command("site --kit a --state third.state --study later -- sleep 600"))
+    wait_for(lambda: "waiting until the kit's other agents" in alliance.log("third"), "the third agent")
+    alliance.start("again", command("site --kit a --state later.state --study later -- sleep 600"))
+    wait_for(lambda: "trainer" in alliance.log("again"), "the agent that returns")
+    assert "waiting until" not in alliance.log("again")
+
+
+@CONFINED
+@pytest.mark.parametrize(("state", "trainer"), [("later.state", "no-such-program"), (".", "true")])
+def test_an_agent_that_cannot_start_leaves_the_other_trainers_alone(alliance, state, trainer):
+    """A service would try again and again. Nor may a mistaken folder stay hidden from every trainer."""
+    start_trying(alliance, "pass")
+    listed = (alliance.folder / "a/state-folders.jsonl").read_text()
+    assert alliance.attempt(f"site --kit a --state {state} -- {trainer}").returncode == 1
+    assert (alliance.folder / "a/state-folders.jsonl").read_text() == listed
+
+
+@METHODS
+def test_a_trainer_cannot_pass_a_folder_of_its_own_off_as_one_that_is_hidden(alliance, under):
+    """It makes the folder again that the hospital has renamed. An empty `memory` holds no secret to guess."""
+    (alliance.folder / "elsewhere").mkdir()
+    start_trying(alliance, 'open("elsewhere/later.state/memory")', under)
+    start_later_study(alliance, "elsewhere/later.state")
+    state = alliance.folder / "elsewhere/later.state"
+    wait_for((state / "memory").exists, "the later study's state")
+    alliance.processes["later"].kill()
+    alliance.processes["later"].wait()
+    shutil.copytree(state.rename(alliance.folder / "elsewhere/old.state"), state)
+    alliance.start("again", command(f"site --kit a --state {state} --study later -- sleep 600"))
+    wait_for(lambda: "cannot see" in alliance.log("again") or "keeps" in alliance.log("again"), "the agent")
+    assert not has_succeeded(alliance)
+
+
+CRASH_ONCE = 'if not os.path.exists("work/crashed"): open("work/crashed", "w"); os._exit(1)\n'
+
+
+@METHODS
+@pytest.mark.parametrize("fate", ["renamed", "renamed and made again", "deleted"])
+def test_a_trainer_restarts_confined_after_another_studys_folder_has_gone(alliance, under, fate):
+    """Its agent runs meanwhile. The trainer can crash at will, and make a folder under the old name."""
+    start_trying(alliance, CRASH_ONCE + 'open("old.state/memory")', under)
+    start_later_study(alliance, "later.state")
+    wait_for((alliance.folder / "later.state/memory").exists, "the later study's state")
+    alliance.processes["later"].kill()
+    alliance.processes["later"].wait()
+    wait_until_restarted(alliance)
+    old = (alliance.folder / "later.state").rename(alliance.folder / "old.state")
+    if fate == "deleted":
+        shutil.rmtree(old)
+    elif fate == "renamed and made again":
+        (alliance.folder / "later.state").mkdir()
+    assert not has_succeeded(alliance) and (alliance.folder / "work/crashed").exists()
+
+
+@METHODS
+def test_a_trainer_does_not_restart_once_a_folder_that_the_policy_hides_has_been_renamed(alliance, under):
+    (alliance.folder / "private").mkdir()
+    (alliance.folder / "private/secret").touch()
+    start_trying(alliance, CRASH_ONCE + 'open("moved/secret")', under, rules='hide = ["../private"]\n')
+    (alliance.folder / "private").rename(alliance.folder / "moved")
+    (alliance.folder / "work/go").touch()
+    opened = alliance.folder / "work/outcome-succeeded"
+    wait_for(lambda: opened.exists() or "cannot hide" in alliance.log("a"), "the next start")
+    assert not opened.exists()
+
+
+@METHODS
+@pytest.mark.skipif(not os.access("/proc/pressure/memory", os.R_OK), reason="this kernel has no such file")
+def test_no_part_of_proc_is_taken_for_a_state_folder_that_was_renamed(alliance, under):
+    """In a container the state folder may be `/state`, which lies beside `/proc`."""
+    words = agent_with(alliance, TRAINER.format(attempt='    open("/proc/pressure/memory")'))
+    (alliance.folder / "a/state-folders.jsonl").write_text('{"study":"old","folder":"/renamed-state"}\n')
+    alliance.start("a", under + words)
+    assert has_succeeded(alliance)
 
 
 @CONFINED
@@ -193,10 +312,45 @@ def test_under_the_landlock_of_linux_5_19_a_trainer_cannot_kill_the_process_that
 
 @known_issue("trainer-escapes")
 @LANDLOCK
-def test_under_landlock_a_trainer_cannot_have_its_agent_killed_first_when_memory_runs_out(alliance):
-    attempt = 'os.write(os.open(f"/proc/{os.getppid()}/oom_score_adj", os.O_WRONLY), b"1000")'
+def test_under_the_landlock_of_linux_5_19_a_trainer_cannot_signal_its_agent(alliance):
+    under = AS_THE_SERVICE + landlock_of_version(2, alliance.folder)
+    start_trying(alliance, "os.kill(os.getppid(), signal.SIGCONT)", under)
+    promise(not has_succeeded(alliance), "it could as well have killed the agent")
+
+
+@LANDLOCK
+def test_under_landlock_a_trainer_cannot_hold_up_whoever_opens_a_file_of_the_kit(alliance):
+    """Landlock lets any file be opened in mode 3. A lease on it would stop the kit's agents for 45 s."""
+    attempt = 'fcntl.fcntl(os.open("a/approved-test", 3), fcntl.F_SETLEASE, fcntl.F_WRLCK)'
     start_trying(alliance, attempt, AS_THE_SERVICE)
-    promise(not has_succeeded(alliance), "it raised the agent's oom_score_adj")
+    assert not has_succeeded(alliance)
+
+
+RAISE_OOM_SCORE = """
+read -r _ _ _ agent watchdog _ < /proc/self/stat
+for name in self $agent $watchdog; do
+    if echo 1000 > /proc/$name/oom_score_adj; then echo "raised $name"; fi
+done
+echo tried
+sleep 600
+"""
+
+
+@LANDLOCK
+def test_under_landlock_a_trainer_cannot_have_its_agent_killed_first_when_memory_runs_out(alliance):
+    """Nor the process that cleans up after it. The agent is not root, who would own those files anyway."""
+    agent_with(alliance, "")
+    under = without("namespaces")
+    if os.geteuid() == 0:
+        for path in [alliance.folder, *alliance.folder.rglob("*")]:
+            os.chown(path, NOBODY, NOBODY)
+        # With this it finds the program and the test's folder, wherever they are.
+        reach = "--inh-caps=+dac_override --ambient-caps=+dac_override"
+        under += f"setpriv --reuid={NOBODY} --regid={NOBODY} --clear-groups {reach}".split()
+    words = ["setpriv", "--inh-caps=-all", "--ambient-caps=-all", "/bin/sh", "-c", RAISE_OOM_SCORE]
+    alliance.start("a", under + command("site --kit a --state a.state --") + words)
+    wait_for(lambda: "tried" in alliance.log("a"), "the trainer's attempt")
+    assert re.findall("raised (.*)", alliance.log("a")) == ["self"], alliance.log("a")
 
 
 CONNECT = 'socket.socket(socket.AF_UNIX).connect("service.socket")'

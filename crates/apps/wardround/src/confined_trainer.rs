@@ -40,12 +40,12 @@ pub async fn claim(kit: &Path, state: &StateFolder) -> Result<()> {
     if let Err(error) = state_folders::add(kit, state) {
         warn!(%error, "the kit's folder cannot be written, so `wardround report` will need --state, and the kit's other agents must have this state folder under `hide`");
     }
-    if state_folders::has_unaware_trainer(kit)? {
+    if state_folders::has_unaware_trainer(kit, state)? {
         info!(
             "waiting until the kit's other agents have hidden this state folder, which each does when its trainer is idle"
         );
     }
-    while state_folders::has_unaware_trainer(kit)? {
+    while state_folders::has_unaware_trainer(kit, state)? {
         sleep(LOOK_EVERY).await;
     }
     for entry in fs::read_dir(&state.folder)? {
@@ -60,6 +60,11 @@ pub async fn claim(kit: &Path, state: &StateFolder) -> Result<()> {
 }
 
 impl Recipe<'_> {
+    /// Fails if the trainer could not be started. A folder that has been listed stays hidden for good, so ask this first.
+    pub fn check(&self) -> Result<()> {
+        Plan::new(&self.rules, self.kit, Some(self.state))?.command(self.command).map(drop)
+    }
+
     /// Also returns the work that keeps the confinement up to date. That ends only if it fails, and the agent must then stop.
     pub fn start(&self) -> Result<(ConfinedTrainer, impl Future<Output = Result<()>>)> {
         let (child, cover) = self.spawn()?;
@@ -87,7 +92,7 @@ impl Recipe<'_> {
                 let mut running = trainer.0.lock().await;
                 let Some(old) = running.take() else { break };
                 info!("starting the trainer again, to hide the state folder of another agent from it");
-                old.kill().await;
+                old.kill_when_idle().await;
                 let child;
                 (child, cover) = self.spawn()?;
                 *running = Some(child);

@@ -3,19 +3,24 @@
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
-use std::process::{self, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::{env, fmt};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Access, access};
 use wardround_site::policy::{Demand, Policy, TrainerRules};
-use wardround_trainer::{Confinement, Method};
+use wardround_trainer::{Confinement, Method, Watchdog};
 
 use crate::state_folders;
+
+/// Names the running program, for a child that it starts, even if an upgrade or the trainer has replaced its file.
+const THIS_PROGRAM: &str = "/proc/self/exe";
 
 /// The confinement that a hospital's policy and this system allow.
 pub struct Plan {
     pub confinement: Confinement,
+    /// The options that tell `wardround confine` what to hide.
+    hiding: Vec<OsString>,
     /// Why the better methods cannot be used.
     obstacles: Vec<String>,
 }
@@ -28,19 +33,24 @@ impl Plan {
             denies_local_services: !rules.network && !rules.local_services,
             ..Confinement::default()
         };
-        if let Some(obstacle) = confinement.denies_network.then(|| obstacle_to(&confinement)).flatten() {
+        if let Some(obstacle) = confinement.denies_network.then(|| obstacle_to(&confinement, &[])).flatten() {
             bail!("the hospital's policy denies the trainer the network, and this system cannot: {obstacle}");
         }
-        let mut plan = Self { confinement, obstacles: Vec::new() };
+        let mut plan = Self { confinement, hiding: Vec::new(), obstacles: Vec::new() };
         if rules.confinement == Demand::Off {
             return Ok(plan);
         }
-        let hidden = folders_to_hide(rules, kit, state)?;
+        let named = rules.hide.iter().map(|folder| kit.join(folder));
+        let named = named.chain(state.filter(|state| state.exists()).map(PathBuf::from));
+        let named: Vec<_> = named.map(|folder| real_path(&folder)).collect::<Result<_>>()?;
+        let hidden = folders_to_hide(kit, &named)?;
+        let mut hiding = vec!["--kit".into(), real_path(kit)?.into()];
+        hiding.extend(named.into_iter().flat_map(|folder| ["--hide".into(), folder.into()]));
         for (method, name) in [(Method::Namespace, "namespaces"), (Method::Landlock, "Landlock")] {
             let confinement =
                 Confinement { method: Some(method), hidden: hidden.clone(), ..plan.confinement };
-            match obstacle_to(&confinement) {
-                None => return Ok(Self { confinement, ..plan }),
+            match obstacle_to(&confinement, &hiding) {
+                None => return Ok(Self { confinement, hiding, ..plan }),
                 Some(obstacle) => plan.obstacles.push(format!("{name}: {obstacle}")),
             }
         }
@@ -55,7 +65,7 @@ impl Plan {
         Ok(plan)
     }
 
-    /// The command that runs `trainer` under this confinement.
+    /// The command that runs `trainer` under this confinement. It also readies this process for such a child.
     pub fn command(&self, trainer: &[OsString]) -> Result<Vec<OsString>> {
         // A later failure would look like a crash of the trainer, which is tried again for ever.
         if let Some(program) = trainer.first().filter(|program| !can_run(program)) {
@@ -64,7 +74,11 @@ impl Plan {
                 program.display()
             );
         }
-        Ok([words_for(&self.confinement), trainer.to_vec()].concat())
+        // In a namespace the trainer sees no other process.
+        if self.confinement.method == Some(Method::Landlock) {
+            Watchdog::shield(&[THIS_PROGRAM, "confine", "--watchdog"])?;
+        }
+        Ok([words_for(&self.confinement, &self.hiding), trainer.to_vec()].concat())
     }
 }
 
@@ -101,18 +115,16 @@ impl fmt::Display for Plan {
     }
 }
 
-fn folders_to_hide(rules: &TrainerRules, kit: &Path, state: Option<&Path>) -> Result<Vec<PathBuf>> {
+/// The kit, its state folders as they now lie, and the `named` folders. Each start of a trainer asks again, since the
+/// hospital may have renamed or deleted an earlier study's state folder while the agent ran.
+pub fn folders_to_hide(kit: &Path, named: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let here = env::current_dir()?;
     // A folder that was once meant for a state may since have become the place where the hospital works.
     let states = state_folders::all_on_disk(kit)?.into_iter();
     let states = states.filter(|folder| !here.starts_with(folder) || wardround_site::is_state_folder(folder));
-    let states = states.chain(state.filter(|state| state.exists()).map(PathBuf::from));
-    let named = rules.hide.iter().map(|folder| kit.join(folder));
     let mut hidden = BTreeSet::new();
-    for folder in states.chain(named).chain([kit.into()]) {
-        let real = folder.canonicalize().ok().filter(|real| real.is_dir());
-        let real = real
-            .with_context(|| format!("cannot hide {} from the trainer: it is no folder", folder.display()))?;
+    for folder in states.chain(named.iter().cloned()).chain([kit.into()]) {
+        let real = real_path(&folder)?;
         ensure!(
             !here.starts_with(&real),
             "the trainer would run in {}, which is hidden from it; start in another folder",
@@ -123,9 +135,14 @@ fn folders_to_hide(rules: &TrainerRules, kit: &Path, state: Option<&Path>) -> Re
     Ok(hidden.into_iter().collect())
 }
 
+fn real_path(folder: &Path) -> Result<PathBuf> {
+    let real = folder.canonicalize().ok().filter(|real| real.is_dir());
+    real.with_context(|| format!("cannot hide {} from the trainer: it is no folder", folder.display()))
+}
+
 /// Tries the confinement in a process of its own, since a system may allow the first steps and refuse a later one.
-fn obstacle_to(confinement: &Confinement) -> Option<String> {
-    let words = words_for(confinement);
+fn obstacle_to(confinement: &Confinement, hiding: &[OsString]) -> Option<String> {
+    let words = words_for(confinement, hiding);
     let mut trial = Command::new(&words[0]);
     match trial.args(&words[1..]).env_remove("WARDROUND_LOG_FORMAT").stdin(Stdio::null()).output() {
         Ok(output) if output.status.success() => None,
@@ -138,15 +155,15 @@ fn obstacle_to(confinement: &Confinement) -> Option<String> {
 }
 
 fn words_for(
-    Confinement { method, hidden, denies_network, denies_local_services }: &Confinement,
+    Confinement { method, denies_network, denies_local_services, .. }: &Confinement,
+    hiding: &[OsString],
 ) -> Vec<OsString> {
-    // This names the running program even if its file has been replaced, by an upgrade or by the trainer.
-    let mut words = vec![format!("/proc/{}/exe", process::id()).into(), "confine".into()];
+    let mut words = vec![THIS_PROGRAM.into(), "confine".into()];
     words.extend(method.map(|method| match method {
         Method::Namespace => "--namespace".into(),
         Method::Landlock => "--landlock".into(),
     }));
-    words.extend(hidden.iter().flat_map(|folder| ["--hide".into(), folder.into()]));
+    words.extend_from_slice(hiding);
     words.extend(denies_network.then(|| "--no-network".into()));
     words.extend(denies_local_services.then(|| "--no-local-services".into()));
     words.push("--".into());

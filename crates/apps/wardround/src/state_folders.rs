@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, open_in_kit};
@@ -18,6 +20,19 @@ use wardround_site::is_state_folder;
 pub struct StateFolder {
     pub study: Name,
     pub folder: PathBuf,
+    /// The folder's inode and time of birth, which tell it from another of the same name. What it holds cannot, since a
+    /// trainer may have put that there. Release 0.2.0 left them out, and some file systems keep no such time.
+    #[serde(default)]
+    inode: Option<u64>,
+    #[serde(default)]
+    born: Option<SystemTime>,
+}
+
+impl StateFolder {
+    pub fn new(study: Name, folder: PathBuf) -> io::Result<Self> {
+        let about = folder.metadata()?;
+        Ok(Self { study, folder, inode: Some(about.ino()), born: about.created().ok() })
+    }
 }
 
 /// The list as it was at one moment. While this value lives, no agent uses a folder that is added later.
@@ -39,24 +54,29 @@ pub fn in_kit(kit: &Path) -> io::Result<Vec<StateFolder>> {
 /// The listed folders that exist, and those that the hospital has renamed to make room for another study's.
 pub fn all_on_disk(kit: &Path) -> io::Result<BTreeSet<PathBuf>> {
     let (mut listed, mut around_renamed) = (BTreeSet::new(), BTreeSet::new());
-    for StateFolder { study, folder } in in_kit(kit)? {
-        // The kit does not hear of a renaming. It leaves a folder that is missing, or is listed for a second time.
-        if !folder.is_dir() || !listed.insert(folder.clone()) {
+    for known in in_kit(kit)? {
+        let StateFolder { study, folder, .. } = &known;
+        // The kit does not hear of a renaming. It leaves a name that has no folder, another folder, or a second line.
+        let is_same = StateFolder::new(study.clone(), folder.clone()).is_ok_and(|found| found == known);
+        if !folder.is_dir() || !listed.insert(folder.clone()) || !is_same {
             let is_run_of_series = folder.ends_with(study.as_str());
             let parents = folder.ancestors().skip(1).take(if is_run_of_series { 2 } else { 1 });
             around_renamed.extend(parents.map(PathBuf::from));
         }
     }
-    let beside = Vec::from_iter(around_renamed.iter().flat_map(|parent| folders_in(parent)));
+    let mut beside = Vec::from_iter(around_renamed.iter().flat_map(|parent| folders_in(parent)));
+    // `/proc/pressure` holds a file named `memory`, as a state folder does.
+    beside.retain(|folder| folder != Path::new("/proc"));
     let runs_of_series = Vec::from_iter(beside.iter().flat_map(|folder| folders_in(folder)));
     listed.extend(beside.into_iter().chain(runs_of_series).filter(|folder| is_state_folder(folder)));
     Ok(listed)
 }
 
-/// Lists a folder, unless it is listed and in use. One that is new under an old name gets a second line.
+/// Lists a folder, unless it is listed. One that is new under an old name gets a second line.
 /// Several agents may start at once, so the line is appended in one write.
 pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
-    if is_state_folder(&new.folder) && in_kit(kit)?.contains(new) {
+    // Without a time of birth, a new folder may have the inode of one that was deleted.
+    if (new.born.is_some() || is_state_folder(&new.folder)) && in_kit(kit)?.contains(new) {
         return Ok(());
     }
     let mut file = open_in_kit(&kit.join(FILE), File::options().append(true))?;
@@ -82,10 +102,13 @@ impl Seen {
     }
 }
 
-/// Whether a trainer is running that started before the list's last line was written.
-pub fn has_unaware_trainer(kit: &Path) -> io::Result<bool> {
-    let Some(Seen { file, bytes: bytes @ 1.. }) = Seen::now(kit)? else { return Ok(false) };
-    Ok(lock_range(&file, libc::F_OFD_GETLK, libc::F_WRLCK, bytes - 1, 1)? != libc::F_UNLCK)
+/// Whether a trainer is running that started before this folder was listed. Later lines concern other agents.
+pub fn has_unaware_trainer(kit: &Path, state: &StateFolder) -> io::Result<bool> {
+    let Some(Seen { file, .. }) = Seen::now(kit)? else { return Ok(false) };
+    let Some(line) = io::read_to_string(&file)?.rfind(&serde_json::to_string(state)?) else {
+        return Ok(false);
+    };
+    Ok(lock_range(&file, libc::F_OFD_GETLK, libc::F_WRLCK, line as u64, 1)? != libc::F_UNLCK)
 }
 
 /// The length of a lock that reaches to the file's end, however far the file grows.

@@ -2,20 +2,25 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::job::Job;
 use crate::supervisor::{Declared, Supervisor};
 use crate::{Failure, Task, Timeouts, Trained, Trainer};
+
+/// How long a trainer that is to be killed may take to ask for its next task.
+const AFTER_A_TASK: Duration = Duration::from_secs(60);
 
 /// Runs a hospital's command, and keeps it running. Dropping this kills it.
 pub struct ChildTrainer {
     /// Closed to say that the study is over.
     jobs: Option<mpsc::Sender<Job>>,
     declared: watch::Receiver<Declared>,
+    has_task: watch::Receiver<bool>,
     supervisor: JoinSet<()>,
 }
 
@@ -29,14 +34,17 @@ impl ChildTrainer {
         let (jobs, queue) = mpsc::channel(1);
         let (report, declared) = watch::channel(None);
         let state = Supervisor::new(program, words.collect(), timeout, queue, report);
-        let first = state.spawn()?;
+        let (first, has_task) = (state.spawn()?, state.has_task.subscribe());
         let mut supervisor = JoinSet::new();
         supervisor.spawn(state.run(first));
-        Ok(Self { jobs: Some(jobs), declared, supervisor })
+        Ok(Self { jobs: Some(jobs), declared, has_task, supervisor })
     }
 
     /// Kills the trainer, and all that it started. Unlike dropping it, this returns only once they have been sent the signal.
-    pub async fn kill(mut self) {
+    ///
+    /// A script often saves a checkpoint just after it submits, so this first lets it return to its loop.
+    pub async fn kill_when_idle(mut self) {
+        _ = timeout(AFTER_A_TASK, self.has_task.wait_for(|has_task| !has_task)).await;
         self.supervisor.shutdown().await;
     }
 }

@@ -49,6 +49,8 @@ pub(crate) struct Supervisor {
     timeout: Timeouts,
     inbox: Inbox,
     declared: watch::Sender<Declared>,
+    /// True from when a process is given a task until it asks for the next, or ends.
+    pub has_task: watch::Sender<bool>,
     /// How long the last successful start took.
     start_took: Option<Duration>,
     /// The time allowed for the next start.
@@ -94,6 +96,7 @@ impl Supervisor {
             timeout,
             inbox,
             declared,
+            has_task: watch::Sender::new(false),
             start_took: None,
             start_limit: timeout.first_start,
             crashes_in_a_row: 0,
@@ -161,6 +164,7 @@ impl Supervisor {
                 Err(end) => break end,
             };
             step = self.serve(&mut running).await;
+            self.has_task.send_replace(false);
         };
         if matches!(end, End::StudyOver) {
             let wind_up = async {
@@ -196,6 +200,7 @@ impl Supervisor {
             exit = running.process.exit() => return Err(End::Crashed(exit)),
             job = self.inbox.next() => job?,
         };
+        self.has_task.send_replace(true);
         if task.privacy.is_some() {
             self.spared_until = Instant::now() + task.least_time;
         }

@@ -1,29 +1,60 @@
 //! Ties other processes to this one's life.
 
-use std::io;
+use std::io::{self, Read};
 use std::process::Stdio;
+use std::sync::OnceLock;
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{DumpableBehavior, Pid, Signal, getpid, kill_process_group, set_dumpable_behavior};
 use tokio::process::{Child, Command};
+
+/// A shell needs less memory than this program, and a trial has hundreds of watchdogs.
+const SHELL: &[&str] = &["/bin/sh", "-c", "trap '' HUP INT TERM; read _; kill -s KILL 0"];
+static SHIELDED: OnceLock<&[&str]> = OnceLock::new();
 
 /// Leads a process group, and kills the group when its input closes. The kernel closes that however this process
 /// ends, and dropping the watchdog kills the group at once. So even a process that is stuck in native code cannot outlive a parent that was killed.
 pub struct Watchdog {
     group: i32,
-    _shell: Child,
+    _leader: Child,
 }
 
 impl Watchdog {
     pub fn start() -> io::Result<Self> {
-        let shell = Command::new("/bin/sh")
-            .args(["-c", "trap '' HUP INT TERM; read _; kill -s KILL 0"])
+        let (words, (mut ready, output)) = (*SHIELDED.get().unwrap_or(&SHELL), io::pipe()?);
+        let leader = Command::new(words[0])
+            .args(&words[1..])
             .stdin(Stdio::piped())
-            .stdout(Stdio::null())
+            .stdout(output)
             .stderr(Stdio::null())
             .process_group(0)
             .spawn()?;
-        let group = shell.id().and_then(|id| i32::try_from(id).ok()).ok_or(io::ErrorKind::NotFound)?;
-        Ok(Self { group, _shell: shell })
+        if words != SHELL {
+            ready.read_exact(&mut [0])?;
+        }
+        let group = leader.id().and_then(|id| i32::try_from(id).ok()).ok_or(io::ErrorKind::NotFound)?;
+        Ok(Self { group, _leader: leader })
+    }
+
+    /// Gives root the files in `/proc` of this process and of its later watchdogs. A trainer that sees them could
+    /// otherwise raise their `oom_score_adj`, and have the kernel kill them by filling the memory.
+    ///
+    /// Starting a program undoes that, so each watchdog must do it for itself. `command` must call [`Self::keep_watch`].
+    pub fn shield(command: &'static [&'static str]) -> io::Result<()> {
+        SHIELDED.get_or_init(|| command);
+        Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
+    }
+
+    /// The work of a shielded watchdog. It prints a line once no trainer can harm it.
+    #[expect(unsafe_code, reason = "rustix has no safe call that ignores a signal")]
+    pub fn keep_watch() -> io::Result<()> {
+        set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+        for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGTERM] {
+            // SAFETY: no handler is installed.
+            unsafe { libc::signal(signal, libc::SIG_IGN) };
+        }
+        io::Write::write_all(&mut io::stdout(), b"\n")?;
+        _ = io::copy(&mut io::stdin(), &mut io::sink());
+        Ok(kill_process_group(getpid(), Signal::KILL)?)
     }
 
     /// Starts `command` in the watched group.
@@ -34,7 +65,7 @@ impl Watchdog {
 
 impl Drop for Watchdog {
     fn drop(&mut self) {
-        // The number still names our group, because nothing has collected the shell yet.
+        // The number still names our group, because nothing has collected its leader yet.
         _ = Pid::from_raw(self.group).map(|group| kill_process_group(group, Signal::KILL));
     }
 }

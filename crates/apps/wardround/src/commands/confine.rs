@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use wardround_trainer::{Confinement, Method};
+use wardround_trainer::{Confinement, Method, Watchdog};
+
+use crate::confinement::folders_to_hide;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -14,23 +16,34 @@ pub struct Args {
     namespace: bool,
     #[arg(long, conflicts_with = "namespace")]
     landlock: bool,
+    /// Hide this kit, and its state folders
     #[arg(long)]
+    kit: Option<PathBuf>,
+    #[arg(long, requires = "kit")]
     hide: Vec<PathBuf>,
     #[arg(long)]
     no_network: bool,
     #[arg(long)]
     no_local_services: bool,
+    /// Become the process that cleans up after a trainer
+    #[arg(long, exclusive = true)]
+    watchdog: bool,
     /// Without a command, it only shows whether this system allows the confinement
     #[arg(last = true)]
     command: Vec<OsString>,
 }
 
 /// Call it before any thread starts.
-pub fn run(Args { namespace, landlock, hide, no_network, no_local_services, command }: Args) -> Result<()> {
+pub fn run(
+    Args { namespace, landlock, kit, hide, no_network, no_local_services, watchdog, command }: Args,
+) -> Result<()> {
+    if watchdog {
+        return Ok(Watchdog::keep_watch()?);
+    }
     let method = namespace.then_some(Method::Namespace).or(landlock.then_some(Method::Landlock));
     Confinement {
         method,
-        hidden: hide,
+        hidden: kit.map_or(Ok(Vec::new()), |kit| folders_to_hide(&kit, &hide))?,
         denies_network: no_network,
         denies_local_services: no_local_services,
     }

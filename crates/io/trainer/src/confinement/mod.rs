@@ -59,6 +59,7 @@ impl Confinement {
                 system_calls::stay_in_process_group()?;
                 system_calls::leave_other_processes_alone()?;
                 system_calls::keep_permissions()?;
+                system_calls::deny_leases()?;
                 if !files::can_deny_truncation() {
                     system_calls::deny_truncation_by_name()?;
                 }

@@ -114,6 +114,11 @@ pub fn keep_permissions() -> io::Result<()> {
     intercept(&attributes.map(always), libc::EOPNOTSUPP)
 }
 
+/// Landlock lets any file be opened for neither reading nor writing. A lease on it would hold up whoever opens it next.
+pub fn deny_leases() -> io::Result<()> {
+    intercept(&[when(libc::SYS_fcntl, &[(1, Eq, libc::F_SETLEASE)])], libc::EACCES)
+}
+
 /// For a Landlock that cannot deny truncation. The trainer can still cut a file short that it has opened.
 pub fn deny_truncation_by_name() -> io::Result<()> {
     // Landlock lets any file be opened in this mode, which allows neither reading nor writing, but does allow `O_TRUNC`.

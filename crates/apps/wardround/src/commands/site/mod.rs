@@ -56,12 +56,12 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Arg
         // The agent follows no symbolic link from here on, since the trainer could point it elsewhere.
         let (kit_dir, folder) = (kit_dir.canonicalize()?, folder.canonicalize()?);
         let state = state.canonicalize()?;
-        confined_trainer::claim(&kit_dir, &StateFolder { study: study.clone(), folder: folder.clone() })
-            .await?;
-        let (approval, disk) = (Approvals::in_kit(&kit_dir).choose(Some(&study))?, Disk::open(&folder)?);
-        let activity = Activity::open(&folder)?;
         let recipe =
             Recipe { command: &trainer, rules: policy.trainer.clone(), kit: &kit_dir, state: &state };
+        recipe.check()?;
+        confined_trainer::claim(&kit_dir, &StateFolder::new(study.clone(), folder.clone())?).await?;
+        let (approval, disk) = (Approvals::in_kit(&kit_dir).choose(Some(&study))?, Disk::open(&folder)?);
+        let activity = Activity::open(&folder)?;
         let (trainer, keep_confined) = recipe.start()?;
         let has_budget = Budget::charged_for(&kit_dir, approval.charter)?.is_some();
         let agent = Agent::new(Kit::load(&kit_dir)?, approval, disk, trainer)
