@@ -219,6 +219,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
 - [The simulator passes a version with a boosted update](bug-simulator-passes-a-boost.md)
 - [The sites refused the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
+- [After a node's failure, the next round could have too few holders](bug-small-committee.md)
 - [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [Tied weights drifted apart if the first model had them as separate copies](bug-ties-without-a-note.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)

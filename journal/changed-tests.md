@@ -1218,3 +1218,11 @@ It did not compare the changes to the model checker's third property, to the scr
 |---|---|
 | `test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies` | It was expected to fail, and wanted six versions. It now requires that the sites withdraw with a reason, which is [the fix](bug-ties-without-a-note.md). The workload and the limit on the drift are the same. |
 | `subnormal_updates_make_no_garbage_under_the_least_bounds` | It has its first assertions again, which allow no repeat with two words. Four of its five cases pass. The fifth, a step of 1e-45 under a limit of 1e30, is now `a_subnormal_update_is_saved_under_the_widest_limit`, an expected failure of [the tiny steps](bug-tiny-steps.md). Garbage still fails it. It used to pass only because that step was saved as none. |
+
+## Planted signs, a hang-up under `nohup`, and an unused model
+
+| Test | Change |
+|---|---|
+| Both tests of the `planted` suite | Their updates are signs, which [a site now withdraws](bug-few-values.md), so no round was saved. Their charter now accepts that risk. The updates, the faults and the search are the same. |
+| `test_dev_leaves_no_process_behind_however_it_ends` | Under `nohup`, `wardround dev` inherited the order to ignore a hang-up, and rightly went on. The test now starts it with the usual handling of that signal. |
+| `every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless` | It hears the new field `unused_model`, and lists it among those that the state machine never reads. |

@@ -132,7 +132,8 @@ def test_dev_deletes_no_file_that_was_put_beside_its_own_while_it_ran():
 @pytest.mark.parametrize("ending", [signal.SIGHUP, signal.SIGKILL], ids=["hang_up", "kill"])
 def test_dev_leaves_no_process_behind_however_it_ends(tmp_path, ending):
     prepare(during="open('training', 'w').close(); time.sleep(600)")
-    dev = subprocess.Popen(command(DEV), stdout=subprocess.DEVNULL)
+    # Under `nohup`, it would inherit the order to ignore a hang-up.
+    dev = subprocess.Popen(["env", "--default-signal=HUP", *command(DEV)], stdout=subprocess.DEVNULL)
     try:
         wait_for(Path("training").exists, "a trainer to work")
         dev.send_signal(ending)

@@ -44,7 +44,7 @@ pub struct Trial {
 }
 
 impl Trial {
-    /// The study is paused, and needs all but one site in each round.
+    /// The study is paused, and needs all but one site in each round. It accepts the planted updates, which are only signs.
     pub async fn start() -> Self {
         let folder = TempDir::new().unwrap();
         let mut alliance =
@@ -55,7 +55,8 @@ impl Trial {
         let nodes = alliance.replicas.iter().map(|replica| replica.spawn().unwrap()).collect();
         let study = format!(
             "name = 'planted'\nmodel = 'model'\nrounds = {ROUNDS}\ninvite = {SITES}\nquorum = {}\n\
-             expected_training_s = 1\nmax_abs_update = 1.0\nmax_samples = 20000",
+             expected_training_s = 1\nmax_abs_update = 1.0\nmax_samples = 20000\n\
+             accepted_risks = ['few_values']",
             SITES - 1
         );
         alliance.start_study(define(&study, &zeros(PARAMETERS), Time::now())).await.unwrap();

@@ -56,6 +56,8 @@ pub(super) struct SchedulerContext<'a> {
     pub waits: Waits,
     pub liveness: &'a Liveness<'a>,
     pub pace: &'a mut Pace,
+    /// The sites whose uploads this leader last went on without, and the number of the round after that.
+    pub dropouts: &'a (BTreeSet<Name>, u64),
     pub timing: Timing,
     pub alarm: &'a Alarm,
 }

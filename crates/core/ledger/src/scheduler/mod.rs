@@ -26,8 +26,10 @@ mod start;
 mod uploads;
 mod waits;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Stage, Timing};
 
 use self::alarm::Alarm;
@@ -55,6 +57,8 @@ pub struct Scheduler {
     /// Whether `pace` includes what earlier leaders have waited.
     has_taken_over: bool,
     lost_batches: LostBatches,
+    /// The sites whose uploads this leader last went on without, and the number of the round after that.
+    dropouts: (BTreeSet<Name>, u64),
     /// When the leader last had the shares that the round needed, by `clock`.
     had_shares: Duration,
     next_look_in: Duration,
@@ -71,6 +75,7 @@ impl Scheduler {
             pace: Pace::new(),
             has_taken_over: false,
             lost_batches: LostBatches::default(),
+            dropouts: Default::default(),
             had_shares: START,
             next_look_in: Duration::ZERO,
         }
@@ -116,6 +121,7 @@ impl Scheduler {
             waits,
             liveness,
             pace: &mut self.pace,
+            dropouts: &self.dropouts,
             timing: self.timing,
             alarm: &alarm,
         };
@@ -129,6 +135,9 @@ impl Scheduler {
                 lost.map(Decision::Void).or_else(|| context.conduct(round))
             }
         };
+        if let Some(round) = study.round().filter(|it| decision.is_some() && it.stage() == Stage::Upload) {
+            self.dropouts = (round.owing().cloned().collect(), round.number() + 1);
+        }
         // A deadline that stands still just short of its end must not keep the leader busy.
         let least = if is_standing_still { self.timing.retry_pause() } else { Duration::ZERO };
         self.next_look_in = alarm.rings_in().max(least);

@@ -43,7 +43,7 @@ impl SchedulerContext<'_> {
         let waits = if answers.done >= MAX_HOLDERS as usize {
             answers.unheard > 0 && !self.is_round_as_old_as(self.waits.spread_of_holders)
         } else {
-            self.awaits_unheard(round, &answers, self.waits.keys)
+            self.awaits_unheard(round, &answers, self.waits.keys) || self.awaits_dropouts(round)
         };
         (!waits).then_some(Decision::FormCommittee)
     }
@@ -72,6 +72,20 @@ impl SchedulerContext<'_> {
         let have_had_their_time = self.is_round_as_old_as(until)
             && self.pace.has_given_as_long_again(self.waits.after_the_quorum, self.alarm);
         answers.unheard > 0 && (many_may_be_moving || !have_had_their_time)
+    }
+
+    /// Whether to give the last round's dropouts a moment to reconnect. A round that has waited long for them sees them
+    /// go offline, and a committee of the few others could not survive as many dropouts again.
+    fn awaits_dropouts(&self, round: &Round) -> bool {
+        let (dropouts, next_round) = self.dropouts;
+        let is_away = |site: &Name| {
+            round.invited.contains(site)
+                && !round.answered.contains(site)
+                && self.presence(round, site) == Some(false)
+        };
+        *next_round == round.number()
+            && dropouts.iter().any(is_away)
+            && !self.is_round_as_old_as(self.timing.suspicion())
     }
 
     fn give_up(&self, round: &Round, answers: &Answers, reason: AbortReason) -> Option<Decision> {

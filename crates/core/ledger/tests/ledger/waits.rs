@@ -70,6 +70,16 @@ fn nobody_waits_for_the_keys_of_offline_sites() {
 }
 
 #[test]
+fn the_committee_gives_the_last_rounds_dropouts_a_second_to_reconnect() {
+    let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..QUORUM));
+    rig.accept(0..QUORUM);
+    assert_eq!(leader.next(&rig), (0, Decision::Close));
+    rig.play_until(Stage::Ended);
+    rig.play_until(Stage::Keys);
+    assert_eq!(leader.next(rig.send_keys(0..QUORUM)), (1_000, Decision::FormCommittee));
+}
+
+#[test]
 fn a_site_whose_link_is_down_at_the_start_can_join_in_the_first_half_of_the_time_box() {
     let (mut rig, mut leader) = (long_round_with_one_site_missing(), Leader::new(0..INVITED - 1));
     assert_eq!(leader.within(Duration::from_secs(299), &rig), None);

@@ -1,0 +1,12 @@
+# After a node's failure, the next round could have too few holders
+
+**How it showed.** `cold_restarts.toml` lost one to three of its rounds in each of seven runs, as `too_few_confirmations`. It came with [the fix for punctual sites](bug-punctual-site-left-out.md).
+
+**The cause.** A round in which a node fails now waits some seconds longer. Sites whose links were down meanwhile then counted as offline, where they used to linger as online. They returned as the next round began,
+and nobody waits for an offline site's keys. So 10 of 16 sites became holders, and the next six dropouts could leave fewer than the threshold.
+
+**The fix.** While there is room for holders, the leader waits up to a second for the keys of offline sites that were in the last round's cohort and did not upload.
+
+**The tests.** `the_committee_gives_the_last_rounds_dropouts_a_second_to_reconnect` in [the ledger's `waits.rs`](../crates/core/ledger/tests/ledger/waits.rs), and the scenario, which is unchanged. In eight runs it had 16 holders in every round, and lost none.
+
+**The cost.** In a study of under 64 sites, the set-up that follows a dropout can take a second longer. Sites train meanwhile.
