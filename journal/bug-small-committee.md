@@ -9,4 +9,4 @@ and nobody waits for an offline site's keys. So 10 of 16 sites became holders, a
 
 **The tests.** `the_committee_gives_the_last_rounds_dropouts_a_second_to_reconnect` in [the ledger's `waits.rs`](../crates/core/ledger/tests/ledger/waits.rs), and the scenario, which is unchanged. In eight runs it had 16 holders in every round, and lost none.
 
-**The cost.** In a study of under 64 sites, the set-up that follows a dropout can take a second longer. Sites train meanwhile.
+**The cost.** In a study of under 128 sites, the set-up that follows a dropout can take a second longer. Sites train meanwhile.
