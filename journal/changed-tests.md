@@ -975,7 +975,7 @@ The checker, who wrote none of the fixes, made these changes. No limit, seed or 
 | `kept.no_abort` | It allows `too_few_moved` if the trainers' own records show that under three counted sites moved. The new `sums.hide_each_site` requires that such a sum is not opened. Only a new episode has such trainers. |
 | `kept.outlasts_minority` | Aggregators do not count among the nodes that were struck, so their loss excuses nothing. |
 | `uploads` | It failed once, with seed 4005. It made an offer at the moment of the leader's death and took only a refusal for right, but that election needed two terms, and after 1.5 s with no leader a node answers 503, as in 0.2.0. That is no verdict, and D5 allows none without a majority. The same node is now asked again for up to 10 s, and must give the same refusal as before. No second person has checked this change. |
-| The timetable's spoiled record for `kept.outlasts_minority` | It voided an acceptance of the first round. With seed 4003 that round met a fault of all nodes, so the spoiled record was lawful. It now voids one after the last fault. |
+| Three of the timetable's spoiled records | They took for granted that the studies start before the first fault. With seed 4003, on an overloaded machine, they started after 24 s, so the spoiled records were lawful. The voided acceptance now comes after the last fault, and the pretended outage begins with the first rounds. The rules are unchanged. |
 | The first models, and the archive | Each study starts from values of its own, since [two studies from one model](bug-two-studies.md) are refused, and each node has [a second store](bug-archive-has-one-copy.md). These came with the fixes. The checker found them as strict, and `one-site-in-a-sum` now requires the refusal. |
 
 ## Smaller changes that had no entry
