@@ -1,6 +1,7 @@
 """Episodes in which a site is revoked, restored, failing, hung, late or cut off."""
 
 import contextlib
+import re
 import shutil
 import time
 from dataclasses import replace
@@ -189,6 +190,40 @@ def one_site_in_a_sum(stage: Stage) -> None:
     stage.release("mean", 0, 1, 2, 3, how="still")
     stage.steer("mean", "resume", kind="resumed")
     stage.expect_progress("after the trainers were mended")
+
+
+@episode
+def heavy_sites(stage: Stage) -> None:
+    """Three sites have three records each. The four large ones leave until two are left, and then one."""
+    stage.begin(3, [Trial("mean", 7, 4, box_s=3, light_sites=3)])
+    for away in ([3, 4], [3, 4, 5]):
+        stage.kill_sites(*away)
+        time.sleep(15)
+        stage.start_sites(*away)
+        for _ in range(3):
+            stage.expect_progress("after the large sites have returned")
+        expect_return(stage, 6, "beside the other large sites")
+
+
+@episode
+def go_back_without_a_site(stage: Stage) -> None:
+    """A site is revoked, and a step that counted it is to be repeated. The leader dies during the restore."""
+    stage.begin(3, [Trial("small", 5, 4, repeats_itself=True)])
+    newest = stage.pause("small")
+    revoke(stage, 4)
+    numbers = ["--from-version", newest - 1, "--at-version", newest]
+    stage.offline("study", "sign-restore", "small.json", *numbers, "--out", "restore.json")
+    reply = stage.call("study", "restore", "restore.json", "--kit", "operator")
+    named = re.findall(r"--site (s\d+)", reply.stderr.decode())
+    has_changed = bool(stage.lines("restored"))
+    stage.record.add("warnings", code=reply.returncode, named=named, needed=["s4"], has_changed=has_changed)
+    restore = ["study", "restore", "restore.json"]
+    for file, option in [("site.json", "--site=s4"), ("same.json", "--same-sites")]:
+        stage.offline("study", "sign-waiver", "small.json", "--at-version", newest + 1, option, "--out", file)
+        restore += ["--waiver", file]
+    while_the_leader_dies(stage, lambda: stage.operate(*restore, logs={"kind": "restored"}))
+    stage.steer("small", "resume", kind="resumed")
+    stage.expect_progress("after `study restore`")
 
 
 def expect_return(stage: Stage, site: int, why: str, limit_s: float = PATIENCE_S) -> None:
