@@ -1,6 +1,8 @@
 """`study restore` says beforehand whose protection it would cost."""
 
 from alliance import SITES
+from cluster import wait_for
+from known_issue import known_issue, promise
 
 
 def test_going_back_after_a_site_has_left_is_refused_unless_the_waiver_comes_with_it(mishaps):
@@ -27,3 +29,19 @@ def test_going_back_after_a_site_has_left_is_refused_unless_the_waiver_comes_wit
     mishaps.operate("study restore restore.json --waiver d.json --waiver same.json")
     mishaps.advance(1)
     assert mishaps.audit("saved")[-1]["version"] == 4
+
+
+@known_issue("retry-waits-for-root")
+def test_a_study_with_no_site_to_spare_goes_on_after_going_back_without_a_waiver(mishaps):
+    mishaps.begin()
+    mishaps.advance(2)
+    mishaps.run("study sign-restore charter.json --root root --out back.json --from-version 1 --at-version 2")
+    mishaps.operate("study restore back.json")
+    goal = mishaps.allow(1)
+
+    def outcome() -> dict | None:
+        status = mishaps.status()
+        return status if status["retry_wait"] or status["version"] == goal else None
+
+    status = wait_for(outcome, "a version or a wait")
+    promise(status["version"] == goal, f"the study waits for the root: {status['retry_wait']}")
