@@ -239,6 +239,9 @@ def upgrade(stage: Stage) -> None:
     stage.start(*stage.nodes)
     stage.start_sites(*range(stage.sites))
     stage.expect_progress("under the new release, in the old format")
+    old_command = [str(stage.old_program), "status", "--kit=operator", "--timeout=2s"]
+    reply = subprocess.run(old_command, capture_output=True, text=True)
+    stage.record.add("old-commands", code=reply.returncode, said=reply.stderr[-300:])
     storm(stage, 2)
     stage.settle()
     stage.operate("cluster", "finish-upgrade", logs={"kind": "format_raised"})
