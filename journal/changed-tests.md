@@ -976,6 +976,8 @@ The checker, who wrote none of the fixes, made these changes. No limit, seed or 
 | `kept.outlasts_minority` | Aggregators do not count among the nodes that were struck, so their loss excuses nothing. |
 | `uploads` | It failed once, with seed 4005. It made an offer at the moment of the leader's death and took only a refusal for right, but that election needed two terms, and after 1.5 s with no leader a node answers 503, as in 0.2.0. That is no verdict, and D5 allows none without a majority. The same node is now asked again for up to 10 s, and must give the same refusal as before. No second person has checked this change. |
 | Three of the timetable's spoiled records | They took for granted that the studies start before the first fault. With seed 4003, on an overloaded machine, they started after 24 s, so the spoiled records were lawful. The voided acceptance now comes after the last fault, and the pretended outage begins with the first rounds. The rules are unchanged. |
+| `kept.no_abort`, again | It allows `one_site_outweighs` only if the healthy sites are too few, or are lopsided by the checker's own arithmetic. `sums.hide_each_site` requires that no lopsided sum is opened. Only the new episode `heavy-sites` has such weights. |
+| `log.acts_once` | Each waiver that comes with `study restore --waiver` may have one line, as one that `study allow-retry` brings. Only the new episode `go-back-without-a-site` uses that option, and the older episodes that go back needed no change. Its first draft brought one of the two waivers that the guide asks for. `status` then asked for the other, and `retry.wait_names_the_sites` failed because it wanted the site named that had been waived already. The episode now brings both and allows no wait, and the rule is unchanged. |
 | The first models, and the archive | Each study starts from values of its own, since [two studies from one model](bug-two-studies.md) are refused, and each node has [a second store](bug-archive-has-one-copy.md). These came with the fixes. The checker found them as strict, and `one-site-in-a-sum` now requires the refusal. |
 
 ## Smaller changes that had no entry

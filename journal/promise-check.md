@@ -1,6 +1,6 @@
-# Four independent checks of the promises, on real processes
+# Five independent checks of the promises, on real processes
 
-There have been four such checks. [The fourth](#the-fourth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been five such checks. [The fifth](#the-fifth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -406,3 +406,107 @@ It knows the exact time of each outage, and requires that nothing which began wi
 
 Spoiling the records showed that the rules can fail: each of the episodes' 61 rules noticed its spoiled record, and so did the timetable's rules in all 34 cases.
 The check still has no hostile agent, lying coordinator, aggregator, real trainer or second machine.
+
+## The fifth check
+
+The fifth check repeats the fourth on the last fixes for release 0.3.0, against the same frozen list. Again it was made by someone who had written none of the system.
+
+**On commit `ef790b3e`, 11 of the 61 promises were broken, 42 held, and 8 held as far as a record shows.** The fourth check had found 17 broken, and release 0.2.0 broke 26.
+No step was wrong, and no run lost or changed a saved version unless every disk was destroyed. The broken promises have these causes:
+
+- [Every copy of the newest versions is lost](bug-every-copy-lost.md), and a backup is restored: B6, B7, B13 and R3.
+- [A replica loses power while another is gone](bug-power-loss-with-one-gone.md), and the study waits for an operator: B15, R1 and D16.
+- [A small study waits for the root's waiver](bug-retry-waits-for-root.md), which then gives up a site's update: B8, B15, D16 and D32.
+- [An honest site with many records sits out a round](bug-heavy-site-sits-out.md) after rounds whose weights were lopsided: R1 and D15. This check found it.
+- Release 0.3.0 does not talk to 0.2.0: D41. That was already so in the fourth check, which counted the promise as held in part.
+
+### The runs of the fifth check
+
+Every node was a process of its own, from a release build, on one shared machine. Each seed ran once. The timetables had disk images.
+
+| Commit | Run | Seed | Faults of nodes | Versions | Receipts | Result |
+|---|---|---|---|---|---|---|
+| `ef790b3e` | 60 episodes | 5004 | 294 kills, 91 freezes (some only for a snapshot), 4 cuts, 59 empty disks and 38 old ones | 1,797 | 11,471 | 50 episodes broke no rule |
+| `ef790b3e` | A timetable with three replicas | 5004 | 34, and 68 of agents | 463 | 6,175 | Every rule held |
+| `ef790b3e` | The same with five replicas | 5004 | 34, and 68 of agents | 466 | 6,222 | Every rule held |
+
+Seeds 5001 to 5003 ran single episodes on a debug build while two new ones were being written. The rule for D41 came after the runs on `ef790b3e`, so `upgrade` ran once more there, with seed 5005. None of these runs broke another promise.
+
+An earlier pass, on `571845cb` with seeds 4001 to 4005, left no records. Besides the first three causes above, it met bugs that have since been fixed and did not show again:
+a revoked auditor's export, [punctual sites that were left out](bug-punctual-site-left-out.md), [a hung trainer](bug-hung-trainer.md), [a slow start](bug-slow-trainer-start.md), [a reboot without a trainer](bug-reboot-waits-for-trainer.md), and an earlier state folder that a trainer could read.
+
+### The verdicts of the fifth check
+
+*Held* means that no record broke the promise. It does not mean that the promise is true. The last column has the open bugs that break it or limit it, and the check plays only those that are listed above.
+
+| Promise | Verdict | Why, or how far | Open bugs |
+|---|---|---|---|
+| B1 | Held | | |
+| B2 | Held | | |
+| B3 | Held | | |
+| B4 | Held | | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
+| B5 | Held | | |
+| B6 | **Broken** | After the loss of every disk, a restore of a backup withdraws what came after it. No number named two models | [Every copy lost](bug-every-copy-lost.md) |
+| B7 | **Broken** | As B6 | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [every copy lost](bug-every-copy-lost.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
+| B8 | **Broken** | Only by the root's waiver, which exposes the site that it names. We recovered that update. No episode exposed a site without one | [One large update](bug-large-update-shows.md); [a restored site](bug-restored-site-forgets.md); [a retry shows a changed record](bug-retry-shows-records.md); [the wait for a waiver](bug-retry-waits-for-root.md); [sums can be subtracted](bug-sums-subtract.md); [values that one site moved](bug-values-show-in-sum.md) |
+| B9 | Held | | |
+| B10 | Held | | |
+| B11 | Held | Revocations were repeated after a restore, as the guide says | |
+| B12 | Held | Also for all five uploads whose sender hung up | |
+| B13 | **Broken** | As B6 | [Every copy lost](bug-every-copy-lost.md); [a lying replica](bug-lying-replica.md) |
+| B14 | Held | | |
+| B15 | **Broken** | A study waits for an operator after a loss of power with one replica or its disk gone. A small study waits for the root where every way on would expose a site | [Colluders in a study with noise](bug-colluders-stop-noised-study.md); [fixed bounds](bug-fixed-bounds-wait.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [the wait for a waiver](bug-retry-waits-for-root.md); [a suspect without its state](bug-suspect-without-state.md) |
+| B16 | Held in part | A planted record and the latest updates were on no node's disk, log or metrics. The wire was not read | [A retry shows a changed record](bug-retry-shows-records.md); [sums can be subtracted](bug-sums-subtract.md); [a telling withdrawal](bug-telling-withdrawal.md) |
+| R1 | **Broken** | The waits after a loss of power, as in B15. Also as D15 | [A heavy site sits out](bug-heavy-site-sits-out.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md) |
+| R2 | Held | | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
+| R3 | **Broken** | As B6 | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [every copy lost](bug-every-copy-lost.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
+| R4 | Held | Through a rotted, hung or lost store of the archive. The loss of every disk is under R3 | [Every copy lost](bug-every-copy-lost.md) |
+| D1 | Held | The worst error was 6.1e-5 | [A forged cut](bug-forged-cut.md); [a hidden boost](bug-hidden-boost.md); [tiny steps](bug-tiny-steps.md) |
+| D2 | Held | | |
+| D3 | Held | | |
+| D4 | Held | | [A proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
+| D5 | Held | | |
+| D6 | Held | Also when both aggregators and one replica lost their disks together | |
+| D7 | Held | | |
+| D8 | Held | Also across two restores of one backup | |
+| D9 | Held | Apart from a restore, which is under B6 | |
+| D10 | Held | Reasons that rest on a request's bytes were checked only where an episode sent them | |
+| D11 | Held | | |
+| D12 | Held | | |
+| D13 | Held | In the timetables | |
+| D14 | Held | | |
+| D15 | **Broken** | Once in 22,229 cases, in the episode `heavy-sites`. No failure of a node cost a healthy site its round | [A heavy site sits out](bug-heavy-site-sits-out.md) |
+| D16 | **Broken** | As B15. The cluster also waits when two of three disks are lost, one empty and one old | [Fixed bounds](bug-fixed-bounds-wait.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [the wait for a waiver](bug-retry-waits-for-root.md); [a suspect without its state](bug-suspect-without-state.md) |
+| D17 | Held | Also under a new leader, and when the quorum needed the hung trainer | |
+| D18 | Held | Also with a trainer that needed 65 s to start, or could not start after a reboot | [A hostile trainer](bug-trainer-escapes.md) |
+| D19 | Held in part | Slow links between nodes. No slow disk or slow upload | [Needless elections](bug-needless-elections.md) |
+| D20 | Held | One replica was a day ahead, and then a day behind | |
+| D21 | Held | | [Copies of removed nodes](bug-copies-of-removed-nodes.md) |
+| D22 | Held in part | Rolling restarts, and an upgrade that was undone in mid-round. The upgrade from 0.2.0 cannot be a rolling one: see D41 | |
+| D23 | Held | | |
+| D24 | Held | | |
+| D25 | Held | | |
+| D26 | Held | | [A lost version blocks the archive](bug-lost-version-blocks-archive.md) |
+| D27 | Held | | [A thief after a rotation](bug-thief-after-rotation.md) |
+| D28 | Held | | [Status at a cut-off node](bug-revoked-staff.md) |
+| D29 | Held | | |
+| D30 | Held | | |
+| D31 | Held | | |
+| D32 | **Broken** | On purpose. The deadline is gone, since it broke B8. Every wait was needed, and `status` named its sites | [The wait for a waiver](bug-retry-waits-for-root.md) |
+| D33 | Held in part | Only the logged thresholds, and one confirmation for each round. No coordinator lied | [A restored site](bug-restored-site-forgets.md); [a telling withdrawal](bug-telling-withdrawal.md) |
+| D34 | Held | In the timetables, with the hospital as the unit | [Poison in noise](bug-poison-in-noise.md); [a bound on the number of patients](bug-refusal-shows-patient-count.md); [a restored site](bug-restored-site-forgets.md) |
+| D35 | Held in part | No honest site was convicted. No site was hostile | [Colluders in a study with noise](bug-colluders-stop-noised-study.md); [fixed bounds](bug-fixed-bounds-wait.md); [a forged cut](bug-forged-cut.md); [a hidden boost](bug-hidden-boost.md); [a lying replica](bug-lying-replica.md); [ordinary poison](bug-ordinary-poison.md); [poison in noise](bug-poison-in-noise.md); [repeats on purpose](bug-repeats-on-purpose.md) |
+| D36 | Held | | |
+| D37 | Held | | |
+| D38 | Held in part | As B16, and frozen and local tensors | [A bound on the number of patients](bug-refusal-shows-patient-count.md); [size classes](bug-size-classes.md); [values that one site moved](bug-values-show-in-sum.md) |
+| D39 | Held in part | Approval, reading the kit and a present or earlier state folder, and erasing the upload. No hospital had a policy | [A hostile trainer](bug-trainer-escapes.md) |
+| D40 | Held in part | Huge and unsigned orders, spare and revoked kits, noise, strangers' requests and silent sockets | [A lying replica](bug-lying-replica.md); [needless elections](bug-needless-elections.md) |
+| D41 | **Broken** | On purpose. Release 0.3.0 turns away the messages of 0.2.0, which is [a cost of the fixes](cost-of-the-fixes.md#compatibility). It read that release's folders and kits in mid-round | |
+
+### What the fifth check added
+
+There are 17 more episodes than in the fourth check. They play losses of power and clean reboots with a replica gone, an empty folder beside an old disk, lost aggregators, two restores of one backup, a failing archive, strangers, a revoked auditor, an upgrade that is undone,
+sums that would show one site, going back after a site has left, trainers that start slowly or not at all, and a renamed state folder. [Some rules took a new form](changed-tests.md#for-the-fifth-check).
+
+Each of the episodes' 66 rules noticed its spoiled records, and so did the timetable's rules in all 34 cases.
+The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire.
