@@ -224,6 +224,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Tied weights drifted apart if the first model had them as separate copies](bug-ties-without-a-note.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
+- [A restored cluster told the sites that a used model was free](bug-restored-cluster-frees-a-model.md)
 - [Two studies from one model gave a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted could be lost](bug-accepted-updates-lost.md)
 - [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)

@@ -12,3 +12,6 @@ Another cluster knows nothing of the earlier study, so there the site still refu
 **The tests.** `test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round` in [`test_same_model.py`](../python/tests/test_same_model.py). The test after it shows that a model on which a sum was opened is still refused.
 
 **The cost.** One field in the answer to a poll. The site takes the coordinator's word, so one that lies can get past this check. It could already [get any update from two rounds of one study](../docs/threat-model.md#what-sums-reveal).
+
+**An independent review** attacked the fix on real processes, and got a site's update with it [after a restore, and in a new cluster](bug-restored-cluster-frees-a-model.md). That is mended.
+It read the cases of a study that is reopened or has gone back, and found that the sites still refuse there. The fix's test is the old expected failure with a plain assertion, and is as strict.

@@ -36,6 +36,15 @@ def sign_second(scripted: Scripted, first: wardround.Weights, **changes) -> None
     scripted.run("study sign study.toml --root root --out charter.json")
 
 
+def found_another_cluster(scripted: Scripted) -> None:
+    scripted.lose(*NODES)
+    for kit in ("operator", *scripted.sites):
+        scripted.forget_versions(kit)
+    scripted.start_nodes()
+    scripted.operate("cluster wait")
+    scripted.operate("roster add " + " ".join(f"{site}.admission" for site in scripted.sites))
+
+
 def test_a_second_study_from_the_same_values_starts_only_if_its_charter_accepts_the_risk(piloted):
     first = piloted.model(0)
     sign_second(piloted, first)
@@ -53,12 +62,7 @@ def test_a_second_study_from_the_same_values_starts_only_if_its_charter_accepts_
 
 def test_the_sites_refuse_one_in_another_cluster(piloted):
     first = piloted.model(0)
-    piloted.lose(*NODES)
-    for kit in ("operator", *piloted.sites):
-        piloted.forget_versions(kit)
-    piloted.start_nodes()
-    piloted.operate("cluster wait")
-    piloted.operate("roster add " + " ".join(f"{site}.admission" for site in piloted.sites))
+    found_another_cluster(piloted)
     sign_second(piloted, {"w": -first["w"].astype(np.float64)})
     piloted.attempt(START, check=True)
     piloted.start_agents(*piloted.sites[:3], options="--study second")
@@ -108,6 +112,33 @@ def test_the_sites_still_refuse_a_model_on_which_the_finished_study_opened_a_sum
     wait_for(lambda: piloted.audit("withdrew"), "a withdrawal")
     assert {line["cause"] for line in piloted.audit("withdrew")} == {"same_model"}
     assert not list(piloted.folder.glob("notes/second-*")), "a trainer was given the model"
+
+
+@pytest.mark.parametrize("way_back", ["restore", "restore_and_waiver", "new_cluster"])
+def test_the_sites_still_refuse_a_model_whose_opened_sum_was_lost_with_the_cluster(scripted, way_back):
+    scripted.open(samples=[100] * 4)
+    assert scripted.sign()
+    scripted.launch()
+    scripted.operate("cluster backup backup")
+    scripted.advance(1)
+    first = scripted.model(0)
+    scripted.end(*scripted.sites)
+    if way_back == "new_cluster":
+        found_another_cluster(scripted)
+        scripted.attempt(START, check=True)
+    else:
+        scripted.restore()
+    if way_back == "restore_and_waiver":
+        scripted.waive()
+    scripted.operate("study stop")
+    for site in scripted.sites:
+        (scripted.folder / f"{site}.state").rename(scripted.folder / f"{site}.pilot")
+    sign_second(scripted, first)
+    scripted.attempt(START, check=True)
+    scripted.start_agents(*scripted.sites[:3], options="--study second")
+    wait_for(lambda: scripted.audit("withdrew") or scripted.audit("accepted"), "the second study's round")
+    assert not scripted.audit("accepted"), "the sites sent a second update for that model"
+    assert {line["cause"] for line in scripted.audit("withdrew")} == {"same_model"}
 
 
 def test_a_series_whose_runs_share_their_values_is_not_signed(alliance):

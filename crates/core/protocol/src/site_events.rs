@@ -97,7 +97,7 @@ pub struct SiteEvents {
     /// Empty unless the poll names a study that has not been started. Then these are the started studies that
     /// admit the site, each with the digest of its charter.
     pub other_studies: Vec<(Name, Digest)>,
-    /// The hash of a finished study's last version, if no sum of updates to it was opened.
+    /// The hash of a finished study's last version, if the cluster is sure that no sum of updates to it was opened.
     pub unused_model: Option<Digest>,
 }
 

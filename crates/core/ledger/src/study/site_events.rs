@@ -49,7 +49,6 @@ impl Study {
                 events,
                 finished,
                 pending_proofs: Some(pending_proofs),
-                unused_model: Some(self.newest().hash).filter(|&model| finished && !self.trains_on(model)),
                 ..SiteEvents::nothing(cursor)
             },
         )
