@@ -54,11 +54,16 @@ def run(alliance: Alliance) -> None:
         alliance.operate(f"study start study.toml --charter {study}.charter.json")
         for site in SITES:
             alliance.run(f"approve {study}.charter.json --kit {site}")
-            releases.start_site(alliance, study, site)
 
     def wait_until(study: str, **wanted) -> None:
         wait_for(lambda: wanted.items() <= alliance.operate(f"status --study {study}").items(), f"{wanted}")
 
+    # An agent waits while another of its kit has a busy trainer. So those that will be held start first.
+    for site in reversed(SITES):
+        for study in STUDIES:
+            releases.start_site(alliance, study, site)
+        for study in STUDIES if site == "c" else ():
+            wait_until(study, sites_online=1)
     wait_until("private", finished=True)
     for study in "sealed", "open":
         wait_until(study, version=2, accepted=2)
