@@ -220,6 +220,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The simulator passes a version with a boosted update](bug-simulator-passes-a-boost.md)
 - [The sites refused the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [After a node's failure, the next round could have too few holders](bug-small-committee.md)
+- [A refused tie made a study with noise save only noise](bug-refused-tie-sends-noise.md)
 - [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [Tied weights drifted apart if the first model had them as separate copies](bug-ties-without-a-note.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
@@ -266,6 +267,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
+- [Some tied weights that the first model does not note still drift apart](bug-ties-unnoticed.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
 - [One lost old version keeps the later ones out of the archive](bug-lost-version-blocks-archive.md)

@@ -23,3 +23,13 @@ def test_one_sites_false_loss_is_not_pooled(scripted):
     scripted.play(1)
     loss = scripted.status()["metrics"]["loss"]
     promise(loss > 0.4, f"the true loss is 0.7, and {loss} is shown")
+
+
+@known_issue("ties-unnoticed")
+def test_a_weight_and_its_transpose_do_not_drift_apart(scripted):
+    scripted.open('new["w"] += 1e-3 * draw((25, 40), task.version, site)\nnew["turned"] = new["w"].T')
+    shared = np.random.default_rng(0).normal(0, 0.02, (25, 40)).astype(np.float32)
+    scripted.saves(6, {"turned": shared.T.copy(), "w": shared}, optimizer={"learning_rate": 3.16})
+    models = (scripted.model(version) for version in (1, scripted.status()["version"]))
+    first, last = (np.linalg.norm(model["turned"].T - model["w"]) for model in models)
+    promise(last <= 10 * first, f"their difference has grown from {first:.1e} to {last:.1e}")

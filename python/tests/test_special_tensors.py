@@ -6,6 +6,7 @@ import pytest
 import wardround
 from agent import Agent
 from scripted import error
+from test_privacy import HOSPITAL, SHORT_ROUNDS
 
 
 @pytest.mark.parametrize(("from_version", "expected"), [(1, 0), (2, 1001)])
@@ -104,6 +105,13 @@ def test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies(scrip
 def test_two_copies_of_a_tied_weight_do_not_stop_a_study_whose_optimizer_is_stable(scripted):
     assert scripted.saves(6, two_copies(scripted), optimizer={"learning_rate": 1.5})
     assert_no_drift(scripted)
+
+
+def test_two_copies_of_a_tied_weight_do_not_make_a_study_with_noise_save_only_noise(scripted):
+    """Such a site may not withdraw, so it would send noise in place of a refused update."""
+    terms = SHORT_ROUNDS | {"rounds": 2, "privacy": HOSPITAL, "optimizer": {"learning_rate": 3.16}}
+    scripted.play(2, two_copies(scripted), **terms)
+    assert not any("the tied network's own state_dict" in scripted.log(site) for site in scripted.sites)
 
 
 @pytest.mark.parametrize(

@@ -37,7 +37,7 @@ impl TrainJob {
             settings_json: invitation.trainer_settings,
             time_left,
             least_time: Duration::from_millis(invitation.charter.body.least_training_ms),
-            needs_noted_ties: invitation.charter.body.hyperparameters.may_magnify_differences(),
+            needs_noted_ties: invitation.charter.body.needs_noted_ties(),
             privacy: invitation.charter.body.privacy,
             metrics: invitation.charter.body.metrics.clone(),
             // The round's encoding is not known yet. Room that is never written takes no memory.

@@ -62,7 +62,7 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
         round: 0,
         model: charter.tensors.unfrozen(first_model.clone()),
         local: Vec::new(),
-        needs_noted_ties: charter.hyperparameters.may_magnify_differences(),
+        needs_noted_ties: charter.needs_noted_ties(),
         settings_json: settings.trainer_settings.clone(),
         time_left,
         least_time: Duration::from_millis(charter.least_training_ms),
