@@ -12,3 +12,8 @@ Its absence is no reason to refuse: it gives up no site's update, and a bad mode
 **The test.** [`test_going_back.py`](../python/tests/test_going_back.py).
 
 **The cost.** The API has one more route, `/v1/exposed`. In a small study, going back past a convicted site's update now needs that site's waiver first.
+
+**An independent review** tried this on real processes, and could expose no update without the root's signature. With six sites, the restore was refused with no waiver, with one for the same sites alone, and with one for another site. With nine, it needed none, and each repeated step left out three sites of the first time.
+A waiver whose text had been edited passed the command's check, so the restore was carried out. The ledger refused that waiver, and no round started, which is the wait that this fix is to prevent. The command now checks each signature first, and the test has that case, which failed before.
+
+A waiver names a version and not the restore. An operator who holds one can skip the restore, and use it once ordinary rounds have reached that version. It then exempts the same sites that the root agreed to.

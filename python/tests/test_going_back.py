@@ -15,11 +15,15 @@ def test_going_back_after_a_site_has_left_is_refused_unless_the_waiver_comes_wit
     mishaps.run(f"study sign-waiver {sign} early.json --at-version 2 --site d")
     mishaps.run(f"study sign-waiver {sign} same.json --at-version 3 --same-sites")
     mishaps.run(f"study sign-waiver {sign} d.json --at-version 3 --site d")
+    (mishaps.folder / "forged.json").write_text(
+        (mishaps.folder / "same.json").read_text().replace("[]", '["d"]')
+    )
 
     for waivers, advice in [
         ("", "--at-version 3 --site d`"),
         ("--waiver same.json", "--at-version 3 --site d`"),
         ("--waiver early.json", "--at-version 3"),
+        ("--waiver forged.json", "not signed by this alliance's root"),
     ]:
         run = mishaps.attempt(f"study restore restore.json {waivers} --kit operator --timeout 300s")
         assert run.returncode != 0

@@ -15,9 +15,16 @@ pub async fn run(path: &Path, waivers: &[PathBuf], session: &StudySession, outpu
     let restoration: Signed<Restoration> =
         files::read_json(path, "the root's permission from `wardround study sign-restore`")?;
     let Restoration { study, from_version, version } = restoration.body;
+    let root = session.session.kit()?.root;
     let waivers = waivers.iter().map(|path| {
         let waiver: Signed<RetryWaiver> =
             files::read_json(path, "a waiver from `wardround study sign-waiver`")?;
+        // The ledger would refuse it too, but only after the restore.
+        ensure!(
+            waiver.verify(&root).is_ok(),
+            "{} is not signed by this alliance's root; make it with `wardround study sign-waiver`",
+            path.display()
+        );
         ensure!(
             (waiver.body.study, waiver.body.version) == (study, version),
             "{} is not for the version that this restore makes; have it signed with --at-version {version}",
