@@ -11,3 +11,5 @@ So a rejection takes four runs on one node: a kill on the new model, a pass on t
 **The tests.** `a_model_that_kills_the_command_again_and_again_is_rejected` and `a_command_that_is_killed_now_and_then_rejects_nothing`, in `cargo test --workspace --test alliance validation::`.
 
 **The cost.** A sound model is rejected if chance brings about those four runs, which costs a second sum.
+
+**An independent review** saw the first test fail without the memory of the first kill, and found no way to keep the round open.

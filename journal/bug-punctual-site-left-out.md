@@ -14,3 +14,7 @@ Every online site gets the time, and not only those that polled the failed node,
 
 **The cost.** A round in which a node fails waits longer for sites that are late for reasons of their own: up to 74 s more with a box of ten minutes, and twice that if failures keep coming.
 So a round in which the leader is killed can now miss [the target of 630 s](../docs/targets.md). We have not timed that at full size.
+
+**An independent review** reran the frozen follower on real processes, and no site was left out in four rounds with a freeze. It then froze, killed or stopped the leader, or froze a follower, just before a round, at its start and at the end of its box of 3 s.
+With three replicas, and with two of five failing together, all ten sites were counted in each of those 24 rounds.
+The test of a leader's death passed without the fix, because its last site was worth a longer wait anyway. The review [replaced it](changed-tests.md#tests-of-a-nodes-failure) with one that fails. The other tests fail without the rule that each is for.

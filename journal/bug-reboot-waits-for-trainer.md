@@ -9,3 +9,5 @@ Until the trainer is ready it joins no new round. It polls as resting, so that i
 If it dropped that invitation, a trainer that is ready a moment later would lose the round.
 
 **The test.** `after_a_reboot_the_kept_upload_is_sent_although_the_trainer_cannot_start` and two more in [`delays.rs`](../crates/apps/site/tests/agent/delays.rs).
+
+**An independent review** reran the case, and no round was lost. All three tests fail if the agent waits for its trainer, and one fails if it does not put the invitation off.

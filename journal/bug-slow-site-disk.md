@@ -10,3 +10,5 @@ It stops when the site's round has ended, so a disk that hangs for good does not
 **The test.** `a_site_stays_online_while_its_disk_is_slow_to_store_the_upload` and `a_site_whose_disk_hangs_falls_silent_once_its_round_has_ended` in [`delays.rs`](../crates/apps/site/tests/agent/delays.rs).
 
 **The cost.** One round waits for a site whose disk hangs, as it does for a hung trainer.
+
+**An independent review** reran the case, and the round was saved with the site after 13 s. The first test fails without the probes, and the second if they never stop.

@@ -9,3 +9,5 @@
 **The test.** `a_trainer_that_starts_more_slowly_than_before_is_given_the_time_in_the_end` in [`child.rs`](../crates/io/trainer/tests/child.rs).
 
 **The cost.** A trainer that hangs at every start is tried less and less often, and in the end once an hour.
+
+**An independent review** reran the case. One start was ended after 60 s, the next succeeded, and the study went on. The test fails without the doubling.

@@ -12,3 +12,6 @@ The installation takes the lines from that file. It still asks the peers if the 
 `a_node_that_catches_up_by_a_snapshot_sets_no_audit_lines_aside` and the seeds run the coordinator's part, but no test stages the whole deadlock on real processes.
 
 **The cost.** A node that catches up by a snapshot writes the missing audit lines twice, and needs room for both copies until the snapshot is installed.
+
+**An independent review** read the fix, and saw the test fail when the waiting was moved back into the installation. It did not stage the deadlock on real processes either.
+What remains needs two faulty nodes: the dead leader, and either this node's damaged disk or a peer that sends wrong lines.

@@ -1130,6 +1130,9 @@ The sum of two heavy sites and some light ones [is no longer opened](bug-one-sit
 
 The two tests of [a punctual site that was left out](bug-punctual-site-left-out.md) moved to `node_failures.rs`. Besides taking the node out of those that answer, they now tell the scheduler when it failed, as a node does. Their limits are the same.
 
+An independent review compared both with their old forms, and found them as strict: they demand the same 3 s without a decision, and fail without the fix. They take the time of the failure as given, so the review checked on real processes that the nodes notice it.
+It replaced one new test itself, which nobody else has checked. `a_new_leader_gives_back_what_the_last_ones_death_undid_wherever_in_the_box_that_came` passed without the fix. It now uses a low `inclusion`, and requires exactly 612 s without a failure and 686 s with one.
+
 ## Strangers and outsiders
 
 - The test of a charter's lists of members in `alliance/studies.rs` required every `not_in_study` line to name the study. That [let a site confirm a guess at the name](bug-study-names.md).
@@ -1196,6 +1199,9 @@ The test did not notice, because it took any message for the site's keys, and th
 | `test_going_back_after_a_site_has_left_is_refused_or_lets_the_study_go_on` | As an expected failure it accepted either outcome. Its successor in `test_going_back.py` requires the refusal, and that the study goes on once the waivers come with the restore. |
 | `a_first_run_that_never_ends_is_noticed_before_its_hour_is_over` | As an expected failure it allowed an hour less a second. It now allows six minutes. |
 | `test_a_node_that_is_cut_off_gives_a_revoked_auditor_no_log` | As an expected failure it accepted any failure within 60 s. It now tries both kinds of export for 5 s each, like the tests beside it, and requires the answer "unavailable". |
+
+An independent review compared these four with their old forms. The first three are stricter. The first no longer covers a leader that gets no handover, which happens only if all nodes restart at once.
+The fourth is as strict: it tries for 5 s in place of 60 s, but the old form passed on any error, and the new one needs the node's own refusal and empty output. The four tests of a hung trainer that moved to `late_sites.rs` are unchanged.
 
 ## The planted bug of a log that is not synced
 

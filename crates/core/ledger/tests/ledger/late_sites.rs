@@ -31,16 +31,20 @@ fn rounds_that_sites_left_at_once_do_not_lengthen_the_wait_for_a_hung_trainer() 
 }
 
 #[test]
+fn rounds_that_another_site_ended_at_once_do_not_lengthen_the_wait_for_one_that_nobody_can_replace() {
+    let mut rig = timed(Rig::sized(QUORUM, QUORUM), TIME_BOX);
+    for _ in 0..3 {
+        rig.order(Decision::Invite((0..QUORUM).map(name).collect()));
+        rig.play_until(Stage::Upload);
+        rig.send_withdrawals(1..2).order(Decision::Abort(AbortReason::TooFewUploads));
+    }
+    rig.order(Decision::Invite((0..QUORUM).map(name).collect()));
+    assert_eq!(Leader::new(0..QUORUM).next(&lacks_one_upload(rig)).0, 10 * TIME_BOX.as_millis());
+}
+
+#[test]
 fn a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most() {
-    let mut rig = timed(Rig::new(), TIME_BOX);
-    rig.play_until(Stage::Upload);
-    rig.accept(0..QUORUM + 1);
-    rig.seal();
-    rig.send_confirmations(0..INVITED).send_mask_keys(0..INVITED).order(opening());
-    rig.order(Decision::Abort(AbortReason::TooFewShares));
-    rig.play_until(Stage::Upload);
-    rig.accept(0..QUORUM);
-    assert_ends_within_ten_boxes(&rig);
+    assert_ends_within_ten_boxes(&retry_with_its_quorum(timed(Rig::new(), TIME_BOX)));
 }
 
 #[test]
@@ -126,6 +130,18 @@ fn assert_ends_within_ten_boxes(rig: &Rig) {
 pub fn lacks_one_upload(mut rig: Rig) -> Rig {
     rig.play_until(Stage::Upload);
     rig.accept(1..QUORUM);
+    rig
+}
+
+/// The retry rule forbids the seal until one more site has delivered.
+pub fn retry_with_its_quorum(mut rig: Rig) -> Rig {
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM + 1);
+    rig.seal();
+    rig.send_confirmations(0..INVITED).send_mask_keys(0..INVITED).order(opening());
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM);
     rig
 }
 

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use wardround_ledger::Decision;
-use wardround_protocol::{Stage, Timing};
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::{Decision, Outcome};
+use wardround_protocol::{Settings, Stage, Steering, Timing};
 
 use crate::late_sites::timed;
 use crate::rig::*;
@@ -24,7 +25,12 @@ fn sites_get_the_time_to_leave_a_node_that_is_silent_as_the_round_begins() {
 /// The site needs 44 s to notice and to move, and the failure undoes 30 s of its upload.
 #[test]
 fn a_new_leader_gives_back_what_the_last_ones_death_undid_wherever_in_the_box_that_came() {
-    let rig = lacking_one_upload(LONG_BOX);
+    // At the default `inclusion`, the last of so few sites would be worth a longer wait anyway.
+    let mut rig = timed(Rig::new(), LONG_BOX);
+    let settings = Settings { inclusion_hundredths: 1, ..rig.ledger.study().unwrap().settings.clone() };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..INVITED - 1);
     let closes_at = |failed_at: Option<u64>| {
         let mut leader = Leader::new(0..INVITED);
         leader.node_failed_at = failed_at.map(Duration::from_secs);
@@ -32,8 +38,7 @@ fn a_new_leader_gives_back_what_the_last_ones_death_undid_wherever_in_the_box_th
         assert_eq!(leader.next(&rig).1, Decision::Close);
         (leader.took_over_at + leader.now).as_secs()
     };
-    assert_eq!(closes_at(Some(10)), closes_at(Some(599)));
-    assert_eq!(closes_at(Some(599)), closes_at(None).max(612 + 44 + 30));
+    assert_eq!([None, Some(10), Some(599)].map(closes_at), [612, 612 + 44 + 30, 612 + 44 + 30]);
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! Bugs that are still open. Each test asserts the promise, and `journal/bug-NAME.md` has the cause.
 
+use std::time::Duration;
+
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{AbortReason, Settings, SiteMessage, Stage, Steering};
 
+use crate::late_sites::{retry_with_its_quorum, timed};
 use crate::retries::{open_and_abort, seals};
 use crate::rig::*;
 
@@ -54,4 +57,13 @@ fn a_heavy_site_is_invited_once_the_sites_that_balance_it_have_returned() {
     }
     let (_, Decision::Invite(sites)) = Leader::new(0..INVITED).next(&rig) else { panic!("no invitation") };
     assert!(sites.contains(&name(0)), "known issue: heavy-site-sits-out: only {sites:?} are invited");
+}
+
+#[test]
+#[should_panic(expected = "known issue: more-than-ten-boxes")]
+fn a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are() {
+    let time_box = Duration::from_secs(1);
+    let rig = retry_with_its_quorum(timed(Rig::new(), time_box));
+    let decided = Leader::new(0..INVITED).within(11 * time_box, &rig);
+    assert!(decided.is_some(), "known issue: more-than-ten-boxes: the round is open after eleven boxes");
 }
