@@ -8,8 +8,14 @@
 
 The review proposed to share the time since the last arrival. That would count an hour without a majority against the sites, and the first leader after it would abort the round. A handover holds only time in which some leader was looking.
 
-The waits for a lost batch or a lost file of shares still begin again with each leader. They rest on what that leader's own peers report, and run only when more nodes have failed than the cluster tolerates.
-
 **The test.** [The ledger's `new_leaders.rs`](../crates/core/ledger/tests/ledger/new_leaders.rs) changes the leader every ten seconds in every stage, and requires the decision of a single leader, no earlier and at most one failover later.
 
-**The cost.** A node's report grows by about 60 bytes for each study.
+**The cost.** A node's report grows by about 70 bytes for each study, and by 40 for each batch that is missing.
+
+**An independent review** reran the case, and the study went on after 23 s, as with one leader. The tests above fail without the handover. But the review found three waits that still began again, and mended them.
+
+- **The grace.** A leader that takes over after the time box waits one grace, which is 2% of the box. If no leader lasted that long, one hung trainer kept a round open for ever, although it had its quorum.
+  With a box of 300 s and a restart of the leader every 5 s, the round was still open after 904 s and 133 terms. Now a new leader gives no grace once leaders have looked at the round for twice the box and its grace, and that round ended after 668 s. Time without a leader is not counted, so the grace still follows an outage.
+- **A batch that no node lists, and a missing file of shares.** The handover now has these two waits as well. A new leader adds them only if it has never seen that batch or those shares either.
+
+Each of the three has a test in `new_leaders.rs`, which failed before. A leader that lasts for less than 3 s adds nothing to any wait, since the sites cannot be expected to find it.

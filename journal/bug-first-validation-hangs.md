@@ -13,4 +13,7 @@ We had planned to have each replica time its command on the newest saved version
 **The tests.** `a_first_run_that_never_ends_is_noticed_before_its_hour_is_over` and `a_command_that_needs_most_of_its_hour_is_broken_off_only_once` in [`runner.rs`](../crates/apps/coordinator/src/lead/validate/runner.rs), on a simulated clock.
 
 **The cost.** A command that needs more than six minutes loses that time once on each replica, for each study and after each restart.
-A node cannot tell that command from one that hangs. So if it leads again before its command is mended, the round does wait for two hours.
+
+**An independent review** found that the two hours came back whenever such a node led again before its command was mended, since its next run had the whole hour. A command that hung in a later run got there too, with ten times as long in each turn.
+Now a node tells its peers for how many studies its last run hung, and gives the lead to a replica that can validate as much and has had fewer such runs. If every replica's command has hung, they take turns as before, so a command that is merely slow still finishes.
+`a_node_whose_command_has_hung_gives_the_lead_back_whenever_it_gets_it`, in `cargo test --workspace --test alliance validation::`, fails without that. It costs one more change of leader each time that such a node is elected, until it restarts or a run of its own ends.

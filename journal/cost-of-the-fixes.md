@@ -68,6 +68,7 @@ Where going on could lose or reveal something, the system now waits.
 | [A large, slow site](bug-hung-trainer.md) keeps missing versions | It is awaited in full only now and then |
 | [The `--validate` command is killed twice](bug-model-kills-validation.md) on one node in one round | The model is rejected, even if the kills were chance |
 | [The `--validate` command needs more than six minutes](bug-first-validation-hangs.md) | Its first run on each replica is broken off, and the lead moves |
+| [A node whose `--validate` command has hung](bug-first-validation-hangs.md) is elected | The lead moves once more |
 | [No majority can be reached](bug-revoked-staff.md) | `audit export` fails for staff too. The log can be read on a node's disk |
 | [Two words are too coarse, also to tell whether a tensor with a very wide limit moved, or a site's noise would spoil its update](bug-inexact-steps.md) | The study saves nothing until it is signed again with other settings |
 | [The trainers tie weights that the first model has as two, and the server's learning rate may be high](bug-ties-without-a-note.md) | The sites withdraw until the study is signed again with the tie noted, or with a lower rate |

@@ -89,7 +89,7 @@ impl OpenRounds {
     }
 
     pub fn handover(&self, study: Digest) -> Option<Handover> {
-        self.handovers.lock().get(&study).copied()
+        self.handovers.lock().get(&study).cloned()
     }
 
     /// Keeps the later of two.

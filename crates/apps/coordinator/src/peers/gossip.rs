@@ -196,7 +196,7 @@ impl Gossip {
                         report
                             .handovers
                             .iter()
-                            .for_each(|(&study, &it)| presence.rounds.note_handover(study, it));
+                            .for_each(|(&study, it)| presence.rounds.note_handover(study, it.clone()));
                     }
                     self.reports.send_modify(|reports| _ = reports.insert(peer.id, report));
                 }

@@ -38,6 +38,8 @@ pub struct Condition {
     pub applied_entries: u64,
     /// The studies whose models it could not judge now, each with the reason.
     pub cannot_validate: BTreeMap<Digest, String>,
+    /// For how many running studies the last run of its `--validate` command hung.
+    pub hung_validations: usize,
 }
 
 /// The kinds of call that are made all the time, and so can show whether a link works.

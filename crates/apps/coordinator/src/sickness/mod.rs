@@ -96,6 +96,7 @@ impl Watchdog {
                     .collect(),
                 applied_entries: self.replica.applied_entries(),
                 cannot_validate: self.validator.obstacles(),
+                hung_validations: self.validator.hung_runs(),
             };
             own.majority_lag = rule::majority_lag(&replicas, peers.iter().chain([&own]));
             let better_validators = rule::better_validators(&own, &peers);

@@ -45,13 +45,14 @@ pub fn majority_lag<'a>(
     lags.get(replicas.len() / 2).copied()
 }
 
-/// The peers that can validate more studies than this node, and so should lead in its place.
+/// The peers that can validate more studies than this node, and so should lead in its place. Among equals, one whose
+/// command has not hung is better, because a command that has hung gets ten times as long in its next run.
 ///
 /// That is no sickness, since such a node does all its other work. And if no peer is better it keeps the lead, so the log,
 /// operators and the other studies go on.
 pub fn better_validators(own: &Condition, peers: &[Condition]) -> BTreeSet<NodeId> {
-    let is_better =
-        |peer: &&Condition| peer.is_working && peer.cannot_validate.len() < own.cannot_validate.len();
+    let troubles = |node: &Condition| (node.cannot_validate.len(), node.hung_validations);
+    let is_better = |peer: &&Condition| peer.is_working && troubles(peer) < troubles(own);
     peers.iter().filter(is_better).map(|peer| peer.node).collect()
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use wardround_identity::Digest;
 
 use super::context::{Liveness, SchedulerContext};
+use super::pace::{Handover, START};
 use crate::{Kept, Round};
 
 #[derive(Default)]
@@ -29,6 +30,17 @@ impl LostBatches {
         unseen()
             .find(|(id, kept)| alarm.has_reached(now - self.unseen_since[id], wait(kept)))
             .map(|(id, _)| *id)
+    }
+
+    pub fn unseen_for(&self, now: Duration) -> BTreeMap<Digest, Duration> {
+        self.unseen_since.iter().map(|(id, since)| (*id, now - *since)).collect()
+    }
+
+    /// Adds what earlier leaders have waited for the batches that this one has never seen either.
+    pub fn take_over(&mut self, earlier: &Handover) {
+        for (id, since) in self.unseen_since.iter_mut().filter(|(_, since)| **since == START) {
+            *since = START.saturating_sub(earlier.unseen_batches.get(id).copied().unwrap_or_default());
+        }
     }
 }
 

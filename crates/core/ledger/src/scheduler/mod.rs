@@ -89,7 +89,13 @@ impl Scheduler {
 
     /// What the next leader needs to continue the waits. It is `None` while the last leader's still holds.
     pub fn handover(&self) -> Option<Handover> {
-        self.has_taken_over.then(|| self.pace.hand_over(self.term))
+        self.has_taken_over.then(|| {
+            self.pace.hand_over(
+                self.term,
+                self.lost_batches.unseen_for(self.clock),
+                self.clock - self.had_shares,
+            )
+        })
     }
 
     /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Study::unmasking`].
@@ -103,7 +109,7 @@ impl Scheduler {
         self.pace.observe(self.clock, study.cursor(), arrivals, needed);
         let waits = Waits::new(study, self.timing);
         if !self.has_taken_over && alarm.has_reached(self.clock - START, self.timing.failover()) {
-            liveness.handover.iter().for_each(|earlier| self.pace.take_over(earlier, waits.outage));
+            liveness.handover.iter().for_each(|earlier| self.take_over(earlier, study, &waits));
             self.has_taken_over = true;
         }
         let rule = study.retry_rule(roster);
@@ -143,6 +149,14 @@ impl Scheduler {
         self.next_look_in = alarm.rings_in().max(least);
         let round = study.round().map_or(study.last_round + 1, Round::number);
         Some(Command::Decide { term: self.term, study: study.digest, round, decision: decision? })
+    }
+
+    fn take_over(&mut self, earlier: &Handover, study: &Study, waits: &Waits) {
+        self.pace.take_over(earlier, waits.outage);
+        self.lost_batches.take_over(earlier);
+        if self.had_shares == START && earlier.cursor.round == study.cursor().round {
+            self.had_shares = START.saturating_sub(earlier.lacked_shares_for);
+        }
     }
 }
 

@@ -1,8 +1,10 @@
 //! How long things have been taking.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use wardround_identity::Digest;
 use wardround_protocol::Cursor;
 
 use super::alarm::Alarm;
@@ -29,6 +31,8 @@ pub(super) struct Pace {
     stood_still: Duration,
     /// For how long they have stood still in this round.
     outages: Duration,
+    /// For how long earlier leaders have looked at this round.
+    watched_before: Duration,
     /// What the last leader was waiting for and for how long, until this one finds the same.
     held_up_before: Option<(Holdup, Duration)>,
     most_online: (usize, Duration),
@@ -39,11 +43,11 @@ pub(super) struct Pace {
 /// How far a study's waits have run. The nodes pass it on, so that a new leader goes on where the last one stopped.
 ///
 /// It holds only time in which some leader was looking, so an election or a lost majority counts against no site.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Handover {
     /// The leader's term and clock, by which the later of two is told.
     pub as_of: (u64, Duration),
-    cursor: Cursor,
+    pub(super) cursor: Cursor,
     arrivals: usize,
     quiet: Duration,
     busy_for: Duration,
@@ -52,6 +56,11 @@ pub struct Handover {
     stood_still: Duration,
     outages: Duration,
     quorum_at: Option<Duration>,
+    watched_for: Duration,
+    /// For how long no node has listed each of these batches.
+    pub(super) unseen_batches: BTreeMap<Digest, Duration>,
+    /// For how long the leaders have lacked a file of shares.
+    pub(super) lacked_shares_for: Duration,
 }
 
 /// What a round without enough uploads is waiting for.
@@ -71,7 +80,12 @@ impl Pace {
         Self { now, round_began, phase_began, last_arrival, most_online: (0, now), ..Self::default() }
     }
 
-    pub fn hand_over(&self, term: u64) -> Handover {
+    pub fn hand_over(
+        &self,
+        term: u64,
+        unseen_batches: BTreeMap<Digest, Duration>,
+        lacked_shares_for: Duration,
+    ) -> Handover {
         let held_up = self.held_up.map(|(holdup, since)| (holdup, self.now - since));
         Handover {
             as_of: (term, self.now),
@@ -84,6 +98,9 @@ impl Pace {
             stood_still: self.stood_still,
             outages: self.outages,
             quorum_at: self.quorum_at,
+            watched_for: self.watched_for(),
+            unseen_batches,
+            lacked_shares_for,
         }
     }
 
@@ -91,6 +108,7 @@ impl Pace {
     pub fn take_over(&mut self, earlier: &Handover, longest_outage: Duration) {
         if earlier.cursor.round == self.cursor.round {
             self.outages += earlier.outages.min(START);
+            self.watched_before = earlier.watched_for.min(START);
             self.quorum_at = self.quorum_at.into_iter().chain(earlier.quorum_at).min();
         }
         if (earlier.cursor, earlier.arrivals) != (self.cursor, self.arrivals) {
@@ -112,7 +130,7 @@ impl Pace {
         self.now = now;
         if cursor.round != self.cursor.round {
             (self.round_began, self.quorum_at, self.quickest_phase) = (now, None, None);
-            self.outages = Duration::ZERO;
+            (self.outages, self.watched_before) = (Duration::ZERO, Duration::ZERO);
         }
         if cursor != self.cursor {
             (self.phase_began, self.held_up, self.most_online) = (now, None, (0, now));
@@ -146,6 +164,11 @@ impl Pace {
     /// For how long this leader has been looking at the round.
     pub fn round_age(&self) -> Duration {
         self.now - self.round_began
+    }
+
+    /// For how long this leader and the earlier ones have been looking at the round.
+    pub fn watched_for(&self) -> Duration {
+        self.watched_before + self.round_age()
     }
 
     pub fn phase_age(&self) -> Duration {

@@ -101,6 +101,17 @@ impl Validator {
         running.filter_map(|study| Some((study.digest, obstacle(study.digest, study.name())?))).collect()
     }
 
+    /// For how many running studies the command's last run on this node hung.
+    pub fn hung_runs(&self) -> usize {
+        let Some(runner) = &self.runner else { return 0 };
+        self.log
+            .ledger()
+            .studies()
+            .iter()
+            .filter(|study| !study.finished && runner.has_hung_on(study.name()))
+            .count()
+    }
+
     /// The worst lag of the command's runs that are under way.
     pub fn lag(&self) -> Lag {
         self.runner.as_ref().map(Runner::lag).unwrap_or_default()

@@ -55,6 +55,8 @@ struct Times {
     /// `None` until the command has been tried. One that was broken off counts too, so a command that has become slow on
     /// every node gets ten times as long with each leader's turn, and finishes in the end.
     longest: Option<Duration>,
+    /// Whether a run has hung, and none has come to its end since.
+    has_hung: bool,
 }
 
 /// Times one run, until it is dropped.
@@ -79,6 +81,7 @@ impl Runner {
             stopwatch.discard();
             return Err(Trouble::Failed(format!("it has not ended in {TIME_LIMIT:?}")));
         };
+        stopwatch.finish();
         let status = status.map_err(|error| Trouble::NotRun(error.to_string()))?;
         match status.code().or(status.signal().map(|signal| 128 + signal)) {
             Some(0) => Ok(()),
@@ -99,6 +102,10 @@ impl Runner {
         let first_lag = |times: &Times| Some(Lag::new(times.under_way_since?.elapsed(), FIRST_ALLOWANCE));
         let lag = self.studies.lock().get(study).and_then(|times| self.lag_of(times).or(first_lag(times)));
         lag.is_some_and(|lag| lag.ratio > 1.0 && lag.waited > 2 * self.timing.failover())
+    }
+
+    pub(super) fn has_hung_on(&self, study: &Name) -> bool {
+        self.studies.lock().get(study).is_some_and(|times| times.has_hung)
     }
 
     fn lag_of(&self, times: &Times) -> Option<Lag> {
@@ -131,15 +138,26 @@ impl<'a> Stopwatch<'a> {
         Self(runner, study)
     }
 
+    /// The run has come to its end, however late.
+    fn finish(self) {
+        let (runner, study) = (self.0, self.1);
+        drop(self);
+        runner.studies.lock().entry(study.clone()).or_default().has_hung = false;
+    }
+
     /// Leaves this run out of the longest. One that hung for its full time must not excuse the next.
     fn discard(self) {
-        self.0.studies.lock().entry(self.1.clone()).or_default().under_way_since = None;
+        if let Some(times) = self.0.studies.lock().get_mut(self.1) {
+            (times.under_way_since, times.has_hung) = (None, true);
+        }
     }
 }
 
 impl Drop for Stopwatch<'_> {
     fn drop(&mut self) {
+        let hangs = self.0.hangs_on(self.1);
         if let Some(times) = self.0.studies.lock().get_mut(self.1) {
+            times.has_hung |= hangs;
             times.longest = times.longest.max(times.under_way_since.take().map(|since| since.elapsed()));
         }
     }
@@ -192,5 +210,24 @@ mod tests {
             seconds_given.push(began.elapsed().as_secs());
         }
         assert_eq!(seconds_given, [361, 3600]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_run_that_hung_is_remembered_until_another_comes_to_its_end() {
+        let (folder, study) = (tempfile::tempdir().unwrap(), "a".parse().unwrap());
+        let runner =
+            Runner::new(&["true".into()], Disk::open(folder.path()).unwrap(), Timing::default()).unwrap();
+        let mut has_hung = Vec::new();
+        for (seconds, ends) in [(1, false), (20, false), (1, false), (300, true)] {
+            let stopwatch = Stopwatch::start(&runner, &study);
+            sleep(Duration::from_secs(seconds)).await;
+            if ends {
+                stopwatch.finish()
+            } else {
+                drop(stopwatch)
+            }
+            has_hung.push(runner.has_hung_on(&study));
+        }
+        assert_eq!(has_hung, [false, true, true, false]);
     }
 }

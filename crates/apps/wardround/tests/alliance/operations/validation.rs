@@ -37,6 +37,27 @@ async fn a_leader_whose_command_hangs_hands_over_even_if_the_majority_needs_it()
     assert_eq!(cluster.audit("--kind aborted --reason rejected_by_validation").await, [""; 0]);
 }
 
+/// Its next run would get ten times as long, and in the end two hours.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_command_has_hung_gives_the_lead_back_whenever_it_gets_it() {
+    let (mut cluster, _agents) = validated_study().await;
+    // With a replica gone the node cannot step aside, so it keeps the lead until its command counts as hung.
+    let gone = cluster.leader().await % 3 + 1;
+    cluster.stop(gone).await;
+    goes_on(&cluster).await;
+    let hung = cluster.leader().await;
+    give(&cluster, hung, HANG);
+    goes_on(&cluster).await;
+
+    // Only the node that hung can take the lead from the one that stops.
+    let healthy = 6 - gone - hung;
+    for _ in 0..4 {
+        cluster.stop(healthy).await;
+        cluster.start_node_with(healthy, |node| node.arg(format!("--validate=sh validate-{healthy}.sh")));
+        goes_on(&cluster).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_command_that_is_broken_everywhere_keeps_its_round_waiting_and_status_says_so() {
     let (cluster, _agents) = validated_study().await;

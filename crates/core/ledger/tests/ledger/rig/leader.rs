@@ -24,6 +24,7 @@ pub struct Leader {
     pub node_failed_at: Option<Duration>,
     /// Whether some node lists the round's batches.
     pub sees_batches: bool,
+    pub share_files: ShareFiles,
     handover: Option<Handover>,
     scheduler: Scheduler,
 }
@@ -48,16 +49,19 @@ impl Leader {
             alive,
             node_failed_at: None,
             sees_batches: true,
+            share_files: ShareFiles::AllHere,
             handover: None,
             scheduler: Scheduler::new(1, 0, timing),
         }
     }
 
-    /// The next leader, after an election that takes so long. It sees the same sites.
+    /// The next leader, after an election that takes so long. It sees the same sites, batches and files.
     pub fn succeeded_after(&self, election: Duration) -> Self {
         Self {
             took_over_at: self.took_over_at + self.now + election,
-            handover: self.scheduler.handover().or(self.handover),
+            handover: self.scheduler.handover().or(self.handover.clone()),
+            sees_batches: self.sees_batches,
+            share_files: self.share_files,
             ..Self::new(self.online.clone())
         }
     }
@@ -72,13 +76,13 @@ impl Leader {
             sites_have_reconnected: self.sites_have_reconnected,
             work: &|_| self.work,
             round_age: self.took_over_at + self.now,
-            handover: self.handover,
+            handover: self.handover.clone(),
             alive: &self.alive,
             since_node_failure: self
                 .node_failed_at
                 .map(|at| (self.took_over_at + self.now).saturating_sub(at)),
             held: &batches.map(|(id, _)| *id).collect(),
-            share_files: ShareFiles::AllHere,
+            share_files: self.share_files,
         };
         let Command::Decide { decision, .. } =
             self.scheduler.decide(ledger.study()?, ledger.roster(), &liveness)?
