@@ -90,7 +90,8 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         if let Some(study) = study.filter(|_| trains)
             && let Some(terms) = study.charter.privacy.filter(|terms| terms.unit == Unit::Patient)
         {
-            report(vec![patients::check(&trainer, args.start_within, &study, &terms).await]);
+            let command = trainer.split_at(trainer.len() - args.trainer.len());
+            report(vec![patients::check(command, args.start_within, &study, &terms).await]);
         }
     }
     if output.json {

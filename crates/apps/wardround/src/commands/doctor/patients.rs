@@ -22,6 +22,9 @@ const TOLERANCE: f64 = 1.001;
 /// A trainer should finish in this share of the charter's least training time.
 const SHARE_OF_TIME: f64 = 0.25;
 
+/// The words that confine a trainer, which must come first, and the trainer's own.
+pub type Command<'a> = (&'a [OsString], &'a [OsString]);
+
 struct Run {
     samples: u64,
     update: Vec<f32>,
@@ -29,7 +32,7 @@ struct Run {
 }
 
 pub async fn check(
-    command: &[OsString],
+    command: Command<'_>,
     start_within: Duration,
     study: &Definition,
     terms: &Privacy,
@@ -41,7 +44,7 @@ pub async fn check(
 }
 
 async fn compare(
-    command: &[OsString],
+    command: Command<'_>,
     start_within: Duration,
     study: &Definition,
     terms: &Privacy,
@@ -98,14 +101,14 @@ async fn compare(
 }
 
 async fn run(
-    command: &[OsString],
+    (confine, trainer): Command<'_>,
     without: Option<f64>,
     start_within: Duration,
     study: &Definition,
 ) -> Result<Run> {
     let removal =
         without.map(|position| ["env".into(), format!("WARDROUND_WITHOUT_PATIENT={position}").into()]);
-    let command: Vec<OsString> = removal.into_iter().flatten().chain(command.iter().cloned()).collect();
+    let command = [confine, removal.as_slice().as_flattened(), trainer].concat();
     let mut trainer = ChildTrainer::spawn(&command, Timeouts::default())?;
     let samples =
         timeout(start_within, trainer.samples()).await.context("it did not reach its loop in time")??;
