@@ -40,6 +40,6 @@ pub use peers::link::Network;
 pub use replica::Replica;
 pub use seed::seed;
 pub use status::Status;
-pub use store::expect_log;
+pub use store::{Mending, expect_log, mend_logs};
 pub use timers::Timers;
 pub use types::{MAX_COMMAND_BYTES, NodeId};

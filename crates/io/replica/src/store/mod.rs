@@ -8,6 +8,7 @@ mod file;
 mod image;
 mod log;
 mod loss;
+mod mend;
 #[cfg(test)]
 mod samples;
 mod seal;
@@ -30,6 +31,7 @@ pub use self::file::expect_log;
 use self::file::{LogFile, storage_error};
 pub(crate) use self::image::Position;
 use self::image::{Changes, Image};
+pub use self::mend::{Mending, mend_logs};
 #[cfg(test)]
 pub(crate) use self::witness::Note;
 pub(crate) use self::witness::{Claim, Fingerprint, Witness};
