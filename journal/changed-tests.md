@@ -1234,3 +1234,9 @@ It did not compare the changes to the model checker's third property, to the scr
 | Both tests of the `planted` suite | Their updates are signs, which [a site now withdraws](bug-few-values.md), so no round was saved. Their charter now accepts that risk. The updates, the faults and the search are the same. |
 | `test_dev_leaves_no_process_behind_however_it_ends` | Under `nohup`, `wardround dev` inherited the order to ignore a hang-up, and rightly went on. The test now starts it with the usual handling of that signal. |
 | `every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless` | It hears the new field `unused_model`, and lists it among those that the state machine never reads. |
+
+## A frozen process that answers before it hears of its successor
+
+`test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version` failed once. The thawed process listed versions 0 and 1 of three, and no node had been elected since version 2 was saved.
+The test was wrong: `model list` needs no majority, and [a node may be stale](../docs/promises.md). With the other replica kept frozen, the same stale list comes by design.
+The test now waits for `model get`, which needs a majority, and compares the list then. It still requires that the old process stops, and says why. Its faults and their order are unchanged.

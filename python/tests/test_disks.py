@@ -49,8 +49,10 @@ def test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_versi
     running.end("moved", "node-1")
     running.thaw(2)
     running.thaw(3)
-    outcome = wait_for(lambda: running.ask_afresh(2, "model list") or running.has_exited("node-2"), "node 2")
-    assert outcome is True or hashes(outcome) == saved
+    # A list may be stale until the process hears of its successor. A model is sent only with a majority.
+    get = "model get --out newest.safetensors"
+    outcome = wait_for(lambda: running.ask_afresh(2, get) or running.has_exited("node-2"), "node 2")
+    assert outcome is True or hashes(running.ask_afresh(2, "model list")) == saved
     wait_for(lambda: running.has_exited("node-2"), "the old process to stop")
     assert "another process has started as this node" in running.log("node-2")
 
