@@ -1240,3 +1240,7 @@ It did not compare the changes to the model checker's third property, to the scr
 `test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version` failed once. The thawed process listed versions 0 and 1 of three, and no node had been elected since version 2 was saved.
 The test was wrong: `model list` needs no majority, and [a node may be stale](../docs/promises.md). With the other replica kept frozen, the same stale list comes by design.
 The test now waits for `model get`, which needs a majority, and compares the list then. It still requires that the old process stops, and says why. Its faults and their order are unchanged.
+## A thief that passed every site off as its victim
+
+`an_aggregator_cannot_have_honest_holders_convicted_with_a_false_file_of_shares` failed once on an overloaded machine, and in 4 of about 55 runs in which its processes were frozen at random for up to 7 s. The test was at fault. Its thief passed every request on under the victim's kit.
+A site whose node was slow moved to the thief and heard the victim's news, so the round, which needs all four sites, never ended. The thief now turns the other sites away. The attack and the assertions are the same, and 90 such runs passed.

@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use wardround_client::Node;
-use wardround_identity::{Digest, Signed, codec};
+use wardround_identity::{Caller, Digest, Signed, codec};
 use wardround_ledger::{Outcome, ShareCheck, SharePlace};
 use wardround_net::reqwest::Method;
 use wardround_protocol::{Charter, Deal, RoundId, SiteEvent, SiteMessage, Status, Upload};
@@ -271,6 +271,11 @@ async fn intercept_the_victims_deal(thief: &Thief) -> Deal {
         let (head, body) = request.into_parts();
         let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
         let unavailable = || Response::builder().status(503).body(Body::empty()).unwrap();
+        // Another site comes here if its own node is slow, and must not be passed off as the victim.
+        let caller = head.extensions.get::<Caller>().and_then(Caller::membership);
+        if caller.is_none_or(|member| member.name.as_str() != VICTIM) {
+            return unavailable();
+        }
         if let Ok(SiteMessage::Deal(deal)) = codec::decode(&body) {
             _ = tell.send(deal);
             return unavailable();
