@@ -120,6 +120,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Bugs](bugs.md)
 - [What the fixes of release 0.3.0 cost](cost-of-the-fixes.md)
 - [Rerunning the cases that lost data](reruns-of-lost-data.md)
+- [Tests that had been loosened, and failures that had no cause](loosened-and-unexplained.md)
 
 ## Bugs of release 0.2.0 that are fixed
 

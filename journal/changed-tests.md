@@ -878,7 +878,7 @@ The other expected failures accept a weaker attack than the old tests demanded. 
 
 ## Tests that used a site which took a question on trust
 
-[Such a site now keeps silent](bug-unchecked-question.md). These changes have not been checked independently yet.
+[Such a site now keeps silent](bug-unchecked-question.md). [The last check](#the-last-check) has the verdict.
 
 | Test | Change |
 |---|---|
@@ -974,7 +974,7 @@ The checker, who wrote none of the fixes, made these changes. No limit, seed or 
 | The storms of the episodes, and the timetables | A killed node now keeps its [witness](bug-restart-with-one-gone.md), so the old faults no longer led through the recovery gate. The storms draw three more faults, which erase it, and so does a timetable's loss of power. The exception is the one that also empties a disk, after which the cluster waits. The episode `power-and-a-lost-disk` plays that, and counts the wait as broken. |
 | `kept.no_abort` | It allows `too_few_moved` if the trainers' own records show that under three counted sites moved. The new `sums.hide_each_site` requires that such a sum is not opened. Only a new episode has such trainers. |
 | `kept.outlasts_minority` | Aggregators do not count among the nodes that were struck, so their loss excuses nothing. |
-| `uploads` | It failed once, with seed 4005. It made an offer at the moment of the leader's death and took only a refusal for right, but that election needed two terms, and after 1.5 s with no leader a node answers 503, as in 0.2.0. That is no verdict, and D5 allows none without a majority. The same node is now asked again for up to 10 s, and must give the same refusal as before. No second person has checked this change. |
+| `uploads` | It failed once, with seed 4005. It made an offer at the moment of the leader's death and took only a refusal for right, but that election needed two terms, and after 1.5 s with no leader a node answers 503, as in 0.2.0. That is no verdict, and D5 allows none without a majority. The same node is now asked again for up to 10 s, and must give the same refusal as before. [The last check](#the-last-check) has the verdict. |
 | Three of the timetable's spoiled records | They took for granted that the studies start before the first fault. With seed 4003, on an overloaded machine, they started after 24 s, so the spoiled records were lawful. The voided acceptance now comes after the last fault, and the pretended outage begins with the first rounds. The rules are unchanged. |
 | `kept.no_abort`, again | It allows `one_site_outweighs` only if the healthy sites are too few, or are lopsided by the checker's own arithmetic. `sums.hide_each_site` requires that no lopsided sum is opened. Only the new episode `heavy-sites` has such weights. |
 | `log.acts_once` | Each waiver that comes with `study restore --waiver` may have one line, as one that `study allow-retry` brings. Only the new episode `go-back-without-a-site` uses that option, and the older episodes that go back needed no change. Its first draft brought one of the two waivers that the guide asks for. `status` then asked for the other, and `retry.wait_names_the_sites` failed because it wanted the site named that had been waived already. The episode now brings both and allows no wait, and the rule is unchanged. |
@@ -1041,9 +1041,8 @@ An independent review compared the last three rows with their old forms, and fou
 ## Local tensors and tied weights
 
 The three expected failures moved to `test_special_tensors.py`. Each keeps its scenario, and now asserts exact values. The binding test gained a fourth study, which has gone back, so that it sees the invitation's new field.
-An independent review read the tests of tied weights, and found them as strict.
+An independent review read the tests of tied weights, and found them as strict. An independent review found the two tests of local tensors stricter than before.
 
-The three expected failures moved to `test_special_tensors.py`. Each keeps its scenario, and now asserts exact values. The binding test gained a fourth study, which has gone back, so that it sees the invitation's new field. An independent review found the two tests of local tensors stricter than before.
 ## Receipts that outlast a restart
 
 These follow [the fix for lost updates](bug-accepted-updates-lost.md) and [that for refusals after a hang-up](bug-refusal-after-hang-up.md).
@@ -1053,6 +1052,7 @@ These follow [the fix for lost updates](bug-accepted-updates-lost.md) and [that 
 | Two tests in the ledger's `waits.rs` expected a batch to be voided after 3 s (30 s on a slow network) while its storing nodes were silent. They expect the same times once those nodes have come back without it | A silent node now has the batch on its disk. `a_receipt_is_not_voided_while_a_node_that_wrote_its_batch_may_yet_return` holds the silent case to its exact wait |
 | The simulation's script `lost-upload` also takes the batches from every disk | A crash alone no longer loses the upload, so the script no longer reached the withdrawal that its test demands |
 | The test of a refusal after a hang-up no longer sends a second, patient upload | That upload only marked when the line was overdue. The test now waits for the line itself, and checks that no verdict came before the hang-up. It also hangs up at once, and not after 0.1 s |
+
 ## Inexact steps and unfair clipping
 
 These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfair-clipping.md), [FedAdam's start](bug-fedadam-start.md) and [vectors that look like variances](bug-vector-like-a-variance.md).
@@ -1068,7 +1068,7 @@ These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfai
 | `two_steps_match_the_papers_formulas`, and the reference optimizer in `bench/promises` | The second moment starts at the square of `tau`. The limits are the same. |
 | `test_noise_takes_no_numbered_variance_below_zero` | Its study names the variance, or it would not be signed. |
 
-An independent review read these against their diff, and found each new form as strict. It then changed the following itself, which nobody else has checked.
+An independent review read these against their diff, and found each new form as strict. It then changed the following itself, and [the last check](#the-last-check) has the verdict.
 
 | Test | The change |
 |---|---|
@@ -1113,7 +1113,7 @@ An independent review read the new Python tests, and found them stricter: they a
 
 ## Two heavy sites
 
-The sum of two heavy sites and some light ones [is no longer opened](bug-one-site-sum.md). These changes have not been checked independently yet.
+The sum of two heavy sites and some light ones [is no longer opened](bug-one-site-sum.md). [The last check](#the-last-check) has the verdict.
 
 | Test | Change |
 |---|---|
@@ -1126,12 +1126,13 @@ The sum of two heavy sites and some light ones [is no longer opened](bug-one-sit
 |---|---|
 | The expected failure of [a retry that shows records](bug-retry-shows-records.md) | Its case, a changed weight, now passes in `changed_weights.rs`. The expected failure is now the case that remains, a changed update with the same weight. |
 | `a_run_that_collapsed_does_not_clip_the_one_that_replaces_it` | It asserted the exception that [the colluder used](bug-clipped-differently.md). It asserts the same for format 6, and that format 7 clips as the earlier run did. |
+
 ## Tests of a node's failure
 
 The two tests of [a punctual site that was left out](bug-punctual-site-left-out.md) moved to `node_failures.rs`. Besides taking the node out of those that answer, they now tell the scheduler when it failed, as a node does. Their limits are the same.
 
 An independent review compared both with their old forms, and found them as strict: they demand the same 3 s without a decision, and fail without the fix. They take the time of the failure as given, so the review checked on real processes that the nodes notice it.
-It replaced one new test itself, which nobody else has checked. `a_new_leader_gives_back_what_the_last_ones_death_undid_wherever_in_the_box_that_came` passed without the fix. It now uses a low `inclusion`, and requires exactly 612 s without a failure and 686 s with one.
+It replaced one new test itself, and [the last check](#the-last-check) has the verdict. `a_new_leader_gives_back_what_the_last_ones_death_undid_wherever_in_the_box_that_came` passed without the fix. It now uses a low `inclusion`, and requires exactly 612 s without a failure and 686 s with one.
 
 ## Strangers and outsiders
 
@@ -1207,9 +1208,10 @@ The fourth is as strict: it tries for 5 s in place of 60 s, but the old form pas
 
 `a_log_that_is_not_synced_forks_after_a_power_cut` stopped finding a fork. The planted bug also skipped the sync of a new log file, so a power cut lost the whole file, and nodes [now notice that and stop](bug-lost-logs-unnoticed.md).
 The bug now skips only the syncs of commits, as its description always said. The test, its seeds and the promise that it must see broken are the same.
+
 ## The tests of proofs and of a fifth voter
 
-An independent review of the gate's last fixes made these changes. Nobody else has checked them yet.
+An independent review of the gate's last fixes made these changes. [The last check](#the-last-check) has the verdict.
 
 | Test | Change |
 |---|---|
@@ -1240,7 +1242,50 @@ It did not compare the changes to the model checker's third property, to the scr
 `test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version` failed once. The thawed process listed versions 0 and 1 of three, and no node had been elected since version 2 was saved.
 The test was wrong: `model list` needs no majority, and [a node may be stale](../docs/promises.md). With the other replica kept frozen, the same stale list comes by design.
 The test now waits for `model get`, which needs a majority, and compares the list then. It still requires that the old process stops, and says why. Its faults and their order are unchanged.
+
 ## A thief that passed every site off as its victim
 
 `an_aggregator_cannot_have_honest_holders_convicted_with_a_false_file_of_shares` failed once on an overloaded machine, and in 4 of about 55 runs in which its processes were frozen at random for up to 7 s. The test was at fault. Its thief passed every request on under the victim's kit.
 A site whose node was slow moved to the thief and heard the victim's news, so the round, which needs all four sites, never ended. The thief now turns the other sites away. The attack and the assertions are the same, and 90 such runs passed.
+
+## The last check
+
+An independent review compared the entries above that had no verdict, from "Tests that used a site which took a question on trust" on, with their forms at `78e85c46`. It did so by reading, and ran only what the table says.
+It found no test that had to be mended. Where a row says "not comparable", the promise itself changed with a fix, and the new test pins the new promise as exactly.
+
+| Entry | As strict? |
+|---|---|
+| A site that took a question on trust | Yes. A second question is now tried after a true first one. After a false one the site reports the lie, which is asserted too. The test of a lost upload also forbids an answer to the true residue. |
+| Colluders in a study with noise | Stricter. It names the convicted site and the number of lost rounds. |
+| The fifth check of the promises, with `uploads` and the spoiled record | Yes. A 503 that lasts for 10 s is still written down as the answer, and fails. Numbers may jump only after `cluster_restored`. `two-disks-lost` is not comparable, and reports its wait as a broken promise. |
+| The recovery gate's last bugs | Stricter, since each now names the reason for the stop. |
+| Restoring a backup, the first row | Stricter. The wait is asserted both before and after going back. |
+| Receipts that outlast a restart | Not comparable for a silent node, which is now awaited for 30 s. The old 3 s hold for a node that came back without the batch. `lost-upload` still crashes every node and the site, and must reach the same withdrawal. |
+| The two tests of a forger, and those in `test_accuracy.py` | Yes. The first forger's sum is still opened and compared, and the second must still cause an inquest if its sum is decoded. |
+| `subnormal_updates_...`, as it was restored | Yes for four cases. The fifth fails its old assertion, and is a strict expected failure. |
+| The dashboard's table of metrics | Stricter. |
+| Two studies from one model, the changes in Rust | Yes. The test of the default colluders and that of a variance are not comparable. |
+| Two heavy sites | Yes for what they test: the boost still hides in the sum, as the expected failures on the same rig show. They no longer show that a study with two giants loses no round, since that is now false. |
+| Changed records and clipping | Yes for the weight. Not comparable for a collapsed run, whose old assertion holds for format 6 alone. |
+| Strangers and outsiders, the test in Rust | Not comparable. Each line's study is still pinned, to a name or to none. |
+| Aggregators that take no uploads, with `thief.rs` | Yes. A proposal counts as turned down only if the leader denies it in so many words. The false projections remain an open bug for a replica. |
+| The gate's tests in that table, and the model's third property | Not comparable, since the cluster now waits in more cases and in fewer. The property still fails if a leader commits in a listed case, or none does in another. **The searches with witnesses and farewells do not check it,** so only tests show that such a restart needs no operator. |
+| The replaced founder | Yes. The two old copies must wait for exactly the same nodes. Kits learn addresses with their next use, so copying them in hides no broken promise. |
+| The snapshot that waits for a dead leader | Yes. The limit of 8 s is gone, but the snapshot is now never released, so the bug would hang the test. |
+| A thief's invitation; the planted bug of the log; proofs and a fifth voter; `random_faults` | Yes. The planted bug is narrower, so it is harder to catch. |
+| The trainer's `oom_score_adj`, and the unread log | Yes. The first no longer tries an agent that runs as root, which [the fix does not protect](bug-trainer-escapes.md). |
+| `a_new_leader_gives_back_...` | Stricter. It pins all three times. |
+| Ties without a note | Yes. It keeps the limit on the drift, and also asks for the reason. |
+| Planted signs, `nohup` and the unused model | Yes. |
+| The frozen process | Yes for a lost version, which needs a majority. It no longer fails on a stale list. |
+| The thief that passed every site off as its victim | Yes. The victim's requests and the assertions are the same. |
+
+The review also listed every test that was removed, renamed or moved after `78e85c46`, and read the removed lines of most other tests and of the checkers. These changes had no entry.
+
+| Change | As strict? |
+|---|---|
+| `hearing_everyone_always_suffices` is now `hearing_everyone_with_a_log_always_suffices` | Yes. Only its name changed, and a new test covers empty logs. |
+| `an_aggregator_cannot_fill_a_replicas_disk_or_memory` no longer sends a short sum or fifty batches | Yes. An aggregator's batch is now denied outright, which it asserts. |
+| The two tests of `wardround dev` that were expected failures | Yes. They are in `test_trials.py`, and cover more files and every process. The processes have longer than 5 s to end, but never did without the fix. |
+| `a_site_that_a_retry_keeps_is_not_displaced_...`, and the test of a spoiled version | Stricter. They go on to assert the decision, and the exact marks. |
+| The seeds' check of a minority leaves out aggregators | Stricter. |
