@@ -7,12 +7,12 @@ With two such logs of three, the operator could only choose the third, which may
 
 **The cause.** A replica sets its whole log aside for one bad record, and expects a peer to have a whole one.
 
-**The fix, in part.** `wardround cluster mend-logs` works on the folders of stopped nodes ([`mend.rs`](../crates/io/replica/src/store/mend.rs), and [the runbook](../docs/runbook.md#when-most-logs-are-damaged)). A running node uses none of its code.
+**The fix, in part.** `wardround cluster mend-logs` works on the folders of stopped nodes ([`mend.rs`](../crates/io/replica/src/store/mend.rs), and [the runbook](../docs/runbook.md#when-most-logs-are-damaged)). A running node uses none of its code, and only adds a line to its note of a loss.
 The replicas group their entries into records differently, so it cannot copy a record. It guesses the bad one from the votes, entries and snapshots in all the files, and accepts a guess only if it has the BLAKE3 checksum that the bad record still carries.
 
 **Why that is safe.** The mended file has the very records that its node wrote, with its vote, its term and its uncommitted entries. So the other files need not be trusted, and the node passes [the recovery gate](recovery-gate.md) as after a power cut.
 A file that was set aside comes back only if the node has stored no vote and no entry since.
-Mending does not make a file newer than it was. If the node was still being refilled when the damage came, or if someone has since removed a later `log.wal`, the mended file is an old disk that no longer bears [the note of its loss](bug-missing-logs-follow-a-laggard.md). The gate allows for a minority of those, and the runbook says to leave them out.
+Mending does not make a file newer than it was. So that file must also be all that the node has lost, which [the note of its loss](bug-missing-logs-follow-a-laggard.md) says by not being empty. It is empty if the damage came during a refill, or if a later `log.wal` has gone missing.
 
 **What is left.** The command leaves a log as it is if:
 

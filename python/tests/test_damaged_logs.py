@@ -33,6 +33,24 @@ def test_two_mended_logs_bring_back_what_the_third_replica_missed(mishaps):
     assert_all_is_back(mishaps)
 
 
+def test_a_damaged_log_from_before_the_last_loss_does_not_come_back(mishaps):
+    enrol_and_stop(mishaps)
+    damage(mishaps, 1, SITES[0])
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    log = mishaps.folder / "data-1/log"
+    wait_for(lambda: not (log / "log.wal.lost").exists(), "node 1 to catch up")
+    wait_for(lambda: any(path.stat().st_size for path in log.parent.glob("audit/*.jsonl")), "an audit line")
+    mishaps.end(*NAMES)
+    (log / "log.wal").unlink()
+    mishaps.start_node(1)
+    wait_for((log / "log.wal").exists, "an empty log")
+    mishaps.end("node-1")
+
+    assert "data-1 cannot be mended" in mishaps.attempt(MEND).stderr
+    assert (log / "log.wal.damaged").exists() and (log / "log.wal.lost").exists()
+
+
 def test_the_log_of_a_running_node_is_not_touched(mishaps):
     mishaps.start_nodes()
     mishaps.operate("cluster wait")

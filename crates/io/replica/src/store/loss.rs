@@ -13,6 +13,22 @@ pub(super) fn note(disk: &Disk) -> io::Result<()> {
     disk.sync_dir()
 }
 
+/// Like [`note`], for a log that is about to be set aside. Unless an earlier loss is still noted, that file is all that
+/// the node has lost, and the note says so by not being empty.
+pub(super) fn note_damage(disk: &Disk) -> io::Result<()> {
+    if is_noted(disk)? {
+        return note(disk);
+    }
+    let file = disk.create(NOTE)?;
+    file.write_at(0, b"The file that was set aside is all that was lost.\n")?;
+    file.sync()?;
+    disk.sync_dir()
+}
+
+pub(super) fn is_only_the_damaged_file(disk: &Disk) -> io::Result<bool> {
+    Ok(is_noted(disk)? && disk.open_file(NOTE)?.len()? > 0)
+}
+
 pub(super) fn is_noted(disk: &Disk) -> io::Result<bool> {
     has(disk, NOTE)
 }

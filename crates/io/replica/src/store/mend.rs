@@ -50,6 +50,8 @@ fn mend_log(disk: &Disk, parts: &Parts) -> io::Result<Mending> {
         Some((image, _)) if image.head.vote.is_some() || image.position().last.is_some() => {
             return Ok(Mending::NotNeeded);
         }
+        // The file may be from an earlier loss, or from a refill that was not finished. It would then be an old disk.
+        Some(_) if !loss::is_only_the_damaged_file(disk)? => return Ok(Mending::Failed),
         Some(_) => match read(disk, DAMAGED)? {
             Some(damaged) => (damaged, true),
             None => return Ok(Mending::Failed),
