@@ -13,3 +13,5 @@
 - A trainer still hung if its standard output had a pipe of its own, as in a container. That stream now has a queue too, and so it can also drop lines. The test has a case for it, which failed before.
 - The agent's line about a failure could overtake the trainer's traceback. `wardround dev` then showed pieces of tracebacks, and `test_dev_shows_once_why_every_trainer_fails_and_gives_up` failed on a busy machine.
   The agent now queues all that its trainer has printed before each line of its own. `a_line_follows_all_that_a_child_has_printed_before_it` in [`log_queue.rs`](../crates/io/program/src/log_queue.rs) fails without that.
+
+A second review ran a study whose trainers printed 100 kB in each round, to a pipe that was read, to one whose reader had gone, and to a closed standard output. It went on.

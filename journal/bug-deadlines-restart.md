@@ -19,3 +19,5 @@ The review proposed to share the time since the last arrival. That would count a
 - **A batch that no node lists, and a missing file of shares.** The handover now has these two waits as well. A new leader adds them only if it has never seen that batch or those shares either.
 
 Each of the three has a test in `new_leaders.rs`, which failed before. A leader that lasts for less than 3 s adds nothing to any wait, since the sites cannot be expected to find it.
+
+A second review read those three mends, and found no fault. It notes that a round which has already been watched for twice its box gets no grace after an outage either.

@@ -21,3 +21,5 @@ No test had started the real units. Now `make services-test` [does](../python/te
 - `alliance create`, run as root, gave the root key to whoever had made the folder. A new root's files now stay with their writer.
 
 It found no fault in the fixes of O4 and O12, which it read and whose tests it ran.
+
+A second review ran an agent, `doctor` and `report` as root on another user's kit. All worked, the kit's files kept their owner, and `doctor` left no folder behind.

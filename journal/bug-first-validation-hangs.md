@@ -17,3 +17,5 @@ We had planned to have each replica time its command on the newest saved version
 **An independent review** found that the two hours came back whenever such a node led again before its command was mended, since its next run had the whole hour. A command that hung in a later run got there too, with ten times as long in each turn.
 Now a node tells its peers for how many studies its last run hung, and gives the lead to a replica that can validate as much and has had fewer such runs. If every replica's command has hung, they take turns as before, so a command that is merely slow still finishes.
 `a_node_whose_command_has_hung_gives_the_lead_back_whenever_it_gets_it`, in `cargo test --workspace --test alliance validation::`, fails without that. It costs one more change of leader each time that such a node is elected, until it restarts or a run of its own ends.
+
+A second review read that mend, and found no fault. Two nodes cannot pass the lead back and forth by it, since it goes only to one with strictly fewer troubles.

@@ -17,3 +17,5 @@ Its absence is no reason to refuse: it gives up no site's update, and a bad mode
 A waiver whose text had been edited passed the command's check, so the restore was carried out. The ledger refused that waiver, and no round started, which is the wait that this fix is to prevent. The command now checks each signature first, and the test has that case, which failed before.
 
 A waiver names a version and not the restore. An operator who holds one can skip the restore, and use it once ordinary rounds have reached that version. It then exempts the same sites that the root agreed to.
+
+A second review ran that test, and found that the command checks the signature just as the ledger does. It found no fault.

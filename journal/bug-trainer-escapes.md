@@ -41,6 +41,8 @@ The mark protects neither an agent that runs as root, which the guide forbids, n
 
 **The cost.** With Landlock alone, each trainer has a further `wardround` process in place of a shell, and only root can attach a debugger to the agent. An agent tries its confinement once more when it starts.
 
+A further review looked for ordinary uses that those mends had broken, and found none. With namespaces, a study went on with a kit behind a link, a list of state folders in the form of release 0.2.0, a state folder that was put back from a copy, and trainers behind `env` and a shell script.
+
 ## What is still open
 
 Before Linux 6.12, with Landlock alone, a trainer can send signals to its user's other processes, and so end or freeze its agent. If the agent ends, the trainer ends too.

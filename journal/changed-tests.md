@@ -1280,7 +1280,9 @@ It found no test that had to be mended. Where a row says "not comparable", the p
 | The frozen process | Yes for a lost version, which needs a majority. It no longer fails on a stale list. |
 | The thief that passed every site off as its victim | Yes. The victim's requests and the assertions are the same. |
 
-The review also listed every test that was removed, renamed or moved after `78e85c46`, and read the removed lines of most other tests and of the checkers. These changes had no entry.
+A second review read the changes to the frozen process, `a_new_leader_gives_back_...`, the thief that passed every site off as its victim, and `uploads`, and agrees with those four verdicts.
+
+The first review also listed every test that was removed, renamed or moved after `78e85c46`, and read the removed lines of most other tests and of the checkers. These changes had no entry.
 
 | Change | As strict? |
 |---|---|
