@@ -266,6 +266,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [An honest heavy site can be left out of one version](bug-heavy-site-sits-out.md)
+- [Repeated crashes beside a lost disk can make the cluster wait for an operator](bug-crashes-beside-a-lost-disk.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Logs that are damaged in different records cannot always be mended](bug-logs-damaged-in-different-records.md)

@@ -4,7 +4,6 @@
 
 **How it shows.** An independent review found it (R5). Two replicas run on intact disks, and elect no leader until [an operator vouches for the disk](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator).
 A replica that [comes back on an empty disk](bug-empty-folder-beside-old-disk.md) counts as gone, so the same happens if all three lose power and one loses its disk.
-A replica that crashes again before it has caught up can be without a proof too. Seed 9105206 of the deterministic simulation met that at `6183c05`, with four replicas: one lost its disk while two crashed, one of them twice.
 
 **The cause.** A replica that starts and cannot prove that its disk is current must hear both others before it votes, in case its disk is an old copy.
 

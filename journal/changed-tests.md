@@ -1291,3 +1291,5 @@ The first review also listed every test that was removed, renamed or moved after
 | The two tests of `wardround dev` that were expected failures | Yes. They are in `test_trials.py`, and cover more files and every process. The processes have longer than 5 s to end, but never did without the fix. |
 | `a_site_that_a_retry_keeps_is_not_displaced_...`, and the test of a spoiled version | Stricter. They go on to assert the decision, and the exact marks. |
 | The seeds' check of a minority leaves out aggregators | Stricter. |
+
+The three tests in which an aggregator sends a false report write that message by hand. It gained the field for hung validations, as the real one did. Nothing else in them changed.

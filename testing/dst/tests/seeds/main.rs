@@ -22,6 +22,15 @@ fn seed_2756_which_once_stalled_keeps_every_promise() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: crashes-beside-a-lost-disk")]
+fn seed_9303351_goes_on_after_repeated_crashes_beside_a_lost_disk() {
+    let summary = runner(None).sweep(9_303_351..9_303_352, 1);
+    let has_stalled = summary.to_string().contains("Progress is broken");
+    assert!(!has_stalled, "known issue: crashes-beside-a-lost-disk: {summary}");
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let summary = runner(None).sweep(0..300, threads());
     assert!(summary.failures.is_empty(), "{summary}");

@@ -219,8 +219,8 @@ async fn the_study_outlasts_a_false_report(sites: Vec<(Option<Digest>, Vec<u32>)
 
 /// A node's account of itself, in which it works, has applied so many entries, and finds a majority without any lag.
 fn condition(applied_entries: u64) -> Vec<u8> {
-    let (sickness, lag, nothing) = (None::<()>, 0f32, [0u8; 0].as_slice());
-    codec::encode(&(AGGREGATOR, true, sickness, lag, Some(lag), nothing, applied_entries, nothing))
+    let (sickness, lag, nothing, hung) = (None::<()>, 0f32, [0u8; 0].as_slice(), 0usize);
+    codec::encode(&(AGGREGATOR, true, sickness, lag, Some(lag), nothing, applied_entries, nothing, hung))
 }
 
 fn of_the_callers_cluster(request: &Request) -> response::Builder {
