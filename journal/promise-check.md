@@ -411,7 +411,7 @@ The check still has no hostile agent, lying coordinator, aggregator, real traine
 
 The fifth check repeats the fourth on the last fixes for release 0.3.0, against the same frozen list. Again it was made by someone who had written none of the system.
 
-**On commit `ef790b3e`, 11 of the 61 promises were broken, 42 held, and 8 held as far as a record shows.** The fourth check had found 17 broken, and release 0.2.0 broke 26.
+**On commit `64f3fcc7`, 11 of the 61 promises were broken, 42 held, and 8 held as far as a record shows.** The fourth check had found 17 broken, and release 0.2.0 broke 26.
 No step was wrong, and no run lost or changed a saved version unless every disk was destroyed. The broken promises have these causes:
 
 - [Every copy of the newest versions is lost](bug-every-copy-lost.md), and a backup is restored: B6, B7, B13 and R3.
@@ -422,13 +422,17 @@ No step was wrong, and no run lost or changed a saved version unless every disk 
 
 ### The runs of the fifth check
 
-Every node was a process of its own, from a release build, on one shared machine. Each seed ran once. The timetables had disk images.
+Every node was a process of its own, from a release build, on one machine that often had several times more work than cores. Each seed ran once. The timetables had disk images.
 
 | Commit | Run | Seed | Faults of nodes | Versions | Receipts | Result |
 |---|---|---|---|---|---|---|
 | `ef790b3e` | 60 episodes | 5004 | 294 kills, 91 freezes (some only for a snapshot), 4 cuts, 59 empty disks and 38 old ones | 1,797 | 11,471 | 50 episodes broke no rule |
 | `ef790b3e` | A timetable with three replicas | 5004 | 34, and 68 of agents | 463 | 6,175 | Every rule held |
 | `ef790b3e` | The same with five replicas | 5004 | 34, and 68 of agents | 466 | 6,222 | Every rule held |
+| `a86bc87f` | 60 episodes | 5006 | 276 kills, 92 freezes, 4 cuts, 79 empty disks and 22 old ones | 1,832 | 11,675 | The same 50, less `upgrade`, which now has the rule for D41 |
+| **`64f3fcc7`** | 60 episodes | 5007 | 246 kills, 120 freezes, 5 cuts, 63 empty disks and 26 old ones | 1,749 | 11,036 | The same 49 |
+| `64f3fcc7` | A timetable with three replicas | 5008 | 33, and 61 of agents | 382 | 5,131 | Every rule held |
+| `64f3fcc7` | The same with five replicas | 5009 | 33, and 67 of agents | 406 | 5,410 | Every rule held |
 
 Seeds 5001 to 5003 ran single episodes on a debug build while two new ones were being written. The rule for D41 came after the runs on `ef790b3e`, so `upgrade` ran once more there, with seed 5005. None of these runs broke another promise.
 
@@ -455,14 +459,14 @@ a revoked auditor's export, [punctual sites that were left out](bug-punctual-sit
 | B12 | Held | Also for all five uploads whose sender hung up | |
 | B13 | **Broken** | As B6 | [Every copy lost](bug-every-copy-lost.md); [a lying replica](bug-lying-replica.md) |
 | B14 | Held | | |
-| B15 | **Broken** | A study waits for an operator after a loss of power with one replica or its disk gone. A small study waits for the root where every way on would expose a site | [Colluders in a study with noise](bug-colluders-stop-noised-study.md); [fixed bounds](bug-fixed-bounds-wait.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [the wait for a waiver](bug-retry-waits-for-root.md); [a suspect without its state](bug-suspect-without-state.md) |
+| B15 | **Broken** | A study waits for an operator after a loss of power with one replica or its disk gone. A small study waits for the root where every way on would expose a site | [Colluders in a study with noise](bug-colluders-stop-noised-study.md); [fixed bounds](bug-fixed-bounds-wait.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [the wait for a waiver](bug-retry-waits-for-root.md); [a suspect without its state](bug-suspect-without-state.md); [crashes beside a lost disk](bug-crashes-beside-a-lost-disk.md) |
 | B16 | Held in part | A planted record and the latest updates were on no node's disk, log or metrics. The wire was not read | [A retry shows a changed record](bug-retry-shows-records.md); [sums can be subtracted](bug-sums-subtract.md); [a telling withdrawal](bug-telling-withdrawal.md) |
-| R1 | **Broken** | The waits after a loss of power, as in B15. Also as D15 | [A heavy site sits out](bug-heavy-site-sits-out.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md) |
+| R1 | **Broken** | The waits after a loss of power, as in B15. Also as D15 | [A heavy site sits out](bug-heavy-site-sits-out.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [crashes beside a lost disk](bug-crashes-beside-a-lost-disk.md) |
 | R2 | Held | | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
-| R3 | **Broken** | As B6 | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [every copy lost](bug-every-copy-lost.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
-| R4 | Held | Through a rotted, hung or lost store of the archive. The loss of every disk is under R3 | [Every copy lost](bug-every-copy-lost.md) |
+| R3 | **Broken** | As B6 | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [every copy lost](bug-every-copy-lost.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md); [logs damaged in different records](bug-logs-damaged-in-different-records.md) |
+| R4 | Held | Through a rotted, hung or lost store of the archive. The loss of every disk is under R3 | [Every copy lost](bug-every-copy-lost.md); [logs damaged in different records](bug-logs-damaged-in-different-records.md) |
 | D1 | Held | The worst error was 6.1e-5 | [A forged cut](bug-forged-cut.md); [a hidden boost](bug-hidden-boost.md); [tiny steps](bug-tiny-steps.md) |
-| D2 | Held | | |
+| D2 | Held | | [Ties that go unnoticed](bug-ties-unnoticed.md) |
 | D3 | Held | | |
 | D4 | Held | | [A proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
 | D5 | Held | | |
@@ -473,11 +477,11 @@ a revoked auditor's export, [punctual sites that were left out](bug-punctual-sit
 | D10 | Held | Reasons that rest on a request's bytes were checked only where an episode sent them | |
 | D11 | Held | | |
 | D12 | Held | | |
-| D13 | Held | In the timetables | |
+| D13 | Held | In the timetables | [Logs damaged in different records](bug-logs-damaged-in-different-records.md) |
 | D14 | Held | | |
-| D15 | **Broken** | Once in 22,229 cases, in the episode `heavy-sites`. No failure of a node cost a healthy site its round | [A heavy site sits out](bug-heavy-site-sits-out.md) |
-| D16 | **Broken** | As B15. The cluster also waits when two of three disks are lost, one empty and one old | [Fixed bounds](bug-fixed-bounds-wait.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [the wait for a waiver](bug-retry-waits-for-root.md); [a suspect without its state](bug-suspect-without-state.md) |
-| D17 | Held | Also under a new leader, and when the quorum needed the hung trainer | |
+| D15 | **Broken** | Once in 20,052 cases, in the episode `heavy-sites`. No failure of a node cost a healthy site its round | [A heavy site sits out](bug-heavy-site-sits-out.md) |
+| D16 | **Broken** | As B15. The cluster also waits when two of three disks are lost, one empty and one old | [Fixed bounds](bug-fixed-bounds-wait.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [the wait for a waiver](bug-retry-waits-for-root.md); [a suspect without its state](bug-suspect-without-state.md); [crashes beside a lost disk](bug-crashes-beside-a-lost-disk.md) |
+| D17 | Held | With boxes of 3 s, also under a new leader, and when the quorum needed the hung trainer. The check allows 3 s for carrying out the decision | [More than ten boxes](bug-more-than-ten-boxes.md) |
 | D18 | Held | Also with a trainer that needed 65 s to start, or could not start after a reboot | [A hostile trainer](bug-trainer-escapes.md) |
 | D19 | Held in part | Slow links between nodes. No slow disk or slow upload | [Needless elections](bug-needless-elections.md) |
 | D20 | Held | One replica was a day ahead, and then a day behind | |
@@ -508,5 +512,5 @@ a revoked auditor's export, [punctual sites that were left out](bug-punctual-sit
 There are 17 more episodes than in the fourth check. They play losses of power and clean reboots with a replica gone, an empty folder beside an old disk, lost aggregators, two restores of one backup, a failing archive, strangers, a revoked auditor, an upgrade that is undone,
 sums that would show one site, going back after a site has left, trainers that start slowly or not at all, and a renamed state folder. [Some rules took a new form](changed-tests.md#for-the-fifth-check).
 
-Each of the episodes' 66 rules noticed its spoiled records, and so did the timetable's rules in all 34 cases.
-The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire.
+On the last records, each of the episodes' 67 rules noticed its spoiled records, 72 in all, and so did the timetable's rules in all 34 cases.
+The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire. It does not play `cluster mend-logs`.
