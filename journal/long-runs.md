@@ -3,6 +3,37 @@
 Most of this ran on one machine of 32 cores that was busy with other work, so times are high and uneven. [bugs.md](bugs.md) has what was found.
 The first long runs led to [bounds on a node's memory and open files](node-bounds.md).
 
+## The sweeps of release 0.3.0
+
+These ran on one busy machine of 32 cores, with release builds. `64f3fcc7` has the last change to the product's code. A failure was run again only to study it.
+
+| Commit | Seeds of `wardround-dst` | Ran | Failed |
+|---|---|---|---|
+| `6183c050` | 9100000 to 9105999 | 6,000 | 9105206 |
+| `c613cdbf` | 9200000 to 9207999 | 8,000 | none |
+| `64f3fcc7` | 9300000 to 9329999 | 30,000 | 9303351 and 9320208 |
+
+None lost, miscounted or revealed anything. All three are waits for an operator after a replica has lost its disk, and they are not mended.
+In 9105206 and 9303351, [other replicas had crashed repeatedly](bug-crashes-beside-a-lost-disk.md). In 9320208 they had [lost power](bug-power-loss-with-one-gone.md), and the simulated operator vouched for only one of the two that waited.
+
+| Commit | `wardround sim --any` | Passed | Did not pass |
+|---|---|---|---|
+| `6183c050` | 110000 to 110119 | 113 | Seven, whose rounds were aborted as `one_site_outweighs` |
+| `c613cdbf` | 120000 to 120081 | 79 | Three of the same kind |
+| `64f3fcc7` | 130000 to 130299 | 289 | The eleven below |
+
+None of them saved a wrong model. Ten of the eleven stalled, and all are of [kinds that cannot end or be played](../docs/simulator.md#worlds-that-cannot-end).
+
+- **130116, 130183, 130275, 130281, 130291 and 130295** have giants beside too few other sites, so [their sums stay closed](bug-one-site-sum.md). Release 0.2.0 would have opened them.
+- **130112 and 130192** multiply a tensor by 20, which takes most of its values to `max_abs_update`. The sites then [withdraw](bug-few-values.md), since that leaves few distinct values.
+- **130208** moves the clock of its only replica past the end of all memberships in every attempt.
+- **130166** has four sites and a quorum of three, and takes sites offline in every round.
+- **130054** saved every version, but one of its events was never played.
+
+**The scenarios.** At `64f3fcc7`, `larkspur.toml` saved its four versions with no abort, and a largest error of 8.9e-5. At `c613cdbf`, `whole_study.toml` saved its 3,000 with no abort, and a largest error of 8.8e-9.
+
+**The sepsis example,** on the real records at `64f3fcc7`, scored an AUROC of 0.845 with no attacker, and 0.843 to 0.844 under each of the three attacks of `poison.py`.
+
 ## The sweeps of release 0.2.0
 
 These ran on 8-core VMs. The seeds ran at the lowest priority beside four random worlds at a time, and took about 1.15 core-seconds each. A world took about 20. A failure was run again only to study it, or to try its fix.
