@@ -222,6 +222,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The sites refused the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [After a node's failure, the next round could have too few holders](bug-small-committee.md)
 - [A refused tie made a study with noise save only noise](bug-refused-tie-sends-noise.md)
+- [`doctor` could not start a trainer without one of its patients](bug-doctor-cannot-remove-a-patient.md)
 - [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [Tied weights drifted apart if the first model had them as separate copies](bug-ties-without-a-note.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)

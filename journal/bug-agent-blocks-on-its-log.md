@@ -15,3 +15,5 @@
   The agent now queues all that its trainer has printed before each line of its own. `a_line_follows_all_that_a_child_has_printed_before_it` in [`log_queue.rs`](../crates/io/program/src/log_queue.rs) fails without that.
 
 A second review ran a study whose trainers printed 100 kB in each round, to a pipe that was read, to one whose reader had gone, and to a closed standard output. It went on.
+
+**The cost.** Lines are dropped while nobody reads the log and its queue is full.

@@ -23,3 +23,5 @@ No test had started the real units. Now `make services-test` [does](../python/te
 It found no fault in the fixes of O4 and O12, which it read and whose tests it ran.
 
 A second review ran an agent, `doctor` and `report` as root on another user's kit. All worked, the kit's files kept their owner, and `doctor` left no folder behind.
+
+**The cost.** The proxy's file needs the nodes' names in DNS, or their addresses.

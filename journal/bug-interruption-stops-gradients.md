@@ -8,3 +8,5 @@ Every later patient then counts as zero, in that round and in the next ones. So 
 **The fix.** At first, the package switched the gradients on again after each patient. That left [other modes](bug-interruption-leaves-a-hook.md), so now [each patient has a process of its own](bug-long-native-calls.md), and nothing is interrupted.
 
 **The test.** `test_an_interruption_leaves_pytorchs_gradients_on_for_the_other_patients`, in `make pytest/true_epsilon`, failed before the fix.
+
+**The cost.** That of [a process for each patient](bug-long-native-calls.md).

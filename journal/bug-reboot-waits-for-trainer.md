@@ -11,3 +11,5 @@ If it dropped that invitation, a trainer that is ready a moment later would lose
 **The test.** `after_a_reboot_the_kept_upload_is_sent_although_the_trainer_cannot_start` and two more in [`delays.rs`](../crates/apps/site/tests/agent/delays.rs).
 
 **An independent review** reran the case, and no round was lost. All three tests fail if the agent waits for its trainer, and one fails if it does not put the invitation off.
+
+**The cost.** None was measured. An agent whose trainer is not ready now polls if it owes something.

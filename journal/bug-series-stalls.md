@@ -11,3 +11,5 @@ While no run is started, the agent waits for the lowest, and asks every 5 s whet
 **The tests.** The three about a series in [`test_deployment.py`](../python/tests/test_deployment.py).
 
 **An independent review** read the fix and ran its tests. It found no fault, and tried no further cases on real processes.
+
+**The cost.** A waiting agent asks every 5 s, so it can join a run that much later.

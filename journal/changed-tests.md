@@ -1292,6 +1292,6 @@ The first review also listed every test that was removed, renamed or moved after
 | `a_site_that_a_retry_keeps_is_not_displaced_...`, and the test of a spoiled version | Stricter. They go on to assert the decision, and the exact marks. |
 | The seeds' check of a minority leaves out aggregators | Stricter. |
 
-The three tests in which an aggregator sends a false report write that message by hand. It gained the field for hung validations, as the real one did. Nothing else in them changed, and no second person has checked that.
+The three tests in which an aggregator sends a false report write that message by hand. It gained the field for hung validations, as the real one did. Nothing else in them changed, and an independent review found them as strict.
 
 Someone who did not write them read the last allowances in `kept.no_abort` and `log.acts_once`, which are listed [for the fifth check](#for-the-fifth-check). They excuse only an abort that the checker's own arithmetic requires, and one line for each waiver that was given.

@@ -5,7 +5,7 @@ The first long runs led to [bounds on a node's memory and open files](node-bound
 
 ## The sweeps of release 0.3.0
 
-These ran on one busy machine of 32 cores, with release builds. `64f3fcc7` has the last change to the product's code. A failure was run again only to study it.
+These ran on one busy machine of 32 cores, with release builds. After `64f3fcc7`, the product changed only in [how `doctor` starts a trainer](bug-doctor-cannot-remove-a-patient.md). A failure was run again only to study it.
 
 | Commit | Seeds of `wardround-dst` | Ran | Failed |
 |---|---|---|---|

@@ -333,3 +333,16 @@ def test_the_private_example_runs_for_either_unit(tmp_path):
         score = [sys.executable, example / "score.py", tmp_path / "out/final.safetensors", stays]
         assert "AUROC" in subprocess.check_output(score, text=True)
         shutil.rmtree(tmp_path / "out")
+
+
+def test_doctor_removes_a_patient_from_a_trainer_whose_path_has_an_equals_sign(alliance):
+    alliance.start_nodes()
+    alliance.enrol()
+    alliance.write_study(4, privacy=PATIENT)
+    alliance.run("study sign study.toml --root root --out charter.json")
+    alliance.run("approve charter.json --kit a")
+    trainer = alliance.folder / "lr=0.1.py"
+    script = PER_PATIENT.format(listing="wardround.patients", preparation="")
+    trainer.write_text(f"#!{sys.executable}{script}")
+    trainer.chmod(0o755)
+    assert examine(alliance, f"--kit a --study-file study.toml -- ./{trainer.name}") == {}

@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::available_parallelism;
 use std::time::Duration;
 
-use wardround_dst::Runner;
+use wardround_dst::{Promise, Runner};
 use wardround_planted::Bug;
 
 /// It no longer reaches the inquest at which it stalled. `scripted.rs` does.
@@ -25,9 +25,9 @@ fn seed_2756_which_once_stalled_keeps_every_promise() {
 #[should_panic(expected = "known issue: crashes-beside-a-lost-disk")]
 fn seed_9303351_goes_on_after_repeated_crashes_beside_a_lost_disk() {
     let summary = runner(None).sweep(9_303_351..9_303_352, 1);
-    let has_stalled = summary.to_string().contains("Progress is broken");
-    assert!(!has_stalled, "known issue: crashes-beside-a-lost-disk: {summary}");
-    assert!(summary.failures.is_empty(), "{summary}");
+    let mut violations = summary.failures.values().flatten();
+    assert!(violations.all(|violation| violation.promise == Promise::Progress), "{summary}");
+    assert!(summary.failures.is_empty(), "known issue: crashes-beside-a-lost-disk: {summary}");
 }
 
 #[test]

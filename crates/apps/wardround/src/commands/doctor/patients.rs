@@ -106,8 +106,9 @@ async fn run(
     start_within: Duration,
     study: &Definition,
 ) -> Result<Run> {
-    let removal =
-        without.map(|position| ["env".into(), format!("WARDROUND_WITHOUT_PATIENT={position}").into()]);
+    // `env` would take a program with `=` in its path for one more variable.
+    let script = |position| format!(r#"export WARDROUND_WITHOUT_PATIENT={position}; exec "$@""#);
+    let removal = without.map(|position| ["sh", "-c", &script(position), "sh"].map(OsString::from));
     let command = [confine, removal.as_slice().as_flattened(), trainer].concat();
     let mut trainer = ChildTrainer::spawn(&command, Timeouts::default())?;
     let samples =
