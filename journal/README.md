@@ -225,6 +225,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [`doctor` could not start a trainer without one of its patients](bug-doctor-cannot-remove-a-patient.md)
 - [Tied weights drifted apart until the study stopped](bug-tied-weights.md)
 - [Tied weights drifted apart if the first model had them as separate copies](bug-ties-without-a-note.md)
+- [Tied weights drifted apart if one was transposed or had another number format](bug-transposed-ties.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
 - [A restored cluster told the sites that a used model was free](bug-restored-cluster-frees-a-model.md)
@@ -272,7 +273,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Logs that are damaged in different records cannot always be mended](bug-logs-damaged-in-different-records.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
-- [Some tied weights that the first model does not note still drift apart](bug-ties-unnoticed.md)
+- [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
 - [One lost old version keeps the later ones out of the archive](bug-lost-version-blocks-archive.md)

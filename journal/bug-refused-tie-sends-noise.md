@@ -9,4 +9,4 @@ In a study with the hospital as its unit of privacy, the first version's noise m
 
 **The test.** `test_two_copies_of_a_tied_weight_do_not_make_a_study_with_noise_save_only_noise` in [`test_special_tensors.py`](../python/tests/test_special_tensors.py), which failed without the fix.
 
-**The cost.** With noise, [the copies can drift](bug-ties-unnoticed.md) as they did before. That is the lesser harm, since the steps still hold the sites' updates.
+**The cost.** With noise, [the copies use up the clip](bug-ties-unnoticed.md) as they did before. That is the lesser harm, since the steps still hold the sites' updates.

@@ -14,4 +14,4 @@ Values are compared and not memory, so it also works if the script copies its te
 The check needs the trainer's new weights. So a trainer in another language must make it itself, and `submit_gradients` does not make it, since gradients do not undo a difference.
 
 **An independent review** tried five variants on real processes. A trainer that averages the two copies was refused, and so was a tie in float16. In a study with noise the refusal [did harm](bug-refused-tie-sends-noise.md), which is mended.
-[Three variants still drift](bug-ties-unnoticed.md). Without noise, every saved step was within 1e-3 of the mean of the updates times the rate.
+[Two other variants](bug-transposed-ties.md) drifted and are mended, and [one with noise](bug-ties-unnoticed.md) is open. Without noise, every saved step was within 1e-3 of the mean of the updates times the rate.

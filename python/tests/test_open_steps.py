@@ -5,6 +5,8 @@ import numpy as np
 from cluster import wait_for
 from known_issue import known_issue, promise
 from scripted import SMALL_STEPS
+from test_privacy import HOSPITAL, SHORT_ROUNDS
+from test_special_tensors import two_copies
 
 
 @known_issue("ordinary-poison")
@@ -26,10 +28,9 @@ def test_one_sites_false_loss_is_not_pooled(scripted):
 
 
 @known_issue("ties-unnoticed")
-def test_a_weight_and_its_transpose_do_not_drift_apart(scripted):
-    scripted.open('new["w"] += 1e-3 * draw((25, 40), task.version, site)\nnew["turned"] = new["w"].T')
-    shared = np.random.default_rng(0).normal(0, 0.02, (25, 40)).astype(np.float32)
-    scripted.saves(6, {"turned": shared.T.copy(), "w": shared}, optimizer={"learning_rate": 3.16})
-    models = (scripted.model(version) for version in (1, scripted.status()["version"]))
-    first, last = (np.linalg.norm(model["turned"].T - model["w"]) for model in models)
-    promise(last <= 10 * first, f"their difference has grown from {first:.1e} to {last:.1e}")
+def test_the_noise_between_two_copies_of_a_tied_weight_does_not_use_up_the_clip(scripted):
+    terms = SHORT_ROUNDS | {"rounds": 2, "privacy": HOSPITAL}
+    if scripted.saves(2, two_copies(scripted), **terms):
+        given, new = (scripted.noted(kind, 1, 0) for kind in ("given", "new"))
+        learned, undone = (np.linalg.norm(new[name] - given[name]) for name in ("w", "embedding"))
+        promise(undone <= HOSPITAL["clip"], f"an update of {learned:.2f} has {undone:.0f} more for the noise")

@@ -102,6 +102,16 @@ def test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies(scrip
     assert any("the tied network's own state_dict" in scripted.log(site) for site in scripted.sites)
 
 
+def test_a_weight_and_its_transpose_do_not_drift_apart(scripted):
+    scripted.open('new["w"] += 1e-3 * draw((25, 40), task.version, site)\nnew["turned"] = new["w"].T')
+    shared = np.random.default_rng(0).normal(0, 0.02, (25, 40)).astype(np.float32)
+    is_saved = scripted.saves(6, {"turned": shared.T.copy(), "w": shared}, optimizer={"learning_rate": 3.16})
+    models = (scripted.model(version) for version in (1, scripted.status()["version"]))
+    first, last = (np.linalg.norm(model["turned"].T - model["w"]) for model in models)
+    assert last <= 10 * first
+    assert not is_saved
+
+
 def test_two_copies_of_a_tied_weight_do_not_stop_a_study_whose_optimizer_is_stable(scripted):
     assert scripted.saves(6, two_copies(scripted), optimizer={"learning_rate": 1.5})
     assert_no_drift(scripted)
@@ -127,6 +137,19 @@ def test_two_copies_of_a_tied_weight_do_not_make_a_study_with_noise_save_only_no
 def test_only_tensors_that_a_trainer_makes_equal_are_taken_for_a_tie(tmp_path, given, submitted, answer):
     wardround.save_model({"a": np.float32([1, 2]), "b": np.float32(given)}, tmp_path / "model")
     weights = f"dict(zip('ab', np.float32({submitted})))"
+    with Agent.running(f"for task in wardround.connect(samples=1): task.submit({weights})") as agent:
+        agent.give(tmp_path / "model", needs_noted_ties=True)
+        assert agent.receive()["kind"] == answer
+
+
+@pytest.mark.parametrize(("drift", "answer"), [(0.1, "wrong_shape"), (0, "update")])
+@pytest.mark.parametrize(
+    "copy", ["a.T", "a.reshape(2, 8)", "a.astype('float16')", "a.astype('float64')", "a.T.astype('float16')"]
+)
+def test_a_tie_is_found_in_another_shape_or_number_format(tmp_path, copy, drift, answer):
+    a = np.random.default_rng(0).normal(size=(4, 4)).astype(np.float32)
+    wardround.save_model({"a": a + np.float32(drift), "b": eval(copy).copy()}, tmp_path / "model")
+    weights = f"{{'a': (a := task.weights['a'] * 1.1), 'b': {copy}}}"
     with Agent.running(f"for task in wardround.connect(samples=1): task.submit({weights})") as agent:
         agent.give(tmp_path / "model", needs_noted_ties=True)
         assert agent.receive()["kind"] == answer

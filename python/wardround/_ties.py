@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from ._tensors import Weights, is_torch, to_array
+from ._tensors import is_torch, to_array
+
+if TYPE_CHECKING:
+    from ._file import Model
 
 
 def find_ties(weights: Mapping[str, Any]) -> dict[str, str]:
@@ -18,24 +21,50 @@ def find_ties(weights: Mapping[str, Any]) -> dict[str, str]:
     return {name: source for name, source in sources.items() if name != source}
 
 
-def find_drifting_tie(old: Weights, new: Mapping[str, Any]) -> tuple[str, str] | None:
+def find_drifting_tie(model: Model, new: Mapping[str, Any]) -> tuple[str, str] | None:
     """Two names that a trainer was given with different values, and has handed back with the same.
 
-    Values are compared and not memory, since a script may have copied its tensors. Tensors that are reset to
-    a constant do not count. Nor does a difference so small that rounding could have removed it, as it may
-    from two biases that start alike and get the same gradients.
+    Values are compared and not memory, since a script may have copied its tensors. One may be the other's
+    transpose, or have another shape or number format. Tensors that are reset to a constant do not count.
     """
-    alike: dict[object, list[str]] = {}
+    alike: dict[int, list[tuple[str, float, float]]] = {}
     for name, value in new.items():
-        if old[name].dtype.kind == "f" and (array := to_array(value)).size and array.min() != array.max():
-            others = alike.setdefault((array.shape, array.flat[:: array.size // 64 + 1].tobytes()), [])
-            for other in others:
-                if np.array_equal(array, to_array(new[other])):
-                    rounding = np.spacing(np.maximum(np.abs(array), np.abs(old[name])))
-                    if (np.abs(old[name] - old[other]) > 2 * rounding).any():
-                        return other, name
-            others.append(name)
+        if model.tensors[name].dtype.kind != "f" or not (array := to_array(value)).size:
+            continue
+        if (least := float(array.min())) != (most := float(array.max())):
+            others, margin = alike.setdefault(array.size, []), _BFLOAT16_EPSILON * max(-least, most)
+            for other, other_least, other_most in others:
+                is_near = abs(least - other_least) <= margin and abs(most - other_most) <= margin
+                if is_near and _has_drifted(model, new, name, other):
+                    return other, name
+            others.append((name, least, most))
     return None
+
+
+_BFLOAT16_EPSILON = 2.0**-7
+"""No number format that a model may have is coarser."""
+
+
+def _has_drifted(model: Model, new: Mapping[str, Any], name: str, other: str) -> bool:
+    """A difference so small that rounding could have removed it does not count. That may happen to two
+    biases that start alike and get the same gradients."""
+    (fine, _), (epsilon, tiny) = sorted(_number_format(model, it) for it in (name, other))
+    given, back = model.tensors[other].ravel(), to_array(new[other]).ravel()
+    old, array = model.tensors[name], to_array(new[name])
+    for was, now in (old.ravel(), array.ravel()), (old.T.ravel(), array.T.ravel()):
+        # If the formats differ, a script may hand back one copy as the other's rounding.
+        slack = 0 if fine == epsilon else (epsilon * np.abs(now, dtype=np.float64) + tiny) / 2
+        if (np.abs(np.subtract(now, back, dtype=np.float64)) <= slack).all():
+            rounding = epsilon * np.maximum(np.abs(now), np.abs(was), dtype=np.float64) + tiny
+            if (np.abs(was - given) > 2 * rounding).any():
+                return True
+    return False
+
+
+def _number_format(model: Model, name: str) -> tuple[float, float]:
+    """The relative and the least distance between neighbouring values of a tensor in the file."""
+    info = np.finfo(model.tensors[name].dtype)
+    return _BFLOAT16_EPSILON if name in model.bfloat16 else float(info.eps), float(info.smallest_subnormal)
 
 
 def _place(value: Any) -> tuple[object, ...] | None:

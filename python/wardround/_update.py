@@ -49,11 +49,12 @@ def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float
             )
     if model.needs_noted_ties:
         averaged = {name: new[name] for name in old if name in new and name not in model.local}
-        if pair := find_drifting_tie(old, averaged):
+        if pair := find_drifting_tie(model, averaged):
             raise WrongShapeError(
                 f"`{pair[0]}` and `{pair[1]}` are one tensor in the trainer and two in the study's model, "
                 "and its optimizer.learning_rate can drive them apart (sign a study with a lower rate, or "
-                "with a first model that wardround.save_model wrote from the tied network's own state_dict)"
+                "with a first model that has only one of them, or one that wardround.save_model wrote from "
+                "the tied network's own state_dict)"
             )
     return list(steps.values())
 
