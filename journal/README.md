@@ -201,6 +201,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One site's false metrics could end a study](bug-false-metrics.md)
 - [One slow patient could switch off the gradients of all the others](bug-interruption-stops-gradients.md)
 - [One sum could be one site's update](bug-one-site-sum.md)
+- [An honest heavy site could be left out of one version](bug-heavy-site-sits-out.md)
 - [One sum showed every update that has few distinct values](bug-few-values.md)
 - [Pooled figures could be wrong, and nothing said so](bug-pooled-figures.md)
 - [Removed nodes could form a second cluster](bug-removed-nodes-vote-again.md)
@@ -267,7 +268,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
-- [An honest heavy site can be left out of one version](bug-heavy-site-sits-out.md)
 - [Repeated crashes beside a lost disk can make the cluster wait for an operator](bug-crashes-beside-a-lost-disk.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)

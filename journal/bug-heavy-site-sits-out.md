@@ -1,14 +1,21 @@
-# An honest heavy site can be left out of one version
+# An honest heavy site could be left out of one version
 
-**This bug is open.** It came with [the fix for a sum that was one site's update](bug-one-site-sum.md), which mended a worse one.
+This bug came with [the fix for a sum that was one site's update](bug-one-site-sum.md), which mended a worse one.
 
-**How it shows.** The fifth check of the promises found it, in the episode `heavy-sites`. Three sites have three records each, and four have about a thousand. While two of the large ones are away, the rounds are rightly aborted as `one_site_outweighs`.
-When they return, the next round may not invite the heaviest site, although it is punctual and the sum with it would be safe. That one version is the right mean of the other sites, and nothing is revealed.
+**How it showed.** The fifth check of the promises found it, in the episode `heavy-sites`. Three sites have three records each, and four have about a thousand. While two of the large ones are away, the rounds are rightly aborted as `one_site_outweighs`.
+When they returned, the next round might not invite the heaviest site, although it was punctual and the sum with it would have been safe. That one version was the right mean of the other sites, and nothing was revealed.
 
-**The cause.** Any site can claim the greatest weight, so each such abort gives the heaviest site a miss. From the fourth abort on, every other round does without it. The leader learns the weights only after it has invited the sites, so it cannot know that those which have returned would balance it.
+**The cause.** Any site can claim the greatest weight, so each such abort gives the heaviest site a miss. From the fourth abort on, every other round did not invite it. The leader learns the weights only after it has invited the sites, so it could not know that those which had returned would balance it.
 
-**What was considered.** Without the miss, one site with a false weight would stop the study for good. Inviting it again whenever another site has come online would let an accomplice that comes and goes do the same.
+**The fix.** The leader now decides once it knows the weights, in [`scheduler/heavy_sites.rs`](../crates/core/ledger/src/scheduler/heavy_sites.rs).
 
-**The planned fix.** The ledger remembers each site's last weight, and the leader does without a heavy site only if the online ones would not balance it. That has not been built.
+- A site whose only fault is its weight is still invited, unless it would take the place of another online site.
+- From the fourth abort on, the leader takes the heavy sites' uploads out of a round that they outweigh, if the others make a quorum. It waits for sites at work that would balance them, or that would complete that quorum.
+- The window rule or the retry rule can forbid taking a site out. A site that outweighs two such rounds, although the others were enough, is not invited to every other round, as before. So a false weight cannot stop the study in that way either.
 
-**The test.** `a_heavy_site_is_invited_once_the_sites_that_balance_it_have_returned` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).
+We had planned to remember each site's last weight, and to decide at the invitation. That is only a guess: an accomplice can be online and deliver nothing, and an honest site can return a moment later. The weights of the accepted uploads need no trust.
+
+**The tests** are in [the ledger's `heavy_sites.rs`](../crates/core/ledger/tests/ledger/heavy_sites.rs). The first is the case above. Others have an accomplice that comes and goes, and two false weights.
+`test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it` in [`test_one_sum.py`](../python/tests/test_one_sum.py) takes a site out on real processes.
+
+**The cost.** A site that is taken out has trained in vain, and the other sites of its batch send their uploads again. The ledger has one more field in format 7. A cluster in format 6 behaves as before.

@@ -1295,3 +1295,5 @@ The first review also listed every test that was removed, renamed or moved after
 The three tests in which an aggregator sends a false report write that message by hand. It gained the field for hung validations, as the real one did. Nothing else in them changed, and an independent review found them as strict.
 
 Someone who did not write them read the last allowances in `kept.no_abort` and `log.acts_once`, which are listed [for the fifth check](#for-the-fifth-check). They excuse only an abort that the checker's own arithmetic requires, and one line for each waiver that was given.
+
+The checker's rule `kept.outlasts_minority` let a round leave out a site in good standing only after a sum had been opened on the same version. It now also allows that after an abort for `one_site_outweighs`, since [the leader then takes a heavy site out](bug-heavy-site-sits-out.md). In every other history it is as strict as before.

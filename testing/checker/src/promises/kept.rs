@@ -26,7 +26,9 @@ fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
                 // Only a retry may leave out sites in good standing, and only the batches that hold them may be voided for it.
                 let base = rounds.get(round).map(|round| round.base_version);
                 let mut earlier = rounds.range(..round).map(|(_, earlier)| earlier);
-                if earlier.any(|earlier| earlier.opened.is_some() && Some(earlier.base_version) == base) {
+                if earlier
+                    .any(|it| (it.opened.is_some() || it.was_outweighed) && Some(it.base_version) == base)
+                {
                     left_out.extend(sites.iter().map(|site| (round, site)));
                 }
                 let shut_out =

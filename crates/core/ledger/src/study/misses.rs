@@ -11,9 +11,12 @@ use wardround_protocol::AbortReason;
 
 use super::Study;
 use crate::Round;
+use crate::round::Intake;
 
 /// One failure may be chance.
 pub(crate) const MISSES_OF_A_FAILING_SITE: u32 = 2;
+/// How many rounds on one version keep all their sites, even those that keep failing or that outweigh the others.
+pub(crate) const USUAL_ATTEMPTS: u32 = 4;
 /// The age, in time boxes and at least, from which a round that is given up has waited long for its uploads. The leader
 /// waits twice that, by another clock than the log's.
 const LONG_WAIT: (u32, Duration) = (5, Duration::from_secs(10));
@@ -21,6 +24,17 @@ const LONG_WAIT: (u32, Duration) = (5, Duration::from_secs(10));
 impl Study {
     pub(crate) fn misses(&self, site: &Name) -> u32 {
         self.attempts.misses.get(site).copied().unwrap_or(0)
+    }
+
+    /// Whether the site would not count as failing but for the rounds that it outweighed.
+    pub(crate) fn is_only_heavy(&self, site: &Name) -> bool {
+        let outweighed = self.attempts.outweighed.get(site);
+        outweighed.is_some_and(|&rounds| self.misses(site).saturating_sub(rounds) < MISSES_OF_A_FAILING_SITE)
+    }
+
+    /// Whether the leader may take the uploads of sites that outweigh the others out of a round.
+    pub(crate) fn may_leave_out_heavy_sites(&self) -> bool {
+        self.attempts.aborts >= USUAL_ATTEMPTS && !self.attempts.outweighed.is_empty()
     }
 
     pub(crate) fn overruns(&self, site: &Name) -> u32 {
@@ -92,6 +106,21 @@ impl Study {
             | AbortReason::SiteShutOut
             | AbortReason::Operator => Vec::new(),
         };
-        culprits.into_iter().for_each(|site| *self.attempts.misses.entry(site.clone()).or_default() += 1);
+        let is_only_for_weight =
+            has_format_7 && reason == AbortReason::OneSiteOutweighs && !self.failed_to_leave_out(ended);
+        for site in culprits {
+            *self.attempts.misses.entry(site.clone()).or_default() += 1;
+            if is_only_for_weight {
+                *self.attempts.outweighed.entry(site.clone()).or_default() += 1;
+            }
+        }
+    }
+
+    /// Whether a round was sealed with its heavy sites although the others were enough. Some rule then forbade taking them
+    /// out and may do so each time, so it must be possible not to invite them.
+    fn failed_to_leave_out(&self, ended: &Round) -> bool {
+        let has_enough_others =
+            |intake: &Intake| intake.without_heavy_sites(intake.accepted.keys()).len() >= ended.quorum();
+        self.may_leave_out_heavy_sites() && ended.intake().is_some_and(has_enough_others)
     }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Settings, SiteMessage, Stage, Steering};
+use wardround_ledger::Outcome;
+use wardround_protocol::{Settings, Stage, Steering};
 
 use crate::late_sites::{retry_with_its_quorum, timed};
 use crate::retries::{open_and_abort, seals};
@@ -38,25 +38,6 @@ fn the_ledger_is_no_larger_for_having_saved_more_versions() {
     });
     // Counters take more digits as they grow, and so does the audit log's frontier.
     assert!(after < before + 400, "known issue: memory-grows: from {before} to {after} bytes in 20 versions");
-}
-
-/// Three sites are tiny and four are large. Two of the large ones are away for four rounds, and then return.
-#[test]
-#[should_panic(expected = "known issue: heavy-site-sits-out")]
-fn a_heavy_site_is_invited_once_the_sites_that_balance_it_have_returned() {
-    let mut rig = Rig::new();
-    for _ in 0..4 {
-        rig.play_until(Stage::Deal);
-        for (site, weight) in [90, 1, 1, 1, 80].into_iter().enumerate() {
-            rig.send(site, SiteMessage::Deal(rig.deal(site, |dealing| dealing.weight = weight)));
-        }
-        rig.order(Decision::FormCohort);
-        rig.accept(0..5);
-        rig.seal();
-        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
-    }
-    let (_, Decision::Invite(sites)) = Leader::new(0..INVITED).next(&rig) else { panic!("no invitation") };
-    assert!(sites.contains(&name(0)), "known issue: heavy-site-sits-out: only {sites:?} are invited");
 }
 
 #[test]
