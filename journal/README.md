@@ -220,7 +220,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry rule exposed a site by itself, at its deadline or on a conviction](bug-retry-exemptions.md)
 - [The retry rule forgot aborted sums, so a restore could expose a site](bug-retry-forgets-aborted-sums.md)
 - [The simulator passes a version with a boosted update](bug-simulator-passes-a-boost.md)
-- [The sites refused the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [After a node's failure, the next round could have too few holders](bug-small-committee.md)
 - [A refused tie made a study with noise save only noise](bug-refused-tie-sends-noise.md)
 - [`doctor` could not start a trainer without one of its patients](bug-doctor-cannot-remove-a-patient.md)
@@ -277,6 +276,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
 - [One lost old version keeps the later ones out of the archive](bug-lost-version-blocks-archive.md)
+- [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)

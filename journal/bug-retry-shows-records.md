@@ -7,13 +7,15 @@ The same holds for any change at a site whose weight is capped. The nodes see bo
 
 **The cause.** The retry rule lets a set be opened again until its step has been saved, because it takes the updates to be the same. It [notices a change of weight](bug-retry-shows-new-records.md), and no other.
 
-**What was considered.** Refusing every repeated set would make each study with fewer than three spare sites wait for the root at its first aborted sum, though its records have hardly ever changed by then.
+**What was tried.** We had the ledger count every opened sum as outdated at once, so that no set is opened twice. That closes the leak, and the test below passes.
+But a study with fewer than three sites to spare then waits for the root at its first aborted sum, though its records have hardly ever changed by then. Six tests of the `seeds` suite failed with studies that stood still, among them the ordinary seeds with random faults, and so did over twenty of the ledger's tests of retries and progress.
+It was not kept. The root's key would be needed after ordinary failures, to hide from the nodes what [two consecutive versions](../docs/threat-model.md#what-sums-reveal) show to every reader.
 
-**The planned fix.** A site keeps its update until the step is saved, and sends that same update in every retry on that version. One that has lost it says so, and the rule then treats its set as outdated. This has not been built, and it has three costs to weigh.
+**What is left.** A site could keep its update until the step is saved, and send that same update in every retry on that version. One that has lost it would say so, and the rule would treat its set as outdated. This has not been built, and it has three costs to weigh.
 
 - An unmasked update may not be stored, so every restart loses it. A small study would then need the root whenever a site restarts between an opened sum and its retry.
 - Updates are masked in place, so each site needs memory for a second copy.
-- A round would count an update that was trained in an earlier round. The simulation's checker and that of `bench/promises` both take that for a late update, and would need another rule.
+- A round would count an update that was trained in an earlier round. The brief forbids that, and both checkers take it for a late update.
 
 Until then, [differential privacy](../docs/privacy.md) bounds the leak.
 

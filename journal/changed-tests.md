@@ -1235,7 +1235,7 @@ It did not compare the changes to the model checker's third property, to the scr
 |---|---|
 | Both tests of the `planted` suite | Their updates are signs, which [a site now withdraws](bug-few-values.md), so no round was saved. Their charter now accepts that risk. The updates, the faults and the search are the same. |
 | `test_dev_leaves_no_process_behind_however_it_ends` | Under `nohup`, `wardround dev` inherited the order to ignore a hang-up, and rightly went on. The test now starts it with the usual handling of that signal. |
-| `every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless` | It hears the new field `unused_model`, and lists it among those that the state machine never reads. |
+| `every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless` | It hears the new field `unused_model`, and lists it among those that the state machine never reads. That field has since been [removed](bug-restored-cluster-frees-a-model.md), and the test is as it was. |
 
 ## A frozen process that answers before it hears of its successor
 

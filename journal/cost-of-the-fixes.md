@@ -33,7 +33,7 @@ Where going on could lose or reveal something, the system now waits.
 | [A site's samples change between an aborted sum and its retry](bug-retry-shows-new-records.md), with fewer than three sites to spare | The study waits for the root's waiver |
 | [A study goes back from a run whose updates collapsed](bug-clipped-differently.md) | That run's bounds may clip the steps that are repeated, or hold them up until the root signs a waiver |
 | [A study would train on another's model](bug-two-studies.md) | It needs new weights, or a charter that accepts the risk |
-| [A study follows one that was stopped in mid-round and is older than its cluster](bug-restored-cluster-frees-a-model.md) | The same |
+| [A study follows one that was stopped in mid-round](bug-restored-cluster-frees-a-model.md) | The same |
 | [Under three sites move, or one has nine tenths of the weight](bug-one-site-sum.md) | That round. A heavy site costs four rounds for each version and is then left out, or stops a study whose quorum needs it |
 | [A heavy site is taken out of a round](bug-heavy-site-sits-out.md) | It has trained in vain, and the other sites of its batch send their uploads again |
 | [One site has nine tenths of the weight once the second heaviest is set aside, or could have among those that moved](bug-one-site-sum.md) | That round. A study of three sites needs the heaviest to weigh under nine times the lightest, which a lower `max_samples` ensures |

@@ -345,4 +345,8 @@ def test_doctor_removes_a_patient_from_a_trainer_whose_path_has_an_equals_sign(a
     script = PER_PATIENT.format(listing="wardround.patients", preparation="")
     trainer.write_text(f"#!{sys.executable}{script}")
     trainer.chmod(0o755)
-    assert examine(alliance, f"--kit a --study-file study.toml -- ./{trainer.name}") == {}
+    options = f"--kit a --study-file study.toml -- ./{trainer.name}"
+    assert examine(alliance, options) == {}
+    # Nor does it need a shell, which would also drop this variable.
+    trainer.write_text(f"#!{sys.executable}\nimport os; os.environ['data.path']{script}")
+    assert examine(alliance, options, PATH=str(alliance.folder), **{"data.path": "records"}) == {}

@@ -10,6 +10,7 @@ import study
 import wardround
 from alliance import NODES, SMALLEST_STUDY
 from cluster import wait_for
+from known_issue import known_issue, promise
 from scripted import SMALL_STEPS, Scripted
 
 START = "study start study.toml --charter charter.json --kit operator --timeout 300s"
@@ -82,6 +83,7 @@ def test_a_finished_study_is_not_reopened_once_another_has_started_from_its_last
     assert piloted.operate("status --study test")["finished"]
 
 
+@known_issue("stop-blocks-next-study")
 def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round(scripted):
     held = 'while site == 3 and task.study == "test" and not task.cancelled: __import__("time").sleep(0.1)'
     scripted.open(f"{SMALL_STEPS}\n{held}", samples=[100] * 4)
@@ -101,7 +103,7 @@ def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_rou
         return [line for line in scripted.audit("withdrew") if line["cause"] == "same_model"]
 
     wait_for(lambda: scripted.audit("saved") or refusals(), "the second study's first round")
-    assert not refusals(), "the sites withdrew, although no sum was opened on that model"
+    promise(not refusals(), "the sites withdrew, although no sum was opened on that model")
 
 
 def test_the_sites_still_refuse_a_model_on_which_the_finished_study_opened_a_sum(piloted):
@@ -114,18 +116,27 @@ def test_the_sites_still_refuse_a_model_on_which_the_finished_study_opened_a_sum
     assert not list(piloted.folder.glob("notes/second-*")), "a trainer was given the model"
 
 
-@pytest.mark.parametrize("way_back", ["restore", "restore_and_waiver", "new_cluster"])
+@pytest.mark.parametrize("way_back", ["restore", "restore_and_waiver", "new_cluster", "lagging_disk"])
 def test_the_sites_still_refuse_a_model_whose_opened_sum_was_lost_with_the_cluster(scripted, way_back):
     scripted.open(samples=[100] * 4)
     assert scripted.sign()
     scripted.launch()
     scripted.operate("cluster backup backup")
+    if way_back == "lagging_disk":
+        wait_for(lambda: (scripted.ask_afresh(3, "status") or {}).get("paused"), "node 3 to have the study")
+        scripted.end("node-3")
     scripted.advance(1)
     first = scripted.model(0)
     scripted.end(*scripted.sites)
     if way_back == "new_cluster":
         found_another_cluster(scripted)
         scripted.attempt(START, check=True)
+    elif way_back == "lagging_disk":
+        scripted.lose(1, 2)
+        scripted.forget_versions("operator")
+        for node in NODES:
+            scripted.start_node(node, "--trust-disk" if node == 3 else "")
+        scripted.operate("cluster wait")
     else:
         scripted.restore()
     if way_back == "restore_and_waiver":

@@ -97,8 +97,6 @@ pub struct SiteEvents {
     /// Empty unless the poll names a study that has not been started. Then these are the started studies that
     /// admit the site, each with the digest of its charter.
     pub other_studies: Vec<(Name, Digest)>,
-    /// The hash of a finished study's last version, if the cluster is sure that no sum of updates to it was opened.
-    pub unused_model: Option<Digest>,
 }
 
 impl SiteEvents {
@@ -114,7 +112,6 @@ impl SiteEvents {
             cluster_config_revision: 0,
             round_age_ms: None,
             other_studies: Vec::new(),
-            unused_model: None,
         }
     }
 }

@@ -27,13 +27,22 @@ pub struct ChildTrainer {
 impl ChildTrainer {
     /// Starts `command`, a program and its arguments. Must be called inside a Tokio runtime.
     pub fn spawn(command: &[impl Into<OsString> + Clone], timeout: Timeouts) -> io::Result<Self> {
+        Self::spawn_with(command, Vec::new(), timeout)
+    }
+
+    /// Like [`Self::spawn`], with further variables in the command's environment.
+    pub fn spawn_with(
+        command: &[impl Into<OsString> + Clone],
+        variables: Vec<(&'static str, String)>,
+        timeout: Timeouts,
+    ) -> io::Result<Self> {
         let mut words = command.iter().cloned().map(Into::into);
         let program = words.next().ok_or_else(|| {
             io::Error::new(io::ErrorKind::InvalidInput, "no trainer; add one, as in `-- python train.py`")
         })?;
         let (jobs, queue) = mpsc::channel(1);
         let (report, declared) = watch::channel(None);
-        let state = Supervisor::new(program, words.collect(), timeout, queue, report);
+        let state = Supervisor::new(program, words.collect(), variables, timeout, queue, report);
         let (first, has_task) = (state.spawn()?, state.has_task.subscribe());
         let mut supervisor = JoinSet::new();
         supervisor.spawn(state.run(first));

@@ -19,11 +19,16 @@ pub(crate) struct Process {
 
 impl Process {
     /// Starts `program` with a socket as its standard input, which wrappers such as shell scripts pass on.
-    pub fn spawn(program: &OsString, args: &[OsString]) -> io::Result<(Self, UnixStream)> {
+    pub fn spawn(
+        program: &OsString,
+        args: &[OsString],
+        variables: &[(&str, String)],
+    ) -> io::Result<(Self, UnixStream)> {
         let watchdog = Watchdog::start()?;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         let mut command = Command::new(program);
+        command.envs(variables.iter().cloned());
         command.args(args).env("WARDROUND_TRAINER", PROTOCOL.to_string()).stdin(OwnedFd::from(theirs));
         wardround_program::log_queue::relay(command.as_std_mut())?;
         let child = watchdog.spawn(&mut command)?;

@@ -46,6 +46,7 @@ pub(crate) type Declared = Option<Result<u64, Failure>>;
 pub(crate) struct Supervisor {
     program: OsString,
     args: Vec<OsString>,
+    variables: Vec<(&'static str, String)>,
     timeout: Timeouts,
     inbox: Inbox,
     declared: watch::Sender<Declared>,
@@ -85,6 +86,7 @@ impl Supervisor {
     pub fn new(
         program: OsString,
         args: Vec<OsString>,
+        variables: Vec<(&'static str, String)>,
         timeout: Timeouts,
         jobs: mpsc::Receiver<Job>,
         declared: watch::Sender<Declared>,
@@ -93,6 +95,7 @@ impl Supervisor {
         Self {
             program,
             args,
+            variables,
             timeout,
             inbox,
             declared,
@@ -105,11 +108,12 @@ impl Supervisor {
     }
 
     pub fn spawn(&self) -> io::Result<Running> {
-        let (process, socket) = Process::spawn(&self.program, &self.args).map_err(|error| {
-            let program = self.program.display();
-            let message = format!("cannot run `{program}`: {error}; check the command after `--`");
-            io::Error::new(error.kind(), message)
-        })?;
+        let (process, socket) =
+            Process::spawn(&self.program, &self.args, &self.variables).map_err(|error| {
+                let program = self.program.display();
+                let message = format!("cannot run `{program}`: {error}; check the command after `--`");
+                io::Error::new(error.kind(), message)
+            })?;
         let (reader, writer) = wire::split(socket);
         Ok(Running { process, reader, writer })
     }

@@ -48,8 +48,6 @@ const HARMLESS: &[&str] = &[
     // The state machine never reads these. They can only make the agent warn, or stop.
     ".other_studies",
     ".other_studies[][]",
-    // The state machine never reads this either. It frees a model for another study, on the coordinator's word.
-    ".unused_model",
     // These name a model to fetch early. The trainer is only ever given the file with the invitation's hash.
     ".events[].KeepUp.after_ms",
     ".events[].KeepUp.base.bytes",

@@ -96,8 +96,6 @@ impl Recording {
             first.events.push(SiteEvent::KeepUp(advice));
             // A node lists these only to a site whose own study has not been started.
             first.other_studies.push(("stroke".parse().unwrap(), Default::default()));
-            // A node names this only once the study has ended.
-            first.unused_model = Some(Default::default());
             let truth =
                 run(number, approved, site_events.iter().cloned().map(Input::SiteEvents).collect(), |_| true);
             assert!(!truth.has_caught_a_lie && truth.uploads.keys().eq(hospital.secrets.keys()));

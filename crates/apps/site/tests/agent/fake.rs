@@ -198,7 +198,6 @@ impl Link for FakeNode {
             cluster_config_revision: 0,
             round_age_ms: state.round_age_ms,
             other_studies: Vec::new(),
-            unused_model: None,
         })
     }
 

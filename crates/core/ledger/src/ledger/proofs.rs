@@ -46,7 +46,6 @@ impl Ledger {
     pub(super) fn set_origin(&mut self, audit: &Audit) {
         if self.has_format_7() {
             self.orders = Orders { origin: Some(audit.root()), spent: BTreeSet::new() };
-            self.origin_at = Some(audit.at);
         }
     }
 

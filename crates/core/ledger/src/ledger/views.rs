@@ -24,17 +24,7 @@ impl Ledger {
     /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and list of pending proofs concerns it.
     /// A holder's events are complete only after [`CohortShares::deliver`](crate::CohortShares::deliver).
     pub fn site_events(&self, site: &Name, poll: Poll) -> Option<SiteEvents> {
-        let study = self.studies.get(poll.study)?;
-        let site_events = study.site_events(&self.roster, site, poll)?;
-        Some(SiteEvents { unused_model: self.unused_model_of(study), ..site_events })
-    }
-
-    /// A charter that is older than this cluster may have run in another, or after the backup from which this one was
-    /// restored. The ledger would not know of the sums that were opened there.
-    fn unused_model_of(&self, study: &Study) -> Option<Digest> {
-        let knows_every_sum = self.origin_at.is_some_and(|at| at < study.charter.body.signed_at);
-        Some(study.newest().hash)
-            .filter(|&model| study.finished && knows_every_sum && !study.trains_on(model))
+        self.studies.get(poll.study)?.site_events(&self.roster, site, poll)
     }
 
     /// Whether the message is worth an entry. It is not if it comes too late, or if the log has it already.

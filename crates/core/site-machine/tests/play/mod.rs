@@ -439,7 +439,6 @@ impl Sent {
 pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
     Input::SiteEvents(SiteEvents {
         other_studies: Vec::new(),
-        unused_model: None,
         cursor,
         events: events.into(),
         finished: false,

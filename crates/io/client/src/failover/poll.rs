@@ -7,7 +7,6 @@ use futures::future::OptionFuture;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
-use wardround_identity::Digest;
 use wardround_protocol::{Poll, SiteEvents, Stage, TrainingKept, Work};
 
 use super::link::Link;
@@ -111,12 +110,6 @@ impl<L: Link> Nodes<L> {
     /// How far the site has got in its latest round.
     pub fn work(&self) -> Work {
         self.polls.work.borrow().1
-    }
-
-    /// Asks one node for [`SiteEvents::unused_model`] of another of the site's studies. Silence is taken for none.
-    pub async fn unused_model_of(&self, study: Digest) -> Option<Digest> {
-        let poll = Poll { study, resting: true, ..Poll::default() };
-        timeout(self.allowance(), self.ask(self.current(), &poll, || {})).await.ok()?.ok()?.unused_model
     }
 
     /// Probes a node with a poll that it must answer at once.

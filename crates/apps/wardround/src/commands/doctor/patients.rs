@@ -106,11 +106,8 @@ async fn run(
     start_within: Duration,
     study: &Definition,
 ) -> Result<Run> {
-    // `env` would take a program with `=` in its path for one more variable.
-    let script = |position| format!(r#"export WARDROUND_WITHOUT_PATIENT={position}; exec "$@""#);
-    let removal = without.map(|position| ["sh", "-c", &script(position), "sh"].map(OsString::from));
-    let command = [confine, removal.as_slice().as_flattened(), trainer].concat();
-    let mut trainer = ChildTrainer::spawn(&command, Timeouts::default())?;
+    let removal = Vec::from_iter(without.map(|position| ("WARDROUND_WITHOUT_PATIENT", position.to_string())));
+    let mut trainer = ChildTrainer::spawn_with(&[confine, trainer].concat(), removal, Timeouts::default())?;
     let samples =
         timeout(start_within, trainer.samples()).await.context("it did not reach its loop in time")??;
     // With no time set, a slow trainer still takes every patient.
