@@ -363,7 +363,7 @@ paths:
       requestBody: {description: A version's number., content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: The first version that is not archived. Ask again until it is far enough.
+          description: The version that archiving has reached. Ask again until it is far enough.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "422": {$ref: "#/components/responses/Rejected"}

@@ -195,6 +195,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One long call into native code outlasted a patient's time limit](bug-long-native-calls.md)
 - [One lost old version blocked every backup, and one rotten file a whole restore](bug-lost-version-blocks-backup.md)
 - [One lost old version blocked every replacement of a replica](bug-lost-version-blocks-replacement.md)
+- [One lost old version kept the later ones out of the archive](bug-lost-version-blocks-archive.md)
 - [One replica on the wrong data folder erased saved versions on all replicas](bug-wrong-folder.md)
 - [One request could stop every replica, again at each restart](bug-command-stops-replicas.md)
 - [One site could nearly stop a study by exporting the audit log](bug-exports-stall-study.md)
@@ -275,7 +276,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
-- [One lost old version keeps the later ones out of the archive](bug-lost-version-blocks-archive.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)

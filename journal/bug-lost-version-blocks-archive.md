@@ -1,14 +1,14 @@
-# One lost old version keeps the later ones out of the archive
+# One lost old version kept the later ones out of the archive
 
-**This bug is open.**
+**How it showed.** An independent review damaged an old version's file on every node. `cluster archive` then stopped at that version, each time. Nothing more was lost, but the nodes' disks went on filling.
 
-**How it shows.** An independent review damaged an old version's file on every node. `cluster archive` then stopped at that version, each time. Nothing more is lost, but the nodes' disks go on filling.
+**The cause.** The ledger recorded one number for each study, below which every version was archived. So it could not leave one out.
 
-**The cause.** The ledger records one number for each study, below which every version is archived. So it cannot leave one out.
+**The fix.** The command names the file, and goes on once that has been put back from a backup. For a version that no backup has, the operator adds `--except N`. That is a signed order, which the audit log records as `kept_on_nodes` and `audit verify` checks.
+Archiving then passes over the version, and it stays among the files that the replicas must keep. So nothing is given up: a copy that was only unreadable for a while is not deleted, and one that turns up later is spread and served again.
 
-**What was tried.** The command now names the file, and goes on once that has been put back from a backup. The bug remains for a version that no backup has.
-We considered passing over a version that no replica lists, and rejected it. A replica also strikes off a file that it cannot read, perhaps only for its permissions, and would later delete that sound file as archived.
+We rejected passing over a version just because no replica lists it. A replica also strikes off a file that it cannot read, perhaps only for its permissions, and the operator should hear of that while a backup may still have the file.
 
-**The planned fix.** The operator's signed order names the versions to give up, and the audit log records them.
+**The tests** are the last two of [`test_lost_versions.py`](../python/tests/test_lost_versions.py), and `a_version_that_archiving_passes_over_stays_among_the_files_of_the_replicas` in [the ledger's `upkeep.rs`](../crates/core/ledger/tests/ledger/upkeep.rs).
 
-**The tests** are in [`test_lost_versions.py`](../python/tests/test_lost_versions.py). `test_later_versions_can_be_archived_although_an_old_one_is_damaged_on_every_node` is expected to fail.
+**The cost.** Format 7 gains a field of the ledger, an operator's act and an audit line. The order cannot be taken back, so a version that turns up again keeps its room on the replicas. Until then, `cluster backup` goes on reporting that it lacks the version.

@@ -3,7 +3,6 @@
 from alliance import NODES, command, free_port
 from archives import FOLDERS
 from cluster import TIMEOUT_S, wait_for
-from known_issue import known_issue, promise
 from mishaps import Mishaps, flip_a_bit
 
 
@@ -100,10 +99,41 @@ def test_archiving_names_a_version_that_no_node_has_and_goes_on_once_it_is_put_b
     assert mishaps.operate(line)["archived_before"] == 3
 
 
-@known_issue("lost-version-blocks-archive")
 def test_later_versions_can_be_archived_although_an_old_one_is_damaged_on_every_node(mishaps):
     begin_with_an_archive(mishaps)
+    versions = mishaps.versions()
+    mishaps.operate("model get --version 1 --out kept")
     damage_every_copy(mishaps, 1)
-    run = mishaps.attempt("cluster archive --before 3 --kit operator --timeout 3s")
-    is_archived = {listed["version"]: listed["archived"] for listed in mishaps.operate("model list")}
-    promise(is_archived[2], run.stderr)
+    line = "cluster archive --before 3"
+    wait_for(lambda: "--except 1" in mishaps.attempt(f"{line} --kit operator --timeout 1s").stderr, "advice")
+    assert not any(listed["archived"] for listed in mishaps.operate("model list"))
+    assert mishaps.operate(f"{line} --except 1")["archived_before"] == 3
+    assert [listed["version"] for listed in mishaps.operate("model list") if listed["archived"]] == [0, 2]
+    assert mishaps.operate("model get --version 2 --out model")["hash"] == versions[2]
+
+    # A copy that turns up later is served again.
+    mishaps.end("node-1")
+    (mishaps.folder / "kept").rename(mishaps.folder / f"data-1/models/{versions[1]}")
+    mishaps.start_node(1)
+    mishaps.operate("cluster wait")
+    assert mishaps.operate("model get --version 1 --out model")["hash"] == versions[1]
+
+
+def test_no_node_deletes_a_sound_version_that_archiving_passes_over(mishaps):
+    begin_with_an_archive(mishaps)
+    versions = mishaps.versions()
+    mishaps.operate("cluster archive --before 2 --except 1")
+    mishaps.operate("cluster archive --before 3")
+    for node in NODES:
+        models = mishaps.folder / f"data-{node}/models"
+        wait_for(
+            lambda models=models: {file.name for file in models.iterdir()} == {versions[1], versions[3]},
+            "the node to keep just what is not archived",
+        )
+    refused = mishaps.attempt("cluster archive --before 3 --except 2 --kit operator")
+    assert refused.returncode != 0 and "in the archive already" in refused.stderr
+    mishaps.operate("cluster backup backup")
+    mishaps.run("cluster restore backup --kit node-1 --data restored")
+    assert (mishaps.folder / f"restored/models/{versions[1]}").exists()
+    assert [line["version"] for line in mishaps.audit("kept_on_nodes")] == [1]
+    mishaps.run("audit verify backup/audit.jsonl --kit operator")

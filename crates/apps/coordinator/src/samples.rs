@@ -173,7 +173,8 @@ fn documents() -> Samples {
         InquestClosed { round },
         TargetReached { version },
         StudyFinished { version },
-        Archived { from, before, location, by };
+        Archived { from, before, location, by },
+        KeptOnNodes { version, by };
         except Event::Alliance(_)
     );
     let about_the_alliance = variants!(AllianceEvent:

@@ -134,4 +134,6 @@ pub enum Rejection {
         "a charter with accepted_risks needs the cluster's newest format; run `wardround cluster finish-upgrade`"
     )]
     RisksInFormat6,
+    #[error("version {0} is in the archive already; give the command without `--except {0}`")]
+    InArchive(u64),
 }

@@ -86,7 +86,8 @@ pub struct ClusterStatus {
     pub leader: Option<u64>,
     /// Those that answer.
     pub nodes: Vec<NodeStatus>,
-    /// For each study that has archived versions, the first version that is not archived.
+    /// For each study that has archived versions, the version that archiving has reached. An operator may have
+    /// kept some earlier ones on the nodes.
     pub archived_before: BTreeMap<Name, u64>,
 }
 

@@ -89,7 +89,7 @@ pub async fn versions(call: Call) -> Reply<Json<Vec<ListedVersion>>> {
         version: number,
         hash,
         bytes,
-        archived: number < study.archived_before,
+        archived: study.is_in_archive(number),
         spoiled_since: study.spoiled_since(number),
     };
     Ok(Json(study.versions.iter().map(list).collect()))

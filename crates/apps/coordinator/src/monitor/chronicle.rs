@@ -124,6 +124,7 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         | Event::Excused { .. }
         | Event::InquestClosed { .. }
         | Event::Archived { .. }
+        | Event::KeptOnNodes { .. }
         | Event::RetryDeadlineRestarted
         | Event::Alliance(_) => {}
     }

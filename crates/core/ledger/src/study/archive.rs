@@ -9,6 +9,38 @@ use crate::nodes::Nodes;
 use crate::{BootId, Outcome, Rejection};
 
 impl Study {
+    /// Whether the archive has this version. The nodes may have its bytes too.
+    pub fn is_in_archive(&self, version: u64) -> bool {
+        version < self.archived_before && !self.is_kept_on_nodes(version)
+    }
+
+    /// Whether an operator has told archiving to pass over this version.
+    pub fn is_kept_on_nodes(&self, version: u64) -> bool {
+        self.kept_on_nodes.contains(&version)
+    }
+
+    /// The version stays among the replicas' files, so a copy that only seemed to be lost is never deleted.
+    pub(super) fn keep_on_nodes(
+        &mut self,
+        version: u64,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        self.version(version).ok_or(Rejection::NoSuchVersion(version))?;
+        if !self.has_format_7() {
+            return Err(Rejection::BeyondLimits(
+                "that needs format 7; run `wardround cluster finish-upgrade` first".into(),
+            ));
+        }
+        if self.is_in_archive(version) {
+            return Err(Rejection::InArchive(version));
+        }
+        if self.kept_on_nodes.insert(version) {
+            audit.record(Event::KeptOnNodes { version, by: by.clone() });
+        }
+        Ok(())
+    }
+
     pub(crate) fn archive(
         &mut self,
         before: u64,

@@ -16,6 +16,7 @@ impl Study {
             Steering::Resume => self.resume(by, shared.audit),
             Steering::SpotCheck => self.request_spot_check(by, shared.audit),
             Steering::AbortRound { round } => _ = self.abort(round, AbortReason::Operator, shared),
+            Steering::KeepOnNodes { version } => self.keep_on_nodes(version, by, shared.audit)?,
             Steering::Stop => self.stop(by, shared),
             Steering::AllowRetry(waiver) => self.allow_retry(waiver, by, shared)?,
             Steering::Amend(settings) => self.amend(settings, by, shared.audit)?,

@@ -127,6 +127,25 @@ fn a_new_address_is_used_only_once_the_leader_has_found_the_node_there() {
 }
 
 #[test]
+fn a_version_that_archiving_passes_over_stays_among_the_files_of_the_replicas() {
+    let mut rig = Rig::new();
+    for _ in 0..2 {
+        rig.play_until(Stage::Unmask);
+        rig.play_until(Stage::Ended);
+    }
+    let keep = |version| Steering::KeepOnNodes { version };
+    assert_eq!(rig.steer(keep(3)), Outcome::Rejected(Rejection::NoSuchVersion(3)));
+    assert_eq!(rig.steer(keep(0)), Outcome::Done);
+    let archive = Command::Archive { by: operator(), study: rig.study(), before: 2, location: "/a".into() };
+    assert_eq!(rig.apply(archive), Outcome::Done);
+    assert_eq!(rig.steer(keep(0)), Outcome::Done);
+    assert_eq!(rig.steer(keep(1)), Outcome::Rejected(Rejection::InArchive(1)));
+    let study = rig.ledger.study().unwrap();
+    assert_eq!(Vec::from_iter(study.files()), [2, 0].map(|number| study.versions[number].hash));
+    assert_eq!([0, 1, 2].map(|number| study.is_in_archive(number)), [false, true, false]);
+}
+
+#[test]
 fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
     let mut rig = Rig::at(Stage::Unmask);
     rig.play_until(Stage::Ended);

@@ -234,6 +234,9 @@ impl Authors {
             Event::Paused { at_version, by } => {
                 (by, self.spend_on(by, steer(Steering::Pause { at_version: *at_version })))
             }
+            Event::KeptOnNodes { version, by } => {
+                (by, self.spend_on(by, steer(Steering::KeepOnNodes { version: *version })))
+            }
             Event::Resumed { by } => (by, self.spend_on(by, steer(Steering::Resume))),
             Event::SpotCheckRequested { by } => (by, self.spend_on(by, steer(Steering::SpotCheck))),
             Event::RetryAllowed { waiver, by } => {

@@ -175,7 +175,8 @@ impl Study {
             | Event::SpotCheckRequested { .. }
             | Event::LeftOut { .. }
             | Event::Withdrew { .. }
-            | Event::Archived { .. } => {}
+            | Event::Archived { .. }
+            | Event::KeptOnNodes { .. } => {}
             // `History` takes these itself, so they come here only if they name a study wrongly.
             Event::StudyStarted { .. } | Event::Refused { .. } | Event::Alliance(_) => {
                 return Err(Flaw::WrongStudy);
