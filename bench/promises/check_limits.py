@@ -89,6 +89,8 @@ def _check_requests(check: "Check") -> None:
         check.require("releases.answer_the_last", not row["code"], row)
     for row in check.record.rows("files"):
         check.require("upkeep.keeps_files", row["before"] and not row["missing"], row)
+    for row in check.record.rows("mendings"):
+        check.require("logs.are_mended", row["is_back"], row)
     for row in check.record.rows("sicknesses"):
         check.require("nodes.step_aside", row["aside"] == row["struck"], row)
 

@@ -1,0 +1,125 @@
+"""Episodes in which several replicas have damaged logs, or every copy of one old version is damaged."""
+
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from disks import PAGE_BYTES
+from episodes import ADAM, episode, storm, while_the_leader_dies
+from record import now
+from stage import Stage
+from trials import Trial
+
+#: Changes the contents of a log's file at a place.
+Harm = Callable[[bytearray, int], None]
+
+
+def flip_a_bit(contents: bytearray, at: int) -> None:
+    contents[at] ^= 1
+
+
+def erase_a_page(contents: bytearray, at: int) -> None:
+    page = at - at % PAGE_BYTES
+    contents[page : page + PAGE_BYTES] = bytes(PAGE_BYTES)
+
+
+def enrol_spare(stage: Stage, nodes: list[int]) -> bytes:
+    """Makes an entry that can be found in these nodes' logs by the name that it returns."""
+    name = f"spare-{len(stage.lines('enrolled'))}-site"
+    stage.admit(name)
+    stage.operate("roster", "add", f"{name}.admission", logs={"kind": "enrolled", "site": name})
+    files = [Path(f"data-{node}/log/log.wal") for node in nodes]
+    stage.until("they have stored it", lambda: all(name.encode() in file.read_bytes() for file in files))
+    # Until a later write, damage to a record could pass for a write that a crash has cut short.
+    time.sleep(1)
+    return name.encode()
+
+
+def damage_logs(stage: Stage, harm: Harm, files: str, has_a_laggard: bool) -> None:
+    """Each entry keeps a good copy on some replica. If the nodes stop, the operator follows the runbook."""
+    stage.settle()
+    nodes = stage.draws.sample(stage.nodes, 3)
+    if has_a_laggard:
+        stage.kill(nodes.pop())
+        stage.expect_progress("while one replica falls behind")
+    stage.pause("adam")
+    time.sleep(1)
+    names = [enrol_spare(stage, nodes) for _ in nodes]
+    stage.kill(*nodes)
+    for node in stage.nodes:
+        stage.copy_disk(node)
+    for node, name in zip(nodes, names, strict=True):
+        for file in Path(f"data-{node}/log").glob(files):
+            contents = bytearray(file.read_bytes())
+            if "damaged" not in file.name and name in contents:
+                # The first record holds the snapshot, and so the versions that the laggard has missed.
+                harm(
+                    contents, PAGE_BYTES + 100 if has_a_laggard and node == nodes[0] else contents.index(name)
+                )
+                file.write_bytes(contents)
+
+    def comes_back() -> bool:
+        stage.start(*stage.nodes)
+        is_back = not stage.call("cluster", "wait", "--timeout", "20s", "--kit", "operator").returncode
+        if not is_back:
+            stage.kill(*stage.nodes)
+        return is_back
+
+    began, said = now(), None
+    if not (is_back := comes_back()):
+        said = stage.call("cluster", "mend-logs", *[f"data-{node}" for node in stage.nodes]).stderr.decode()
+        is_back = comes_back()
+    stage.record.add("stops", site=None, t0=began, t1=now())
+    case = {"harm": harm.__name__, "files": files, "has_a_laggard": has_a_laggard}
+    stage.record.add("mendings", **case, is_back=is_back, said=said and said[-200:])
+    if not is_back:
+        # No real operator has these sound copies. They let the episode go on to its next case.
+        for node in stage.nodes:
+            stage.put_back(node)
+        stage.start(*stage.nodes, options=["--trust-disk"])
+        stage.settle()
+    stage.steer("adam", "resume", kind="resumed")
+    stage.expect_progress("after the damage")
+
+
+def damage_logs_in_turn(stage: Stage, files: str) -> None:
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    for has_a_laggard in (False, True):
+        for harm in (flip_a_bit, erase_a_page):
+            damage_logs(stage, harm, files, has_a_laggard)
+    storm(stage, 1)
+
+
+@episode
+def damaged_logs(stage: Stage) -> None:
+    """One file of each replica's log is damaged, each in another record. Then two are, and the third lags."""
+    damage_logs_in_turn(stage, "log.wal")
+
+
+@episode
+def damaged_logs_in_every_file(stage: Stage) -> None:
+    """The same, but a replica that keeps its log in several files has the damage in all of them."""
+    damage_logs_in_turn(stage, "log.wal*")
+
+
+@episode
+def archive_past_a_lost_version(stage: Stage) -> None:
+    """Version 2 is damaged on every replica, and is in no backup. The operator archives past it."""
+    stage.begin(3, [Trial("mean", 5, 4)])
+    for _ in range(2):
+        stage.expect_progress("before the damage")
+    digest = stage.lines("saved", version=2)[0]["hash"]
+    stage.kill(*stage.nodes)
+    shutil.copy(f"data-1/models/{digest}", stage.record.folder / f"rotted-{digest}")
+    for node in stage.nodes:
+        file = Path(f"data-{node}/models/{digest}")
+        flip_a_bit(contents := bytearray(file.read_bytes()), 1000)
+        file.write_bytes(contents)
+    stage.record.add("destroyed", study="mean", version=2)
+    stage.start(*stage.nodes)
+    stage.expect_progress("after the damage")
+    order = ("cluster", "archive", "--before", 5, "--except", 2, "--study", "mean")
+    logs = {"kind": "archived", "study": "mean", "before": 5}
+    while_the_leader_dies(stage, lambda: stage.operate(*order, logs=logs, tries=3), loses_disk=True)
+    storm(stage, 2)
