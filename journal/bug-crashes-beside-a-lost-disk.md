@@ -1,13 +1,27 @@
-# Repeated crashes beside a lost disk can make the cluster wait for an operator
+# A replica that crashed beside a lost disk could wait for peers that needed it
 
-**This bug is open.** It came with [the fix for an empty folder beside an old disk](bug-empty-folder-beside-old-disk.md), which mended a loss of versions.
+It came with [the fix for an empty folder beside an old disk](bug-empty-folder-beside-old-disk.md), which mended a loss of versions.
 
-**How it shows.** The last sweeps of the deterministic simulation found it, in seeds 9105206 and 9303351. The cluster had four replicas. One lost its disk while others crashed, some of them more than once.
-The rest had intact disks and all four ran again, but they elected no leader. Nothing is lost. It is the wait of [the runbook's table](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator) for one replica gone and two recovering, although no machine lost power.
+**How it showed.** Sweeps of the deterministic simulation found it, in seeds 9105206 and 9303351. The cluster had four replicas, and one lost its disk while others crashed. All four ran again, but they elected no leader. Nothing was lost.
 
-**The cause.** A lost log counts as silence, so the others must prove their disks to a majority that has proved its own. A replica's witness vouches for it only once it has caught up, or if it started with a proof.
-So a replica that crashes again before then has no proof. We read this from the nodes' last states and from the code, and did not trace every start.
+**The cause.** We first blamed repeated crashes, and planned to have the witness keep a recovering replica's floor. A trace of every start showed that this would not have helped. In both seeds:
 
-**What was considered.** A witness could also keep the floor of a replica that is still recovering. That is a new rule of the recovery gate, which the model checker would have to cover. It has not been tried, since a mistake there loses versions and this bug does not.
+1. One replica lost its disk, and a second lost power. Both passed the recovery gate, with the best log of the other two as their floor. They could reach that floor only through a leader.
+2. A third replica had only crashed, and had a valid witness. But a witness counted only together with a majority that had caught up, or with a log from every replica. So it waited for the first two.
+3. It alone held the newest entry, or the only other replica that held it waited in the same way. So no leader could be elected.
 
-**The test.** `seed_9303351_goes_on_after_repeated_crashes_beside_a_lost_disk` in [the `seeds` suite](../testing/dst/tests/seeds/main.rs). A change to the nodes may move that seed off this path, and a sweep must then find another.
+The model checker finds the same wait with three replicas, if the one that lost power has passed the gate before the disk is lost.
+
+**The fix.** A witness also counts once every voter has answered, if most of them have a log ([`survey.rs`](../crates/io/replica/src/recovery/survey.rs)).
+The only doubt about a witness is whether a later process of that node has run elsewhere. Such a start was told to a majority, which keeps it on disk. To mislead this rule, that whole majority must lose data, the node itself included.
+The answers of just any majority would not do. The model checker loses an entry with that rule, which is now a planted bug.
+
+Nothing changes for a replica without a proof. [It still waits](bug-power-loss-with-one-gone.md) if it cannot hear enough others that have lost nothing.
+
+**The tests.**
+
+- `a_crashed_voter_does_not_wait_for_peers_that_cannot_catch_up_without_it` in [the replica's `proofs.rs`](../crates/io/replica/tests/cluster/proofs.rs), on real Raft. It fails without the fix.
+- [The model checker](../docs/model-checking.md) now has four voters, and searches with fixed kinds of restart. It finds the wait with the old rule, and no lost entry with the new one. Those searches also found [a loss that was possible before](bug-unconfirmed-witness.md).
+- Both seeds pass, in `seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise`. A change to the nodes may move them off this path, so the first two tests are the ones that count.
+
+**The cost.** None is known.

@@ -1299,3 +1299,8 @@ Someone who did not write them read the last allowances in `kept.no_abort` and `
 The checker's rule `kept.outlasts_minority` let a round leave out a site in good standing only after a sum had been opened on the same version. It now also allows that after an abort for `one_site_outweighs`, since [the leader then takes a heavy site out](bug-heavy-site-sits-out.md). In every other history it is as strict as before.
 
 `test_later_versions_can_be_archived_although_an_old_one_is_damaged_on_every_node` was an expected failure that gave the plain command. [The fix](bug-lost-version-blocks-archive.md) needs the operator's word, so the test now requires that the plain command stops and names `--except`, and that it succeeds with that option.
+
+## The seeds that stalled beside a lost disk
+
+`seed_9303351_goes_on_after_repeated_crashes_beside_a_lost_disk` was an expected failure. With [the fix](bug-crashes-beside-a-lost-disk.md) it is `seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise`, which also runs seed 9105206 and allows no violation.
+The model checker's table of waits gained the row for four voters, and counts a voter with a witness as one that has lost nothing. Neither applies to its earlier searches.

@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::available_parallelism;
 use std::time::Duration;
 
-use wardround_dst::{Promise, Runner};
+use wardround_dst::Runner;
 use wardround_planted::Bug;
 
 /// It no longer reaches the inquest at which it stalled. `scripted.rs` does.
@@ -22,12 +22,9 @@ fn seed_2756_which_once_stalled_keeps_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: crashes-beside-a-lost-disk")]
-fn seed_9303351_goes_on_after_repeated_crashes_beside_a_lost_disk() {
-    let summary = runner(None).sweep(9_303_351..9_303_352, 1);
-    let mut violations = summary.failures.values().flatten();
-    assert!(violations.all(|violation| violation.promise == Promise::Progress), "{summary}");
-    assert!(summary.failures.is_empty(), "known issue: crashes-beside-a-lost-disk: {summary}");
+fn seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise() {
+    let summary = runner(None).sweep([9_105_206, 9_303_351].into_iter(), 1);
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]

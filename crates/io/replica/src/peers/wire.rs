@@ -70,6 +70,8 @@ pub(crate) struct Answer {
     pub members: Members,
     /// The farewells that this process has been given.
     pub farewells: BTreeMap<NodeId, Farewell>,
+    /// Whether `caught_up` rests only on a witness. The voter is still at the gate, where that may yet prove void.
+    pub is_unconfirmed: bool,
 }
 
 /// What a voter that has stopped cleanly tells one peer: the disk that it leaves behind.

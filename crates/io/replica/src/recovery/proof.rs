@@ -2,7 +2,8 @@
 //!
 //! The proof is a [`Claim`] of an earlier process about this very disk. It comes from the machine's *witness*, which covers
 //! a crash of the process, or from the *farewell* that a clean stop leaves with one peer, which covers a reboot. A voter
-//! with a proof is like a process that was frozen. It has forgotten nothing, so it needs only a majority, and no floor.
+//! with a proof is like a process that was frozen. It has forgotten nothing, so it has no floor. It needs only
+//! a majority that has caught up, or else an answer from every voter.
 //!
 //! A claim is void once a later process has run, as on another machine. Such a start has named the claim's incarnation as
 //! replaced, to voters that meet every majority. The exception is a start that used the farewell, which may have told only

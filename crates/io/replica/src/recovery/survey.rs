@@ -90,7 +90,7 @@ impl Survey {
     }
 
     /// The voters that remember, because they have caught up, must meet every majority that this node was in. Failing
-    /// that, all must answer with a log. Any one of those may be old, but only a minority, so the best has all there is.
+    /// that, all must answer, and show that this node's claim holds or that the best log has all there is.
     ///
     /// Four voters are allowed two lost disks, as five are, because a fifth may have joined since those disks were copied.
     fn covers(&self, voters: &BTreeSet<NodeId>) -> bool {
@@ -103,18 +103,47 @@ impl Survey {
             return silent == 0;
         }
         let own = usize::from(voters.contains(&self.me));
-        let others_remember = silent + doubtful + own <= voters.len() / 2;
+        let others_remember = silent + doubtful + self.unconfirmed(voters) + own <= voters.len() / 2;
         let majority_remembers = self.claim().is_some() && 2 * (silent + doubtful) < voters.len();
-        others_remember || majority_remembers || (silent == 0 && self.may_take_the_best_log(voters))
+        if is_planted(Bug::WitnessNeedsAnyMajority) && self.claim().is_some() && 2 * silent < voters.len() {
+            return true;
+        }
+        let all_suffice = self.may_take_the_claim(voters) || self.may_take_the_best_log(voters);
+        others_remember || majority_remembers || (silent == 0 && all_suffice)
     }
 
+    /// How many peers say that they have caught up, by a witness that this survey cannot confirm.
+    ///
+    /// Among an odd number of voters, any later start of such a peer was told to another voter that this node hears.
+    /// Among an even number, it may have been told only to the silent voters and to this node, which may have forgotten it.
+    fn unconfirmed(&self, voters: &BTreeSet<NodeId>) -> usize {
+        if voters.len() % 2 == 1 || is_planted(Bug::UnconfirmedWitnessCounts) {
+            return 0;
+        }
+        voters.iter().filter_map(|peer| self.answers.get(peer)).filter(|answer| answer.is_unconfirmed).count()
+    }
+
+    /// A later start of this node was told to a majority, which keeps it on disk. So if every voter answers and none knows
+    /// of one, the claim holds, even if the others are recovering. They may be unable to catch up without this node.
+    fn may_take_the_claim(&self, voters: &BTreeSet<NodeId>) -> bool {
+        self.claim().is_some()
+            && 2 * self.lost_among(voters) < voters.len()
+            && !is_planted(Bug::WitnessNeedsACaughtUpMajority)
+    }
+
+    /// Any one log may be old, but only a minority, so the best has all there is.
+    ///
     /// A lost log may have held the only other copy of an entry that an old disk lacks, so the rest must then remember.
     /// The exceptions are a new cluster, and empty folders on a majority, by which an operator chooses the logs that are left.
     fn may_take_the_best_log(&self, voters: &BTreeSet<NodeId>) -> bool {
-        let lost = self.lost_logs().chain(self.own.is_lost().then_some(self.me));
-        let lost = lost.filter(|node| voters.contains(node)).count();
+        let lost = self.lost_among(voters);
         let is_new = self.last().max(self.own.position.last) <= Some(first_log_id());
         lost == 0 || lost > voters.len() / 2 || is_new || is_planted(Bug::LostLogCounts)
+    }
+
+    fn lost_among(&self, voters: &BTreeSet<NodeId>) -> usize {
+        let lost = self.lost_logs().chain(self.own.is_lost().then_some(self.me));
+        lost.filter(|node| voters.contains(node)).count()
     }
 
     fn last(&self) -> Option<LogId> {
@@ -134,6 +163,7 @@ mod tests {
             is_damaged: false,
             members,
             farewells: BTreeMap::new(),
+            is_unconfirmed: false,
         }
     }
 

@@ -138,6 +138,58 @@ async fn a_witness_proves_nothing_for_another_node() {
     waits_for_a(&cluster, [a, b, c]).await;
 }
 
+/// B and C pass the gate, but cannot catch up without a leader, and none can be elected without A.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crashed_voter_does_not_wait_for_peers_that_cannot_catch_up_without_it() {
+    let cluster = Cluster::running(4).await;
+    let [a, b, c, d] = cluster.roles().await;
+    cluster.kill(b).await;
+    cluster.lose_power(b);
+    cluster.commit(a, 1).await;
+    for id in [a, c, d] {
+        cluster.kill(id).await;
+    }
+    cluster.wipe(c);
+    cluster.start_all();
+    cluster.commit(a, 2).await;
+    assert!(cluster.agree().await.contains(&1));
+}
+
+/// Only C and the voters that are cut off at the end hear of B's start on the other machine, and C forgets it.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_among_six_does_not_rely_on_a_witness_that_it_once_knew_to_be_void() {
+    let cluster = Cluster::running(6).await;
+    let [a, b, c, d, e, f] = cluster.roles().await;
+    cluster.kill(c).await;
+    let old_of_c = cluster.copy_machine(c);
+    cluster.start(c);
+    cluster.agree().await;
+    cluster.network.lose_messages();
+    cluster.network.cut(&[e, f], &[a, b, c, d]);
+    cluster.kill(b).await;
+    let old = cluster.copy_machine(b);
+    cluster.lose_power(b);
+    cluster.start(b);
+    cluster.commit(b, 1).await;
+    cluster.kill(b).await;
+    cluster.kill(c).await;
+    cluster.go_back_to(&old);
+    cluster.go_back_to(&old_of_c);
+    cluster.lose_power(c);
+    cluster.network.cut(&[a, d], &[b, c]);
+    for (id, laggard) in [(b, e), (b, f), (c, e), (c, f)] {
+        cluster.network.mend(id, laggard);
+    }
+    cluster.start(b);
+    cluster.start(c);
+    cluster.commits_nothing(&[b, c, e, f]).await;
+    let silent = [a.min(d), a.max(d)];
+    cluster.until_status(c, |status| status.waiting_for == silent).await;
+    cluster.network.heal();
+    cluster.commit(b, 2).await;
+    assert!(cluster.agree().await.contains(&1));
+}
+
 /// Cuts A off, and lets B and C talk. B is kept from leading, so that C does not get the newest entries.
 fn only_c_is_left(cluster: &Cluster, [a, b, c]: [NodeId; 3]) {
     cluster.network.cut(&[a], &[b]);

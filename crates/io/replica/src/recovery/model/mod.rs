@@ -4,6 +4,7 @@
 //! which [`real`] calls. `docs/model-checking.md` lists the bounds, and says what the model leaves out.
 
 mod planted;
+mod plot;
 mod proofs;
 mod properties;
 mod real;
@@ -14,6 +15,7 @@ mod symmetry;
 
 use stateright::{Checker, HasDiscoveries, Model};
 
+use self::plot::Mishap::{Crash, LostData, Move, MoveBack, PowerLoss, Wipe};
 use self::search::Search;
 
 /// The most steps that a search in `make test` may try. Reaching it fails the test, since the search is then not
@@ -24,8 +26,12 @@ const THREADS: usize = 2;
 
 const THREE: Search = Search::without_leader(3);
 const THREE_WITH_LEADER: Search = Search::with_leader(3);
+const FOUR_WITH_LEADER: Search = Search::with_leader(4);
 const FIVE: Search = Search::without_leader(5);
 const FIVE_WITH_LEADER: Search = Search::with_leader(5);
+const THREE_BESIDE_A_LOST_DISK: Search = THREE_WITH_LEADER.with_plot(&[&[PowerLoss], &[Wipe], &[Crash]]);
+const FOUR_WITH_A_VOID_WITNESS: Search =
+    FOUR_WITH_LEADER.with_proofs().with_plot(&[&[Move], &[MoveBack, LostData]]);
 
 #[test]
 fn the_gate_holds_for_three_voters() {
@@ -61,6 +67,43 @@ fn the_gate_holds_with_witnesses_and_farewells() {
             Search { elections: 2, restarts: 1, ..THREE }.with_proofs(),
             Search { restarts: 2, ..THREE_WITH_LEADER }.with_proofs(),
             Search { restarts: 1, ..FIVE_WITH_LEADER }.with_proofs(),
+        ],
+    );
+}
+
+#[test]
+fn a_voter_with_a_witness_goes_on_beside_a_lost_disk_and_a_loss_of_power() {
+    check_all(
+        MAX_STEPS,
+        &[
+            THREE_BESIDE_A_LOST_DISK,
+            THREE_WITH_LEADER.with_plot(&[&[Crash], &[PowerLoss], &[Wipe]]),
+            FOUR_WITH_LEADER.with_plot(&[&[PowerLoss, Wipe, Crash]]),
+        ],
+    );
+}
+
+#[test]
+fn a_witness_that_was_left_on_another_machine_loses_no_entry_beside_recovering_voters() {
+    check_all(
+        MAX_STEPS,
+        &[
+            THREE_WITH_LEADER.with_proofs().with_plot(&[&[Move], &[MoveBack, PowerLoss, PowerLoss]]),
+            FOUR_WITH_A_VOID_WITNESS,
+        ],
+    );
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn a_witness_that_was_left_on_another_machine_loses_no_entry_in_longer_runs() {
+    let (four, five) = (FOUR_WITH_LEADER.with_proofs(), FIVE_WITH_LEADER.with_proofs());
+    check_all(
+        MAX_STEPS_IN_DEEP_SEARCH,
+        &[
+            four.with_plot(&[&[Move], &[MoveBack, LostData, PowerLoss]]),
+            four.with_plot(&[&[Move], &[MoveBack, LostData, Crash]]),
+            five.with_plot(&[&[Move], &[MoveBack, Wipe]]),
         ],
     );
 }

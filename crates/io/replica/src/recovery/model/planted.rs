@@ -7,7 +7,10 @@ use wardround_planted::Bug;
 
 use super::properties::{NO_ENTRY_LOST, ONE_LEADER, WAITS_AS_LISTED};
 use super::search::Search;
-use super::{FIVE, FIVE_WITH_LEADER, MAX_STEPS, THREE, THREE_WITH_LEADER, run};
+use super::{
+    FIVE, FIVE_WITH_LEADER, FOUR_WITH_A_VOID_WITNESS, MAX_STEPS, THREE, THREE_BESIDE_A_LOST_DISK,
+    THREE_WITH_LEADER, run,
+};
 
 /// A bug stays planted until its process ends, so the test runs itself once for each trial, with this variable set.
 const TRIAL_VARIABLE: &str = "WARDROUND_GATE_TRIAL";
@@ -28,6 +31,9 @@ const TRIALS: &[(Bug, &str, Search)] = &[
     (Bug::FarewellOfAnyDisk, NO_ENTRY_LOST, Search { restarts: 1, ..THREE_WITH_LEADER }.with_proofs()),
     (Bug::VoidClaimAccepted, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_proofs()),
     (Bug::FarewellsHolderNotHeard, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_proofs()),
+    (Bug::WitnessNeedsACaughtUpMajority, WAITS_AS_LISTED, THREE_BESIDE_A_LOST_DISK),
+    (Bug::WitnessNeedsAnyMajority, NO_ENTRY_LOST, FOUR_WITH_A_VOID_WITNESS),
+    (Bug::UnconfirmedWitnessCounts, NO_ENTRY_LOST, FOUR_WITH_A_VOID_WITNESS),
 ];
 
 #[test]

@@ -24,7 +24,7 @@ pub fn all(search: &Search) -> Vec<Property<Search>> {
             search.voters == 3 || cluster.each().any(|own| own.given_up)
         }),
     ];
-    if search.has_proofs {
+    if search.has_proofs && search.plot.is_empty() {
         properties.extend([
             Property::sometimes("a witness lets a voter start unheard by a peer", |_, cluster: &Cluster| {
                 cluster.ids().any(|id| cluster.has_started_on_a_proof(id, false))
@@ -34,11 +34,19 @@ pub fn all(search: &Search) -> Vec<Property<Search>> {
             }),
         ]);
     }
+    if !search.plot.is_empty() {
+        properties
+            .push(Property::sometimes("the whole plot is played", |search: &Search, cluster: &Cluster| {
+                cluster.restarts() == search.restarts
+            }));
+    }
     if search.ends_runs {
+        properties.push(Property::always(WAITS_AS_LISTED, |_, cluster: &Cluster| {
+            !cluster.history.ended || cluster.waits_as_listed()
+        }));
+    }
+    if search.ends_runs && search.plot.is_empty() {
         properties.extend([
-            Property::always(WAITS_AS_LISTED, |_, cluster: &Cluster| {
-                !cluster.history.ended || cluster.waits_as_listed()
-            }),
             Property::sometimes("a voter waits at the gate", |_, cluster: &Cluster| {
                 cluster.history.ended && cluster.is_listed_in_the_runbook() && !cluster.survivors_all_run()
             }),
@@ -80,16 +88,17 @@ impl Cluster {
     fn could_win(&self, candidate: Id) -> bool {
         let own = self.voter(candidate).own;
         let would_vote = |&id: &Id| id != candidate && self.voter(id).approves_of(own.disk.log);
-        own.recovery.may_stand() && self.ids().filter(would_vote).count() >= self.minority()
+        own.recovery.may_stand() && self.ids().filter(would_vote).count() >= self.peers_needed()
     }
 
     /// The table under "When restarted replicas wait for an operator" in `docs/runbook.md`.
     fn is_listed_in_the_runbook(&self) -> bool {
-        let caught_up = self.each().filter(|own| own.recovery == Recovery::CaughtUp);
-        let best_log = caught_up.map(|own| own.disk.log).max();
+        let has_lost_nothing =
+            |&id: &Id| self.voter(id).own.recovery == Recovery::CaughtUp || self.voter(id).is_witnessed(id);
+        let best_log = self.ids().filter(has_lost_nothing).map(|id| self.voter(id).own.disk.log).max();
         let gone = self.each().filter(|own| own.is_gone).count();
         let is_recovering = |&id: &Id| match self.voter(id).own.recovery {
-            Recovery::Probing => true,
+            Recovery::Probing => !self.voter(id).is_witnessed(id),
             Recovery::Behind(floor) => best_log < Some(floor),
             Recovery::CaughtUp => false,
         };
@@ -100,7 +109,7 @@ impl Cluster {
         let empty = self.survivors().filter(is_recovering).filter(is_empty).count();
         matches!(
             (self.size, gone + empty, recovering - empty),
-            (3, 2.., _) | (5, 3.., _) | (3, 1, 1..) | (5, 1, 2..) | (5, 2, 1..)
+            (3, 2.., _) | (5, 3.., _) | (3, 1, 1..) | (4 | 5, 1, 2..) | (5, 2, 1..)
         )
     }
 

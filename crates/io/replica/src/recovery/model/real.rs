@@ -86,9 +86,10 @@ impl Cluster {
         let farewell = voter.own.left.map(|(disk, incarnation)| {
             (me.into(), Farewell { incarnation: incarnation.into(), disk: disk.fingerprint() })
         });
-        let answer = |disk: Disk, caught_up, shows_farewell: bool| Answer {
+        let answer = |disk: Disk, answered, shows_farewell: bool| Answer {
             position: disk.position(),
-            caught_up,
+            caught_up: matches!(answered, Answered::Witnessed | Answered::CaughtUp),
+            is_unconfirmed: answered == Answered::Witnessed,
             is_damaged: false,
             members: Members {
                 electorates: vec![self.ids().map(NodeId::from).collect()],
@@ -96,28 +97,27 @@ impl Cluster {
             },
             farewells: farewell.filter(|_| shows_farewell).into_iter().collect(),
         };
-        let is_witnessed =
-            theirs.own.claim.is_some() && theirs.evidence(peer).claim(&BTreeMap::new()).is_some();
-        let caught_up = theirs.own.recovery == Recovery::CaughtUp || is_witnessed;
+        let answered = match theirs.own.disk.log {
+            _ if theirs.own.recovery == Recovery::CaughtUp => Answered::CaughtUp,
+            _ if theirs.is_witnessed(peer) => Answered::Witnessed,
+            Log::EMPTY => Answered::Empty,
+            _ => Answered::Recovering,
+        };
         let evidence =
             (self.has_proofs && voter.own.recovery == Recovery::Probing).then(|| voter.evidence(me));
-        let mut survey = Survey::new(me.into(), answer(voter.own.disk, false, false), evidence);
+        let mut survey =
+            Survey::new(me.into(), answer(voter.own.disk, Answered::Recovering, false), evidence);
         let mut note = |id: Id, answer| survey.note(id.into(), answer).expect("all have the same voters");
         // Of the earlier answers' positions only the best is kept, which spares the checker many states.
         let best = voter.own.best_heard;
         for (id, earlier) in self.ids().zip(voter.peers).filter(|(_, peer)| peer.answer != Answered::NotYet) {
             let disk =
                 if earlier.answer == Answered::Empty { Disk { log: Log::EMPTY, ..best } } else { best };
-            note(id, answer(disk, earlier.answer == Answered::CaughtUp, earlier.farewell.is_shown));
+            note(id, answer(disk, earlier.answer, earlier.farewell.is_shown));
         }
         let is_held = voter.peers[usize::from(peer)].farewell.is_held;
-        note(peer, answer(theirs.own.disk, caught_up, is_held));
+        note(peer, answer(theirs.own.disk, answered, is_held));
 
-        let answered = match theirs.own.disk.log {
-            _ if caught_up => Answered::CaughtUp,
-            Log::EMPTY => Answered::Empty,
-            _ => Answered::Recovering,
-        };
         let best = survey.best();
         let best = Disk { term: best.term as Term, log: Log::ending_at(best.last, &self.history) };
         let voter = self.voter_mut(me);
@@ -129,6 +129,11 @@ impl Cluster {
 }
 
 impl Voter {
+    /// Whether the voter is at the gate, with a witness that holds as far as it knows.
+    pub fn is_witnessed(&self, me: Id) -> bool {
+        self.own.claim.is_some() && self.evidence(me).claim(&BTreeMap::new()).is_some()
+    }
+
     /// Takes over the claim of the witness that was left behind, if that is about this disk.
     pub fn read_witness(&mut self) {
         let Some((disk, incarnation)) = self.own.left else { return };

@@ -2,6 +2,7 @@
 
 use stateright::{Model, Property};
 
+use super::plot::{self, Plot};
 use super::properties;
 use super::state::{Cluster, Id, Message, Subject};
 use super::steps::{Fate, Step};
@@ -22,6 +23,8 @@ pub struct Search {
     pub ends_runs: bool,
     /// Whether a process may leave a witness and a farewell behind.
     pub has_proofs: bool,
+    /// The kinds of the restarts, in order. If it is empty, each restart may be of any kind.
+    pub plot: Plot,
 }
 
 /// The two beginnings: a new cluster, and one whose first leader has just been elected.
@@ -35,6 +38,7 @@ impl Search {
             delays: 0,
             ends_runs: true,
             has_proofs: false,
+            plot: &[],
         }
     }
 
@@ -45,6 +49,11 @@ impl Search {
     /// The runbook's table is about voters without a proof, so these runs do not end.
     pub const fn with_proofs(self) -> Self {
         Self { has_proofs: true, ends_runs: false, ..self }
+    }
+
+    /// These runs end with nobody gone.
+    pub const fn with_plot(self, plot: Plot) -> Self {
+        Self { has_proofs: true, restarts: plot::length(plot), plot, ..self }
     }
 }
 
@@ -57,7 +66,8 @@ impl Model for Search {
         if self.begins_with_leader {
             cluster.take(Step::Stand(0));
             for to in (1..self.voters).rev() {
-                let reply = if usize::from(to) <= cluster.minority() { Fate::Arrives } else { Fate::Lost };
+                let reply =
+                    if usize::from(to) <= cluster.peers_needed() { Fate::Arrives } else { Fate::Lost };
                 cluster.take(Step::Ask { from: 0, to, reply });
             }
             cluster.history.elections = 0;
@@ -67,11 +77,14 @@ impl Model for Search {
 
     fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
         if cluster.history.ended {
-            if cluster.each().all(|own| !own.is_gone) {
+            if self.plot.is_empty() && cluster.each().all(|own| !own.is_gone) {
                 let is_minority = |set: &u8| set.count_ones() as usize <= cluster.minority();
                 steps.extend((1..1 << self.voters).filter(is_minority).map(|gone| Step::Lose { gone }));
             }
             return;
+        }
+        if plot::is_within_an_act(self.plot, cluster.restarts()) {
+            return cluster.ids().for_each(|id| self.restarts_of(cluster, id, steps));
         }
         let may_delay = cluster.history.delays < self.delays;
         let fates = [Fate::Arrives, Fate::Lost, Fate::Delayed];
@@ -127,14 +140,16 @@ impl Search {
     }
 
     fn restarts_of(&self, cluster: &Cluster, voter: Id, steps: &mut Vec<Step>) {
-        if cluster.each().map(|own| own.restarts).sum::<u8>() == self.restarts {
+        if cluster.restarts() == self.restarts {
             return;
         }
         let own = cluster.voter(voter).own;
-        let may_lose_data =
-            own.has_lost_data || cluster.each().filter(|own| own.has_lost_data).count() < cluster.minority();
+        let may_lose_data = own.has_lost_data
+            || cluster.each().filter(|own| own.has_lost_data).count() < cluster.losses_allowed();
+        let mishap = self.plot.iter().copied().flatten().nth(cluster.restarts().into());
         for disk in cluster.disks_of(voter).into_iter().filter(|&disk| may_lose_data || disk == own.disk) {
-            for handover in cluster.handovers_of(voter) {
+            let fits = |&handover: &_| mishap.is_none_or(|mishap| mishap.fits(own, disk, handover));
+            for handover in cluster.handovers_of(voter).into_iter().filter(fits) {
                 let restart =
                     |incarnation_is_higher| Step::Restart { voter, disk, incarnation_is_higher, handover };
                 steps.push(restart(true));

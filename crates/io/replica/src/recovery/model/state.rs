@@ -136,6 +136,8 @@ pub enum Answered {
     NotYet,
     Empty,
     Recovering,
+    /// It is at the gate, and has a witness.
+    Witnessed,
     CaughtUp,
 }
 
@@ -188,12 +190,26 @@ impl Cluster {
         usize::from(self.size - 1) / 2
     }
 
+    /// How many peers make a majority together with a voter itself.
+    pub fn peers_needed(&self) -> usize {
+        usize::from(self.size) / 2
+    }
+
+    /// How many voters may have lost data at once. That is a minority, but the gate allows four voters two, as it does five.
+    pub fn losses_allowed(&self) -> usize {
+        usize::from(self.size) / 2
+    }
+
     pub fn voter(&self, id: Id) -> &Voter {
         &self.voters[usize::from(id)]
     }
 
     pub fn voter_mut(&mut self, id: Id) -> &mut Voter {
         &mut self.voters[usize::from(id)]
+    }
+
+    pub fn restarts(&self) -> u8 {
+        self.each().map(|own| own.restarts).sum()
     }
 
     pub fn each(&self) -> impl Iterator<Item = &Own> {

@@ -133,7 +133,7 @@ impl Cluster {
     }
 
     fn deliver_reply(&mut self, reply: Message, to: Id) {
-        let minority = self.minority();
+        let peers_needed = self.peers_needed();
         let voter = self.voter_mut(to);
         if !voter.accept_reply(to, reply) || voter.request() != Some(reply.subject) {
             return;
@@ -141,8 +141,7 @@ impl Cluster {
         if voter.own.role != Role::CommittedLeader {
             voter.peers[usize::from(reply.from)].counted = true;
         }
-        // With the voter itself, this many peers are a majority.
-        if voter.peers.iter().filter(|peer| peer.counted).count() == minority {
+        if voter.peers.iter().filter(|peer| peer.counted).count() == peers_needed {
             if voter.own.role == Role::Candidate { self.win(to) } else { self.commit(to) }
         }
     }

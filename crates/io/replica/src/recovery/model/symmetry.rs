@@ -20,7 +20,7 @@ impl Hash for Cluster {
             for (other, &Peer { answer, tallied, counted, farewell }) in
                 voter.peers[..size].iter().enumerate()
             {
-                let flags = answer as u32 | (tallied as u32) << 2 | u32::from(counted) << 4;
+                let flags = answer as u32 | (tallied as u32) << 3 | u32::from(counted) << 5;
                 let Farewell { in_witness, in_claim, is_held, is_shown } = farewell;
                 let flags = [in_witness, in_claim, is_held, is_shown]
                     .into_iter()
