@@ -234,6 +234,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Updates that were accepted could be lost](bug-accepted-updates-lost.md)
 - [Waivers exempted more sites, and for longer, than a study needed](bug-waivers-too-wide.md)
 - [One node's witness could let another vote on an old disk](bug-witness-of-another-node.md)
+- [Among four or six replicas, an old disk could rely on a witness that was void](bug-unconfirmed-witness.md)
+- [A replica that crashed beside a lost disk could wait for peers that needed it](bug-crashes-beside-a-lost-disk.md)
+- [On an overloaded machine, a site sent its upload again although a healthy node had it](bug-upload-sent-again-under-load.md)
 - [With one replica gone, a restart of another stopped all studies](bug-restart-with-one-gone.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
 - [`cluster restore` refuses a folder whose `log` is a new volume](bug-restore-refuses-new-volume.md)
@@ -268,7 +271,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
-- [Repeated crashes beside a lost disk can make the cluster wait for an operator](bug-crashes-beside-a-lost-disk.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Logs that are damaged in different records cannot always be mended](bug-logs-damaged-in-different-records.md)

@@ -34,7 +34,7 @@ In both failures the starved cluster elected a new leader once or twice after th
 The second node held one offer for 4.8 s, so its wait had run out. It held the other for just under 2 s, so we infer that it lacked a timely report.
 
 **No promise was broken.** Neither upload had been accepted when it was sent again, and each was counted once. The wait must have an end, since the first node may be unable to reach the leader.
-So neither the system nor the test was changed. The test can still fail on a machine that is about as starved as that. It did so once more, when `make test` shared its machine with a sweep of the seeds and the check of the promises.
+So at first nothing was changed. The test failed once more, when `make test` shared its machine with a sweep of the seeds and the check of the promises, and [both causes were then mended](bug-upload-sent-again-under-load.md).
 
 ## The failures that touched safety
 

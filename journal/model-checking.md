@@ -60,7 +60,7 @@ Each is a fail point in the product's code. The steps are those of one run's cou
 | A farewell is believed for any disk | 3 | An entry is lost | 5 |
 | A proof counts although a later process has run | 3 | An entry is lost | 8 |
 | A witness counts without the peer that has its farewell | 3 | An entry is lost | 8 |
-| A witness needs a majority that has caught up, although all have answered | 3 | A wait that is not listed | 8 |
+| A witness needs a majority that has caught up, although all have answered | 3 | A wait that is not listed | 9 |
 | A witness counts with the answers of any majority | 4 | An entry is lost | 20 |
 | A voter without a proof relies on a witness that is not confirmed | 4 | An entry is lost | 20 |
 

@@ -53,6 +53,10 @@ pub enum Script {
     ForgedShares,
     /// A site uploads garbage under its masks, and every node crashes just after the inquest is opened.
     Garbage,
+    /// A healthy node takes seconds to propose a batch, and a site of that batch offers its upload to the other nodes.
+    SlowBatch,
+    /// The same, but the other nodes are frozen at first, and the first report that they ask for afterwards is slow.
+    SlowBatchAfterAPause,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -109,6 +113,7 @@ impl Script {
             Self::SilentPowerLoss | Self::LostReply => {
                 Plan { time_box: LONG_TIME_BOX, inclusion_hundredths: 100, versions: 2, ..plan }
             }
+            Self::SlowBatch | Self::SlowBatchAfterAPause => Plan { nodes: 3, quorum: 4, ..plan },
             Self::ForgedShares => Plan { lie: Some(Lie::ForgedShares), ..plan },
             Self::Garbage => Plan { lie: Some(Lie::Garbage), ..plan },
             Self::LostSealedBatch
@@ -138,6 +143,8 @@ impl Env {
             Some(Script::SilentPowerLoss) => self.lose_power_silently(aftermath),
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::ForgedShares | Script::Garbage) => self.crash_when_a_lie_is_noticed(aftermath),
+            // These strike as a node proposes a batch.
+            Some(Script::SlowBatch | Script::SlowBatchAfterAPause) => None,
             Some(Script::UploadsLostInCrashes) | None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {

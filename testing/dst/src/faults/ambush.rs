@@ -8,6 +8,7 @@ use wardround_identity::Name;
 use wardround_ledger::{BootId, Command, Decision, NodeId, ShareCheck};
 use wardround_protocol::SiteMessage;
 
+use super::slow_batch::WaitingUpload;
 use super::{Aftermath, Fault};
 use crate::env::{Env, Ms};
 use crate::plan::pick;
@@ -38,6 +39,7 @@ pub struct Ambushes {
     in_flight: Vec<(Ms, Command)>,
     /// No other proposal is held before this, so that the cluster can answer the last fault.
     next_at: Ms,
+    pub(super) waiting_upload: Option<WaitingUpload>,
 }
 
 /// Long enough for a node to restart and to log its new boot.
@@ -79,6 +81,9 @@ impl Target {
 impl Env {
     /// For how long the node must hold back this command, which it is about to propose.
     pub fn ambush(&mut self, proposer: NodeId, command: &Command) -> Ms {
+        if let Some(hold) = self.hold_a_batch(proposer, command) {
+            return hold;
+        }
         let is_wanted = self.plan.storm.ambushes.iter().any(|target| target.matches(command));
         if !(is_wanted && self.is_stormy() && self.now >= self.ambushes.next_at && self.chance(CHANCE)) {
             return 0;
@@ -97,6 +102,7 @@ impl Env {
 
     /// Strikes for the proposals that were held in the last step, and has the leader take the copies that are due.
     pub(crate) fn spring_ambushes(&mut self, aftermath: &mut Aftermath) {
+        self.delay_the_first_report();
         for (proposer, command) in std::mem::take(&mut self.ambushes.sprung) {
             if self.is_stormy() {
                 self.undermine(proposer, &command, aftermath);

@@ -5,6 +5,7 @@ mod node_changes;
 mod old_clusters;
 mod partitions;
 mod sickness;
+mod slow_batch;
 mod trust;
 
 use std::collections::BTreeSet;

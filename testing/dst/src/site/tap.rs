@@ -1,14 +1,18 @@
 //! Records for the checkers all that an agent sends and is told, whether or not it arrives.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use tokio::time::sleep;
 use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, Name, NodeAddress, Signed};
+use wardround_ledger::NodeId;
 use wardround_merkle::Hash;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
     ClusterConfig, Confirm, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, Refusal, Release, SiteEvents,
-    SiteMessage, SpeedTest, Upload, UploadQuery, Version,
+    SiteMessage, SpeedTest, Timing, Upload, UploadQuery, Version,
 };
 use wardround_secagg::{Secret, Share};
 use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
@@ -16,7 +20,7 @@ use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
 use super::liar::{self, Lie};
 use crate::Promise;
 use crate::check::budget;
-use crate::env::{self, Env};
+use crate::env::{self, Env, TICK};
 use crate::history::Update;
 use crate::studies::{StudyNumber, about};
 
@@ -51,12 +55,25 @@ impl Link for Tap {
             env::with(|env| env.sites[self.site].honest_upload = Some(signed.body.clone()));
             return Ok(Offer::SendFrom(0));
         }
+        match self.upload_waits_at(signed.body.round) {
+            Some(node) if node == self.node.id() => return Err(out_of_reach()),
+            Some(_) => env::with(|env| env.coverage.reach("upload: offered again while it waited whole")),
+            None => {}
+        }
         self.pass_offer_on(signed).await
     }
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+        if self.upload_waits_at(query.round).is_some() {
+            env::with(|env| env.coverage.reach("upload: sent again while it waited whole"));
+        }
         if self.spoils_uploads() {
             self.send_garbage(query, rest).await
+        } else if env::with(|env| env.awaits_a_slow_batch()) {
+            tokio::select! {
+                answer = self.pass_upload_on(query, rest) => answer,
+                () = self.until_upload_waits(query.round) => Err(out_of_reach()),
+            }
         } else {
             self.pass_upload_on(query, rest).await
         }
@@ -94,6 +111,18 @@ impl Link for Tap {
 impl Tap {
     fn name(&self, env: &Env) -> Name {
         env.cast.hospitals[self.site].name.clone()
+    }
+
+    fn upload_waits_at(&self, round: u64) -> Option<NodeId> {
+        env::with(|env| env.upload_waits_at(self.site, round))
+    }
+
+    async fn until_upload_waits(&self, round: u64) {
+        while self.upload_waits_at(round).is_none() {
+            sleep(Duration::from_millis(TICK)).await;
+        }
+        // A site leaves a node that answers it only once an election should have ended.
+        sleep(Timing::default().election()).await;
     }
 
     async fn pass_offer_on(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
@@ -240,4 +269,8 @@ fn damaged(pieces: UploadPieces) -> UploadPieces {
         })
     };
     pieces.enumerate().map(move |(index, piece)| if index == 0 { piece.map(damage) } else { piece }).boxed()
+}
+
+fn out_of_reach() -> Error {
+    Error::Unavailable("the node is out of reach".into())
 }

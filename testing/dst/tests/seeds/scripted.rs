@@ -75,7 +75,7 @@ fn a_site_that_missed_the_replacement_of_every_node_finds_the_cluster_through_a_
 /// The danger arises only if the replica that lacks the model is elected, which happens in less than half of the seeds.
 #[test]
 fn a_revoked_replica_is_voted_out_only_once_a_majority_of_the_others_have_every_model() {
-    assert_all_finish_by(3 * SEEDS, Script::RevokedWithoutItsModel, "nodes: revoked without its model");
+    assert_all_finish_by(6 * SEEDS, Script::RevokedWithoutItsModel, "nodes: revoked without its model");
 }
 
 #[test]
@@ -102,6 +102,26 @@ fn a_holder_that_forges_its_shares_is_convicted_and_the_others_finish_the_study(
 #[test]
 fn no_garbage_is_saved_and_the_others_finish_the_study_without_the_site_that_sent_it() {
     assert_finishes_by(Script::Garbage, "aborted: Garbage");
+}
+
+#[test]
+fn an_upload_is_not_sent_again_while_a_healthy_node_is_slow_to_have_it_accepted() {
+    assert_is_offered_but_not_sent_again(Script::SlowBatch);
+}
+
+#[test]
+fn a_node_that_was_paused_asks_for_no_upload_before_it_has_heard_its_peers_again() {
+    assert_is_offered_but_not_sent_again(Script::SlowBatchAfterAPause);
+}
+
+#[track_caller]
+fn assert_is_offered_but_not_sent_again(script: Script) {
+    let seeds = 6 * SEEDS;
+    let summary = Runner { script: Some(script), ..runner(None) }.sweep(0..seeds, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    let reaching =
+        |what| summary.coverage.seeds_reaching(&format!("upload: {what} again while it waited whole"));
+    assert_eq!((reaching("offered"), reaching("sent")), (seeds, 0), "{summary}");
 }
 
 #[track_caller]

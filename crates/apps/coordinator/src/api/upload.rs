@@ -114,6 +114,8 @@ async fn make_room(
     gossip: &Gossip,
     upload: &Signed<Upload>,
 ) -> Reply<Offer> {
+    // A site leaves a node that answers it only after an election's time, so any younger report knows of its upload.
+    gossip.until_no_report_is_older_than(call.log.timing.election()).await;
     let staging = &intake.staging;
     let is_new_here = staging.slot(&upload.body.site, upload.body.round_id()).is_none();
     let elsewhere = gossip.longest_standby_copy(&upload.body.hash);
@@ -143,7 +145,8 @@ async fn make_room(
 /// an election.
 async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Admission> {
     let is_elsewhere = || gossip.is_about_to_be_judged(&upload.body.hash);
-    // The other node may answer its peers and yet be unable to reach the leader, so the wait has an end.
+    // The wait ends when the other node falls silent, or steps aside because it cannot do its work. The deadline is for
+    // one that does neither, and comes well before the site would give this request up.
     let mut deadline = None;
     call.log.gather(upload.body.study).await;
     loop {
@@ -151,7 +154,7 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
         call.log.barrier().await?;
         let next_batch = call.log.signals().next_change(upload.body.study, StudySignals::keeping);
         let admission = call.judge(|ledger| ledger.admit_again(&upload.body, call.log.now())).await?;
-        let deadline = *deadline.get_or_insert(Instant::now() + call.log.timing.delayed_answer());
+        let deadline = *deadline.get_or_insert(Instant::now() + call.log.timing.longest_wait_for_receipt());
         if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || Instant::now() >= deadline
         {
             return Ok(admission);

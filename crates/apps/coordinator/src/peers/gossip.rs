@@ -4,16 +4,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 use wardround_identity::Digest;
 use wardround_ledger::{BootId, NodeId};
-use wardround_protocol::NodeStatus;
+use wardround_protocol::{NodeStatus, Timing};
 
 use super::failures::Failures;
 use super::vitals::{Probe, Vitals};
@@ -28,6 +30,8 @@ pub struct Gossip {
     pub vitals: Vitals,
     pub failures: Failures,
     reports: watch::Sender<BTreeMap<NodeId, Report>>,
+    /// When each of those reports was asked for.
+    asked_at: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Gossip {
@@ -37,6 +41,7 @@ impl Gossip {
             failures: Failures::new(peers.timing()),
             peers,
             reports: watch::Sender::default(),
+            asked_at: Mutex::default(),
         }
     }
 
@@ -75,6 +80,15 @@ impl Gossip {
         while !holds() {
             _ = changes.changed().await;
         }
+    }
+
+    /// Resolves once each replica has been passed over, or has a report that was asked for at most `age` before this
+    /// call. That takes time only after a pause of this node, whose reports are then from before the pause.
+    pub async fn until_no_report_is_older_than(&self, age: Duration) {
+        let now = Instant::now();
+        let is_old =
+            |(&peer, &asked_at): (&NodeId, &Instant)| asked_at + age < now && self.peers.is_replica(peer);
+        self.until(|| !self.asked_at.lock().iter().any(is_old)).await;
     }
 
     pub fn any_peer_has_its_sites(&self) -> bool {
@@ -136,6 +150,7 @@ impl Gossip {
     fn pass_over(&self, peer: NodeId) {
         self.peers.hear_clock(peer, None);
         self.failures.note_not_working(peer);
+        self.asked_at.lock().remove(&peer);
         self.reports.send_modify(|reports| _ = reports.remove(&peer));
     }
 
@@ -159,9 +174,10 @@ impl Gossip {
             // A slow report is still awaited, so that a peer on a long or crowded link is not shut out for good.
             let asking = self.vitals.time(peer.id, Probe::Report, peer.report(self.vitals.own()));
             let (began, mut asking) = (Instant::now(), std::pin::pin!(asking));
-            let answer = match timeout(timing.suspicion(), &mut asking).await {
-                Ok(answer) => answer,
-                Err(_) => {
+            let answer = tokio::select! {
+                biased;
+                answer = &mut asking => answer,
+                () = grow_suspicious(timing) => {
                     self.pass_over(peer.id);
                     asking.await
                 }
@@ -198,12 +214,23 @@ impl Gossip {
                             .iter()
                             .for_each(|(&study, it)| presence.rounds.note_handover(study, it.clone()));
                     }
-                    self.reports.send_modify(|reports| _ = reports.insert(peer.id, report));
+                    self.reports.send_modify(|reports| {
+                        reports.insert(peer.id, report);
+                        self.asked_at.lock().insert(peer.id, began);
+                    });
                 }
                 Err(_) => self.pass_over(peer.id),
             };
             sleep(timing.report_interval()).await;
         }
         self.pass_over(peer.id);
+    }
+}
+
+/// Waits for as long as a peer may be late. It sleeps in short steps, so that a time in which this node did not run is
+/// not held against the peer.
+async fn grow_suspicious(timing: Timing) {
+    for _ in 0..timing.suspicion().as_millis() / timing.round_trip().as_millis() {
+        sleep(timing.round_trip()).await;
     }
 }

@@ -1,0 +1,22 @@
+# On an overloaded machine, a site sent its upload again although a healthy node had it
+
+**How it showed.** `an_upload_that_waits_whole_at_a_healthy_node_is_not_sent_to_another` [failed now and then](loosened-and-unexplained.md#an-upload-that-was-sent-again) on a starved machine. Each upload was still counted once.
+
+**The causes.** A node that is offered an upload does not ask for its bytes while a peer reports that it has them all. That rule gave way in two cases in which the peer was healthy.
+
+1. The node waited for the peer's verdict for only 2 s, in case the peer could not reach the leader. A slow cluster takes longer.
+2. The node blamed its own pause on the peer. After a freeze it went by reports from before the freeze, which lacked the upload. And the second that a peer has for its report ran on while the node itself did not run.
+
+**The fix** is in [`upload.rs`](../crates/apps/coordinator/src/api/upload.rs) and [`gossip.rs`](../crates/apps/coordinator/src/peers/gossip.rs).
+
+1. The wait ends when the peer has the upload accepted, falls silent or [steps aside](sick-nodes.md), as a node does that cannot reach the leader. The deadline that remains is the 20 s for which any node may let a whole upload wait.
+2. A node answers no offer while its report of a replica is more than 1.5 s old. It first gets a new one, or passes that replica over. It counts a peer's silence in steps of one round trip, so a pause of its own counts as one step.
+
+**The tests.** The scripts `slow-batch` and `slow-batch-after-a-pause` of [the deterministic simulation](../docs/dst.md#scripted-runs), in [`scripted.rs`](../testing/dst/tests/seeds/scripted.rs).
+Without the fix, each sent the upload again in 12 seeds of 12. With the first part alone, the second script did so in 3 of 24. The counting in steps has no test of its own. The test on real processes is unchanged.
+
+We could not make the scenario itself fail again. Before the fix it sent nothing again in 17 runs on a fraction of one core, so runs on real processes do not show that it fails less often now. The causes come from the two earlier failures and from the scripts.
+
+**What stays.** A node that gives no report for a second, while its peer runs, cannot be told from a frozen one, and its uploads are sent again. So a machine that stops one process for that long can still fail the test on real processes.
+
+**The cost.** An upload that is whole at a node which reports but cannot commit moves on when that node steps aside, which takes about 3 s, and no longer after 2 s. After a node's pause, its first offers wait for one report.

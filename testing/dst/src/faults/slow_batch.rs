@@ -1,0 +1,60 @@
+//! A healthy node takes seconds to have an upload accepted, as on an overloaded machine, and its site turns to another.
+
+use wardround_ledger::{Command, NodeId};
+
+use crate::Script;
+use crate::env::{Env, Ms, Party, TICK};
+
+/// The upload that waits, whole, at one node. Its site can no longer reach that node with it.
+#[derive(Clone, Copy)]
+pub struct WaitingUpload {
+    node: NodeId,
+    site: usize,
+    round: u64,
+    /// When the other nodes wake, if they are frozen.
+    thaw_at: Option<Ms>,
+}
+
+const BATCH_DELAY: Ms = 9_000;
+const PAUSE: Ms = 3_000;
+/// Too short for a node to be passed over.
+const HICCUP: Ms = 700;
+
+impl Env {
+    pub(crate) fn awaits_a_slow_batch(&self) -> bool {
+        matches!(self.plan.script, Some(Script::SlowBatch | Script::SlowBatchAfterAPause))
+    }
+
+    /// For how long a script holds this command back. It holds only the first batch.
+    pub(crate) fn hold_a_batch(&mut self, node: NodeId, command: &Command) -> Option<Ms> {
+        let Command::Batch(batch) = command else { return None };
+        let site = self.cast.number_of(&batch.uploads.first()?.body.site)?;
+        let is_due = self.awaits_a_slow_batch();
+        let script = self.plan.script.take_if(|_| is_due)?;
+        self.tell(|| format!("FAULT {script:?} at node {node}"));
+        let thaw_at = (script == Script::SlowBatchAfterAPause).then_some(self.now + PAUSE);
+        self.ambushes.waiting_upload = Some(WaitingUpload { node, site, round: batch.round, thaw_at });
+        if let Some(thaw_at) = thaw_at {
+            for other in self.members().into_iter().filter(|&other| other != node) {
+                self.ailments_mut(Party::Node(other)).frozen = thaw_at;
+            }
+        }
+        Some(BATCH_DELAY)
+    }
+
+    /// As the other nodes wake, the one with the upload is slow to give its next report.
+    pub(super) fn delay_the_first_report(&mut self) {
+        let Some(WaitingUpload { node, thaw_at: Some(thaw_at), .. }) = self.ambushes.waiting_upload else {
+            return;
+        };
+        if (self.now..=self.now + TICK).contains(&thaw_at) {
+            self.ailments_mut(Party::Node(node)).frozen = thaw_at + HICCUP;
+        }
+    }
+
+    /// The node at which this site's upload waits, if it is the one that the script has picked.
+    pub(crate) fn upload_waits_at(&self, site: usize, round: u64) -> Option<NodeId> {
+        let waiting = self.ambushes.waiting_upload?;
+        ((waiting.site, waiting.round) == (site, round)).then_some(waiting.node)
+    }
+}
