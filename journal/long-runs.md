@@ -13,7 +13,7 @@ These ran on one busy machine of 32 cores, with release builds. After `64f3fcc7`
 | `c613cdbf` | 9200000 to 9207999 | 8,000 | none |
 | `64f3fcc7` | 9300000 to 9329999 | 30,000 | 9303351 and 9320208 |
 
-None lost, miscounted or revealed anything. All three are waits for an operator after a replica has lost its disk, and they are not mended.
+None lost, miscounted or revealed anything. All three are waits for an operator after a replica has lost its disk.
 In 9105206 and 9303351, [another replica had crashed](bug-crashes-beside-a-lost-disk.md), which is now mended. In 9320208 they had [lost power](bug-power-loss-with-one-gone.md), and the simulated operator vouched for only one of the two that waited.
 
 | Commit | `wardround sim --any` | Passed | Did not pass |

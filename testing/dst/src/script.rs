@@ -57,6 +57,8 @@ pub enum Script {
     SlowBatch,
     /// The same, but the other nodes are frozen at first, and the first report that they ask for afterwards is slow.
     SlowBatchAfterAPause,
+    /// A replica crashes when it has noted that both its peers were replaced, but has not stored the newcomers' addresses.
+    UnstoredAddresses,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -113,7 +115,9 @@ impl Script {
             Self::SilentPowerLoss | Self::LostReply => {
                 Plan { time_box: LONG_TIME_BOX, inclusion_hundredths: 100, versions: 2, ..plan }
             }
-            Self::SlowBatch | Self::SlowBatchAfterAPause => Plan { nodes: 3, quorum: 4, ..plan },
+            Self::SlowBatch | Self::SlowBatchAfterAPause | Self::UnstoredAddresses => {
+                Plan { nodes: 3, quorum: 4, ..plan }
+            }
             Self::ForgedShares => Plan { lie: Some(Lie::ForgedShares), ..plan },
             Self::Garbage => Plan { lie: Some(Lie::Garbage), ..plan },
             Self::LostSealedBatch
@@ -133,6 +137,7 @@ impl Env {
             Some(Script::RevokedAfterOpening) => self.revoke_after_opening(aftermath),
             Some(Script::CrashInAReplacement) => self.crash_in_a_replacement(aftermath),
             Some(Script::UnknownNewcomer) => self.lose_power_and_an_address(aftermath),
+            Some(Script::UnstoredAddresses) => self.crash_without_the_new_addresses(aftermath),
             Some(Script::LostUpload) => self.lose_an_upload(aftermath),
             Some(Script::LateVerdict) => self.delay_a_verdict(aftermath),
             Some(Script::MissedReplacements) => self.replace_every_node(aftermath),
@@ -308,6 +313,20 @@ impl Env {
         self.strike(Fault::PowerLoss, aftermath);
         self.cast.node_kit(2).store_addresses(|_| (1..=3).map(|id| address(id, true)).collect());
         self.coverage.reach("nodes: one did not know the newcomer after a power cut");
+        Some(())
+    }
+
+    /// A node stores addresses only once it has caught up, so this is the state of one that was still doing so.
+    fn crash_without_the_new_addresses(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        self.log.study().filter(|_| self.phase != Phase::SettingUp)?;
+        if let Some(founder) = [1, 3].into_iter().find(|founder| self.members().contains(founder)) {
+            self.ailments_mut(Party::Site(0)).cut_off = self.now + TICK;
+            self.replace_node(founder, aftermath);
+            return None;
+        }
+        self.log.round().filter(|round| round.stage() == Stage::Confirm)?;
+        self.crash(Party::Node(2), aftermath);
+        self.cast.node_kit(2).store_addresses(|_| (1..=3).map(|id| address(id, true)).collect());
         Some(())
     }
 
