@@ -1,27 +1,81 @@
 # A patched agent can exceed its bound unseen
 
-**This bug is open.**
+**This bug is open.** One part of it is fixed: a site that answers an inquest can no longer pass with twice its bound.
 
 **How it shows.** An independent review found it (G4). Beside large hospitals, a site with 0.02% of the records sent 20 times its bound. Two versions were 33% off the honest step, and the log said `clipped_sites: 0`.
 The simulator [now reports that](bug-simulator-passes-a-boost.md), so `wardround sim scenarios/inquests.toml` and some `--any` worlds with a `boosted_update` do not pass.
 
 **The cause.** A site clips its own update. The sum is checked only against what all the sites together could have made, and the large sites leave room in that. No test of the sum can do better, because honest sites whose updates all point one way make a sum as long. Only an inquest checks one site, and few rounds have one.
 
-**What we tried: an inquest after every version.** That is `spot_check_rate = 1`, together with the new [mark on a spoiled version](bug-spoiled-version-built-on.md). We ran it with the real ledger and sites, and with real processes.
+## Fixed: the inquest's slack
+
+An inquest asked for a range on each of 26 random projections. A range must allow for one row's worst luck, so six times the bound could pass.
+In format 7 it now asks that the squares of 192 projections add up to at most 2.5 times their honest average. [The specification](../docs/inquest.md#the-answer) has the proof, which joins Bulletproofs+ and a Schnorr proof from the two libraries that we already used.
+
+| A site's norm, over its bound | It passes |
+|---|---|
+| 1 | always: it fails with a chance below 1e-24, or 4e-8 if two values of a large model hold the whole norm |
+| 1.25 | nearly always |
+| 1.58 | half of the time |
+| 2 | about once in 100,000 |
+
+Some slack must stay in any test by sampling. Four neighbours who pool their bounds can also no longer hide random words.
+
+**What it cost.** These are from `inquest_costs`, for 20M parameters and 32 counted neighbours, in a test build on a busy machine.
+
+| | Before | Now |
+|---|---|---|
+| A site's whole answer | 2.0 s | 3.3 s |
+| Of that, the proof | 0.7 s | 1.6 s |
+| A node checks it | 38 ms | 86 ms |
+| Its size | 77 kB | 129 kB |
+
+In every round, a node also spends up to about 6 ms more on each upload, and logs 768 bytes more for it. The inquest's messages changed, and the log has new variants. What 0.2.0 stored keeps its bytes.
+The tighter limit also makes it easier for a lying coordinator to [search for a challenge](../docs/inquest.md#what-still-gets-through) on which a guessed update fails, in a study without noise.
+
+**The tests.** `with_every_round_checked_a_version_with_twice_the_bound_is_marked` was an expected failure, and now passes. [`inquest/tests/length.rs`](../crates/core/secagg/src/inquest/tests/length.rs) attacks the proof.
+The larger claims would have made the entry that opens an inquest too long from about 5,900 sites on, because its length was measured as if they were in an audit line. They are now left out of that measure, and a test has 10,000.
+
+## Tried: an inquest after every version
+
+That is `spot_check_rate = 1`, together with the [mark on a spoiled version](bug-spoiled-version-built-on.md). We ran it with the real ledger and sites, and with real processes.
 
 | Case | Result |
 |---|---|
 | Honest sites drop out after their uploads | No round is lost. They answer when they return |
 | A booster answers with a false proof | It is convicted, its version is marked, and the study waits |
 | A booster keeps silent | **It fails.** The site is suspended, and its version stays unmarked |
-| A site sends twice its bound | **It fails.** The proof holds, since its bound is six times an honest norm so that honest sites always pass |
 | The last version | **It fails.** Its sites have left, so it has no inquest |
 
 The silent booster cannot be mended after the sum is open, because it sends exactly what an honest site sends that drops out after its upload. With 250 counted sites of which 2% do that, 99% of the rounds have such a site. So marking those versions, or saving only once all have answered, would stop nearly every round. Leaving the site out would open a second sum, which reveals its update.
 
-It is also slow. On a busy machine, 12 versions of 40 sites took 80 s in place of 10 s. So it is not the default. A study can still choose it, and a silent booster then spoils at most three versions before it is suspended, unless the quorum needs it.
+It is also slow. On a busy machine, 12 versions of 40 sites took 80 s in place of 10 s, even with the older proof. So it is not the default. A study can still choose it, and a silent booster then spoils at most three versions before it is suspended, unless the quorum needs it.
 
-**What is left to try.** This is a design, and none of it is built. Sites could prove *before the seal*: the challenge is shown once uploads have closed, and a site commits to the projection of its self mask as it does for its edges. A site that does not answer is left out like any dropout, with no sum opened.
-Its batch is then void, so the others must send their uploads again, which nearly doubles a large round's traffic. That would stop silent boosters, and cover the last version. It would not stop a boost of up to six times the bound. That needs a proof of the sum of many squared projections, in place of a range for each of 26.
+## Tried: proofs before the seal
 
-**The tests.** `an_update_of_ten_times_the_bound_is_not_saved_unseen`, and the two whose names begin `with_every_round_checked`, in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs). What does work is tested in [`inquest/spoiled.rs`](../testing/dst/tests/inquest/spoiled.rs).
+**This works in a prototype. It is not in the protocol, because we ran out of time, and not because it failed.**
+
+The challenge is shown once uploads have closed. A site commits to the projections of all its masks, its self mask too, and proves that the rest is short. A site that does not answer is left out like any dropout, before any sum is opened.
+Unmasking then opens each mask that no counted neighbour has vouched for, and the sum is saved only if the commitments to those were true.
+
+`cargo run --release -p wardround-secagg --example prove_before_seal` plays one round for each attack, with the real masks, shares and projections. It has 300 sites of which 12% drop out, 48 neighbours each, and 6,000 values.
+The two hostile sites and one honest neighbour make real proofs. Elsewhere the rows are compared in the clear.
+
+| The booster | Result |
+|---|---|
+| Sends twice its bound, and tries to prove it | It is left out, and the sum is saved |
+| Sends ten times its bound, and keeps silent | The same |
+| Hides that in its edge to an honest site | The same |
+| Hides it in its self mask, or in its edge to a silent accomplice | It is convicted after unmasking. The round is lost, and nothing is saved |
+| Sends twice its bound, and an accomplice sends nothing and takes half | It is counted. The two could have sent that sum within their bounds |
+| Does so with four times its bound | It is left out, and the sum is saved |
+
+In every run one sum was opened, it was exact, and every honest site that answered was in it.
+
+By the table of costs above, a full-size round would take each site 4 s more, beside ten minutes of training. The nodes would spend about 22 s of one core on 250 answers, and 60 s on the opened masks. That is cheap. What is left is the work on the protocol:
+
+- **A receipt could no longer mean that an upload is counted,** since its site may yet fail to answer. The promise, the audit log's checks and the retry rule all rest on that.
+- **A batch is a sum, and cannot be split.** Nearly every round has a site to take out. So the nodes must store each upload, which is 20 GB a round on a majority of the replicas, or the sites must upload twice.
+- **A round needs a new stage,** with its deadline and its disputes, in the ledger, the agent and the simulators.
+
+**The tests that still fail.** `an_update_of_ten_times_the_bound_is_not_saved_unseen` and `with_every_round_checked_the_version_of_a_booster_that_keeps_silent_is_marked`, in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs). What does work is tested in [`inquest/spoiled.rs`](../testing/dst/tests/inquest/spoiled.rs).

@@ -1304,3 +1304,14 @@ The checker's rule `kept.outlasts_minority` let a round leave out a site in good
 
 `seed_9303351_goes_on_after_repeated_crashes_beside_a_lost_disk` was an expected failure. With [the fix](bug-crashes-beside-a-lost-disk.md) it is `seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise`, which also runs seed 9105206 and allows no violation.
 The model checker's table of waits gained the row for four voters, and counts a voter with a witness as one that has lost nothing. Neither applies to its earlier searches.
+
+## For the inquest's tighter proof
+
+Five tests are about a cheat that an inquest lets through, and [the new proof](bug-hidden-boost.md#fixed-the-inquests-slack) convicts that cheat at once. They now run with batches that have no length rows, as those of format 6 do. Their sites, attacks and assertions are the same.
+
+| Test | What covers the new proof |
+|---|---|
+| `neighbours_who_pool_their_bounds_get_away_once_...` | A new test, in which the same four sites never get away |
+| The four tests in `inquest/searches.rs` whose liar sends twice its bound | A new test in which that liar is convicted, and a new case of the search with a liar at 1.25 times its bound |
+
+The noised test of the search is unchanged, but its liar is now always convicted before any search. The `binding` suite has learned to change the new value of a scope.

@@ -17,6 +17,8 @@ No run broke a promise. None of them has aggregators, differential privacy or a 
 - [Each write to the log takes a second sync](bug-power-cut-hides-damage.md), and [a node's start waits for a few syncs at its peers](bug-forgotten-process.md).
 - [Every batch is written before its receipts](bug-accepted-updates-lost.md). With 100 sites, that tripled the bytes and the syncs for batches. At full size it is about 9 GB a round, in place of 0.5 GB.
 
+[The inquest's tighter proof](bug-hidden-boost.md#fixed-the-inquests-slack) came after those runs. It takes a site 3.3 s in place of 2.0 s for each answer, and a node up to about 6 ms more for every upload.
+
 [Aggregators take no uploads any more](bug-spoiled-sum.md), so a cluster that has them loses most of their gain. With nine of them, that gain was a factor of 2.6 in a full-size round with no training time.
 
 ## Availability

@@ -218,7 +218,7 @@ impl Privacy {
     }
 
     /// How many times as long as the longest honest update a patched agent's poison can be, and still pass an inquest
-    /// about half of the time.
+    /// about half of the time. That is in format 6. The length rows of format 7 leave two fifths of this room.
     pub fn poison_room(&self) -> f64 {
         4.0 * self.inquest_norm() / self.update_steps()
     }

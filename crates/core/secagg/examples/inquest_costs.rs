@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use wardround_secagg::encoding::{Calibration, Encoding, Rounding, Terms, Weights, ZeroModel};
-use wardround_secagg::inquest::{Challenge, Claim, Edge, Projector, Scope, Smallness};
+use wardround_secagg::inquest::{Challenge, Edge, Projector, Scope, Smallness, UpdateCheck};
 use wardround_secagg::{End, RingIndex, Secrets};
 
 const CONTEXT: [u8; 32] = [1; 32];
@@ -34,19 +34,17 @@ fn main() {
     let projector = Projector::new(&Challenge([2; 32]), encoding.shape());
     let upload = timed("node, every round: project an upload", || projector.project(&words));
     let cancel = masks_with(absent).negated();
-    for update in [true, false] {
-        println!(
-            "an inquest on {}:",
-            if update { "size histograms and updates" } else { "size histograms alone" }
-        );
-        let probe = projector.probe(Scope { histograms: Default::default(), update });
+    for update in [UpdateCheck::Length, UpdateCheck::Ranges, UpdateCheck::None] {
+        println!("an inquest whose check of the update is {update:?}:");
+        let scope = Scope { histograms: Default::default(), update };
+        let probe = projector.probe(scope);
         let residue = timed("leader and site: one residue", || probe.residue(&upload, &cancel));
         let edge =
             |&(ring_index, key)| own.edge(&CONTEXT, &probe, RingIndex(0), End { ring_index, key }).unwrap();
         let edges: Vec<_> = timed("site: project its edges", || counted.iter().map(edge).collect());
         let commitments: Vec<_> =
             timed("site: commit to them", || edges.iter().map(Edge::commitments).collect());
-        let claim = Claim { residue, bounds: update.then(|| encoding.bounds(1)) };
+        let claim = scope.claim(residue, encoding.bounds(1));
         let proof =
             timed("site: prove", || Smallness::prove(&CONTEXT, &claim, &edges, &mut rand::rng()).unwrap());
         assert!(timed("node: verify", || proof.holds(

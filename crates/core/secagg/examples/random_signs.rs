@@ -12,7 +12,7 @@ use rand_distr::StandardNormal;
 use wardround_privacy::{Privacy, Request, StudySize, Unit};
 use wardround_secagg::Masks;
 use wardround_secagg::encoding::{Extent, Format, NoisedEncoding};
-use wardround_secagg::inquest::{Challenge, Claim, Edge, Projection, Projector, Scope, Smallness};
+use wardround_secagg::inquest::{Challenge, Edge, Projection, Projector, Scope, Smallness, UpdateCheck};
 
 const VALUES: usize = 6000;
 const NEIGHBOURS: usize = 4;
@@ -76,22 +76,21 @@ fn play(terms: Privacy, site: Site, seed: u32) -> (bool, f64) {
     };
     let extent = Extent { len: VALUES, limit: 1.0, format: Format::Float32 };
     let encoding = NoisedEncoding::new(Privacy { noise_steps: 0, ..terms }, vec![extent]).unwrap();
-    let probe = Projector::new(&Challenge(rng.random()), encoding.shape())
-        .probe(Scope { histograms: Default::default(), update: true });
+    let scope = Scope { histograms: Default::default(), update: UpdateCheck::Ranges };
+    let probe = Projector::new(&Challenge(rng.random()), encoding.shape()).probe(scope);
     let project = |first: &[u32], second: &[u32]| {
         let difference = words(|at| second[at].wrapping_sub(first[at].wrapping_mul(signs[at])).cast_signed());
         let rows = probe.residue_of_words(&difference, &Masks::default());
         Projection::from_fn(|row| if row < FIRST_CHECK_ROW { rows.rows()[row] } else { 0 })
     };
 
-    let claim =
-        Claim { residue: project(&masked(&noise, 0), &masked(&sent, 1)), bounds: Some(encoding.bounds()) };
+    let claim = scope.claim(project(&masked(&noise, 0), &masked(&sent, 1)), encoding.bounds());
     let mut vouched = masks.each_ref().map(|[first, second]| project(first, second));
     if site == Site::HasAnAccomplice {
         // The accomplice's own upload does not have this mask, so the lie costs it nothing.
         vouched[0] = vouched[0] + project(&noise, &sent);
     }
-    let edges = vouched.map(|projection| Edge::new(projection, rng.random(), true));
+    let edges = vouched.map(|projection| Edge::new(projection, rng.random(), true, scope.update));
     let commitments = edges.each_ref().map(Edge::commitments);
     let has_passed = Smallness::prove(&[0; 32], &claim, &edges, &mut rng)
         .is_some_and(|proof| proof.holds(&[0; 32], &claim, commitments.iter().map(|edge| (edge, true))));

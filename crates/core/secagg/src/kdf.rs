@@ -31,6 +31,9 @@ pub(crate) enum Label {
     Coins,
     EdgeBlindings,
     Blinding,
+    RowBase,
+    LengthRanges,
+    Squares,
 }
 
 impl Label {
@@ -82,6 +85,9 @@ impl Label {
             Self::Coins => "wardround secagg v1 coins",
             Self::EdgeBlindings => "wardround secagg v1 edge blindings",
             Self::Blinding => "wardround secagg v1 blinding",
+            Self::RowBase => "wardround secagg v1 row base",
+            Self::LengthRanges => "wardround secagg v1 length ranges",
+            Self::Squares => "wardround secagg v1 squares",
         }
     }
 }

@@ -86,7 +86,7 @@ impl fmt::Debug for Disclosure {
 }
 
 impl Purpose<'_> {
-    fn tag(self) -> Vec<u8> {
+    pub(crate) fn tag(self) -> Vec<u8> {
         const SUITE: &[u8] = b"wardround-V01-CMPT-with-sigma-proofs_TurboShake128_Ristretto255-";
         [SUITE, &self.0.bytes::<32>(&[self.1])].concat()
     }

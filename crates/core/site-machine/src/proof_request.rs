@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use wardround_identity::{Digest, Signed};
 use wardround_protocol::{Confirmation, Cursor, PendingProofs, Placed, ProofRequest, Question, Stage};
-use wardround_secagg::inquest::{Claim, Projection};
+use wardround_secagg::inquest::{Projection, UpdateCheck};
 use wardround_secagg::{RingIndex, Secrets};
 
 use super::memory::{Case, Cases, only};
@@ -100,7 +100,11 @@ impl Prover {
             // Whether the site could answer a shifted residue would tell one bit of its update.
             return Ok(None);
         }
-        let asked = Digest::of_value("wardround question v1", &(challenge, scope, proof_request.residue));
+        let asked = match (scope.update, &proof_request.residue) {
+            (UpdateCheck::Length, all) => Digest::of_value("wardround question v1", &(challenge, scope, all)),
+            // No other row is used then, and the site may have recorded the question under release 0.2.0.
+            (_, all) => Digest::of_value("wardround question v1", &(challenge, scope, all.first_rows())),
+        };
         require(only(&mut case.question, &asked), Misbehaviour::SecondChallenge)?;
 
         let mut tasks = Vec::new();
@@ -119,10 +123,7 @@ impl Prover {
         }
         if proof_request.wants_answer {
             let counted = counted.into_iter().map(Placed::end).collect();
-            let claim = Box::new(Claim {
-                residue: proof_request.residue,
-                bounds: scope.update.then_some(case.bounds),
-            });
+            let claim = Box::new(scope.claim(proof_request.residue, case.bounds));
             tasks.push((None, Task::Answer { claim, counted }));
         }
         let job = |(_, task)| ProofJob {

@@ -106,8 +106,26 @@ fn evidence_convicts_no_other_site_and_in_no_other_round() {
 }
 
 #[test]
+fn four_neighbours_who_pool_their_bounds_have_no_room_for_noise_in_the_length_rows() {
+    let mut alliance = small(0..4, Garbage::Noise, Defence::Pool);
+    alliance.plot.trusts_honest_proofs = true;
+    alliance.save(2);
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (4, vec![0, 1, 2, 3]));
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn twice_the_bound_costs_one_round_and_convicts_its_sender() {
+    let mut alliance = small_with("", [3], Garbage::Oversized, Defence::Bluff);
+    alliance.save(2);
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![3]));
+    assert_clean(&mut alliance);
+}
+
+#[test]
 fn neighbours_who_pool_their_bounds_get_away_once_and_then_cost_a_round_each() {
     let mut alliance = small(0..4, Garbage::Noise, Defence::Pool);
+    alliance.lacks_length_rows = true;
     alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::InquestClosed { .. })) == 1);
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![]));
     alliance.save(2);

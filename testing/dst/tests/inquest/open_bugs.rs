@@ -39,7 +39,7 @@ fn an_update_of_ten_times_the_bound_is_not_saved_unseen() {
 }
 
 /// An inquest after every version does not end the bug. This runs until the one into the boosted version can do no more.
-fn assert_marked_with_every_round_checked(garbage: Garbage, defence: Defence) {
+pub fn assert_marked_with_every_round_checked(garbage: Garbage, defence: Defence) {
     let mut alliance = with_a_booster_and_spot_checks(1);
     (alliance.plot.garbage, alliance.plot.defence, alliance.plot.trusts_honest_proofs) =
         (garbage, defence, true);
@@ -56,12 +56,6 @@ fn assert_marked_with_every_round_checked(garbage: Garbage, defence: Defence) {
 #[should_panic(expected = "known issue: hidden-boost")]
 fn with_every_round_checked_the_version_of_a_booster_that_keeps_silent_is_marked() {
     assert_marked_with_every_round_checked(Garbage::AdmittedBoost, Defence::Silence);
-}
-
-#[test]
-#[should_panic(expected = "known issue: hidden-boost")]
-fn with_every_round_checked_a_version_with_twice_the_bound_is_marked() {
-    assert_marked_with_every_round_checked(Garbage::AdmittedOversized, Defence::Bluff);
 }
 
 /// The poison is half as large as the site's noise in each value, and points the same way in every round.

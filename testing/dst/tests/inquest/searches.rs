@@ -49,8 +49,13 @@ fn the_log_tells_of_an_understated_sum_even_if_it_is_the_last_version() {
 
 #[test]
 fn a_site_beyond_its_bound_that_passes_every_inquest_is_found_and_none_of_its_sums_is_saved() {
-    for (sites, quorum, liar) in [(20, 8, 3), (16, 12, 15), (12, 8, 0)] {
-        let mut alliance = attacked(sites, quorum, [liar], Garbage::Oversized);
+    for (sites, quorum, liar, garbage) in [
+        (20, 8, 3, Garbage::Oversized),
+        (16, 12, 15, Garbage::Oversized),
+        (12, 8, 0, Garbage::Oversized),
+        (12, 8, 0, Garbage::SlightlyOversized),
+    ] {
+        let mut alliance = attacked(sites, quorum, [liar], garbage);
         alliance.save(8);
         // Two rounds are lost before the search begins, and each further one clears at least two sites.
         let lost = alliance.rounds_lost();
@@ -134,6 +139,8 @@ fn attacked(
     alliance.save(1);
     alliance.plot = Plot::new(liars, garbage, Defence::Bluff);
     alliance.plot.trusts_honest_proofs = true;
+    // Length rows would convict a site at twice its bound, and there would be nobody to search for.
+    alliance.lacks_length_rows = garbage == Garbage::Oversized;
     alliance
 }
 

@@ -8,6 +8,7 @@ use wardround_site::machine::Input;
 
 use crate::alliance::Alliance;
 use crate::hospital::STEP;
+use crate::open_bugs::assert_marked_with_every_round_checked;
 use crate::plot::{Defence, Garbage, Plot};
 use crate::small;
 
@@ -125,4 +126,9 @@ fn with_every_round_checked_a_booster_that_answers_is_marked_and_dropouts_cost_n
     assert_eq!(spoiled(&alliance).map(|spoiled| spoiled.version), Some(2));
     alliance.save(4);
     assert_eq!((alliance.convicted(), alliance.rounds_lost()), (vec![BOOSTER], 0));
+}
+
+#[test]
+fn with_every_round_checked_a_version_with_twice_the_bound_is_marked() {
+    assert_marked_with_every_round_checked(Garbage::AdmittedOversized, Defence::Bluff);
 }

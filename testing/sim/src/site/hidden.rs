@@ -14,7 +14,7 @@ use wardround_protocol::{
     Answer, AnsweredEdge, InquestProof, Placed, ProofRequest, Question, SiteEvents, SiteMessage, Upload,
 };
 use wardround_secagg::Secrets;
-use wardround_secagg::inquest::{Claim, Edge, Smallness};
+use wardround_secagg::inquest::{Edge, Smallness};
 
 use super::actor::Actor;
 use super::mischief::{encoding, encoding_in};
@@ -121,8 +121,8 @@ fn bluff(actor: &Actor, proof_request: &ProofRequest) -> Option<Answer> {
         shape: encoding.shape(),
         scope: proof_request.scope,
     };
-    let bounds = proof_request.scope.update.then(|| encoding.bounds(own.member.dealing.body.weight));
-    let claim = Claim { residue: proof_request.residue, bounds };
+    let bounds = encoding.bounds(own.member.dealing.body.weight);
+    let claim = proof_request.scope.claim(proof_request.residue, bounds);
     let counted = proof_request
         .placement
         .neighbours

@@ -53,7 +53,7 @@ impl Study {
             return;
         }
         let cause = inquiry.cause;
-        let (number, asks_about_update) = (round.number(), inquiry.scope.update);
+        let (number, asks_about_update) = (round.number(), inquiry.scope.has_update());
         let has_tight_bounds =
             inquiry.claims.values().all(|claim| claim.bounds.is_some_and(|bounds| bounds.is_tight()));
         let Some(record) = Record::new(round, inquiry) else { return };

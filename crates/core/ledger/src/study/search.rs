@@ -1,6 +1,6 @@
 //! The search for a site that sends garbage and passes every inquest.
 //!
-//! An inquest has slack, so a site can exceed its bound a few times over and still prove what it is asked to. Its sums
+//! An inquest has slack, so a site can exceed its bound by about half and still prove what it is asked to. Its sums
 //! are never saved. But it is in every one of them, so the sites of which that is true are the *suspects*. They take
 //! turns to sit out, as in [`super::rejected_sums`], and each further sum of garbage clears those that were not in it.
 //!

@@ -8,8 +8,11 @@ use wardround_identity::{
 };
 use wardround_ledger::{Command, Decision, Outcome, Rejection, Verdict};
 use wardround_protocol::release::formats;
-use wardround_protocol::{Complaint, Confirm, NodeChange, Operation, Refusal, SiteMessage, Stage};
-use wardround_secagg::HolderIndex;
+use wardround_protocol::{
+    Complaint, Confirm, Line, MAX_INVITED, NodeChange, Operation, Refusal, SiteMessage, Stage,
+};
+use wardround_secagg::inquest::{Projection, UpdateCheck};
+use wardround_secagg::{HolderIndex, Pass, RingIndex};
 
 use crate::rig::*;
 use crate::upkeep::{address, advance, replacement};
@@ -234,4 +237,21 @@ fn add(node: NodeAddress) -> Operation {
 
 fn remove(node: u64) -> Operation {
     Operation::ChangeNodes(NodeChange { add: None, remove: Some(node) })
+}
+
+#[test]
+fn an_inquest_into_the_largest_round_fits_in_the_log_although_no_audit_line_could_hold_its_claims() {
+    let Decision::Recalibrate(.., mut inquiry) = Rig::new().repeat_after(Pass::Updates) else {
+        unreachable!()
+    };
+    inquiry.scope.update = UpdateCheck::Length;
+    let bounds = serde_json::from_str(r#"{"elements": 2147483647}"#).unwrap();
+    let claim = inquiry.scope.claim(Projection::from_fn(|_| u32::MAX), bounds);
+    inquiry.claims = (0..MAX_INVITED).map(|index| (RingIndex(index), claim)).collect();
+    let decision = Decision::Investigate(inquiry);
+    let command = Command::Decide { term: 1, study: Digest::default(), round: 1, decision };
+    assert!(serde_json::to_vec(&command).unwrap().len() > Line::MAX_BYTES);
+    assert_eq!(command.check_limits(), Ok(()));
+    // The replicated log takes commands of up to 16 MiB.
+    assert!(wardround_identity::codec::encode(&command).len() < 14 << 20);
 }

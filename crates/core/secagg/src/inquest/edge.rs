@@ -6,6 +6,7 @@
 use std::sync::LazyLock;
 
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
+use curve25519_dalek::traits::MultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use serde::{Deserialize, Serialize};
 use tari_bulletproofs_plus::PedersenGens;
@@ -13,7 +14,8 @@ use tari_bulletproofs_plus::generators::pedersen_gens::ExtensionDegree;
 use tari_bulletproofs_plus::ristretto::create_pedersen_gens_with_extension_degree;
 use zeroize::Zeroizing;
 
-use super::{Probe, Projection, ROWS};
+use super::projection::LENGTH_ROWS;
+use super::{Probe, Projection, ROWS, UpdateCheck};
 use crate::kdf::Label;
 use crate::masks::Mask;
 use crate::proof::Purpose;
@@ -25,16 +27,24 @@ pub struct Edge {
     blinding_key: Zeroizing<[u8; 32]>,
     /// Whether this end added the mask. The other subtracted it.
     pub(super) adds: bool,
+    has_length_rows: bool,
 }
 
-/// One point for each row, if it is well formed.
+/// A list of points. A well-formed edge has one for each of the first rows, and one more if the length rows are in scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commitments(Vec<[u8; 32]>);
 
+/// One generator for each row, so that an edge needs only one point for them all. Nobody knows a relation between them.
+pub(super) static ROW_BASES: LazyLock<Vec<RistrettoPoint>> = LazyLock::new(|| {
+    let base = |row: usize| Label::RowBase.bytes(&[&(row as u32).to_le_bytes()]);
+    LENGTH_ROWS.map(|row| RistrettoPoint::from_uniform_bytes(&base(row))).collect()
+});
+
 impl Edge {
     /// Makes any edge at all. The true one comes from [`Secrets::edge`](crate::Secrets::edge).
-    pub fn new(projection: Projection, blinding_key: [u8; 32], adds: bool) -> Self {
-        Self { projection, blinding_key: Zeroizing::new(blinding_key), adds }
+    pub fn new(projection: Projection, blinding_key: [u8; 32], adds: bool, check: UpdateCheck) -> Self {
+        let has_length_rows = check == UpdateCheck::Length;
+        Self { projection, blinding_key: Zeroizing::new(blinding_key), adds, has_length_rows }
     }
 
     /// The true edge, if `opener` has truly opened it.
@@ -54,8 +64,9 @@ impl Edge {
     }
 
     pub fn commitments(&self) -> Commitments {
-        let rows = self.projection.rows().iter().enumerate();
-        Commitments::of(rows.map(|(row, &value)| commit(&value.into(), &self.blinding(row))))
+        let rows = self.projection.rows()[..ROWS].iter().enumerate();
+        let points = rows.map(|(row, &value)| commit(&value.into(), &self.blinding(row)));
+        Commitments::of(points.chain(self.has_length_rows.then(|| self.length_commitment())))
     }
 
     pub(crate) fn of(mask: Mask, probe: &Probe) -> Self {
@@ -63,9 +74,28 @@ impl Edge {
         let question: [&[u8]; 3] = [mask.seed(), &probe.projector.key, &probe.scope.to_bytes()];
         let (blinding_key, adds) = (Label::EdgeBlindings.bytes(&question), mask.is_added());
         let added = if adds { mask } else { mask.negated() };
-        Self::new(probe.project_masks(&Masks(vec![added])), blinding_key, adds)
+        Self::new(probe.project_masks(&Masks(vec![added])), blinding_key, adds, probe.scope.update)
     }
 
+    /// The one commitment to all the length rows of the mask.
+    pub(super) fn length_commitment(&self) -> RistrettoPoint {
+        let values = self.projection.rows()[LENGTH_ROWS].iter().map(|&value| Scalar::from(value));
+        RistrettoPoint::multiscalar_mul(values, &*ROW_BASES) + commit(&Scalar::ZERO, &self.blinding(ROWS))
+    }
+
+    /// One row of a residue less that of these masks, over the integers.
+    pub(super) fn take_off(edges: &[Self], residue: &Projection, row: usize) -> i64 {
+        let signed = |edge: &Self| i64::from(edge.projection.rows()[row]) * if edge.adds { 1 } else { -1 };
+        i64::from(residue.rows()[row]) - edges.iter().map(signed).sum::<i64>()
+    }
+
+    /// The blinding that is left when these edges' commitments are taken off a public value.
+    pub(super) fn blinding_taken_off(edges: &[Self], row: usize) -> Zeroizing<Scalar> {
+        let taken_off = |edge: &Self| if edge.adds { -*edge.blinding(row) } else { *edge.blinding(row) };
+        Zeroizing::new(edges.iter().map(taken_off).sum())
+    }
+
+    /// The length rows share the blinding of the first of them.
     pub(super) fn blinding(&self, row: usize) -> Zeroizing<Scalar> {
         Label::Blinding.scalar(&[&*self.blinding_key, &[row as u8]])
     }
@@ -78,14 +108,18 @@ impl Commitments {
 
     pub(super) fn points(&self, rows: usize) -> Option<Vec<RistrettoPoint>> {
         let points = self.0.iter().take(rows).map(|&point| CompressedRistretto(point).decompress());
-        (rows..=ROWS).contains(&self.0.len()).then(|| points.collect())?
+        (rows..=rows.max(ROWS)).contains(&self.0.len()).then(|| points.collect())?
     }
 }
 
 pub(super) fn commit(value: &Scalar, blinding: &Scalar) -> RistrettoPoint {
     static BLINDING_BASE: LazyLock<RistrettoBasepointTable> =
-        LazyLock::new(|| RistrettoBasepointTable::create(&generators().g_base_vec[0]));
+        LazyLock::new(|| RistrettoBasepointTable::create(&blinding_base()));
     RistrettoPoint::mul_base(value) + &*BLINDING_BASE * blinding
+}
+
+pub(super) fn blinding_base() -> RistrettoPoint {
+    generators().g_base_vec[0]
 }
 
 /// The value's is the group's generator.

@@ -7,16 +7,19 @@
 //! [`Smallness`] proof shows that it is within [`Bounds`]. `docs/inquest.md` is the specification.
 
 mod edge;
+mod length;
 mod probe;
 mod projection;
 mod proof_list;
+mod ranges;
 mod sketch;
 mod smallness;
+mod stored;
 #[cfg(test)]
 mod tests;
 
 pub use edge::{Commitments, Edge};
-pub use probe::{HistogramRow, HistogramRows, Probe, Scope};
+pub use probe::{HistogramRow, HistogramRows, Probe, Scope, UpdateCheck};
 pub use projection::{BLOCK_WORDS, Bounds, Challenge, Projection, Projections, Projector, ROWS, Shape};
 pub use sketch::Sketch;
 pub use smallness::{Claim, Smallness};

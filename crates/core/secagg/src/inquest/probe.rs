@@ -29,8 +29,17 @@ pub struct HistogramRows(pub [HistogramRow; HISTOGRAM_ROWS.end]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
     pub histograms: HistogramRows,
-    /// Whether it asks about the update too. That costs more, and is possible only if the round's sum was opened.
-    pub update: bool,
+    pub update: UpdateCheck,
+}
+
+/// What an inquest asks about the update. Asking costs more, and is possible only if the round's sum was opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UpdateCheck {
+    None,
+    /// A range for each element row, which lets six times the honest norm pass. Format 6 has nothing better.
+    Ranges,
+    /// A limit on the sum of the squares of the length rows.
+    Length,
 }
 
 /// The linear map from an upload's words to the rows of one inquest.
@@ -62,6 +71,10 @@ impl HistogramRows {
 }
 
 impl Scope {
+    pub fn has_update(&self) -> bool {
+        self.update != UpdateCheck::None
+    }
+
     /// Whether its histogram rows and cells exist. An answer about any other words could show something of them.
     pub fn fits(&self, shape: Shape) -> bool {
         self.histograms
@@ -73,14 +86,18 @@ impl Scope {
     pub(super) fn to_bytes(self) -> Vec<u8> {
         let of_row =
             |row: HistogramRow| row.row.to_le_bytes().into_iter().chain([row.first_cell, row.end_cell]);
-        self.histograms.0.into_iter().flat_map(of_row).chain([self.update.into()]).collect()
+        self.histograms.0.into_iter().flat_map(of_row).chain([self.update as u8]).collect()
     }
 }
 
 impl Projections {
     /// The rows in `scope`. All others are zero.
-    fn select(&self, scope: Scope) -> Projection {
-        let mut projection = if scope.update { self.update } else { Projection::default() };
+    fn select(&self, scope: Scope, shape: Shape) -> Projection {
+        let mut projection = match scope.update {
+            UpdateCheck::None => Projection::default(),
+            UpdateCheck::Ranges => Projection::of(self.update, Default::default()),
+            UpdateCheck::Length => Projection::of(self.update, self.length_rows(shape).unwrap_or_default()),
+        };
         for (value, row) in projection.rows_mut()[HISTOGRAM_ROWS].iter_mut().zip(scope.histograms.0) {
             let cells = self.cells.iter().skip(row.row as usize * CELLS).take(CELLS);
             *value = row.value(&cells.copied().map(u16::from_le_bytes).collect::<Vec<_>>());
@@ -99,7 +116,7 @@ impl Probe {
     /// An upload's projection, less the open masks that `cancel` cancels. For an honest site, only its masks with
     /// counted neighbours keep this from being small.
     pub fn residue(&self, upload: &Projections, cancel: &Masks) -> Projection {
-        upload.select(self.scope) + self.project_masks(cancel)
+        upload.select(self.scope, self.projector.shape) + self.project_masks(cancel)
     }
 
     /// The same from the upload's words, for the site that still has them.
@@ -121,7 +138,7 @@ impl Probe {
     fn project(&self, fill: impl Fn(usize, &mut [u32])) -> Projection {
         let Projector { shape, block: block_words, .. } = self.projector;
         let mut projection = Projection::default();
-        if self.scope.update {
+        if self.scope.has_update() {
             let (mut sketch, words) = (self.projector.sketch(), shape.update_words());
             let mut block = Zeroizing::new(vec![0; block_words.min(words)]);
             for first in (0..words).step_by(block_words) {
@@ -131,6 +148,9 @@ impl Probe {
                 sketch.absorb(block);
             }
             projection = sketch.update_rows();
+            if self.scope.update == UpdateCheck::Length {
+                sketch.add_length_rows(&mut projection);
+            }
         }
         for (value, row) in projection.rows_mut()[HISTOGRAM_ROWS].iter_mut().zip(self.scope.histograms.0) {
             let mut words = Zeroizing::new([0; ROW_WORDS]);

@@ -10,6 +10,7 @@ use crate::expand::{Sign, expand};
 use crate::histogram_rows;
 use crate::kdf::Label;
 
+/// The rows that release 0.2.0 had. An edge commits to each of them on its own.
 pub const ROWS: usize = 64;
 
 /// Each kind of word has rows of its own, or the slack that large ones need would hide a lie in small ones. Low limbs
@@ -17,6 +18,8 @@ pub const ROWS: usize = 64;
 pub(super) const HISTOGRAM_ROWS: Range<usize> = 0..16;
 pub(super) const ELEMENT_ROWS: Range<usize> = 16..42;
 pub(super) const CHECK_ROWS: Range<usize> = 42..ROWS;
+/// More rows over the elements, whose squares are added up.
+pub(super) const LENGTH_ROWS: Range<usize> = ROWS..256;
 
 /// What one report adds to a report row.
 pub(super) const ONE_HISTOGRAM: i32 = 1 << 16;
@@ -45,16 +48,21 @@ pub struct Bounds {
     elements: u32,
 }
 
-/// One word for each row, modulo 2^32. It is in halves because serde stops at arrays of 32.
+/// One word for each row, modulo 2^32. It is in groups because serde stops at arrays of 32.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Projection([[u32; ROWS / 2]; 2]);
+pub struct Projection([[u32; 32]; LENGTH_ROWS.end / 32]);
+
+/// The two parts of a projection, as they are stored.
+pub(super) type FirstRows = [[u32; 32]; ROWS / 32];
+pub(super) type LengthRows = [[u32; 32]; (LENGTH_ROWS.end - ROWS) / 32];
 
 /// All that a node keeps of an upload in case of an inquest.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Projections {
     /// The projection of the update, whose histogram rows are zero.
-    pub(super) update: Projection,
+    pub(super) update: FirstRows,
     /// The masked total of each cell of each histogram row, little-endian, since nobody knows yet which will be in doubt.
+    /// The bytes of the length rows follow, except in format 6, whose entries have no other place for them.
     pub(super) cells: Vec<[u8; 2]>,
 }
 
@@ -74,6 +82,7 @@ pub(super) enum Coins {
     Scatter,
     Elements,
     Checks,
+    Length,
 }
 
 impl Shape {
@@ -107,6 +116,10 @@ impl Bounds {
     /// Whatever the words, a row exceeds this many times their norm with probability below 3e-8 (Hoeffding).
     const SLACK: f64 = 6.0;
 
+    /// The squares of the length rows may add up to this many times what they do on average for the longest honest words.
+    /// Those exceed it with probability below 1e-24 (Chernoff), unless scattering has put their largest values together.
+    const SQUARES_SLACK: f64 = 2.5;
+
     /// The bound that follows from the largest norm of an honest site's words. A bound of half the ring proves nothing,
     /// but is valid.
     pub(crate) fn for_norm(norm: f64) -> Self {
@@ -118,7 +131,18 @@ impl Bounds {
         self.elements <= 1 << 30
     }
 
-    /// The values that an honest site's row can have.
+    /// The most that the squares of an honest site's length rows add up to. It is in integers, since all must agree on it.
+    pub(super) fn most_squares(&self) -> u128 {
+        // A row's square is on average half the square of the norm.
+        const TIMES: u128 = (Bounds::SQUARES_SLACK * (LENGTH_ROWS.end - ROWS) as f64 / 2.0) as u128;
+        match self.elements < i32::MAX.cast_unsigned() {
+            true => (TIMES * u128::from(self.elements).pow(2)).div_ceil((Self::SLACK * Self::SLACK) as u128),
+            // The bound was capped, so it does not tell the norm.
+            false => (LENGTH_ROWS.len() as u128) << 62,
+        }
+    }
+
+    /// The values that an honest site's row can have, among the first [`ROWS`].
     pub fn of_row(&self, row: usize) -> RangeInclusive<i32> {
         let bound = i32::try_from(self.elements).unwrap_or(i32::MAX);
         match row {
@@ -131,15 +155,47 @@ impl Bounds {
 
 impl Projection {
     pub fn from_fn(mut row: impl FnMut(usize) -> u32) -> Self {
-        Self(std::array::from_fn(|half| std::array::from_fn(|index| row(half * ROWS / 2 + index))))
+        Self(std::array::from_fn(|group| std::array::from_fn(|index| row(32 * group + index))))
     }
 
     pub fn rows(&self) -> &[u32] {
         self.0.as_flattened()
     }
 
+    /// The rows that release 0.2.0 had, which encode as its projections did.
+    pub fn first_rows(&self) -> [[u32; 32]; ROWS / 32] {
+        std::array::from_fn(|group| self.0[group])
+    }
+
+    pub(super) fn length_rows(&self) -> LengthRows {
+        std::array::from_fn(|group| self.0[ROWS / 32 + group])
+    }
+
+    pub(super) fn of(first: FirstRows, length: LengthRows) -> Self {
+        Self(std::array::from_fn(|group| *first.get(group).unwrap_or_else(|| &length[group - first.len()])))
+    }
+
     pub(super) fn rows_mut(&mut self) -> &mut [u32] {
         self.0.as_flattened_mut()
+    }
+}
+
+impl Projections {
+    /// False if the upload was projected in format 6.
+    pub fn has_length_rows(&self, shape: Shape) -> bool {
+        self.length_rows(shape).is_some()
+    }
+
+    /// Takes the length rows off projections that this release has made.
+    pub fn put_in_format_6(&mut self) {
+        self.cells.truncate(self.cells.len() - 2 * LENGTH_ROWS.len());
+    }
+
+    pub(super) fn length_rows(&self, shape: Shape) -> Option<LengthRows> {
+        let bytes = self.cells.get(shape.rows() * histogram_rows::CELLS..)?.as_flattened();
+        let words = bytes.as_chunks().0;
+        let group = |group: usize| std::array::from_fn(|index| u32::from_le_bytes(words[32 * group + index]));
+        (words.len() == LENGTH_ROWS.len()).then(|| std::array::from_fn(group))
     }
 }
 
@@ -186,6 +242,12 @@ impl Sub for Projection {
 impl fmt::Debug for Challenge {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Challenge(redacted)")
+    }
+}
+
+impl fmt::Debug for Projections {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Projections(redacted)")
     }
 }
 

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use multiversion::multiversion;
 
-use super::projection::{CHECK_ROWS, Coins, ELEMENT_ROWS};
-use super::{Projection, Projections, Projector};
+use super::projection::{CHECK_ROWS, Coins, ELEMENT_ROWS, LENGTH_ROWS};
+use super::{BLOCK_WORDS, Projection, Projections, Projector};
 use crate::checks::{CHECK_WORDS, Lanes, add_to_lanes};
 use crate::histogram_rows::{self, ROW_WORDS};
 
@@ -16,6 +16,8 @@ use crate::histogram_rows::{self, ROW_WORDS};
 const STRIPES: usize = 16;
 /// Words that dense rows take at a time: they stay in the first-level cache with their coins.
 const TILE_WORDS: usize = 2048;
+/// Two coins for each bucket.
+const COINS_PER_GROUP: usize = 4 * BLOCK_WORDS;
 
 /// A projection under way.
 pub struct Sketch {
@@ -42,7 +44,7 @@ impl Projector {
 }
 
 impl Sketch {
-    /// Takes the next [`BLOCK_WORDS`](super::BLOCK_WORDS) words, or all that are left.
+    /// Takes the next [`BLOCK_WORDS`] words, or all that are left.
     pub fn absorb(&mut self, block: &[u32]) {
         let (shape, first) = (self.projector.shape, self.absorbed);
         let within = |words: Range<usize>| {
@@ -65,14 +67,27 @@ impl Sketch {
     pub fn finish(mut self) -> Projections {
         self.rows.resize(self.projector.shape.rows() * ROW_WORDS, 0);
         let cells = self.rows.as_chunks().0.iter().flat_map(histogram_rows::cells).map(u16::to_le_bytes);
-        Projections { update: self.update_rows(), cells: cells.collect() }
+        let mut update = self.update_rows();
+        self.add_length_rows(&mut update);
+        let length_rows = update.rows()[LENGTH_ROWS].iter().flat_map(|row| [*row as u16, (row >> 16) as u16]);
+        Projections {
+            update: update.first_rows(),
+            cells: cells.chain(length_rows.map(u16::to_le_bytes)).collect(),
+        }
     }
 
     pub(super) fn update_rows(&self) -> Projection {
         let mut projection = Projection::default();
-        self.add_dense_rows(&mut projection.rows_mut()[ELEMENT_ROWS]);
+        self.add_dense_rows(Coins::Elements, 0, &mut projection.rows_mut()[ELEMENT_ROWS]);
         self.projector.check_rows(&self.lanes, &mut projection.rows_mut()[CHECK_ROWS]);
         projection
+    }
+
+    /// Each coin has a bit for 32 rows, so each group of 32 takes its own part of the stream.
+    pub(super) fn add_length_rows(&self, projection: &mut Projection) {
+        for (group, rows) in projection.rows_mut()[LENGTH_ROWS].chunks_mut(32).enumerate() {
+            self.add_dense_rows(Coins::Length, group * COINS_PER_GROUP, rows);
+        }
     }
 
     fn new(projector: Projector) -> Self {
@@ -112,12 +127,12 @@ impl Sketch {
         }
     }
 
-    fn add_dense_rows(&self, rows: &mut [u32]) {
+    fn add_dense_rows(&self, coins: Coins, first_coin: usize, rows: &mut [u32]) {
         let mut drawn = [0; 2 * TILE_WORDS];
         for (index, tile) in self.buckets.chunks(TILE_WORDS).enumerate() {
             let (plus, minus) = drawn[..2 * tile.len()].split_at_mut(tile.len());
-            self.projector.draw(Coins::Elements, 2 * index * TILE_WORDS, plus);
-            self.projector.draw(Coins::Elements, (2 * index + 1) * TILE_WORDS, minus);
+            self.projector.draw(coins, first_coin + 2 * index * TILE_WORDS, plus);
+            self.projector.draw(coins, first_coin + (2 * index + 1) * TILE_WORDS, minus);
             add_tile(tile, plus, minus, rows);
         }
     }

@@ -10,7 +10,7 @@ use wardround_protocol::{
     Attestation, Cohort, Confirmation, Context, Cursor, Dealing, EdgeClaim, Endorsement, PendingProofs,
     ProofRequest, Question, SealSummary, SiteEvent, SiteEvents, Stage,
 };
-use wardround_secagg::inquest::{Challenge, Projection, Scope};
+use wardround_secagg::inquest::{Challenge, Projection, Scope, UpdateCheck};
 use wardround_secagg::{ListIndex, Ring, RingIndex};
 use wardround_site_machine::{Effect, Input, Misbehaviour};
 
@@ -194,7 +194,7 @@ fn proof_request(play: &Play, formed: &Formed, counted: Vec<bool>) -> ProofReque
         seal: Arc::new(seal),
         endorsement: Arc::new(Endorsement { signatures: (0..HOLDERS).map(sign).collect() }),
         challenge: Challenge([7; 32]),
-        scope: Scope { histograms: Default::default(), update: true },
+        scope: Scope { histograms: Default::default(), update: UpdateCheck::Length },
         residue: Projection::from_fn(|_| 0),
         wants_answer: true,
         disputes: Vec::new(),

@@ -3,6 +3,7 @@
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::Inquiry;
 use wardround_protocol::{InquestCause, Operation, Stage};
+use wardround_secagg::inquest::UpdateCheck;
 
 use super::{Draws, FAULTS, Site, World, search};
 use crate::retries::restore;
@@ -105,7 +106,7 @@ impl World {
     /// Its bounds are tight, so a search follows if it convicts nobody.
     pub(super) fn inquiry_into_garbage(&self) -> Inquiry {
         let mut inquiry = self.next_version(3).inquiry.unwrap();
-        (inquiry.cause, inquiry.scope.update) = (InquestCause::Garbage, true);
+        (inquiry.cause, inquiry.scope.update) = (InquestCause::Garbage, UpdateCheck::Ranges);
         let bounds = serde_json::from_str(r#"{"elements": 5}"#).unwrap();
         inquiry.claims.values_mut().for_each(|claim| claim.bounds = Some(bounds));
         inquiry

@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Signed};
 use wardround_ledger::{Batch, BootId, Command, Decision, Inquiry, NewVersion, Outcome, Unmasked, Verdict};
 use wardround_protocol::{InquestCause, Refusal, SiteMessage, Stage, Upload, Version};
 use wardround_secagg::encoding::{RepeatCause, Width};
-use wardround_secagg::inquest::{Scope, Shape};
+use wardround_secagg::inquest::{Scope, Shape, UpdateCheck};
 use wardround_secagg::{Pass, Secret};
 
 use super::{Rig, boot_ids, name};
@@ -21,7 +21,7 @@ impl Rig {
     /// A decision to repeat the round after this pass, whatever the size histograms say. It opens no inquest.
     pub fn repeat_after(&self, after: Pass) -> Decision {
         let shape = Shape { elements: 0, limbs: 0, extra_words: 0, tensors: 0 };
-        let scope = Scope { histograms: Default::default(), update: false };
+        let scope = Scope { histograms: Default::default(), update: UpdateCheck::None };
         let inquiry =
             Inquiry { cause: InquestCause::SizeChange, after, shape, scope, claims: Default::default() };
         Decision::Recalibrate(RepeatCause::TooCoarse, Default::default(), inquiry)

@@ -1,5 +1,7 @@
 //! Who passes, who fails, and how often a cheat is lucky.
 
+mod length;
+
 use rand::prelude::*;
 
 use super::projection::{CHECK_ROWS, ELEMENT_ROWS, HISTOGRAM_ROWS};
@@ -22,7 +24,7 @@ const NORM: f64 = 31_623.0;
 fn scope() -> Scope {
     let rows =
         [HistogramRow::new(0, 0..CELLS), HistogramRow::new(1, 0..CELLS), HistogramRow::new(0, 21..CELLS)];
-    Scope { histograms: HistogramRows::first_of(rows), update: true }
+    Scope { histograms: HistogramRows::first_of(rows), update: UpdateCheck::Ranges }
 }
 
 fn bounds() -> Bounds {
@@ -55,7 +57,7 @@ fn element_rows(count: usize) -> std::ops::Range<usize> {
 }
 
 fn passes(probe: &Probe, words: &[u32], rows: std::ops::Range<usize>) -> bool {
-    let residue = probe.residue(&probe.projector.project(words), &Masks::default());
+    let residue = probe.residue_of_words(words, &Masks::default());
     rows.into_iter().all(|row| bounds().of_row(row).contains(&residue.rows()[row].cast_signed()))
 }
 
@@ -95,7 +97,7 @@ impl Witness {
         let cancel = open.negated();
         let residue = probe.residue(&probe.projector.project(&words), &cancel);
         assert_eq!(residue, probe.residue_of_words(&words, &cancel));
-        let claim = Claim { residue, bounds: probe.scope.update.then(bounds) };
+        let claim = probe.scope.claim(residue, bounds());
         Self {
             claim,
             edges: neighbours.map(|other| own.edge(&CONTEXT, probe, RingIndex(1), other).unwrap()).into(),
@@ -192,7 +194,7 @@ fn a_second_histogram_a_negative_one_and_other_sites_histograms_moved_upwards_al
 fn an_inquest_on_histograms_alone_ignores_the_update_and_refuses_a_forged_row() {
     let mut rng = SmallRng::seed_from_u64(7);
     let (probe, mut words) = (weak_probe(&mut rng), honest_words(&mut rng));
-    let probe = probe.projector.probe(Scope { update: false, ..scope() });
+    let probe = probe.projector.probe(Scope { update: UpdateCheck::None, ..scope() });
     words[3] = 1 << 20;
     let mut witness = Witness::new(&probe, words.clone());
     let proof = witness.prove().unwrap();
