@@ -26,6 +26,31 @@
 
 It would also double every upload, and add a stage to every round.
 
-**What is left to try.** Groups of sites could vouch for each mask of the first upload, large enough that each has an honest member, and so many that one has no colluder. That multiplies a site's work on masks several times, and needs the proof before the seal and the tighter bound that [the hidden boost](bug-hidden-boost.md) needs. None of that is built.
+**What we tried next: groups that vouch for the masks.** A site puts 48 masks on its first upload, and gives the seed of each to a group of 16 other sites. A mask counts if at least 7 of its group answer, and all of those agree.
+The proofs are [the tighter ones](bug-hidden-boost.md#fixed-the-inquests-slack), and are taken to come before the seal.
+
+`cargo run --release -p wardround-secagg --example vouched_noise` plays 200 rounds for each kind of site, among 300 sites of which 15 collude and 12% are absent. It has 6,000 values, and makes real proofs in two rounds of each kind. A site's noise is 127 updates long.
+
+| The site | Counted | Poison |
+|---|---|---|
+| Is honest | 200 | 0.0 |
+| Commits to poison, and keeps to the signs | 200 | 0.3 |
+| Ignores the signs, with 14 accomplices | 0 | |
+| Does the same, and may fill one group with them | **200** | **127** |
+| Keeps to the signs, and enlarges its update sixfold | 0 | |
+| Does so fourfold | **200** | **4.0** |
+| Puts all its noise in one value, and drops out if that sign is wrong | **112** | **127** |
+| Does the same, and the coordinator also draws a new order for the values | 200 | 0.0, but some other value moves by 127 |
+
+So the groups do stop accomplices. **Signs alone still fail,** because a site can aim at one value and drop out when its sign is wrong. A random order mends that, and leaves a site only a spike in a value that it cannot choose.
+With that order, we found no way to aim poison past fairly drawn groups. It is not in the protocol, for these reasons.
+
+- **It would weaken privacy.** Whoever has a member in each of a site's groups knows its noise. Fair groups allow that with a chance of 2e-12. But privacy is promised against a coordinator that lies, and such a coordinator chooses the cohort, so it can draw again and again.
+  That needs a draw that it cannot steer, or about 175 groups of 24 so that no 15 sites are in all of them. We built neither.
+- **It is slow.** With 20M values, each site would vouch for 768 masks in every round. That takes 386 s of one core in a test build, or 169 s with signs alone, beside ten minutes of training. Every upload is also doubled.
+- **It leaves an update of nearly five times the longest honest one,** since the bound allows for three so that a site's silence reveals nothing. With the patient as the unit, the poison that was found is 12.
+- **It needs proofs before the seal,** which are [only a prototype](bug-hidden-boost.md#tried-proofs-before-the-seal). We ran out of time for those, so this design is not shown to be impossible.
+
+The tighter proof alone has cut the room for poison in a checked round to two fifths. `plan` and `approve` still print the larger figure, which holds in format 6.
 
 **The test.** `a_site_that_passes_an_inquest_moves_a_noised_sum_by_no_more_than_a_few_clips` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs).
