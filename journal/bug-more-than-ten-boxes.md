@@ -1,14 +1,20 @@
 # A hung trainer holds a round for more than ten time boxes if those are very short
 
-**This bug is open.**
+**This bug is open.** The case that first showed it is fixed.
 
-**How it shows.** An independent review of [the fix for hung trainers](bug-hung-trainer.md) found that it falls short of the promised ten boxes. A round that cannot be sealed without a hung site is given up only after 20 s without an upload, and up to 5 minutes more for a large model.
-So a retry that had its quorum lasted 20 boxes of 1 s. With a model of 80 MB, the limit is exceeded for any box of under 35 s. A site that nobody can replace also gets twice as long each time that it has run the wait out. Nothing is lost, and `study abort-round` ends the wait.
+**How it shows.** An independent review of [the fix for hung trainers](bug-hung-trainer.md) found that it falls short of the promised ten boxes. A round that cannot be sealed without a hung site was given up only after 20 s without an upload, and up to 5 minutes more for a large model.
+So a retry that had its quorum lasted 20 boxes of 1 s. With a model of 80 MB, the limit was exceeded for any box of under 35 s. Nothing is lost, and `study abort-round` ends the wait.
 
 **The cause.** A hung trainer looks like a slow trainer, a busy machine or a thin link. These waits are what lets a study go on when its box is too short for one of the sites that it needs.
 
-**What we considered.** Without the least wait, a short box would lose a round to every pause of a few seconds, and to every download that takes longer than ten boxes. Without the doubling, a study whose quorum needs a site that takes eleven boxes would never save a version. Both seem worse than the delay.
+**What is fixed.** A round that has its quorum now ends at the closing rule's limit, which is ten boxes or ten times its time to the quorum, and at least 3 s. The sites that have delivered show how long a transfer takes, so such a round needs no further allowance.
+We had planned to let a site say whether its transfer makes progress, but a hostile site could just say so. The cost is one round for a retry that needs a site which is more than ten times as slow as the quorum.
 
-**The planned fix.** Let an agent's poll say whether its transfer is making progress, and give the time for transfers only to a site for which it is. We know of no way to do without the doubling.
+**What remains.**
 
-**The test.** `a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).
+- A round that lacks its quorum still has the least wait. Without it, a short box would lose a round to every pause of a few seconds.
+- So does a round in which a node has failed, since that must cost no site its work, and one that follows an abort for lopsided weights. So does every round in format 6.
+- A site that nobody can replace gets twice the usual wait in the next attempt, and twice as long again each time that it has run the wait out. This cannot be avoided. Until the eleventh box, the leader sees the same of a hung site as of one that takes eleven boxes. A rule that always gives up on the first never saves a version with the second.
+
+**The tests.** `a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [the ledger's `late_sites.rs`](../crates/core/ledger/tests/ledger/late_sites.rs) shows the fix.
+`a_hung_trainer_holds_a_round_that_lacks_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [its `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs) is expected to fail.

@@ -6,8 +6,9 @@
 use wardround_identity::Name;
 use wardround_protocol::Standing;
 
-use super::closing::AtWork;
+use super::closing::{AtWork, LONGEST_STRETCH};
 use super::context::SchedulerContext;
+use crate::Round;
 use crate::round::Intake;
 
 /// A large site that keeps missing versions is awaited in full at least once in so many.
@@ -19,7 +20,7 @@ impl SchedulerContext<'_> {
     /// Whether to give up a round that cannot be sealed without some of these online sites.
     ///
     /// Until some site has delivered, nobody is late, and the study may just have understated its training time.
-    pub(super) fn has_waited_for_late_sites(&self, intake: &Intake, late: &[&Name]) -> bool {
+    pub(super) fn has_waited_for_late_sites(&self, round: &Round, intake: &Intake, late: &[&Name]) -> bool {
         let has_waited = |times| {
             let mut wait = self.waits.late_sites.times(times);
             wait.floor = wait.floor.saturating_add(self.pace.outages());
@@ -29,8 +30,31 @@ impl SchedulerContext<'_> {
         // A batch that no node lists has a wait of its own, after which its sites can send their uploads again.
         !intake.accepted.is_empty()
             && intake.batches.keys().all(|batch| self.liveness.held.contains(batch))
-            && has_waited(1)
-            && (has_waited(1 << overruns.min(MOST_DOUBLINGS)) || self.could_go_on_without(late))
+            && (has_waited(1)
+                && (has_waited(1 << overruns.min(MOST_DOUBLINGS)) || self.could_go_on_without(late))
+                || self.has_held_its_quorum_too_long(round, intake, late))
+    }
+
+    /// Whether a round that has its quorum has reached the closing rule's limit, which may come before the least wait ends.
+    ///
+    /// The limit does not hold if a node has failed, or in another attempt that needs the same site. So it costs a slow
+    /// site or a thin link one round at most.
+    fn has_held_its_quorum_too_long(&self, round: &Round, intake: &Intake, late: &[&Name]) -> bool {
+        let age = self.liveness.round_age;
+        let quorum_at = self.pace.quorum_at.unwrap_or(age.saturating_sub(self.pace.quiet()));
+        let limit = self.waits.late_sites.floor.max(quorum_at.saturating_mul(LONGEST_STRETCH));
+        let has_node_failed =
+            self.liveness.since_node_failure.is_some_and(|since| since < age + self.waits.node_failure);
+        let is_first_chance = late.iter().all(|site| self.study.overruns(site) == 0);
+        self.study.has_format_7()
+            && intake.accepted.len() >= round.quorum()
+            && !has_node_failed
+            && self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover)
+            && self.alarm.has_reached(self.pace.watched_for(), limit.saturating_add(self.pace.outages()))
+            && self.has_been_quiet_for(self.pace.busy_for())
+            // An abort for lopsided weights counts no overrun for the late site that would have balanced them.
+            && self.study.attempts.outweighed.is_empty()
+            && (is_first_chance || self.could_go_on_without(late))
     }
 
     /// The site as the closing rule is to see it. One that was awaited in vain counts for no more than an average site.

@@ -54,6 +54,8 @@ impl Study {
             matches!(reason, AbortReason::TooFewUploads | AbortReason::RetryRule | AbortReason::WindowRule);
         let (time_box, (boxes, least)) =
             (Duration::from_millis(self.settings.expected_training_ms), LONG_WAIT);
+        // A round that has its quorum is given up without the least wait.
+        let least = if accepted >= quorum { Duration::ZERO } else { least };
         if self.has_format_7() && lacked_uploads && lasted >= time_box.saturating_mul(boxes).max(least) {
             ended.owing().for_each(|site| *self.attempts.overruns.entry(site.clone()).or_default() += 1);
         }

@@ -48,6 +48,29 @@ fn a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most() {
 }
 
 #[test]
+fn a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are() {
+    let time_box = Duration::from_secs(1);
+    let rig = retry_with_its_quorum(timed(Rig::new(), time_box));
+    let decided = Leader::new(0..INVITED).within(11 * time_box, &rig);
+    assert_eq!(decided, Some((10_000, Decision::Abort(AbortReason::RetryRule))));
+}
+
+#[test]
+fn short_boxes_do_not_end_a_retry_in_which_a_node_has_failed_or_that_needs_the_same_site_again() {
+    let time_box = Duration::from_secs(1);
+    let mut rig = retry_with_its_quorum(timed(Rig::new(), time_box));
+    let mut leader = Leader::new(0..INVITED);
+    leader.node_failed_at = Some(Duration::ZERO);
+    assert_eq!(leader.next(&rig).0, 20_000);
+
+    rig.now = rig.now + 9 * time_box;
+    rig.order(Decision::Abort(AbortReason::RetryRule));
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM);
+    assert_eq!(Leader::new(0..INVITED).next(&rig).0, 40_000);
+}
+
+#[test]
 fn a_large_site_that_was_awaited_in_vain_is_not_awaited_in_every_round() {
     let mut rig = timed(Rig::sized(QUORUM + 1, QUORUM), TIME_BOX);
     let (large, sites) = (QUORUM, 0..QUORUM + 1);

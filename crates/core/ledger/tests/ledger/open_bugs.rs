@@ -6,7 +6,7 @@ use wardround_fixtures::CurrentStudy;
 use wardround_ledger::Outcome;
 use wardround_protocol::{Settings, Stage, Steering};
 
-use crate::late_sites::{retry_with_its_quorum, timed};
+use crate::late_sites::{lacks_one_upload, timed};
 use crate::retries::{open_and_abort, seals};
 use crate::rig::*;
 
@@ -42,9 +42,9 @@ fn the_ledger_is_no_larger_for_having_saved_more_versions() {
 
 #[test]
 #[should_panic(expected = "known issue: more-than-ten-boxes")]
-fn a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are() {
+fn a_hung_trainer_holds_a_round_that_lacks_its_quorum_for_ten_boxes_at_most_however_short_they_are() {
     let time_box = Duration::from_secs(1);
-    let rig = retry_with_its_quorum(timed(Rig::new(), time_box));
+    let rig = lacks_one_upload(timed(Rig::new(), time_box));
     let decided = Leader::new(0..INVITED).within(11 * time_box, &rig);
     assert!(decided.is_some(), "known issue: more-than-ten-boxes: the round is open after eleven boxes");
 }
