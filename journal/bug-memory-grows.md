@@ -21,6 +21,11 @@ The rest of the rise is not in blocks that are in use. We suspect freed memory t
 Several weeks of ten-minute rounds are about 5,000 versions, or 15 MB at the higher rate.
 
 **The planned fix.** Keep the records of past steps and of finished studies on disk, and read them only for a restore. They cannot just be dropped, because that would [let a restore expose a site](bug-retry-forgets-aborted-sums.md).
-It changes how snapshots are stored and sent, and we have not tried it.
+The list of versions must move too, since its 48 bytes alone fail the test. None of this has been built, because it is more than a change of storage:
+
+- The ledger does no I/O, but it reads past records while it applies an entry: for a restore, for each step that is repeated after one, and to find a version by its number. Those entries would have to carry the records, with a proof against a digest that the ledger keeps.
+- The file of records would be state that a node can lose or damage. It would need mending from peers, and a place in snapshots and backups, as the audit log has.
+
+Packing the records more tightly would only slow the growth.
 
 **The test.** `the_ledger_is_no_larger_for_having_saved_more_versions` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).
