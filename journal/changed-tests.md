@@ -1296,7 +1296,7 @@ The three tests in which an aggregator sends a false report write that message b
 
 Someone who did not write them read the last allowances in `kept.no_abort` and `log.acts_once`, which are listed [for the fifth check](#for-the-fifth-check). They excuse only an abort that the checker's own arithmetic requires, and one line for each waiver that was given.
 
-The checker's rule `kept.outlasts_minority` let a round leave out a site in good standing only after a sum had been opened on the same version. It now also allows that after an abort for `one_site_outweighs`, since [the leader then takes a heavy site out](bug-heavy-site-sits-out.md). In every other history it is as strict as before.
+The checker's rule `kept.outlasts_minority` let a round leave out a site in good standing only after a sum had been opened on the same version. It now also allows that after four attempts at a version, one of them aborted for `one_site_outweighs`, since [the leader then takes a heavy site out](bug-heavy-site-sits-out.md). In every other history it is as strict as before.
 
 `test_later_versions_can_be_archived_although_an_old_one_is_damaged_on_every_node` was an expected failure that gave the plain command. [The fix](bug-lost-version-blocks-archive.md) needs the operator's word, so the test now requires that the plain command stops and names `--except`, and that it succeeds with that option.
 
