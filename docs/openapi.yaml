@@ -839,7 +839,7 @@ components:
             words: {$ref: "#/components/schemas/Count"}
             parameters: {$ref: "#/components/schemas/Count"}
             doubled:
-              description: Why there are two words, of four bytes each, for a parameter
+              description: Why there are two or more words, of four bytes each, for a parameter
               oneOf:
                 - {enum: [null, small_model, strict_mode, precision]}
                 - type: object

@@ -185,6 +185,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Honest sites could be clipped beyond what the charter asks for](bug-unfair-clipping.md)
 - [In a retry, a later upload could take the place of one that had a receipt](bug-receipt-displaced.md)
 - [In some studies a saved step was further than 1e-3 from the true mean](bug-inexact-steps.md)
+- [A tensor whose step was tiny beside its limit could be more than 1e-3 off](bug-tiny-steps.md)
 - [Interrupting a patient inside a PyTorch checkpoint could spoil all later gradients](bug-interruption-leaves-a-hook.md)
 - [Local tensors survived a restore, and lost digits](bug-local-tensors.md)
 - [One census gave a node each hospital's exact count](bug-census-counts.md)
@@ -262,7 +263,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A patched agent can exceed its bound unseen](bug-hidden-boost.md)
 - [A forger can hide that a sum clipped honest sites](bug-forged-cut.md)
-- [A tensor whose step is tiny beside its limit can be more than 1e-3 off](bug-tiny-steps.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)

@@ -16,8 +16,8 @@
 The plan for A19 was to stop packing below some `tau`. But what matters is `tau` beside the rounding, so the error is estimated in each round.
 That alone was not enough. With two words and a `tau` of 1e-9, the review's case was still 0.17% off by version 8, since the optimizer magnifies the noise in the last digits too. With 1e-6 it stayed below 0.015% for 20 versions.
 
-**What is not refused.** Two words may be off by up to 1e-9 in each element, however small the step. Many networks have a tensor whose gradient is zero but for rounding, such as the bias of an attention layer's keys, and it must not stop a study.
-That is [a known issue](bug-tiny-steps.md).
+**What was not refused.** Two words could be off by up to 1e-9 in each element, however small the step. Many networks have a tensor whose gradient is zero but for rounding, such as the bias of an attention layer's keys, and it must not stop a study.
+[Such a tensor now gets more words](bug-tiny-steps.md), and so does one that was refused as `limit_too_wide`.
 
 **The tests.** [`test_accuracy.py`](../python/tests/test_accuracy.py) has A9, A17, A18 and A19, with real trainers and a float64 reference. The others are in [`encoding/extremes.rs`](../crates/core/secagg/tests/encoding/extremes.rs), [`encoding/digits.rs`](../crates/core/secagg/tests/encoding/digits.rs) and [`compact.rs`](../crates/core/model/tests/compact.rs).
 

@@ -1,27 +1,36 @@
-# A tensor whose step is tiny beside its limit can be more than 1e-3 off
+# A tensor whose step was tiny beside its limit could be more than 1e-3 off
 
-**This bug is open.**
+**How it showed.** It is what remained of [the inexact steps](bug-inexact-steps.md). With a `max_abs_update` of 1e4, a tensor whose first step was about 3e-11 in each element was saved more than 1e-3 off. With 1e6, a step of 1e-15 was saved as none at all.
+An ordinary limit of 1 showed it too. A bias that starts at zero before a batch normalization moves by about 4e-12, all of it the trainer's rounding. With 300 sites its mean was 12% off in the first round.
 
-**How it shows.** It is what remains of [the inexact steps](bug-inexact-steps.md). With a `max_abs_update` of 1e4, a tensor whose first step is about 3e-11 in each element is saved more than 1e-3 off. With 1e6, a step of 1e-15 is saved as none at all.
-An ordinary limit of 1 can show it too. A bias that starts at zero before a batch normalization moves by about 4e-12, all of it the trainer's rounding. With 300 sites its mean was 12% off in the first round.
+**The cause.** Two words have a finest step, which follows from the limit. A smaller step could only be refused or saved inexactly, and a refusal stopped the study. So an error below 1e-9 in each element was accepted.
+A tensor whose sum was zero looked like one that nobody moved, and was accepted up to a thousand times that error.
 
-**The cause.** Two words have a finest step, which follows from the limit. An error is accepted, however small the tensor's step, if it is below 1e-9 in each element or below the rounding of the tensor's own float32 weights.
-A tensor whose sum is zero looks like one that nobody moved, and is accepted up to a thousand times that error.
-
-**What was tried.** The coordinator can only save such a sum or refuse it. Refusing at 1e-9 alone stopped an ordinary study once its running variances had settled, and many networks have a bias whose gradient is zero but for rounding.
-A sum of zeros is now refused if its error could be above about 1e-6, where any size used to pass. Refusing every such sum would stop studies that keep batch normalization in eval mode.
-
-Three fixes were then built in the encoding, each on top of the one before, and run against its tests. None was kept.
+**What failed first.** Three fixes were built in the encoding, each on top of the one before.
 
 | What was built | What it showed |
 |---|---|
-| A site whose step of over 1e-9 is rounded away sends one finest step, so that the coordinator can believe a sum of zeros | The test of subnormal updates passes, but only because that step is saved as none. Sites' words can still cancel: under a limit of 1e12, a scalar's step of 2e-5 was saved as none in 39 of 100 rounds, all of which are refused today |
-| The site does so for any step, and no error is negligible but the rounding of the weights | The cases with wide limits are refused. So is the ordinary bias, at 300 sites for each of three learning rates from 1e-5 to 0.1. Three tests of accuracy over many versions failed too |
-| A third word for each value that has two | The cases with wide limits pass, and the bias is accurate to 1e-6. But one site that moved an otherwise idle tensor of zeros by 1e-28 had all 20 rounds refused, and nobody could name it. Uploads with two words grow by half, and a packed model's exceed the 1% that its test allows |
+| A site whose step of over 1e-9 is rounded away sends one finest step, so that the coordinator can believe a sum of zeros | Sites' words can still cancel: under a limit of 1e12, a scalar's step of 2e-5 was saved as none in 39 of 100 rounds |
+| The site does so for any step, and no error is negligible but the rounding of the weights | The ordinary bias was refused, at 300 sites for each of three learning rates from 1e-5 to 0.1 |
+| A third word for each value that has two | One site that moved an otherwise idle tensor of zeros by 1e-28 had all 20 rounds refused, and nobody could name it. Uploads with two words grew by half |
 
-So any number of words has a finest step, and a step below it must be either refused or saved inexactly. If it is refused, one site can stop a study. Refusing wide limits at signing does not help, since a limit of 1 shows the bug too.
+We concluded that any number of words has a finest step, below which one site could stop a study. But an update is made of float32 numbers, so it has a finest step too, and thirteen words reach that under any limit that can be signed.
 
-**What is left.** No complete fix is known. A third word that is used only after a refusal, with a negligible error of about 1e-17, would move the bug to steps that are a hundred million times smaller. It was not built, and changes the upload and the stored calibration.
-Keep `max_abs_update` near the real size of an update, and name a much lower one for a tensor whose tiny steps matter.
+**The fix.** [A tensor gets as many words as its step needs](../crates/core/secagg/src/encoding/precision.rs), so a refusal no longer stops a study.
 
-**The tests.** The expected failures in [`encoding/extremes.rs`](../crates/core/secagg/tests/encoding/extremes.rs).
+- A sum in which some tensor is too coarse is repeated as `limit_too_wide`, and that tensor has more *limbs* in the repeat. It keeps as many as its step needs, with room for a fall of sixteen times.
+- No error is negligible any more, except half a step of the number format in each weight, which saving the model rounds away anyway.
+- Each upload has a *move mark* for each tensor, a secret random word that is 0 if the site did not move it. So a step that was rounded away is told from none, and an idle tensor costs nothing. A site cannot cancel the others' marks.
+- From a study's second refusal on, every tensor gets enough limbs for any step, and keeps them for longer each time. In a test, a hostile trainer that picked another idle tensor in every attempt cost at most 13 repeats in 200 versions of a small model.
+- Many limbs hold more digits than a value has, and the last digits of a sum would be those of the site with the smallest values. So each site fills its unused digits at random.
+
+We did not let a tensor's scale follow its step down instead, which would need no more words. A site could then overflow the finer scale in every other attempt.
+
+**The tests.** [`encoding/tiny_steps.rs`](../crates/core/secagg/tests/encoding/tiny_steps.rs) has the four former expected failures, both cases that defeated the earlier fixes, and steps from 1e-3 to 1e-36 under the widest limits and weights.
+`test_tiny_steps_under_an_ordinary_limit_are_accurate_and_cost_one_repeat` in [`test_accuracy.py`](../python/tests/test_accuracy.py) runs real processes.
+
+**The cost.**
+
+- A study with such a tensor repeats a round whose sum was opened, usually its first, so [the retry rule](../docs/protocol.md#the-retry-rule) applies to the repeat.
+- That tensor takes more words: one more for the bias, and about five more for a tensor of zeros whose step was rounded away altogether. A hostile trainer can cause that in any tensor of zeros, and a lying coordinator can ask for thirteen words for every value.
+- Each upload has one more word for each tensor, and the calibration has [a new stored form](../crates/core/secagg/src/encoding/stored.rs). Both need format 7. Until `cluster finish-upgrade`, a cluster that was upgraded keeps the old rule.

@@ -1315,3 +1315,15 @@ Five tests are about a cheat that an inquest lets through, and [the new proof](b
 | The four tests in `inquest/searches.rs` whose liar sends twice its bound | A new test in which that liar is convicted, and a new case of the search with a liar at 1.25 times its bound |
 
 The noised test of the search is unchanged, but its liar is now always convicted before any search. The `binding` suite has learned to change the new value of a scope.
+
+## More words for tiny steps
+
+These changed with [the fix for tiny steps](bug-tiny-steps.md).
+
+| Test | The change |
+|---|---|
+| The four expected failures in `extremes.rs` | They are in `tiny_steps.rs`. Three now need an accurate step where a refusal would have passed. The subnormal step may cost repeats, but must be saved with its value, where it could have been saved as none. |
+| The studies of the `encoding` suite | They run in format 7. Their measure of the error no longer excuses a mean below 1e-9 of its limit, which is stricter. |
+| The giant that drops out of a first round, and the two tests of very wide limits in `test_accuracy.py` | They go on to need an accurate version, where they needed none or allowed none. |
+| `any_flipped_bit_of_any_value_or_check_word_...` | It flips the same words. They no longer end where the histograms begin, since the move marks lie between. |
+| `recalibrate_when_updates_outgrow_the_bound_...` | Its first step of 1e-14 used to be saved inexactly. That round is now repeated first, so the round under test is the third. |

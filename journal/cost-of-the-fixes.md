@@ -69,6 +69,7 @@ Where going on could lose or reveal something, the system now waits.
 | [A sum that clipped a site is lost, and more than `colluders` sites then exceed its bounds](bug-unfair-clipping.md) | Rounds are repeated until the updates fit, or the root signs a waiver |
 | [A site sends a false overflow mark](bug-unfair-clipping.md) | A round, and some versions with two words, as for a true overflow |
 | [One word is too coarse](bug-inexact-steps.md) for an outlier's tensor or for a tiny `tau` | A round, and some versions with two words |
+| [Two words are too coarse](bug-tiny-steps.md) for a tensor's step | A round, and more words for that tensor while its step is so small |
 | The quorum needs [a site that takes more than ten time boxes](bug-hung-trainer.md) | The study loses a few rounds at its start |
 | A retry needs [a site that is over ten times as slow as its quorum](bug-more-than-ten-boxes.md) | One round, however short the time box |
 | [A large, slow site](bug-hung-trainer.md) keeps missing versions | It is awaited in full only now and then |
@@ -76,7 +77,7 @@ Where going on could lose or reveal something, the system now waits.
 | [The `--validate` command needs more than six minutes](bug-first-validation-hangs.md) | Its first run on each replica is broken off, and the lead moves |
 | [A node whose `--validate` command has hung](bug-first-validation-hangs.md) is elected | The lead moves once more |
 | [No majority can be reached](bug-revoked-staff.md) | `audit export` fails for staff too. The log can be read on a node's disk |
-| [Two words are too coarse, also to tell whether a tensor with a very wide limit moved, or a site's noise would spoil its update](bug-inexact-steps.md) | The study saves nothing until it is signed again with other settings |
+| [A site's noise would spoil its update](bug-inexact-steps.md) | The study saves nothing until it is signed again with other settings |
 | [The trainers tie weights that the first model has as two, and the server's learning rate may be high](bug-ties-without-a-note.md) | The sites withdraw until the study is signed again with the tie noted, or with a lower rate |
 
 ## Compatibility

@@ -1,5 +1,7 @@
 """A saved step is within 1e-3 of a float64 reference, or is refused with a reason that names the setting."""
 
+import itertools
+
 import numpy as np
 
 from cluster import wait_for
@@ -15,17 +17,18 @@ def wait_for_repeat(scripted, cause: str) -> str:
     return scripted.attempt("status --kit operator", check=True).stdout
 
 
-def test_a_very_wide_limit_is_refused_at_signing_or_in_the_round(scripted):
+def test_a_very_wide_limit_is_refused_at_signing_or_gets_more_words(scripted):
     scripted.open()
     assert not scripted.sign(max_abs_update=1e15)
     assert "max_abs_update is so wide" in scripted.attempt(SIGN).stderr
     assert scripted.sign(max_abs_update={"default": 1.0, "w": 1e12})
     scripted.launch()
     assert "lower max_abs_update" in wait_for_repeat(scripted, "limit_too_wide")
-    assert scripted.status()["version"] == 0
+    wait_for(lambda: scripted.status()["version"] == 1, "version 1")
+    assert error(scripted.step(1), scripted.mean_update(1)) < 1e-3
 
 
-def test_a_step_that_a_wide_limit_rounds_away_altogether_is_refused(scripted):
+def test_a_step_that_a_wide_limit_rounds_away_altogether_gets_more_words(scripted):
     scripted.open(f'{SMALL_STEPS}\nnew["v"] += 1e-7')
     first = {"w": np.zeros(1000, np.float32), "v": np.zeros(4, np.float32)}
     assert scripted.sign(first, max_abs_update={"default": 1.0, "v": 1e12})
@@ -33,6 +36,25 @@ def test_a_step_that_a_wide_limit_rounds_away_altogether_is_refused(scripted):
     scripted.allow(1)
     wait_for(lambda: scripted.status()["version"] or scripted.audit("recalibrated"), "a verdict")
     assert [line["cause"] for line in scripted.audit("recalibrated")][:1] == ["limit_too_wide"]
+    wait_for(lambda: scripted.status()["version"] == 1, "version 1")
+    assert error(scripted.model(1)["v"], np.full(4, 1e-7)) < 1e-3
+
+
+def test_tiny_steps_under_an_ordinary_limit_are_accurate_and_cost_one_repeat(scripted):
+    """A bias before a batch normalization moves so little, and only one site moves the other tensor."""
+    scripted.open(f"""
+        {SMALL_STEPS}
+        new["bias"] += 4e-14 * draw(64, task.version, site)
+        new["idle"] += 1e-28 * draw(64, task.version) * (site == 0)
+    """)
+    first = {name: np.zeros(size, np.float32) for name, size in [("w", 1000), ("bias", 64), ("idle", 64)]}
+    scripted.play(3, first, spot_check_rate=1.0)
+    for version, name in itertools.product((1, 2, 3), first):
+        before, after = (scripted.model(it)[name].astype(float) for it in (version - 1, version))
+        truth = np.mean([scripted.noted("new", version - 1, site)[name] - before for site in range(3)], 0)
+        assert error(after - before, truth) < 1e-3
+    assert [line["cause"] for line in scripted.audit("recalibrated")] == ["limit_too_wide"]
+    assert scripted.audit("inquest_closed") and not scripted.audit("convicted")
 
 
 def test_running_statistics_that_have_settled_do_not_stop_a_study(scripted):

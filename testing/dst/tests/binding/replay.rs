@@ -69,6 +69,8 @@ impl Recording {
         let mut with_packings = Alliance::new(5, STUDY);
         let mut calibration = serde_json::to_value(Calibration::default()).unwrap();
         calibration["packings"] = serde_json::json!([{ "bound": 80, "spread": 1, "fineness": 40 }]);
+        calibration["precision"] =
+            serde_json::json!({ "more_limbs": [1], "refusals": 1, "held_versions": 0 });
         with_packings.learns = Some(serde_json::from_value(calibration).unwrap());
         with_packings.save(1);
         with_packings.plot.trusts_honest_proofs = true;

@@ -78,6 +78,10 @@ fn batch_lost_after_the_seal() {
 fn recalibrate_when_updates_outgrow_the_bound_and_the_next_round_succeeds() {
     let mut rig = Rig::new();
     rig.update = 1e-14;
+    // So small a step needs a third word.
+    rig.play_until(Stage::Unmask);
+    let sum = rig.send_releases(0..THRESHOLD).masked_sum();
+    rig.order(rig.unmask(&sum).err().unwrap());
     rig.play_until(Stage::Keys);
     rig.play_until(Stage::Ended);
     rig.update = 1e-3;
@@ -85,8 +89,8 @@ fn recalibrate_when_updates_outgrow_the_bound_and_the_next_round_succeeds() {
     let decision = rig.send_mask_keys(0..THRESHOLD).review_histograms();
     rig.order(decision);
     let lines = [
-        Event::Recalibrated { round: 2, cause: RepeatCause::UpdatesGrew },
-        Event::Aborted { round: 2, reason: AbortReason::Recalibrate },
+        Event::Recalibrated { round: 3, cause: RepeatCause::UpdatesGrew },
+        Event::Aborted { round: 3, reason: AbortReason::Recalibrate },
     ];
     assert!(rig.events.windows(2).any(|pair| pair == lines));
     rig.play_until(Stage::Unmask);

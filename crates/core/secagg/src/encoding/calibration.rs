@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::classes::{Class, Classes, TOP_CLASS};
+use crate::inquest::Shape;
 
 /// What earlier rounds showed about the updates. The default has learned nothing.
 ///
@@ -14,6 +15,7 @@ use super::classes::{Class, Classes, TOP_CLASS};
 /// It alone decides how an update is clipped. The cohort has no part in that, so two attempts with one calibration
 /// clip the same update alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")] // The derived form is for text. `stored.rs` has the binary one.
 pub struct Calibration {
     /// A site whose whole update is in a higher class is an outlier, and is clipped.
     pub(super) bound: Class,
@@ -32,6 +34,9 @@ pub struct Calibration {
     pub(super) last_repeat: Option<RepeatCause>,
     /// Set for a strict round: how many times the budget for a site's norm is halved.
     pub(super) strict_mode: Option<u8>,
+    /// `None` in a round that began in format 6, whose uploads have no move marks and at most two words for a value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) precision: Option<Precision>,
 }
 
 /// Why the size histograms or the sum had a round repeated.
@@ -44,7 +49,7 @@ pub enum RepeatCause {
     NoMedian,
     /// The bounds would clip more than the charter allows, and may not give way. The calibration stays as it is.
     BoundsFixed,
-    /// Even two words were too coarse for some tensor's mean. The calibration stays as it is.
+    /// Even two words were too coarse for some tensor's mean. It gets more, except in format 6.
     LimitTooWide,
 }
 
@@ -70,6 +75,17 @@ pub(super) struct Packing {
     /// An accurate mean needs `half_octaves(fineness)` steps between zero and the signed limit. `None` until the
     /// tensor's size has been seen.
     pub fineness: Option<u8>,
+}
+
+/// How many [limbs](super::precision) each tensor has when it is not packed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Precision {
+    /// The limbs beyond the first, for each tensor in order. Tensors past the end of the list have none.
+    pub more_limbs: Vec<u8>,
+    /// How often a sum was refused for too few limbs in this study.
+    pub refusals: u32,
+    /// How many versions are still to be made before any tensor loses a limb.
+    pub held_versions: u32,
 }
 
 /// What a study takes on trust about the size of whole updates. Reports that are far from it open an inquest, because
@@ -100,6 +116,11 @@ impl Calibration {
     /// `colluders` sites together cannot cover the integers modulo 2^32. Nothing is packed, to stay accurate.
     pub fn strict(self, colluders: u32) -> Self {
         Self { strict_mode: Some(colluders.next_power_of_two().ilog2().saturating_sub(1) as u8), ..self }
+    }
+
+    /// The calibration for a round in format 7, in which a tensor can have as many words as its step needs.
+    pub fn in_format_7(self) -> Self {
+        Self { precision: Some(self.precision.unwrap_or_default()), ..self }
     }
 
     /// Whether a bound on the whole update has been learned. Until then, only the charter's limits hold.
@@ -174,6 +195,7 @@ impl Default for Calibration {
             unpacked_versions: 0,
             last_repeat: None,
             strict_mode: None,
+            precision: None,
         }
     }
 }
@@ -198,6 +220,12 @@ impl Clipping {
 
 impl Packing {
     const UNKNOWN: Self = Self { bound: TOP_CLASS, spread: 0, fineness: None };
+}
+
+impl Precision {
+    pub fn limbs(&self, tensor: usize) -> u8 {
+        1 + self.more_limbs.get(tensor).map_or(0, |&more| more.min(Shape::MOST_LIMBS - 1))
+    }
 }
 
 impl Median {
@@ -232,8 +260,8 @@ impl fmt::Display for RepeatCause {
                  retry rule for every site of that sum with `wardround study sign-waiver`"
             }
             Self::LimitTooWide => {
-                "its step was too small to be encoded to 1e-3; if this goes on, sign a study with a lower \
-                 max_abs_update, or with a lower max_samples if a very large site dropped out"
+                "the step of some tensor was too small to be encoded to 1e-3, so that tensor now takes more words; a \
+                 lower max_abs_update would keep the uploads shorter"
             }
         })
     }

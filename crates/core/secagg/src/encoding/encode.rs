@@ -15,6 +15,7 @@ use super::noise::{self, BaseModel, Noise, centred, greater};
 use super::terms::LIMIT_TOLERANCE;
 use crate::checks::{CHECK_WORDS, Lanes, add_to_lanes, check_words_of_lanes};
 use crate::histogram_rows::ROW_WORDS;
+use crate::inquest::Shape;
 use crate::masks::{Mask, Masks};
 
 /// An update as words, ready to be masked.
@@ -46,7 +47,7 @@ pub struct Rounding {
     /// same mean.
     pub seed: u32,
     /// Secret, and new in each round. It decides how a value is split into a high word and a low limb, which has no
-    /// effect on the mean. It also gives the bits of the clip mark.
+    /// effect on the mean. It also gives the bits of the clip mark and the move marks.
     pub split_key: Zeroizing<[u8; 32]>,
 }
 
@@ -81,6 +82,12 @@ impl Encoding {
         }
         words.extend(check_words_of_lanes(lanes, self.value_words()));
         words.extend(extra);
+        words.resize(self.move_marks().end, 0);
+        let marks = &mut words[self.move_marks()];
+        inputs.split.apply(self.move_marks().start, marks);
+        for (mark, _) in marks.iter_mut().zip(&measures).filter(|(_, it)| it.largest_without_noise == 0.0) {
+            *mark = 0;
+        }
         reports.into_iter().for_each(|class| append_report(class, &mut words));
         if clipped.is_outlier || !clipped.tensors.is_empty() {
             let mut secret = vec![0; if clipped.is_outlier { ROW_WORDS } else { 2 * ROW_WORDS }];
@@ -223,7 +230,13 @@ impl<'a, B: BaseModel> Inputs<'a, B> {
         for piece in noise::pieces(grid.len()) {
             let high = &mut before[grid.high.start..][piece.clone()];
             self.load(tensor, grid, noise, piece.clone(), high);
-            if let Some(limbs) = &grid.low {
+            if let Some(limbs) = grid.low.as_ref().filter(|_| grid.depth > 1) {
+                let low = &mut after[limbs.start - grid.high.end..][..limbs.len()];
+                self.round_to_many_words(grid, noise, scale, piece.clone(), high, low);
+                for first in (0..usize::from(grid.depth)).map(|limb| limb * grid.len() + piece.start) {
+                    add_to_lanes(lanes, limbs.start + first, &low[first..][..piece.len()]);
+                }
+            } else if let Some(limbs) = &grid.low {
                 // The limbs are still zero, so they can hold the split's random words meanwhile.
                 let low = &mut after[limbs.start - grid.high.end..][piece.clone()];
                 self.split.apply(grid.high.start + piece.start, low);
@@ -233,6 +246,53 @@ impl<'a, B: BaseModel> Inputs<'a, B> {
                 round_to_one_word(high, &self.old, &self.random, noise, scale);
             }
             add_to_lanes(lanes, grid.high.start + piece.start, high);
+        }
+    }
+
+    /// Rounds a loaded `piece` of a tensor that has several limbs. `limbs` has those of the whole tensor.
+    ///
+    /// So many words hold more digits than a value has. If those were left zero, the last digits of the sum would be those
+    /// of the site whose value is smallest. So they are filled at random. Each word is then split from the next at random,
+    /// as in [`round_to_two_words`].
+    fn round_to_many_words(
+        &self,
+        grid: &Grid,
+        noise: Noise,
+        scale: f64,
+        piece: Range<usize>,
+        high: &mut [u32],
+        limbs: &mut [u32],
+    ) {
+        let (depth, bits) = (usize::from(grid.depth), grid.limb_bits);
+        let steps_per_word = f64::from(1u32 << bits);
+        let first = |limb: usize| limb * grid.len() + piece.start;
+        let secret_words = |masks: &Masks| {
+            let of_limb = |limb| {
+                let mut words = vec![0; piece.len()];
+                masks.apply(grid.low.as_ref().map_or(0, |low| low.start) + first(limb), &mut words);
+                words
+            };
+            Vec::from_iter((0..depth).map(of_limb))
+        };
+        let (fills, splits) = (secret_words(&self.dither), secret_words(&self.split));
+        for (index, (word, (&old, &random))) in
+            high.iter_mut().zip(self.old.iter().zip(&self.random)).enumerate()
+        {
+            let (mut rest, mut grain) =
+                (noise.add(*word, old, random) * scale, noise.grain(*word, old) * scale);
+            let mut digits = [0; Shape::MOST_LIMBS as usize + 1];
+            for (digit, fill) in digits.iter_mut().zip(&fills) {
+                *digit = nearest(rest);
+                rest = (rest - f64::from(*digit) + grain.min(1.0) * centred(fill[index])) * steps_per_word;
+                grain *= steps_per_word;
+            }
+            digits[depth] = nearest(rest + offset(random));
+            for limb in (0..depth).rev() {
+                let carry = (digits[limb + 1] + (splits[limb][index] >> (32 - bits)).cast_signed()) >> bits;
+                limbs[first(limb) + index] = (digits[limb + 1] - (carry << bits)).cast_unsigned();
+                digits[limb] += carry;
+            }
+            *word = digits[0].cast_unsigned();
         }
     }
 

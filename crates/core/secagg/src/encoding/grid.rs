@@ -3,6 +3,7 @@
 //! A value normally has two words. Its *high word* has the scale that follows from the bound on the whole update, and its
 //! *low limb* holds up to 29 more bits. A packed tensor has the high word alone, at a scale of its own. That word must
 //! leave room for updates to grow, without the sum wrapping, and to shrink, without the rounding spoiling the mean.
+//! A tensor whose step is too small for two words has [more limbs](super::precision), each as much finer than the last.
 
 use std::ops::Range;
 
@@ -29,8 +30,8 @@ const MOST_HALVINGS: u8 = 5;
 /// heaviest sites drop out of it.
 const LEAST_WORDS_TO_LIMIT: f64 = (1u32 << 20) as f64;
 
-/// How many times a packed tensor's mean may shrink from one round to the next and still be accurate.
-const ROOM_TO_FALL: f64 = 16.0;
+/// How many times a tensor's mean may shrink from one round to the next and still be accurate.
+pub(super) const ROOM_TO_FALL: f64 = 16.0;
 
 /// A tensor is packed as long as one word leaves it this much room, since a second would double a long upload.
 const LEAST_ROOM_TO_FALL: f64 = 1.5;
@@ -55,7 +56,7 @@ pub(super) struct Grid {
     pub extent: Extent,
     /// The tensor's elements in an update, and so their high words in an upload.
     pub high: Range<usize>,
-    /// Where its low limbs lie, if it has any.
+    /// Where its limbs lie, if it has any: the first limb of each element, then the second of each, and so on.
     pub low: Option<Range<usize>>,
     /// The tensor's limit divided by the default limit. The tensor is measured in this unit in the norm of a whole
     /// update.
@@ -64,8 +65,10 @@ pub(super) struct Grid {
     pub packing: Option<Packing>,
     /// High words for each unit of the whole cohort's mean.
     pub scale: f64,
-    /// A high word is `2^limb_bits` steps of a low limb. It is 0 for a tensor without limbs.
+    /// A word's step is `2^limb_bits` steps of the next limb. It is 0 for a tensor without limbs.
     pub limb_bits: u32,
+    /// How many limbs each element has.
+    pub depth: u8,
 }
 
 /// Lays the tensors out. An upload has all elements in order, and then the low limbs.
@@ -76,7 +79,7 @@ pub(super) fn grids(terms: &Terms, calibration: &Calibration, scales: Scales) ->
     let mut packings = (0..).map(|index| calibration.packing(index));
     let (mut next_high, mut next_low) = (0, terms.parameters());
     let mut grids = Vec::new();
-    for (&extent, is_packable) in terms.tensors.iter().zip(terms.packable()) {
+    for (tensor, (&extent, is_packable)) in terms.tensors.iter().zip(terms.packable()).enumerate() {
         let unit = extent.limit / terms.default_limit;
         let scale = match extent {
             _ if extent.is_real() => scales.whole / unit,
@@ -91,11 +94,17 @@ pub(super) fn grids(terms: &Terms, calibration: &Calibration, scales: Scales) ->
             packing: if is_packable { packings.next() } else { None },
             scale,
             limb_bits: 0,
+            depth: 0,
         };
         match grid.packed_scale(scales).filter(|_| may_pack) {
             Some(scale) => grid.scale = scale,
             None if extent.is_fixed() => {}
-            None => (grid.low, grid.limb_bits) = (Some(next_low..next_low + extent.len), scales.limb_bits),
+            None => {
+                let precision = calibration.precision.as_ref().filter(|_| extent.is_real());
+                grid.depth = precision.map_or(1, |precision| precision.limbs(tensor));
+                grid.low = Some(next_low..next_low + extent.len * usize::from(grid.depth));
+                grid.limb_bits = scales.limb_bits;
+            }
         }
         next_high += extent.len;
         next_low += grid.limbs();
@@ -114,6 +123,11 @@ impl Scales {
         // words with a probability below 3e-14 (Hoeffding), and that is at most 2^31 steps.
         let limb_bits = 29 - cohort.sites.next_power_of_two().ilog2().div_ceil(2);
         Self { cohort, norm, whole: (budget / norm).max(least), integer_budget: budget / 4.0, limb_bits }
+    }
+
+    /// The finest steps that a floating-point tensor would have with so many limbs, for each unit of the cohort's mean.
+    pub fn steps_per_unit(self, grid: &Grid, depth: u8) -> f64 {
+        self.whole / grid.unit * steps_per_word(self.limb_bits, depth)
     }
 }
 
@@ -162,7 +176,7 @@ impl Grid {
 
     /// The finest steps of its words, for each unit of the whole cohort's mean.
     pub fn steps_per_unit(&self) -> f64 {
-        self.scale * f64::from(1u32 << self.limb_bits)
+        self.scale * steps_per_word(self.limb_bits, self.depth)
     }
 
     /// A high estimate of the norm of the rounding errors in the sum of so many sites, in its finest steps.
@@ -200,16 +214,20 @@ impl Grid {
 
     /// The same with their low limbs added, as fractions of a high word.
     pub fn values<'a>(&self, words: &'a [u32], part: Range<usize>) -> impl Iterator<Item = f64> + use<'a> {
-        let (low, step) = (self.low.clone().map(|low| &words[low][part.clone()]), self.limb_step());
-        self.high_words(words, part).enumerate().map(move |(index, high)| match low {
-            Some(low) => high + signed(low[index]) * step,
-            None => high,
-        })
+        let value = self.adder(&words[self.low.clone().unwrap_or_default()]);
+        part.clone().zip(self.high_words(words, part)).map(move |(index, high)| value(index, high))
     }
 
-    /// What one step of a low limb is worth in high words.
-    pub fn limb_step(&self) -> f64 {
-        1.0 / f64::from(1u32 << self.limb_bits)
+    /// A function that takes an element's index and its high word, and adds its part of this tensor's `limbs`.
+    ///
+    /// It counts in ever finer whole steps, which is exact while the value is small. The words of a small value can be
+    /// large and cancel.
+    pub fn adder<'a>(&self, limbs: &'a [u32]) -> impl Fn(usize, f64) -> f64 + Sync + use<'a> {
+        let (len, depth, per_limb) = (self.len(), usize::from(self.depth), steps_per_word(self.limb_bits, 1));
+        let finest = 1.0 / steps_per_word(self.limb_bits, self.depth);
+        move |index, high| {
+            (0..depth).fold(high, |steps, limb| steps * per_limb + signed(limbs[limb * len + index])) * finest
+        }
     }
 
     /// The scale for one word, unless that would be too coarse. The sum must never wrap. Within that, room to fall comes
@@ -224,6 +242,11 @@ impl Grid {
         let needed = half_octaves(fineness.into()) / (limit * scales.cohort.dependable_share());
         (finest >= LEAST_ROOM_TO_FALL * needed).then(|| (ROOM_TO_FALL * needed).min(finest).max(self.scale))
     }
+}
+
+/// How many of the finest steps make a high word, with `depth` limbs.
+fn steps_per_word(limb_bits: u32, depth: u8) -> f64 {
+    half_octaves(2 * limb_bits as i16 * i16::from(depth))
 }
 
 pub(super) fn signed(word: u32) -> f64 {

@@ -208,6 +208,11 @@ impl TensorReports<'_> {
         self.grid.classes().edge(self.sizes.largest_without(0))
     }
 
+    /// A low estimate of the mean's norm if every site were as large as the median one, and all pointed different ways.
+    pub fn mean_if_unrelated(&self) -> f64 {
+        self.grid.classes().edge(self.sizes.median_of_movers()) / (2.0 * f64::from(self.counted.sites)).sqrt()
+    }
+
     /// A high estimate of the norm of the rounding errors in the mean.
     pub fn rounding_error(&self) -> f64 {
         self.rounding_error_with(0)
@@ -245,7 +250,6 @@ impl TensorReports<'_> {
     fn expected_mean(&self, signal: f64) -> f64 {
         let median = self.grid.classes().edge(self.sizes.median_of_movers());
         let (seen, heaviest) = (signal.min(median), self.counted.heaviest_share() * median);
-        let if_unrelated = median / (2.0 * f64::from(self.counted.sites)).sqrt();
-        (seen * seen - heaviest * heaviest).max(0.0).sqrt().max(seen.min(if_unrelated))
+        (seen * seen - heaviest * heaviest).max(0.0).sqrt().max(seen.min(self.mean_if_unrelated()))
     }
 }

@@ -1,7 +1,7 @@
 //! Real-valued updates as words modulo 2^32, whose sum decodes to the weighted mean.
 //!
 //! One bound on the L2 norm of the whole update decides who is clipped. It also gives the scale of a format with two
-//! words for each value, which is precise enough for any tensor. To halve a long upload, each large tensor of a large
+//! words for each value. A tensor whose step is too small even for those gets more. To halve a long upload, each large tensor of a large
 //! model is *packed* into one word, with a scale of its own.
 //!
 //! Sites append *size histograms* that say how large their updates were. From their sum the coordinator learns the next
@@ -30,7 +30,9 @@ mod histograms;
 mod learn;
 mod noise;
 mod noised;
+mod precision;
 mod review;
+mod stored;
 mod terms;
 mod weights;
 mod width;
@@ -59,7 +61,8 @@ use grid::{Grid, Scales};
 
 /// How one round's updates become words. The coordinator and every site derive the same one.
 ///
-/// An upload has the elements, the low limbs, the check words, the extra words and the size histograms, in that order.
+/// An upload has the elements, the low limbs, the check words, the extra words, the move marks and the size histograms, in
+/// that order.
 #[derive(Clone, Debug)]
 pub struct Encoding {
     grids: Vec<Grid>,
@@ -140,16 +143,19 @@ impl Encoding {
         self.histogram_words().end
     }
 
-    /// A length that no round's uploads exceed. It is for reserving room before the round's encoding is known.
+    /// The length of an upload with two words for each value, which only a tensor with more limbs makes it exceed. It is for
+    /// reserving room before the round's encoding is known.
     pub fn most_words(terms: &Terms) -> usize {
         let packable = terms.packable().into_iter().filter(|&is_packable| is_packable).count();
-        2 * terms.parameters() + CHECK_WORDS + terms.extra_words + histogram_rows::words(packable)
+        let marks = terms.tensors.len();
+        2 * terms.parameters() + CHECK_WORDS + terms.extra_words + marks + histogram_rows::words(packable)
     }
 
     /// The length of an upload, and why it has two words for each parameter if it does.
     pub fn width(&self) -> Width {
         let (parameters, versions_left) = (self.parameters(), self.calibration.unpacked_versions());
         let doubled = match self.calibration.last_repeat() {
+            _ if self.limbs() > parameters + parameters / 10 => Some(Doubled::Precision),
             _ if self.packable().next().is_none() => Some(Doubled::SmallModel),
             _ if self.calibration.strict_mode.is_some() => Some(Doubled::StrictMode),
             Some(cause) if versions_left > 0 => Some(Doubled::AfterRepeat { cause, versions_left }),
@@ -163,6 +169,11 @@ impl Encoding {
         self.shape().histogram_words()
     }
 
+    /// How many words a site must give to be summed as they are, beside its update.
+    pub fn extra_words(&self) -> usize {
+        self.extra_words
+    }
+
     /// The same encoding with another number of extra words.
     pub fn with_extra_words(self, extra_words: usize) -> Self {
         Self { extra_words, ..self }
@@ -173,7 +184,7 @@ impl Encoding {
         Shape {
             elements: self.parameters() as u32,
             limbs: self.limbs() as u32,
-            extra_words: self.extra_words as u32,
+            extra_words: (self.extra_words + self.move_marks().len()) as u32,
             tensors: self.packable().count() as u32,
         }
     }
@@ -248,5 +259,11 @@ impl Encoding {
     fn extra_range(&self) -> Range<usize> {
         let first = self.value_words() + CHECK_WORDS;
         first..first + self.extra_words
+    }
+
+    /// Where the tensors' [move marks](precision) lie. A round in format 6 has none.
+    fn move_marks(&self) -> Range<usize> {
+        let first = self.extra_range().end;
+        first..first + if self.calibration.precision.is_some() { self.grids.len() } else { 0 }
     }
 }

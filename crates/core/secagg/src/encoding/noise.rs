@@ -174,9 +174,17 @@ impl Noise {
     #[inline(always)]
     pub fn add(self, update: u32, old: f64, random: u32) -> f64 {
         let update = value(update);
-        let step = greater(self.spacing.near(old + update), own_rounding(update));
-        let noisy = update + if self.has_remainders { old } else { centred(random) * step };
+        let noisy = update + if self.has_remainders { old } else { centred(random) * self.step(update, old) };
         if update == 0.0 { 0.0 } else { -greater(-greater(noisy, -self.reach), -self.reach) }
+    }
+
+    /// A width that covers the gaps between the values which [`Self::add`] can give for this element. It is 0 for one that
+    /// did not move, and never as much as the float32 rounding of the update.
+    pub fn grain(self, update: u32, old: f64) -> f64 {
+        let update = value(update).abs();
+        let gap =
+            if self.has_remainders { 0.0 } else { self.step(update, old.abs()) / f64::from(1u32 << 31) };
+        greater(gap, 4.0 * f64::EPSILON * update).min(f64::from(f32::EPSILON) / 4.0 * update)
     }
 
     /// In a tensor with remainders, replaces each of these `old` values by the element's remainder and noise. So the
@@ -192,6 +200,11 @@ impl Noise {
 
     pub fn has_remainders(self) -> bool {
         self.has_remainders
+    }
+
+    #[inline(always)]
+    fn step(self, update: f64, old: f64) -> f64 {
+        greater(self.spacing.near(old + update), own_rounding(update))
     }
 
     fn sizes(self, tensor: usize, update: &[u32], base: &impl BaseModel) -> Sizes {

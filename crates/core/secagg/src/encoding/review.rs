@@ -62,11 +62,12 @@ impl Count<'_> {
     /// Repeats the round with two words, because the tensor in this row was packed too coarsely. Bounds that are fixed
     /// stay, so that each site is cut alike in both sums.
     pub fn repeat_finer(&self, row: usize, calibration: Calibration) -> Repeat {
-        let calibration = if calibration.is_fixed { calibration } else { calibration.released() };
+        let mut calibration = if calibration.is_fixed { calibration } else { calibration.released() };
+        calibration.precision = calibration.precision.map(|it| it.for_small_steps(self));
         self.repeat_unpacked(RepeatCause::TooCoarse, row, calibration)
     }
 
-    /// Refuses the round, although no other calibration could do better.
+    /// Refuses the round, and leaves its bounds and packings as they are.
     pub fn repeat_as_it_is(&self, cause: RepeatCause, row: Option<usize>) -> Repeat {
         Repeat { cause, next: self.after_opening(), rows: self.doubtful_rows(row) }
     }

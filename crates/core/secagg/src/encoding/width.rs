@@ -28,7 +28,7 @@ pub enum Doubled {
         cause: RepeatCause,
         versions_left: u32,
     },
-    /// One word would be too coarse for some tensors, which hold over a tenth of the model. The rest is packed.
+    /// Some tensors need more words than usual, and those add over a tenth of a word for each parameter.
     Precision,
 }
 
@@ -44,7 +44,7 @@ impl fmt::Display for Doubled {
             Self::SmallModel => f.write_str("a model of up to about a million parameters is never packed"),
             Self::StrictMode => f.write_str("the study is in strict mode"),
             Self::AfterRepeat { cause, .. } => write!(f, "a round was repeated because {cause}"),
-            Self::Precision => f.write_str("one word would be too coarse for some tensors"),
+            Self::Precision => f.write_str("fewer words would be too coarse for some tensors"),
         }
     }
 }

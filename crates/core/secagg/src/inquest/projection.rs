@@ -86,6 +86,9 @@ pub(super) enum Coins {
 }
 
 impl Shape {
+    /// The most limbs of one element. They reach the least float32 under any limit that can be signed, with any weights.
+    pub(crate) const MOST_LIMBS: u8 = 12;
+
     /// The length of an upload.
     pub fn words(&self) -> usize {
         self.histogram_words().end
@@ -99,7 +102,7 @@ impl Shape {
 
     /// Projecting a shape from elsewhere that is not could take all the memory.
     pub fn is_plausible(&self) -> bool {
-        self.limbs <= self.elements && self.tensors <= 1 << 20
+        self.limbs <= self.elements.saturating_mul(Self::MOST_LIMBS.into()) && self.tensors <= 1 << 20
     }
 
     /// The number of elements, low limbs and check words, with which an upload begins.

@@ -179,7 +179,8 @@ impl Alliance {
         cohort.shuffle(&mut self.rng);
         cohort.truncate(self.invited);
         let weights = |sites: &[usize]| Weights::of(sites.iter().map(|&site| self.weights[site]));
-        let encoding = Encoding::new(&self.terms, &self.calibration, weights(&cohort)).unwrap();
+        let calibration = self.calibration.clone().in_format_7();
+        let encoding = Encoding::new(&self.terms, &calibration, weights(&cohort)).unwrap();
         cohort.retain(|site| !self.absent.contains(site));
         cohort.truncate(self.quorum);
         cohort.sort_unstable();
@@ -312,4 +313,12 @@ pub fn any_calibration(
     let fields =
         (bound, is_fixed, median, trust, packings, failures, unpacked_versions, last_repeat, strict_mode);
     postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
+}
+
+/// The same calibration in format 7, where a coordinator may ask for any number of limbs beyond the first in each tensor.
+pub fn with_more_limbs(calibration: &Calibration, more_limbs: &[u8]) -> Calibration {
+    let mut bytes = postcard::to_stdvec(&calibration.clone().in_format_7()).unwrap();
+    bytes.truncate(bytes.len() - 3);
+    bytes.extend(postcard::to_stdvec(&(more_limbs, 0u32, 0u32)).unwrap());
+    postcard::from_bytes(&bytes).unwrap()
 }

@@ -4,7 +4,7 @@ use wardround_secagg::encoding::{
     Calibration, ClipNorm, Encoding, Extent, Format, Terms, Verdict, Weights, ZeroModel,
 };
 
-use crate::alliance::{Alliance, LENGTHS, Task, any_calibration, draws};
+use crate::alliance::{Alliance, LENGTHS, Task, any_calibration};
 use crate::repeats::{OUTLIER, honest};
 use crate::world::Size::{Large, Small};
 use crate::world::{add_words, norm, rounding};
@@ -67,14 +67,6 @@ fn subnormal_updates_make_no_garbage_under_the_least_bounds() {
     }
 }
 
-/// The words are those of a step of 1e-4 too, which must not be saved as none.
-#[test]
-#[should_panic(expected = "known issue: tiny-steps")]
-fn a_subnormal_update_is_saved_under_the_widest_limit() {
-    let is_refused = is_refused_under_the_least_bounds(1e30, f32::from_bits(1));
-    assert!(!is_refused, "known issue: tiny-steps: the round is refused");
-}
-
 /// The relative error of the first step, if a site of this weight drops out. A step that is not saved has none.
 fn error_without_a_giant(giant: u32) -> f64 {
     let mut alliance = Alliance::new([giant, 100, 100, 100, 100, 100, 100, 100], Small, &LENGTHS);
@@ -88,11 +80,11 @@ fn a_large_site_that_drops_out_of_a_round_without_a_bound_costs_no_accuracy() {
     assert!((f64::MIN_POSITIVE..1e-3).contains(&error_without_a_giant(100_000)));
 }
 
-/// The scales are set for the cohort's whole weight. There is no third word, so the round is refused.
+/// The scales are set for the cohort's whole weight, so the round is repeated with more words.
 #[test]
 fn no_inexact_step_is_saved_when_a_giant_drops_out_of_a_round_without_a_bound() {
     let error = error_without_a_giant(u32::MAX);
-    assert!(error < 1e-3, "the error is {error:.1e}");
+    assert!((f64::MIN_POSITIVE..1e-3).contains(&error), "the error is {error:.1e}");
 }
 
 /// An outlier sends no report on a tensor, so only the opened sum shows that one word was too coarse.
@@ -113,36 +105,4 @@ fn a_packed_tensor_that_only_an_outlier_moves_is_accurate() {
     let error = norm(errors) / norm(exact.iter().copied());
     assert!(alliance.repeats.len() == 1, "{:?}", alliance.repeats);
     assert!(error < 1e-3, "the error is {error:.1e}");
-}
-
-/// The error is below 1e-9 in each element, so it is taken for negligible.
-#[test]
-#[should_panic(expected = "known issue: tiny-steps")]
-fn a_tensors_tiny_step_is_accurate_or_refused() {
-    let mut alliance = Alliance::new([100; 8], Small, &LENGTHS).with_limit(1e4);
-    alliance.try_to_save(honest(|_, tensor| if tensor == 1 { 1e-6 } else { 1.0 }));
-    assert!(alliance.error < 1e-3, "known issue: tiny-steps: the error is {:.1e}", alliance.error);
-}
-
-/// A bias that starts at zero before a batch normalization moves only by its trainer's rounding. These sizes are from
-/// PyTorch.
-#[test]
-#[should_panic(expected = "known issue: tiny-steps")]
-fn a_bias_whose_gradient_is_zero_but_for_rounding_is_saved_accurately() {
-    let lengths = [20_000, 64];
-    let mut alliance = Alliance::new([100; 300], Small, &lengths).with_limit(1.0);
-    alliance.run(1, draws(&lengths, 0.0, |_, tensor| [6e-5, 4e-12][tensor]));
-    assert!(alliance.error < 1e-3, "known issue: tiny-steps: the error is {:.1e}", alliance.error);
-}
-
-#[test]
-#[should_panic(expected = "known issue: tiny-steps")]
-fn a_tensors_step_is_not_rounded_away_altogether() {
-    let mut alliance = Alliance::new([100; 8], Small, &LENGTHS).with_limit(1e6);
-    let saved = alliance.try_to_save(honest(|_, tensor| if tensor == 4 { 1e-14 } else { 1.0 }));
-    let step = saved.map(|mean| mean.values[mean.values.len() - 1]);
-    assert!(
-        step != Some(0.0),
-        "known issue: tiny-steps: the last tensor was saved as if nobody had moved it"
-    );
 }

@@ -11,5 +11,6 @@ mod extremes;
 mod full_size;
 mod hostile;
 mod repeats;
+mod tiny_steps;
 mod words;
 mod world;

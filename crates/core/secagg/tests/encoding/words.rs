@@ -7,7 +7,7 @@ use wardround_secagg::encoding::{
 };
 
 use crate::accuracy::mixed;
-use crate::alliance::any_calibration;
+use crate::alliance::{any_calibration, with_more_limbs};
 use crate::world::{Dist, Size, Study, add_words, norm, rounding, tensor};
 
 /// Two tensors, of which the second is packed.
@@ -147,6 +147,7 @@ proptest! {
         format in prop::sample::select(vec![Format::Float32, Format::Bfloat16]),
         value in prop_oneof![Just(1.00009f32), -1.0..1.0f32, -1e-6..1e-6f32],
         spike: bool,
+        more_limbs in any::<Option<[u8; 3]>>(),
     ) {
         let [default_limit, small, large] = limits.map(|exponent| 10f32.powf(exponent));
         let extent = |len, limit: f32, format| Extent { len, limit: limit.into(), format };
@@ -154,6 +155,7 @@ proptest! {
         let terms = Terms { tensors, default_limit: default_limit.into(), clip_norm, ..pair(0) };
         let packings = vec![(tensor_bound, spread, fineness)];
         let calibration = any_calibration(bound, median, packings, unpacked_versions, strict_mode);
+        let calibration = more_limbs.map_or(calibration.clone(), |more| with_more_limbs(&calibration, &more));
         let cohort = Weights::of(weights.clone());
         let encoding = Encoding::new(&terms, &calibration, cohort).unwrap();
         let mut values = update([value * small; 3], if spike { 0.0 } else { value * large });

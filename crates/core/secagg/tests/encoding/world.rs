@@ -83,9 +83,6 @@ pub struct Saved {
 
 const MEDIAN_SAMPLES: u32 = 2500;
 
-/// A mean below this share of its limit has the absolute error that it would have at this size.
-const PROMISED_DOWN_TO: f64 = 1e-9;
-
 pub fn rounding(seed: u32) -> Rounding {
     Rounding { seed, split_key: std::array::from_fn(|index| seed.to_le_bytes()[index % 4]).into() }
 }
@@ -111,7 +108,7 @@ impl Study {
             counted: enrolled / 2,
             exaggerate: (0, 1.0),
             clip_norm: ClipNorm::Outliers,
-            calibration: Calibration::default(),
+            calibration: Calibration::default().in_format_7(),
             rng,
         }
     }
@@ -213,7 +210,7 @@ impl Study {
             match norm(exact.iter().copied()) {
                 _ if error == 0.0 => 0.0,
                 0.0 => f64::INFINITY,
-                size => error / size.max(PROMISED_DOWN_TO * self.limit * (tensor.len as f64).sqrt()),
+                size => error / size,
             }
         });
         errors.max_by(f64::total_cmp).unwrap()

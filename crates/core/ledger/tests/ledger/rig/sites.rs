@@ -107,7 +107,7 @@ impl Rig {
                 update,
                 &self.model,
                 WEIGHT,
-                &vec![0; encoding.shape().extra_words as usize],
+                &vec![0; encoding.extra_words()],
                 &Rounding { seed: own.ring_index.0, split_key: self.secrets(site).split_key() },
             )
             .unwrap()
