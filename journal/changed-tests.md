@@ -1327,3 +1327,14 @@ These changed with [the fix for tiny steps](bug-tiny-steps.md).
 | The giant that drops out of a first round, and the two tests of very wide limits in `test_accuracy.py` | They go on to need an accurate version, where they needed none or allowed none. |
 | `any_flipped_bit_of_any_value_or_check_word_...` | It flips the same words. They no longer end where the histograms begin, since the move marks lie between. |
 | `recalibrate_when_updates_outgrow_the_bound_...` | Its first step of 1e-14 used to be saved inexactly. That round is now repeated first, so the round under test is the third. |
+
+## An outlier is scaled down to the median
+
+These changed with [the mend for a large update](bug-large-update-shows.md).
+
+| Test | The change |
+|---|---|
+| `test_a_version_is_not_the_update_of_the_one_site_whose_step_dwarfs_the_others` | It is no longer expected to fail, and has moved to `test_one_sum.py`. It needs two saved versions, where a refusal would have passed. |
+| `two_opened_sums_differ_by_rounding_alone` and `an_outlier_is_clipped_alike_in_every_opened_sum` | They need an outlier whose packed tensors are cut too, so they play a study that began in format 6, with the same updates and assertions. `dwarfing.rs` has a test for the newer kind. |
+| The simulators' checks of the mean | They scale an outlier to the norm that the sites were told, as before. That is now the median. |
+| The boosts in the `inquest` suite | They were multiples of a clipped update, which was at the bound. They are now multiples of an update just within the bound, so they are as large as before. |
