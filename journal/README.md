@@ -230,6 +230,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Tied weights drifted apart if one was transposed or had another number format](bug-transposed-ties.md)
 - [Two processes with one node id could lose saved versions](bug-two-processes-one-id.md)
 - [Two replicas that had lost their logs could still follow one that lagged](bug-lost-logs-unnoticed.md)
+- [A replica whose peers were all replaced while it caught up could not start again](bug-replica-without-addresses.md)
 - [A restored cluster told the sites that a used model was free](bug-restored-cluster-frees-a-model.md)
 - [Two studies from one model gave a hospital's exact update](bug-two-studies.md)
 - [Updates that were accepted could be lost](bug-accepted-updates-lost.md)
@@ -273,7 +274,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
-- [A replica whose peers were all replaced while it caught up may not start again](bug-replica-without-addresses.md)
 - [Logs that are damaged in different records cannot always be mended](bug-logs-damaged-in-different-records.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)

@@ -1,6 +1,6 @@
 //! Rare paths of the real nodes and agents, each reached by a script in every one of a few seeds.
 
-use wardround_dst::{Promise, Runner, Script};
+use wardround_dst::{Runner, Script};
 
 use crate::{runner, threads};
 
@@ -114,15 +114,12 @@ fn a_node_that_was_paused_asks_for_no_upload_before_it_has_heard_its_peers_again
     assert_is_offered_but_not_sent_again(Script::SlowBatchAfterAPause);
 }
 
-/// The others finish the study. The replica that never starts keeps the files of its last round, which is what shows.
+/// The others finish the study in any case. A replica that never starts shows by keeping the files of its last round.
 #[test]
-#[should_panic(expected = "known issue: replica-without-addresses")]
 fn a_replica_whose_peers_were_all_replaced_while_it_caught_up_starts_again() {
     let summary =
         Runner { script: Some(Script::UnstoredAddresses), ..runner(None) }.sweep(0..SEEDS, threads());
-    let mut violations = summary.failures.values().flatten();
-    assert!(violations.all(|violation| violation.promise == Promise::NoLeftovers), "{summary}");
-    assert!(summary.failures.is_empty(), "known issue: replica-without-addresses: {summary}");
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[track_caller]
