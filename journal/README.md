@@ -274,7 +274,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
-- [Logs that are damaged in different records cannot always be mended](bug-logs-damaged-in-different-records.md)
+- [Logs that are damaged in both their files cannot always be mended](bug-logs-damaged-in-different-records.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)

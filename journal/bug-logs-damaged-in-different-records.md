@@ -1,50 +1,48 @@
 # Logs that were damaged in different records lost versions, although every record had a good copy
 
-**This bug is open.** It is mended where a bad record keeps its checksum, and not where that is lost too.
+**This bug is open.** It is mended, except for two cases in which most replicas have lost the same pages of both their files.
 
-**How it showed.** With real processes, one bit was flipped in each replica's log, each time in a different record. The replicas stopped, and only a backup brought the cluster back, without what came after it.
-With two such logs of three, the operator could only choose the third, which may lag.
+**How it showed.** With real processes, one bit was flipped in each replica's log, or one page erased, each time in a different record. The replicas stopped, and only a backup brought the cluster back, without what came after it.
+With two such logs of three, the operator could only choose the third, which may lag. A log whose first page was bad beside a later record passed for a shorter log.
 
-**The cause.** A replica sets its whole log aside for one bad record, and expects a peer to have a whole one.
+**The cause.** A replica set its whole log aside for one bad record, and expected a peer to have a whole one. And only a record itself said what it held, so nobody could know what a lost one had been.
 
-**The fix, in part.** `wardround cluster mend-logs` works on the folders of stopped nodes ([`mend.rs`](../crates/io/replica/src/store/mend.rs), and [the runbook](../docs/runbook.md#when-most-logs-are-damaged)). A running node uses none of its code, and only adds a line to its note of a loss.
-The replicas group their entries into records differently, so it cannot copy a record. It guesses the bad one from the votes, entries and snapshots in all the files, and accepts a guess only if it has the BLAKE3 checksum that the bad record still carries.
+**The fix** has two parts.
 
-**Why that is safe.** The mended file has the very records that its node wrote, with its vote, its term and its uncommitted entries. So the other files need not be trusted, and the node passes [the recovery gate](recovery-gate.md) as after a power cut.
-A file that was set aside comes back only if the node has stored no vote and no entry since.
-Mending does not make a file newer than it was. So that file must also be all that the node has lost, which [the note of its loss](bug-missing-logs-follow-a-laggard.md) says by not being empty. It is empty if the damage came during a refill, or if a later `log.wal` has gone missing.
+1. **Each replica keeps its log twice**, in `log.wal` and `log.wal.fresh`, and confirms a write only when both have it. At its start it takes each record from whichever file has it whole, and [writes both anew](../crates/io/replica/src/store/file.rs) if they differ.
+   So damage to one file needs no operator and no peer, even if that file is cut short or missing, or is one snapshot that no peer shares. Nor does a bad page in each file, unless it is the same page.
+2. **The [mark](../crates/io/replica/src/store/mark.rs) says what the log holds.** The mark is a file's first page, and used to say only where the records end. It now also has the vote, the indexes of the entries, a checksum of the entries and one of the snapshot.
+   If both files have lost the same record, [`wardround cluster mend-logs`](../docs/runbook.md#when-most-logs-are-damaged) looks for the entries and the snapshot in the files of all the replicas, and [puts the log together again](../crates/io/replica/src/store/mend.rs).
 
-**What is left.** The command leaves a log as it is if:
+**Why that is safe.** A log that was put together counts only if it matches one of its node's marks, and each mark covers every write that was confirmed. So it has that node's vote and all its entries, committed or not, and the node passes [the recovery gate](recovery-gate.md) as after a power cut.
 
-- a bad record has lost its checksum or its length, as when its first page is erased or the file is cut off before it. Most records fit into one page, so the loss of a whole page usually does that;
-- the file's first page, which says where the log ends, is bad too. Unless the bad record is the first, that looks like a crash: the command calls the log not damaged, and its node takes it for a shorter one, as it would an old disk;
-- the record holds something that no other file has, such as a snapshot that was taken at another entry, or a vote that no peer shares.
+- No other source need be trusted. Bytes of a command that look like a record do not match the mark. Nor does a mixture of the files from before and after a purge, which a crash can leave side by side.
+- The first file is synced before the second is touched. So a crash tears one file at most, and the other has all that was confirmed.
+- A copy of the mark follows the last record. If both first pages are lost, it shows that no record is missing at the end.
+- A log that was set aside comes back only if the node has stored no vote and no entry since, and if that log is all that the node has lost. [The note of its loss](bug-missing-logs-follow-a-laggard.md) says so by not being empty.
+- Release 0.2.0 still reads `log.wal`, since all that is new lies where it expects padding. It removes a file called `log.wal.fresh` when it starts, which is why the copy has that name: going back leaves no old copy behind.
 
-**What was tried for that, and not kept.** A second program merged the whole records of all the files. It followed the best log back from its last entry to a snapshot, and gave every replica that log, with its vote spent in a new term.
+**What is left.** The command leaves a log as it is, and says so, in the two cases below. Nothing is lost while a majority of the logs are whole or mended, so each must strike most replicas, and in both files.
 
-| Damage, in a different record of each of three logs | Guessing, which is kept | Merging |
-|---|---|---|
-| A bit, in the middle of the log | All came back | All came back |
-| A bit, in the first, a middle and the last record | All came back | Refused |
-| A page, in the middle of the log | Refused | All came back |
-| A page, in the first, a middle and the last record | Refused | Refused |
+- **No file has the very snapshot or entry that the log has lost.** If nothing else holds its contents, [no fix is possible](bug-every-copy-lost.md). But replicas take snapshots at different entries, so a peer may hold the same state in another form.
+  The command does not use that, since the mark cannot vouch for it. The operator can then choose that peer's disk, and loses what it lagged by. A fix would have to trust the peer's snapshot, and needs a mark that can check the later entries without the earlier ones. It was not tried.
+- **The first page of both files is lost, and a record in both too.** Only its own disk knows how a node voted and how far it had come, and after a bad record, a page that looks like a mark may be a command's bytes.
+  Another format could raise the number of pages that this takes, but each has some whose loss is final.
 
-Each case ran once with real processes. "All came back" means every version and enrolment, and that the study went on. Merging has two faults:
+A log that was damaged before this release first started on it has no copy and no such mark. It is set aside and refilled from a peer, as in 0.2.0.
 
-- **It took a forged entry for a real one.** To find the record after a bad one, it must try each page, and the checksums have no key. In a test, a command held bytes that looked like a sealed record, and the record around it was damaged. The merged log then had an entry that no leader had made. Sites supply some of the bytes of commands.
-- **It cannot know what a lost last record held.** Going on without it would need the operator's word on the other disks, as `--trust-disk` does.
+**What was tried before.** Two earlier versions of the command left the format alone.
 
-A full fix is possible. It needs records whose checksums cover their place and a secret of the file, which is a new format for the log.
+| Version | What it could not do |
+|---|---|
+| Guess a bad record from the peers' entries, until the guess has the record's checksum | Mend a record that had lost its checksum, as most do with one page. With one replica behind and logs of one snapshot each, it brought the cluster back in none of four runs. It is removed |
+| Merge the whole records of all the files | Know what a lost last record held. It also took a command's bytes for a record, and so made an entry that no leader had |
 
-**An independent review** attacked the command with real processes, and made it lose a committed enrolment. Two replicas had once recovered from damage, and still had the files that they set aside. Then their logs went missing.
-The command brought the old files back and cleared the notes of the loss, so the cluster followed a replica that lagged, where it would have stopped. The note now says whether that file is all that was lost, and the same case stops again.
-`test_a_damaged_log_from_before_the_last_loss_does_not_come_back` failed before, and the store's tests also cover damage during a refill.
+An independent review made the first version lose a committed enrolment, by having it bring back a file from an earlier loss. The rule about the note comes from that, with `test_a_damaged_log_from_before_the_last_loss_does_not_come_back`.
 
-- No log was harmed by a write that failed or was killed halfway, by a folder that was named twice, or by the folders of another cluster. A file that root mends belongs to root, so the runbook's third step is needed.
-- In a study with no replica behind, each of 220 records was mended after a bit was flipped in it alone.
-- With one replica a version behind, and a bit flipped at the start or the end of two or three logs, the cluster came back in none of four runs, and stayed stopped. The end of a round leaves a log of one record, a snapshot, which cannot be guessed if no other file has the same one.
+**The tests.** [`test_damaged_logs.py`](../python/tests/test_damaged_logs.py) erases pages under real nodes, in one file and in both: in the first, a middle and the last record, with the mark, and beside a replica that lags.
+[The store's tests](../crates/io/replica/src/store/tests/repair.rs) erase every pair of pages, and every set of pages around a purge. They also forge a record inside a command, and give logs different votes and entries.
+Among them, `logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries` is expected to fail.
 
-**The tests.** [`test_damaged_logs.py`](../python/tests/test_damaged_logs.py) has three damaged logs, and two beside one that lags. Its `test_logs_that_have_lost_the_first_page_of_different_records_are_mended` is expected to fail.
-[The store's tests](../crates/io/replica/src/store/tests.rs) damage every page of a log in turn, and require the very same bytes back, or an untouched file.
-
-**The cost.** An operator must bring the logs together on one machine. Nothing else changes.
+**The cost.** A write to the log still takes two syncs: one for each file, where the record and its mark had one each. It writes each record twice, with one more page for the mark, and the log takes twice the space. A purge writes two files, and so does a start that finds them different, which therefore needs free space of the log's size. The time that this adds was not measured.
+Both files are on one disk, so this does not help against the loss of that disk. For `mend-logs`, an operator must bring the logs together on one machine.

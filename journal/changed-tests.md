@@ -1248,6 +1248,18 @@ The test now waits for `model get`, which needs a majority, and compares the lis
 `an_aggregator_cannot_have_honest_holders_convicted_with_a_false_file_of_shares` failed once on an overloaded machine, and in 4 of about 55 runs in which its processes were frozen at random for up to 7 s. The test was at fault. Its thief passed every request on under the victim's kit.
 A site whose node was slow moved to the thief and heard the victim's news, so the round, which needs all four sites, never ended. The thief now turns the other sites away. The attack and the assertions are the same, and 90 such runs passed.
 
+## For the log's second file
+
+Each replica now [keeps its log twice](bug-logs-damaged-in-different-records.md), and repairs damage to one file by itself.
+
+| Change | As strict? |
+|---|---|
+| The tests and the promise check that damage, cut, remove or roll back a log now do so to both files | Yes. With one file they would no longer reach the loss of a log, which is what they test. |
+| The tests that flip a bit in the last record, or wait until the mark covers it, pass over the copy of the mark that now follows it | Yes. They flip the same bit. |
+| `a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage` | Yes. It asserts the same of a file as 0.2.0 writes it, and also tears each of the two new files. |
+| `a_damaged_log_is_mended_to_the_very_bytes_that_it_had_or_left_as_it_is` is now `a_log_that_has_lost_the_same_pages_in_both_files_is_mended_from_a_peer` | It requires the same vote, entries and snapshot, and no longer the same grouping into records. It requires a mend in every case that it used to excuse, but for the loss of both marks, which has its own test. |
+| `test_logs_that_have_lost_the_first_page_of_different_records_are_mended` was an expected failure | Stricter. Two tests in its place must pass: with the page erased in one file, and in both. |
+
 ## The last check
 
 An independent review compared the entries above that had no verdict, from "Tests that used a site which took a question on trust" on, with their forms at `78e85c46`. It did so by reading, and ran only what the table says.

@@ -15,6 +15,7 @@ We found no cost beyond the spread between runs. These are three runs of `wardro
 No run broke a promise. None of them has aggregators, differential privacy or a restart, where the fixes add work. A disk that syncs more slowly than that machine's may also show these costs:
 
 - [Each write to the log takes a second sync](bug-power-cut-hides-damage.md), and [a node's start waits for a few syncs at its peers](bug-forgotten-process.md).
+- [Each replica keeps its log twice](bug-logs-damaged-in-different-records.md). That takes no further sync for a write, but one for a purge, and more than twice the bytes. It came after these runs, and was not timed.
 - [Every batch is written before its receipts](bug-accepted-updates-lost.md). With 100 sites, that tripled the bytes and the syncs for batches. At full size it is about 9 GB a round, in place of 0.5 GB.
 
 [The inquest's tighter proof](bug-hidden-boost.md#fixed-the-inquests-slack) came after those runs. It takes a site 3.3 s in place of 2.0 s for each answer, and a node up to about 6 ms more for every upload.

@@ -63,11 +63,14 @@ def tear(data: Path, draws: random.Random) -> None:
 
 
 def damage(data: Path, draws: random.Random) -> None:
-    """Spoils bytes that were synced: one record of the log, and a byte each in some other large files."""
+    """Spoils bytes that were synced: a record in both files of the log, and a byte each in some others."""
+    in_the_log = None
     for path in sorted(data.rglob("*")):
         size = path.stat().st_size if path.is_file() else 0
         if path.name == "log.wal":
-            at = draws.randrange(PAGE_BYTES, _end_of_records(path.read_bytes()), PAGE_BYTES) + 41
+            at = in_the_log = draws.randrange(PAGE_BYTES, _end_of_records(path.read_bytes()), PAGE_BYTES) + 41
+        elif path.name == "log.wal.fresh" and in_the_log and in_the_log < size:
+            at = in_the_log
         elif size > PAGE_BYTES and draws.random() < 0.1:
             at = draws.randrange(size)
         else:

@@ -1,10 +1,13 @@
 """Replicas whose logs are each damaged in a different record, so that a good copy of every record exists."""
 
+from pathlib import Path
+
+import pytest
+
 from alliance import NODES
 from cluster import wait_for
-from known_issue import known_issue, promise
-from mishaps import Mishaps
-from test_disks import log_if_all_is_marked
+from mishaps import Mishaps, hashes
+from test_disks import log_files, log_if_all_is_marked, save_without_node_3
 
 PAGE_BYTES = 4096
 SITES = ("first-site", "second-site", "third-site")
@@ -12,16 +15,52 @@ NAMES = [f"node-{node}" for node in NODES]
 MEND = "cluster mend-logs data-1 data-2 data-3"
 
 
-def test_logs_that_have_a_wrong_bit_in_different_records_are_mended(mishaps):
+@pytest.mark.parametrize("loses_the_mark_too", [False, True])
+def test_nodes_that_have_lost_a_page_of_one_file_repair_their_logs_by_themselves(mishaps, loses_the_mark_too):
     enrol_and_stop(mishaps)
     for node, site in zip(NODES, SITES, strict=True):
-        damage(mishaps, node, site)
+        path = log_files(mishaps, node)[0]
+        erase_page(path, path.read_bytes().index(site.encode()))
+        if loses_the_mark_too:
+            erase_page(path, 0)
+    assert_all_is_back(mishaps)
+
+
+def test_two_nodes_repair_their_snapshots_beside_one_that_lags(mishaps):
+    mishaps.put_nodes_behind_relays()
+    mishaps.begin()
+    mishaps.advance(1)
+    mishaps.operate("cluster wait")
+    saved = save_without_node_3(mishaps)
+    mishaps.end("node-1", "node-2")
+    mishaps.thaw(3)
+    for node in (1, 2):
+        erase_page(log_files(mishaps, node)[0], PAGE_BYTES)
+        mishaps.start_node(node)
+    assert hashes(wait_for(lambda: mishaps.ask_afresh(2, "model list"), "node 2")) == saved
+
+
+@pytest.mark.parametrize("erases", [False, True])
+def test_logs_whose_two_files_are_damaged_in_different_records_on_each_node_are_mended(mishaps, erases):
+    enrol_and_stop(mishaps)
+    for node, site in zip(NODES, SITES, strict=True):
+        damage(mishaps, node, site, erases)
         mishaps.start_node(node)
     wait_for(lambda: any(map(mishaps.has_exited, NAMES)), "a replica to stop")
     mishaps.end(*NAMES)
 
     assert mishaps.run(MEND) == {"logs": ["mended"] * 3}
     assert mishaps.run(MEND) == {"logs": ["not_needed"] * 3}
+    assert_all_is_back(mishaps)
+
+
+def test_logs_that_have_lost_their_first_a_middle_and_their_last_record_are_mended(mishaps):
+    enrol_and_stop(mishaps)
+    for path in log_files(mishaps, 1):
+        erase_page(path, PAGE_BYTES)
+    damage(mishaps, 2, SITES[0], erases=True)
+    damage(mishaps, 3, SITES[2], erases=True)
+    assert mishaps.run(MEND) == {"logs": ["mended"] * 3}
     assert_all_is_back(mishaps)
 
 
@@ -42,7 +81,8 @@ def test_a_damaged_log_from_before_the_last_loss_does_not_come_back(mishaps):
     wait_for(lambda: not (log / "log.wal.lost").exists(), "node 1 to catch up")
     wait_for(lambda: any(path.stat().st_size for path in log.parent.glob("audit/*.jsonl")), "an audit line")
     mishaps.end(*NAMES)
-    (log / "log.wal").unlink()
+    for path in log_files(mishaps, 1):
+        path.unlink()
     mishaps.start_node(1)
     wait_for((log / "log.wal").exists, "an empty log")
     mishaps.end("node-1")
@@ -56,17 +96,6 @@ def test_the_log_of_a_running_node_is_not_touched(mishaps):
     mishaps.operate("cluster wait")
     run = mishaps.attempt(MEND)
     assert run.returncode != 0 and "cannot use data-1" in run.stderr
-
-
-@known_issue("logs-damaged-in-different-records")
-def test_logs_that_have_lost_the_first_page_of_different_records_are_mended(mishaps):
-    enrol_and_stop(mishaps)
-    for node, site in zip(NODES, SITES, strict=True):
-        damage(mishaps, node, site, erases=True)
-    run = mishaps.attempt(MEND)
-    assert run.returncode == 0 or "cannot be mended" in run.stderr, run.stderr
-    promise(run.returncode == 0, "only a backup can bring the cluster back")
-    assert_all_is_back(mishaps)
 
 
 def enrol_and_stop(mishaps: Mishaps, lagging: int | None = None) -> None:
@@ -83,20 +112,24 @@ def enrol_and_stop(mishaps: Mishaps, lagging: int | None = None) -> None:
 
 
 def has_stored(mishaps: Mishaps, node: int, site: str) -> bool:
-    return site.encode() in (log_if_all_is_marked(mishaps.folder / f"data-{node}/log/log.wal") or b"")
+    return all(site.encode() in (log_if_all_is_marked(path) or b"") for path in log_files(mishaps, node))
 
 
 def damage(mishaps: Mishaps, node: int, site: str, erases: bool = False) -> None:
-    """Flips a bit in the record that enrols the site, or erases its page, which holds its checksum too."""
-    path = mishaps.folder / f"data-{node}/log/log.wal"
-    contents = bytearray(path.read_bytes())
-    at = contents.index(site.encode())
-    if erases:
-        page = at - at % PAGE_BYTES
-        contents[page : page + PAGE_BYTES] = bytes(PAGE_BYTES)
-    else:
+    """In both files, flips a bit in the record that enrols the site, or erases its page and checksum."""
+    for path in log_files(mishaps, node):
+        contents = bytearray(path.read_bytes())
+        at = contents.index(site.encode())
         contents[at] ^= 1
-    path.write_bytes(contents)
+        path.write_bytes(contents)
+        if erases:
+            erase_page(path, at)
+
+
+def erase_page(path: Path, at: int) -> None:
+    with path.open("r+b") as file:
+        file.seek(at - at % PAGE_BYTES)
+        file.write(bytes(PAGE_BYTES))
 
 
 def assert_all_is_back(mishaps: Mishaps) -> None:

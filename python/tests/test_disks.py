@@ -159,11 +159,13 @@ def test_a_wrong_bit_in_the_last_record_after_a_clean_stop_is_not_taken_for_a_to
     mishaps.enrol_sites(["a"])
     mishaps.operate("cluster wait")
     # A stop may cut a write short, so the file is taken as it is between two writes.
-    path = mishaps.folder / "data-2/log/log.wal"
-    at_rest = wait_for(lambda: log_if_all_is_marked(path), "the mark to cover the last record")
+    paths = log_files(mishaps, 2)
+    at_rest = wait_for(lambda: log_if_all_is_marked(paths[0]), "the mark to cover the last record")
     mishaps.end("node-2", by=signal.SIGTERM)
-    path.write_bytes(at_rest)
-    flip_a_bit(path)
+    for path in paths:
+        path.write_bytes(at_rest[: end_of_records(at_rest)])
+        flip_a_bit(path)
+        path.write_bytes(path.read_bytes() + at_rest[end_of_records(at_rest) :])
     mishaps.start_node(2)
     mishaps.operate("cluster wait")
     assert "damaged" in mishaps.log("node-2"), "the node dropped a record that it had confirmed, in silence"
@@ -209,13 +211,29 @@ def who_waits(mishaps: Mishaps) -> dict | None:
     return json.loads(run.stdout or "{}").get("waits_for_operator")
 
 
+def log_files(mishaps: Mishaps, node: int) -> list[Path]:
+    """A node keeps its log twice."""
+    return [mishaps.folder / f"data-{node}/log" / name for name in ("log.wal", "log.wal.fresh")]
+
+
+def end_of_records(contents: bytes) -> int:
+    """The mark begins at byte 128, with a checksum, a length, a format, and this as a varint."""
+    end = place = 0
+    for byte in contents[128 + 41 :]:
+        end, place = end | (byte & 0x7F) << place, place + 7
+        if byte < 0x80:
+            break
+    return end
+
+
 def log_if_all_is_marked(path: Path) -> bytes | None:
-    """The mark is a varint that follows a checksum, a length and a format."""
+    """The mark is then both in the first page and in the one after the last record."""
     contents = path.read_bytes()
-    mark = sum((byte & 0x7F) << 7 * place for place, byte in enumerate(contents[41:51]))
-    return None if contents[mark:].strip(b"\0") else contents
+    return (
+        contents if contents[end_of_records(contents) :].startswith(bytes(128) + contents[128:4096]) else None
+    )
 
 
 def cut_log_short(mishaps: Mishaps, node: int) -> None:
-    path = mishaps.folder / f"data-{node}/log/log.wal"
-    path.write_bytes(path.read_bytes()[:4096])
+    for path in log_files(mishaps, node):
+        path.write_bytes(path.read_bytes()[:4096])

@@ -76,8 +76,10 @@ async fn damaged_model_and_audit_bytes_are_mended_and_never_served() {
 async fn a_damaged_log_is_replaced_and_its_key_shares_are_not_kept() {
     let mut study = Study::at_version(2).await;
     study.cluster.kill(B).await;
-    let (log, set_aside) = (study.disk(B).join("log/log.wal"), study.disk(B).join("log/log.wal.damaged"));
-    fs::write(&log, fs::read(&log).unwrap().iter().map(|byte| byte ^ 1).collect::<Vec<_>>()).unwrap();
+    let set_aside = study.disk(B).join("log/log.wal.damaged");
+    for log in ["log/log.wal", "log/log.wal.fresh"].map(|name| study.disk(B).join(name)) {
+        fs::write(&log, fs::read(&log).unwrap().iter().map(|byte| byte ^ 1).collect::<Vec<_>>()).unwrap();
+    }
     study.cluster.kill(A).await;
     study.cluster.start_node(B);
     eventually("the log is set aside", async || set_aside.exists().then_some(())).await;
@@ -85,7 +87,8 @@ async fn a_damaged_log_is_replaced_and_its_key_shares_are_not_kept() {
     study.cluster.start_node(A);
     study.save_up_to(3).await;
     study.is_whole_on_every_node().await;
-    eventually("the damaged log is removed", async || (!set_aside.exists()).then_some(())).await;
+    let is_left = || set_aside.exists() || set_aside.with_extension("fresh.damaged").exists();
+    eventually("the damaged log is removed", async || (!is_left()).then_some(())).await;
 }
 
 /// A limit on the size of files stands in for the full disk, which it takes privileges to make.

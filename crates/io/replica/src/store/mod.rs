@@ -8,7 +8,10 @@ mod file;
 mod image;
 mod log;
 mod loss;
+mod mark;
 mod mend;
+mod record;
+mod replay;
 #[cfg(test)]
 mod samples;
 mod seal;

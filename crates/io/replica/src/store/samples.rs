@@ -6,7 +6,8 @@ use wardround_protocol::release::{formats, protocols};
 use wardround_samples::{Samples, assert_every_type_is_sampled};
 
 use super::Note;
-use super::file::Record;
+use super::mark::Mark;
+use super::record::Record;
 use crate::peers::incarnations::Incarnations;
 use crate::peers::wire::{Reply, Request};
 
@@ -19,6 +20,11 @@ fn samples() {
         .binary::<Reply>("Reply")
         .check();
     let mut records = Samples::new("raft-records", formats().range());
-    records.binary::<Record>("Record").binary::<Incarnations>("Incarnations").binary::<Note>("Note").check();
+    records
+        .binary::<Record>("Record")
+        .binary::<Incarnations>("Incarnations")
+        .binary::<Note>("Note")
+        .binary::<Mark>("Mark")
+        .check();
     assert_every_type_is_sampled(&[messages, records], &["io/replica"], &[]);
 }

@@ -1,6 +1,5 @@
 //! Old, empty and damaged disks.
 
-use std::fs;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -354,11 +353,13 @@ async fn a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_tor
     cluster.kill(b).await;
     cluster.kill(a).await;
     cluster.lose_power(b);
-    let path = cluster.folder(b).join("log.wal");
-    let mut log = fs::read(&path).unwrap();
-    *log.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
-    fs::write(&path, log).unwrap();
-    wardround_faulty_disk::forget(cluster.folder(b)).unwrap();
+    let mut log = cluster.back_up(b);
+    for file in &mut log.0 {
+        // The last page that is in use has the mark, and the last record ends before it.
+        let mark = file.iter().rposition(|&byte| byte != 0).unwrap() / 4096 * 4096;
+        *file[..mark].iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
+    }
+    cluster.roll_back(b, &log);
 
     let replica = cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(b) });
     cluster.network.mend(b, c);

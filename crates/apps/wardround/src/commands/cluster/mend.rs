@@ -18,7 +18,7 @@ pub fn run(folders: &[PathBuf], output: Output) -> Result<()> {
     let outcomes = mend_logs(&logs)?;
     let lines = folders.iter().zip(&outcomes).map(|(folder, outcome)| {
         let words = match outcome {
-            Mending::NotNeeded => "is not damaged",
+            Mending::NotNeeded => "needs nothing from the others",
             Mending::Mended => "is mended",
             Mending::Failed => "cannot be mended, and is left as it was",
         };

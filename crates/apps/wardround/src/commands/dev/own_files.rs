@@ -28,7 +28,7 @@ const IN_A_STATE_FOLDER: [&str; 9] = [
     "receipts.jsonl",
     "uploads-paid-#",
 ];
-const IN_A_DATA_FOLDER: [&str; 15] = [
+const IN_A_DATA_FOLDER: [&str; 16] = [
     ".lock",
     "audit/audit.index",
     "audit/audit.jsonl",
@@ -42,6 +42,7 @@ const IN_A_DATA_FOLDER: [&str; 15] = [
     "log/incarnations",
     "log/log.wal",
     "log/log.wal.fresh",
+    "log/log.wal.unfinished",
     "models/#",
     "shares/#",
 ];

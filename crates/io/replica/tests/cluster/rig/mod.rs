@@ -45,7 +45,9 @@ pub struct Twin {
 }
 
 /// A copy of a node's log file.
-pub struct Backup(Vec<u8>);
+pub struct Backup(pub [Vec<u8>; 2]);
+
+const LOG_FILES: [&str; 2] = ["log.wal", "log.wal.fresh"];
 
 /// A copy of all that a node has on its machine, both on disk and in memory.
 pub struct Machine {
@@ -186,17 +188,21 @@ impl Cluster {
     }
 
     pub fn back_up(&self, id: NodeId) -> Backup {
-        Backup(fs::read(self.folder(id).join("log.wal")).unwrap_or_default())
+        Backup(LOG_FILES.map(|name| fs::read(self.folder(id).join(name)).unwrap_or_default()))
     }
 
     pub fn roll_back(&self, id: NodeId, backup: &Backup) {
-        fs::write(self.folder(id).join("log.wal"), &backup.0).unwrap();
+        for (name, bytes) in LOG_FILES.iter().zip(&backup.0) {
+            fs::write(self.folder(id).join(name), bytes).unwrap();
+        }
         faulty::forget(self.folder(id)).unwrap();
     }
 
     pub fn corrupt(&self, id: NodeId) {
         let mut copy = self.back_up(id);
-        copy.0.iter_mut().skip(4096).step_by(61).for_each(|byte| *byte ^= 0x10);
+        for file in &mut copy.0 {
+            file.iter_mut().skip(4096).step_by(61).for_each(|byte| *byte ^= 0x10);
+        }
         self.roll_back(id, &copy);
     }
 

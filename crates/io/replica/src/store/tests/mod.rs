@@ -1,3 +1,5 @@
+mod repair;
+
 use std::path::Path;
 
 use bytes::Bytes;
@@ -66,7 +68,7 @@ async fn a_failure_at_any_call_to_the_disk_loses_at_most_the_write_that_it_hit()
             }
             faulty::lose_power(&path).unwrap();
             assert!(allowed.contains(&reopened(&path).await), "calls {call} to {last}, restart: {restarts}");
-            assert!(!path.join(DAMAGED).exists());
+            assert!(!remove_damaged(&path));
         }
     }
 }
@@ -79,7 +81,7 @@ async fn a_damaged_file_yields_a_state_that_the_store_once_had_or_nothing() {
     fill(&mut store).await;
     let full = contents(&mut store).await;
     close(writer, root.path()).await;
-    let healthy = std::fs::read(root.path().join(CURRENT)).unwrap();
+    let healthy = read(root.path());
     let used: Vec<_> = (0..healthy.len()).filter(|&at| healthy[at] != 0).collect();
 
     let (mut random, mut detected) = (StdRng::seed_from_u64(1), 0);
@@ -94,9 +96,13 @@ async fn a_damaged_file_yields_a_state_that_the_store_once_had_or_nothing() {
                 bytes[at..].iter_mut().take(4096).for_each(|byte| *byte = random.random());
             }
         }
-        std::fs::write(root.path().join(CURRENT), bytes).unwrap();
+        for files in [[&bytes, &healthy], [&healthy, &bytes]] {
+            write(root.path(), files);
+            assert_eq!(reopened(root.path()).await, full, "trial {trial}");
+        }
+        write(root.path(), [&bytes; 2]);
         let found = reopened(root.path()).await;
-        let was_set_aside = std::fs::remove_file(root.path().join(DAMAGED)).is_ok();
+        let was_set_aside = remove_damaged(root.path());
         assert_eq!(&found, if was_set_aside { &empty } else { &full }, "trial {trial}");
         detected += usize::from(was_set_aside);
     }
@@ -106,14 +112,14 @@ async fn a_damaged_file_yields_a_state_that_the_store_once_had_or_nothing() {
 #[tokio::test]
 async fn a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage() {
     let root = tempfile::tempdir().unwrap();
-    let (path, empty) = (root.path().join(CURRENT), reopened(root.path()).await);
+    let (path, empty) = (root.path(), reopened(root.path()).await);
     let (mut store, writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
     fill(&mut store).await;
-    let mut states = vec![(std::fs::read(&path).unwrap(), contents(&mut store).await)];
+    let mut states = vec![(read(path), contents(&mut store).await)];
     for first in [40, 44] {
         Store::append(&store, (first..first + 4).map(|index| entry(1, index)));
         store.flush().await.unwrap();
-        states.push((std::fs::read(&path).unwrap(), contents(&mut store).await));
+        states.push((read(path), contents(&mut store).await));
     }
     close(writer, root.path()).await;
     let [(first, _), (before, earlier), (after, later)] = &states[..] else { unreachable!() };
@@ -121,28 +127,46 @@ async fn a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_d
     let changed = |old: &[u8], new: &[u8]| {
         Vec::from_iter((0..new.len() / 4096).filter(|&number| page(old, number) != page(new, number)))
     };
-    // The mark moves only once the write is durable.
+    // Release 0.2.0 moved the mark only once the write was durable, and must find it so after a crash.
+    assert_eq!(seal::unseal(after).unwrap().unwrap(), (mark::Mark::read(before, 0).unwrap().end, 4096));
     let under_way = [&before[..4096], &after[4096..]].concat();
-    let with_garbled = |file: &[u8], pages: &[usize]| {
+    let garbled = |file: &[u8], pages: &[usize]| {
         let mut bytes = file.to_vec();
         pages.iter().for_each(|number| bytes[number * 4096..][..4096].fill(0x5a));
-        std::fs::write(&path, bytes).unwrap();
+        bytes
     };
 
     let written = changed(before, after);
     assert!(written.len() > 3 && written[0] == 0);
+    // The last page that a write changes is the mark that follows its record.
+    let of_the_record = |written: &[usize]| written[1..written.len() - 1].to_vec();
     for lost in 0..1 << written.len() {
         let pages = written.iter().enumerate().filter(|(bit, _)| lost >> bit & 1 == 1);
-        with_garbled(&under_way, &Vec::from_iter(pages.map(|(_, &number)| number)));
-        assert_eq!(&reopened(root.path()).await, if lost <= 1 { later } else { earlier }, "{lost:b}");
-        assert!(!root.path().join(DAMAGED).exists());
+        let pages = Vec::from_iter(pages.map(|(_, &number)| number));
+        let is_record_whole = !of_the_record(&written).iter().any(|number| pages.contains(number));
+        let has_a_mark = !(pages.contains(&0) && pages.contains(written.last().unwrap()));
+        for file in [&under_way, after] {
+            write(path, [&garbled(file, &pages), before]);
+            let expected = if is_record_whole && has_a_mark { later } else { earlier };
+            assert_eq!(&reopened(path).await, expected, "{lost:b}");
+        }
+        // The second file is written only once the first has all.
+        write(path, [after, &garbled(after, &pages)]);
+        assert_eq!(&reopened(path).await, later, "{lost:b}");
+        write_as_release_0_2_0(path, &garbled(&as_release_0_2_0(&under_way, after), &pages));
+        assert_eq!(&reopened(path).await, if is_record_whole { later } else { earlier }, "{lost:b}");
+        assert!(!remove_damaged(path));
     }
-    let in_the_earlier_write = changed(first, before).into_iter().skip(1).map(|number| (&under_way, number));
-    let in_the_finished_write = written.into_iter().skip(1).map(|number| (after, number));
+    let in_the_earlier_write =
+        of_the_record(&changed(first, before)).into_iter().map(|number| (&under_way, number));
+    let in_the_finished_write = of_the_record(&written).into_iter().map(|number| (after, number));
     for (file, number) in in_the_earlier_write.chain(in_the_finished_write) {
-        with_garbled(file, &[number]);
-        assert_eq!(reopened(root.path()).await, empty);
-        std::fs::remove_file(root.path().join(DAMAGED)).unwrap();
+        write(path, [&garbled(file, &[number]); 2]);
+        assert_eq!(reopened(path).await, empty);
+        assert!(remove_damaged(path));
+        write_as_release_0_2_0(path, &garbled(&as_release_0_2_0(file, after), &[number]));
+        assert_eq!(reopened(path).await, empty);
+        assert!(remove_damaged(path));
     }
 }
 
@@ -161,8 +185,7 @@ async fn damage_under_a_running_store_is_repaired_from_memory() {
     fill(&mut store).await;
     Store::append(&store, (40..4000).map(|index| entry(1, index)));
     store.flush().await.unwrap();
-    let len = root.path().join(CURRENT).metadata().unwrap().len();
-    std::fs::write(root.path().join(CURRENT), vec![0x5a; len as usize]).unwrap();
+    write(root.path(), [&vec![0x5a; read(root.path()).len()]; 2]);
 
     store.purge(LogId::new_term_index(1, 3000)).await.unwrap();
     store.flush().await.unwrap();
@@ -174,10 +197,10 @@ async fn damage_under_a_running_store_is_repaired_from_memory() {
 #[tokio::test]
 async fn the_only_voter_refuses_to_start_empty_after_damage() {
     let root = tempfile::tempdir().unwrap();
-    std::fs::write(root.path().join(CURRENT), [0x5a; 10_000]).unwrap();
+    std::fs::write(root.path().join(CURRENT[0]), [0x5a; 10_000]).unwrap();
     for _ in 0..2 {
         let refusal = open(Disk::open(root.path()).unwrap(), 1).await.err();
-        assert_eq!(refusal, Some(Error::Damaged(root.path().join(DAMAGED))));
+        assert_eq!(refusal, Some(Error::Damaged(root.path().join(DAMAGED[0]))));
     }
 }
 
@@ -185,8 +208,11 @@ async fn the_only_voter_refuses_to_start_empty_after_damage() {
 async fn a_purged_entry_leaves_no_bytes_in_the_file() {
     const SHARE: &[u8] = b"a holder's share of a key";
     let root = tempfile::tempdir().unwrap();
-    let is_on_disk =
-        || std::fs::read(root.path().join(CURRENT)).unwrap().windows(SHARE.len()).any(|at| at == SHARE);
+    let is_on_disk = || {
+        let mut files =
+            root.path().read_dir().unwrap().map(|file| std::fs::read(file.unwrap().path()).unwrap());
+        files.any(|file| file.windows(SHARE.len()).any(|at| at == SHARE))
+    };
     let (mut store, _writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
     let payload = EntryPayload::Normal(Commands(vec![SHARE.repeat(1000).into()]));
     Store::append(&store, [Entry { payload, ..entry(1, 0) }, entry(1, 1)]);
@@ -210,104 +236,30 @@ async fn close(writer: Writer, path: &Path) {
     }
 }
 
-/// The file of a node that got the same entries as its peers, `batch` at a time, under two leaders.
-async fn log_in_batches(path: &Path, batch: usize) -> Vec<u8> {
-    let (mut store, writer) = open(Disk::open(path).unwrap(), 3).await.unwrap();
-    fill(&mut store).await;
-    for term in [3, 4] {
-        store.save_vote(&Vote::new(term, 1)).await.unwrap();
-        store.set_vote(Vote::new_committed(term, 1));
-        for indexes in Vec::from_iter(22 + 6 * term..28 + 6 * term).chunks(batch) {
-            Store::append(&store, indexes.iter().map(|&index| entry(term, index)));
-            store.flush().await.unwrap();
-        }
-    }
-    close(writer, path).await;
-    let mut file = std::fs::read(path.join(CURRENT)).unwrap();
-    file.truncate(seal::unseal::<u64>(&file).unwrap().unwrap().0 as usize);
-    file
+/// The first of the log's files.
+fn read(path: &Path) -> Vec<u8> {
+    std::fs::read(path.join(CURRENT[0])).unwrap()
 }
 
-fn mend(paths: &[&Path]) -> Vec<Mending> {
-    mend_logs(&Vec::from_iter(paths.iter().map(|path| Disk::open(path).unwrap()))).unwrap()
+fn write(path: &Path, files: [&Vec<u8>; 2]) {
+    CURRENT.iter().zip(files).for_each(|(name, bytes)| std::fs::write(path.join(name), bytes).unwrap());
 }
 
-#[tokio::test]
-async fn a_damaged_log_is_mended_to_the_very_bytes_that_it_had_or_left_as_it_is() {
-    let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let (ours, theirs) = (ours.path(), theirs.path());
-    let whole = log_in_batches(ours, 2).await;
-    log_in_batches(theirs, 3).await;
-    let mut next_record = seal::PAGE_BYTES;
-    for page in (seal::PAGE_BYTES..whole.len()).step_by(seal::PAGE_BYTES) {
-        let has_checksum = page == next_record;
-        if has_checksum {
-            next_record += seal::unseal::<file::Record>(&whole[page..]).unwrap().unwrap().1;
-        }
-        let [mut flipped, mut zeroed, mut unmarked] = [(); 3].map(|()| whole.clone());
-        flipped[page + 42] ^= 1;
-        zeroed[page..][..seal::PAGE_BYTES].fill(0);
-        unmarked[0] ^= 1;
-        unmarked[seal::PAGE_BYTES + 42] ^= 1;
-        let cut = whole[..page].to_vec();
-        let is_last = next_record == whole.len();
-        for (damaged, can_be_mended) in
-            [(flipped, true), (zeroed, !has_checksum), (unmarked, false), (cut, is_last && !has_checksum)]
-        {
-            std::fs::write(ours.join(CURRENT), &damaged).unwrap();
-            let (outcome, left) =
-                if can_be_mended { (Mending::Mended, &whole) } else { (Mending::Failed, &damaged) };
-            assert_eq!(mend(&[ours, theirs]), [outcome, Mending::NotNeeded], "the page at {page}");
-            assert!(std::fs::read(ours.join(CURRENT)).unwrap() == *left, "the page at {page}");
-        }
-    }
+/// Says whether a log had been set aside.
+fn remove_damaged(path: &Path) -> bool {
+    DAMAGED.map(|name| std::fs::remove_file(path.join(name)).is_ok()).contains(&true)
 }
 
-#[tokio::test]
-async fn a_log_that_was_set_aside_comes_back_only_if_its_node_has_stored_nothing_since() {
-    for has_voted in [false, true] {
-        let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let (ours, theirs) = (ours.path(), theirs.path());
-        let mut file = log_in_batches(ours, 2).await;
-        log_in_batches(theirs, 3).await;
-        let whole = reopened(ours).await;
-        file[seal::PAGE_BYTES + 42] ^= 1;
-        std::fs::write(ours.join(CURRENT), file).unwrap();
-        let (mut store, writer) = open(Disk::open(ours).unwrap(), 3).await.unwrap();
-        if has_voted {
-            store.save_vote(&Vote::new(9, 2)).await.unwrap();
-        }
-        close(writer, ours).await;
-        let before = reopened(ours).await;
-
-        assert_eq!(mend(&[ours]), [if has_voted { Mending::NotNeeded } else { Mending::Failed }]);
-        mend(&[ours, theirs]);
-        assert_eq!(reopened(ours).await, if has_voted { before } else { whole });
-        assert_eq!(loss::is_noted(&Disk::open(ours).unwrap()).unwrap(), has_voted);
-    }
+/// `file` with nothing in its first page but the end, and with zeros for the mark that follows the records of `last`.
+fn as_release_0_2_0(file: &[u8], last: &[u8]) -> Vec<u8> {
+    let end = |file| mark::Mark::read(file, 0).unwrap().end;
+    [&seal::seal(&end(file)).unwrap(), &file[seal::PAGE_BYTES..end(last) as usize], &[0; seal::PAGE_BYTES]]
+        .concat()
 }
 
-#[tokio::test]
-async fn a_log_that_was_set_aside_does_not_come_back_if_more_was_lost() {
-    for was_being_refilled in [false, true] {
-        let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let (ours, theirs) = (ours.path(), theirs.path());
-        let mut file = log_in_batches(ours, 2).await;
-        log_in_batches(theirs, 3).await;
-        file[seal::PAGE_BYTES + 42] ^= 1;
-        std::fs::write(ours.join(CURRENT), &file).unwrap();
-        reopened(ours).await;
-        if was_being_refilled {
-            std::fs::write(ours.join(CURRENT), &file).unwrap();
-        } else {
-            std::fs::remove_file(ours.join(CURRENT)).unwrap();
-            file::expect_log(&Disk::open(ours).unwrap()).unwrap();
-        }
-        reopened(ours).await;
-
-        assert_eq!(mend(&[ours, theirs]), [Mending::Failed, Mending::NotNeeded]);
-        assert!(loss::is_noted(&Disk::open(ours).unwrap()).unwrap());
-    }
+fn write_as_release_0_2_0(path: &Path, file: &[u8]) {
+    std::fs::write(path.join(CURRENT[0]), file).unwrap();
+    std::fs::remove_file(path.join(CURRENT[1])).unwrap();
 }
 
 async fn reopened(path: &Path) -> blake3::Hash {

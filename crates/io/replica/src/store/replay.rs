@@ -1,0 +1,145 @@
+//! Reads a log from its two files, and makes up for damage to one from the other.
+//!
+//! A write is confirmed only once both files have it and their marks cover it. So a log that matches any one mark holds
+//! all that its node has promised. After a crash the two may differ by a write that was never confirmed, even by a purge.
+
+use std::io::{self, ErrorKind};
+
+use wardround_disk::Disk;
+
+use super::image::Image;
+use super::mark::{Mark, Tally};
+use super::record::Record;
+use super::seal::{PAGE_BYTES, seal, unseal};
+
+/// The bytes of a log's two files. One that is missing has none.
+pub(super) struct Pair(pub [Vec<u8>; 2]);
+
+/// A log whose records are all whole.
+#[derive(Default)]
+pub(super) struct WholeLog {
+    /// The sealed records, as they follow a file's first page.
+    pub records: Vec<u8>,
+    pub tally: Tally,
+    pub image: Image,
+}
+
+impl Pair {
+    /// `None` if both files are missing.
+    pub fn read(disk: &Disk, names: [&str; 2]) -> io::Result<Option<Self>> {
+        let [first, second] = names.map(|name| match disk.read(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            read => read.map(Some),
+        });
+        let files = [first?, second?];
+        Ok(files.iter().any(Option::is_some).then(|| Self(files.map(Option::unwrap_or_default))))
+    }
+
+    /// `None` if the log is damaged beyond what its own files can make up for.
+    pub fn replay(&self) -> io::Result<Option<WholeLog>> {
+        let [first, second] = &self.0;
+        for (file, other) in [(first, second), (second, first)] {
+            if let Some(log) = replay_to_mark(file, other)? {
+                return Ok(Some(log));
+            }
+        }
+        replay_earlier_release(first, !second.is_empty())
+    }
+
+    /// Whether both files have all of `log`, with both its marks.
+    pub fn both_hold(&self, log: &WholeLog) -> io::Result<bool> {
+        let mark = log.tally.mark();
+        let last_page = mark.last_page()?;
+        Ok(self.0.iter().all(|file| {
+            Mark::read(file, 0).is_some_and(|first| first == mark)
+                && from(file, PAGE_BYTES).starts_with(&log.records)
+                && from(file, log.tally.end()).starts_with(&last_page)
+        }))
+    }
+}
+
+impl WholeLog {
+    /// A log that is this record alone.
+    pub fn of(record: &Record) -> io::Result<Self> {
+        let mut log = Self::default();
+        log.add(&seal(record)?).map(|_| log)
+    }
+
+    /// Adds the record that `bytes` begin with, and says whether a whole one was there.
+    pub fn add(&mut self, bytes: &[u8]) -> io::Result<bool> {
+        let Some((record, room)) = unseal::<Record>(bytes)? else { return Ok(false) };
+        self.tally.add(&record, room)?;
+        record.apply_to(&mut self.image);
+        self.records.extend(bytes.iter().take(room));
+        self.records.resize(self.tally.end() - PAGE_BYTES, 0);
+        Ok(true)
+    }
+}
+
+/// The record at `at`, if the first pages of one file and the rest of the other make it whole.
+pub(super) fn splice(file: &[u8], other: &[u8], at: usize) -> Option<Vec<u8>> {
+    let (file, other) = (from(file, at), from(other, at));
+    [(file, other), (other, file)].into_iter().find_map(|(start, rest)| {
+        let mut spliced = rest.to_vec();
+        for (number, page) in start.chunks_exact(PAGE_BYTES).enumerate() {
+            let place = spliced.get_mut(number * PAGE_BYTES..(number + 1) * PAGE_BYTES)?;
+            if place != page {
+                place.copy_from_slice(page);
+                if matches!(unseal::<Record>(&spliced), Ok(Some(_))) {
+                    return Some(spliced);
+                }
+            }
+        }
+        None
+    })
+}
+
+/// What a file has from `at` on.
+pub(super) fn from(file: &[u8], at: usize) -> &[u8] {
+    file.get(at..).unwrap_or_default()
+}
+
+/// The log that the mark in `file` describes. If the first page is bad, the mark after the last record counts.
+fn replay_to_mark(file: &[u8], other: &[u8]) -> io::Result<Option<WholeLog>> {
+    let (mut log, first_mark) = (WholeLog::default(), Mark::read(file, 0));
+    loop {
+        let (at, so_far) = (log.tally.end(), log.tally.mark());
+        let is_complete = match &first_mark {
+            Some(mark) => *mark == so_far,
+            // A record begins with a checksum where this page has zeros, so no command's bytes can pass for it.
+            None => from(file, at).starts_with(&so_far.last_page()?),
+        };
+        if is_complete {
+            // A crash may have kept a record without its mark.
+            while log.add(from(file, log.tally.end()))? {}
+            return Ok(Some(log));
+        }
+        let is_whole = log.add(from(file, at))?
+            || log.add(from(other, at))?
+            || log.add(&splice(file, other, at).unwrap_or_default())?;
+        if !is_whole {
+            return Ok(None);
+        }
+    }
+}
+
+/// Reads a file as release 0.2.0 wrote it, whose first page only says where the records end.
+fn replay_earlier_release(file: &[u8], has_copy: bool) -> io::Result<Option<WholeLog>> {
+    if Mark::read(file, 0).is_some() {
+        return Ok(None);
+    }
+    let mut log = WholeLog::default();
+    while log.add(from(file, log.tally.end()))? {}
+    let is_whole = match unseal::<u64>(file)?.filter(|_| Mark::is_absent(file)) {
+        Some((end, _)) => log.tally.end() as u64 >= end,
+        None if has_copy => false,
+        // A crash may have torn the first page and the last record. But the file was made with its first record, and
+        // nothing whole can follow a torn one.
+        None => {
+            let has_nothing_at =
+                |at| matches!(unseal::<Record>(from(file, at)), Ok(None)) && Mark::read(file, at).is_none();
+            !log.records.is_empty() && (log.tally.end()..file.len()).step_by(PAGE_BYTES).all(has_nothing_at)
+        }
+    };
+    Ok(is_whole.then_some(log))
+}

@@ -1,0 +1,327 @@
+//! Damaged logs, which a node repairs from its own copy, or `mend_logs` from other nodes.
+
+use super::super::mark::Mark;
+use super::super::record::Record;
+use super::super::seal::{PAGE_BYTES, seal, unseal};
+use super::*;
+
+#[tokio::test]
+async fn a_node_repairs_any_page_of_one_file_together_with_any_other_page_of_the_second() {
+    let log = Log::in_batches(6).await;
+    for (one, other) in log.pages().flat_map(|one| log.pages().map(move |other| (one, other))) {
+        if one != other {
+            let files = [erased(&log.file, &[one]), erased(&log.file, &[other])];
+            let replayed = replay::Pair(files).replay().unwrap().expect("each page has a good copy");
+            assert!(
+                replayed.records == log.file[PAGE_BYTES..log.file.len() - PAGE_BYTES],
+                "{one} and {other}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_start_makes_a_file_whole_again_that_was_cut_short_or_is_missing() {
+    let log = Log::in_batches(2).await;
+    let after_first_page = |file: &Vec<u8>| used(file.clone()).split_off(PAGE_BYTES);
+    for name in CURRENT {
+        for len in [None, Some(0), Some(PAGE_BYTES), Some(log.file.len() / 2)] {
+            match len {
+                Some(len) => std::fs::write(log.path().join(name), &log.file[..len]).unwrap(),
+                None => std::fs::remove_file(log.path().join(name)).unwrap(),
+            }
+            expect_log(&Disk::open(log.path()).unwrap()).unwrap();
+            assert_eq!(reopened(log.path()).await, log.contents);
+            assert!(log.files().iter().all(|file| after_first_page(file) == after_first_page(&log.file)));
+            assert!(!log.is_noted_as_lost());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_bad_first_page_and_a_later_bad_record_are_not_taken_for_a_crash() {
+    let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+    write(log.path(), [&erased(&log.file, &[0]); 2]);
+    assert_eq!(reopened(log.path()).await, log.contents);
+    for page in log.pages().skip(1).take(log.pages().len() - 2) {
+        let damaged = erased(&log.file, &[0, page]);
+        write(log.path(), [&damaged, &log.file]);
+        assert_eq!(reopened(log.path()).await, log.contents, "page {page}");
+        write(log.path(), [&damaged; 2]);
+        assert_eq!(mend(&[&log, &peer])[0], Mending::Failed, "page {page}");
+        std::fs::remove_file(log.path().join(CURRENT[1])).unwrap();
+        assert_eq!(mend(&[&log, &peer])[0], Mending::Failed, "page {page}");
+    }
+}
+
+/// The start of the first page, which is for release 0.2.0, does not cover the last record.
+#[tokio::test]
+async fn a_wrong_bit_in_the_mark_does_not_hide_the_loss_of_the_last_record() {
+    let log = Log::in_batches(1).await;
+    let mut damaged = erased(&log.file, &[log.page_of(&entry(4, 51))]);
+    damaged[130] ^= 1;
+    write(log.path(), [&damaged; 2]);
+    reopened(log.path()).await;
+    assert!(log.is_noted_as_lost());
+}
+
+/// A crash in a purge leaves one file new and the other old, and then either may be damaged.
+#[tokio::test]
+async fn records_from_before_and_after_a_purge_are_never_mixed() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut store, writer) = open(Disk::open(folder.path()).unwrap(), 3).await.unwrap();
+    store.save_vote(&Vote::new(1, 1)).await.unwrap();
+    Store::append(&store, (0..2).map(|index| entry(1, index)));
+    store.flush().await.unwrap();
+    let (old, before) = (used(read(folder.path())), contents(&mut store).await);
+    store.drop_up_to(LogId::new_term_index(1, 0));
+    store.flush().await.unwrap();
+    let (new, after) = (read(folder.path()), contents(&mut store).await);
+    close(writer, folder.path()).await;
+
+    let each_harm = |file: &[u8]| {
+        let pages = file.len() / PAGE_BYTES;
+        let lost = |bits: usize| Vec::from_iter((0..pages).filter(|page| bits >> page & 1 == 1));
+        Vec::from_iter((0..1 << pages).map(|bits| erased(file, &lost(bits))))
+    };
+    for (new, old) in
+        each_harm(&new).iter().flat_map(|new| each_harm(&old).into_iter().map(move |old| (new, old)))
+    {
+        for files in [[new, &old], [&old, new]] {
+            write(folder.path(), files);
+            let found = reopened(folder.path()).await;
+            assert!(remove_damaged(folder.path()) || found == before || found == after);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_log_of_release_0_2_0_opens_beside_what_a_crash_left_of_a_purge() {
+    let log = Log::in_batches(2).await;
+    let file = as_release_0_2_0(&log.file, &log.file);
+    write(log.path(), [&file, &file[..2 * PAGE_BYTES].to_vec()]);
+    assert_eq!(reopened(log.path()).await, log.contents);
+}
+
+#[tokio::test]
+async fn a_log_that_has_lost_the_same_pages_in_both_files_is_mended_from_a_peer() {
+    let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+    for page in log.pages().skip(1).take(log.pages().len() - 2) {
+        let mut flipped = log.file.clone();
+        flipped[page * PAGE_BYTES + 42] ^= 1;
+        for damaged in [flipped, erased(&log.file, &[page]), log.file[..page * PAGE_BYTES].to_vec()] {
+            // One of the two first pages is enough.
+            write(log.path(), [&erased(&damaged, &[0]), &damaged]);
+            assert_eq!(mend(&[&log, &peer]), [Mending::Mended, Mending::NotNeeded], "page {page}");
+            assert_eq!(reopened(log.path()).await, log.contents, "page {page}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn logs_that_have_lost_their_first_a_middle_and_their_last_record_are_all_mended() {
+    let logs = [Log::in_batches(1).await, Log::in_batches(2).await, Log::in_batches(3).await];
+    for (log, page) in logs.iter().zip([1, logs[1].page_of(&entry(3, 43)), logs[2].page_of(&entry(4, 51))]) {
+        write(log.path(), [&erased(&log.file, &[page]); 2]);
+    }
+    assert_eq!(mend(&logs.each_ref()), [Mending::Mended; 3]);
+    for log in logs {
+        assert_eq!(reopened(log.path()).await, log.contents);
+    }
+}
+
+#[tokio::test]
+async fn a_log_is_left_as_it_is_if_no_file_has_one_of_its_entries() {
+    let logs = [Log::in_batches(2).await, Log::in_batches(3).await];
+    let damaged = logs.each_ref().map(|log| erased(&log.file, &[log.page_of(&entry(4, 51))]));
+    logs.iter().zip(&damaged).for_each(|(log, damaged)| write(log.path(), [damaged; 2]));
+    assert_eq!(mend(&logs.each_ref()), [Mending::Failed; 2]);
+    assert!(logs.iter().zip(damaged).all(|(log, damaged)| log.files() == [damaged.clone(), damaged]));
+}
+
+/// The third log has an earlier snapshot with all the entries after it, but for the last, which the other two still have.
+#[tokio::test]
+#[should_panic(expected = "known issue: logs-damaged-in-different-records")]
+async fn logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries() {
+    let ahead = async |store: &mut Store| {
+        fill(store).await;
+        let covered = LogId::new_term_index(1, 39);
+        let meta = SnapshotMeta { last_log_id: Some(covered), ..Default::default() };
+        store.keep_own_snapshot(Snapshot { meta, snapshot: vec![8; 100].into() });
+        store.drop_up_to(covered);
+        store.flush().await.unwrap();
+        Store::append(store, [entry(1, 40)]);
+    };
+    let logs = [Log::written_by(ahead).await, Log::written_by(ahead).await, Log::written_by(fill).await];
+    logs[..2].iter().for_each(|log| write(log.path(), [&erased(&log.file, &[1]); 2]));
+    let outcomes = mend(&logs.each_ref());
+    assert_eq!(outcomes[2], Mending::NotNeeded);
+    assert!(
+        !outcomes.contains(&Mending::Failed),
+        "known issue: logs-damaged-in-different-records: only the log that lags is left"
+    );
+}
+
+/// The peer has entries that this log has overwritten, and the other way round. Its vote is its own too.
+#[tokio::test]
+async fn a_mended_log_keeps_its_own_vote_and_its_own_entries_where_leaders_disagreed() {
+    let runs: [&[(u64, u64)]; 2] =
+        [&[(1, 0), (1, 1), (1, 2), (2, 1), (4, 2)], &[(1, 0), (2, 1), (4, 2), (3, 1), (5, 2)]];
+    let mut logs = Vec::new();
+    for (node, run) in (1..).zip(runs) {
+        let write = async |store: &mut Store| {
+            for &(term, index) in run {
+                store.set_vote(Vote::new(term + 5, node));
+                store.state().image.truncate_from(index);
+                Store::append(store, [entry(term, index)]);
+                store.flush().await.unwrap();
+            }
+        };
+        logs.push(Log::written_by(write).await);
+    }
+    write(logs[0].path(), [&logs[0].file[..PAGE_BYTES].to_vec(); 2]);
+    assert_eq!(mend(&[&logs[0], &logs[1]]), [Mending::Mended, Mending::NotNeeded]);
+    assert_eq!(reopened(logs[0].path()).await, logs[0].contents);
+}
+
+#[tokio::test]
+async fn bytes_of_a_command_that_look_like_a_record_do_not_get_into_a_mended_log() {
+    let forged = Entry { payload: EntryPayload::Blank, ..entry(1, 0) };
+    let record = Record { head: Default::default(), from: Some(0), entries: vec![forged], snapshot: None };
+    let sealed = seal(&record).unwrap();
+    let with_padding = async |padding: usize| {
+        let payload =
+            EntryPayload::Normal(Commands(vec![[vec![1; padding], sealed.clone()].concat().into()]));
+        Log::written_by(async |store| Store::append(store, [Entry { payload, ..entry(1, 0) }])).await
+    };
+    let probe = with_padding(PAGE_BYTES).await;
+    let beyond = probe.file.windows(sealed.len()).position(|bytes| bytes == sealed).unwrap() % PAGE_BYTES;
+    let [log, peer] = [with_padding(PAGE_BYTES - beyond).await, with_padding(PAGE_BYTES - beyond).await];
+    assert!(unseal::<Record>(&log.file[3 * PAGE_BYTES..]).unwrap().is_some());
+
+    write(log.path(), [&erased(&log.file, &[2]); 2]);
+    assert_eq!(mend(&[&log]), [Mending::Failed]);
+    assert_eq!(mend(&[&log, &peer]), [Mending::Mended, Mending::NotNeeded]);
+    assert_eq!(reopened(log.path()).await, log.contents);
+}
+
+#[tokio::test]
+async fn a_log_that_was_set_aside_comes_back_only_if_its_node_has_stored_nothing_since() {
+    for has_voted in [false, true] {
+        let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+        write(log.path(), [&erased(&log.file, &[1]); 2]);
+        let (mut store, writer) = open(Disk::open(log.path()).unwrap(), 3).await.unwrap();
+        if has_voted {
+            store.save_vote(&Vote::new(9, 2)).await.unwrap();
+        }
+        close(writer, log.path()).await;
+        let before = reopened(log.path()).await;
+
+        assert_eq!(mend(&[&log]), [if has_voted { Mending::NotNeeded } else { Mending::Failed }]);
+        mend(&[&log, &peer]);
+        assert_eq!(reopened(log.path()).await, if has_voted { before } else { log.contents });
+        assert_eq!(log.is_noted_as_lost(), has_voted);
+    }
+}
+
+#[tokio::test]
+async fn a_log_that_was_set_aside_does_not_come_back_if_more_was_lost() {
+    for was_being_refilled in [false, true] {
+        let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+        let damaged = erased(&log.file, &[1]);
+        write(log.path(), [&damaged; 2]);
+        reopened(log.path()).await;
+        if was_being_refilled {
+            write(log.path(), [&damaged; 2]);
+        } else {
+            CURRENT.iter().for_each(|name| std::fs::remove_file(log.path().join(name)).unwrap());
+            expect_log(&Disk::open(log.path()).unwrap()).unwrap();
+        }
+        reopened(log.path()).await;
+
+        assert_eq!(mend(&[&log, &peer]), [Mending::Failed, Mending::NotNeeded]);
+        assert!(log.is_noted_as_lost());
+    }
+}
+
+#[tokio::test]
+async fn a_file_from_an_earlier_loss_is_not_mended_in_place_of_one_that_is_missing() {
+    let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+    std::fs::write(log.path().join(DAMAGED[0]), &log.file).unwrap();
+    write(log.path(), [&vec![0x5a; log.file.len()]; 2]);
+    std::fs::remove_file(log.path().join(CURRENT[0])).unwrap();
+    reopened(log.path()).await;
+    assert_eq!(mend(&[&log, &peer]), [Mending::Failed, Mending::NotNeeded]);
+}
+
+/// A stopped node's folder, with what it held before any damage.
+struct Log {
+    folder: TempDir,
+    file: Vec<u8>,
+    contents: blake3::Hash,
+}
+
+impl Log {
+    async fn written_by(write: impl AsyncFnOnce(&mut Store)) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut store, writer) = open(Disk::open(folder.path()).unwrap(), 3).await.unwrap();
+        write(&mut store).await;
+        store.flush().await.unwrap();
+        let contents = contents(&mut store).await;
+        close(writer, folder.path()).await;
+        Self { file: used(read(folder.path())), folder, contents }
+    }
+
+    /// The log of a node that got the same entries as its peers, `batch` at a time, under two leaders.
+    async fn in_batches(batch: usize) -> Self {
+        Self::written_by(async |store| {
+            fill(store).await;
+            for term in [3, 4] {
+                store.save_vote(&Vote::new(term, 1)).await.unwrap();
+                store.set_vote(Vote::new_committed(term, 1));
+                for indexes in Vec::from_iter(22 + 6 * term..28 + 6 * term).chunks(batch) {
+                    Store::append(store, indexes.iter().map(|&index| entry(term, index)));
+                    store.flush().await.unwrap();
+                }
+            }
+        })
+        .await
+    }
+
+    fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    fn files(&self) -> [Vec<u8>; 2] {
+        CURRENT.map(|name| std::fs::read(self.path().join(name)).unwrap())
+    }
+
+    fn pages(&self) -> std::ops::Range<usize> {
+        0..self.file.len() / PAGE_BYTES
+    }
+
+    fn page_of(&self, entry: &Entry) -> usize {
+        let entry = encode(entry).unwrap();
+        self.file.windows(entry.len()).position(|bytes| bytes == entry).unwrap() / PAGE_BYTES
+    }
+
+    fn is_noted_as_lost(&self) -> bool {
+        loss::is_noted(&Disk::open(self.path()).unwrap()).unwrap()
+    }
+}
+
+/// A file without its spare zeros.
+fn used(mut file: Vec<u8>) -> Vec<u8> {
+    file.truncate(Mark::read(&file, 0).unwrap().end as usize + PAGE_BYTES);
+    file
+}
+
+fn erased(file: &[u8], pages: &[usize]) -> Vec<u8> {
+    let mut file = file.to_vec();
+    pages.iter().for_each(|page| file[page * PAGE_BYTES..][..PAGE_BYTES].fill(0));
+    file
+}
+
+fn mend(logs: &[&Log]) -> Vec<Mending> {
+    mend_logs(&Vec::from_iter(logs.iter().map(|log| Disk::open(log.path()).unwrap()))).unwrap()
+}
