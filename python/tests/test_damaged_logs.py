@@ -1,5 +1,6 @@
 """Replicas whose logs are each damaged in a different record, so that a good copy of every record exists."""
 
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -36,6 +37,24 @@ def test_two_nodes_repair_their_snapshots_beside_one_that_lags(mishaps):
     mishaps.thaw(3)
     for node in (1, 2):
         erase_page(log_files(mishaps, node)[0], PAGE_BYTES)
+        mishaps.start_node(node)
+    assert hashes(wait_for(lambda: mishaps.ask_afresh(2, "model list"), "node 2")) == saved
+
+
+def test_two_nodes_whose_first_files_are_old_lose_nothing_beside_one_that_lags(mishaps):
+    mishaps.put_nodes_behind_relays()
+    mishaps.begin()
+    mishaps.advance(1)
+    mishaps.operate("cluster wait")
+    paths = {node: log_files(mishaps, node)[0] for node in (1, 2)}
+    old = {
+        node: wait_for(partial(log_if_all_is_marked, path), "a whole file") for node, path in paths.items()
+    }
+    saved = save_without_node_3(mishaps)
+    mishaps.end("node-1", "node-2")
+    mishaps.thaw(3)
+    for node, path in paths.items():
+        path.write_bytes(old[node])
         mishaps.start_node(node)
     assert hashes(wait_for(lambda: mishaps.ask_afresh(2, "model list"), "node 2")) == saved
 

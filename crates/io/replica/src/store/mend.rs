@@ -4,6 +4,7 @@
 //! the files, and count only if they have these checksums. So a mended log holds exactly what its node had stored,
 //! whatever the other files hold.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -61,7 +62,9 @@ fn mend_log(disk: &Disk, parts: &Parts) -> io::Result<Mending> {
         },
     };
     // Only the first pages count. After a bad record, a page that looks like a mark may be a command's bytes.
-    for mark in damaged.0.iter().filter_map(|file| Mark::read(file, 0)) {
+    let mut marks = Vec::from_iter(damaged.0.iter().filter_map(|file| Mark::read(file, 0)));
+    marks.sort_by_key(|mark| Reverse((mark.head.purged, mark.end)));
+    for mark in marks {
         if let Some(record) = parts.find(&mark)? {
             LogFile::create(disk.clone(), WholeLog::of(&record)?)?;
             if was_set_aside {

@@ -2,12 +2,13 @@
 //!
 //! A write is confirmed only once both files have it and their marks cover it. So a log that matches any one mark holds
 //! all that its node has promised. After a crash the two may differ by a write that was never confirmed, even by a purge.
+//! But a file is also whole if the disk has dropped its last writes, so the later of the two logs counts.
 
 use std::io::{self, ErrorKind};
 
 use wardround_disk::Disk;
 
-use super::image::Image;
+use super::image::{Image, Position};
 use super::mark::{Mark, Tally};
 use super::record::Record;
 use super::seal::{PAGE_BYTES, seal, unseal};
@@ -38,12 +39,12 @@ impl Pair {
     /// `None` if the log is damaged beyond what its own files can make up for.
     pub fn replay(&self) -> io::Result<Option<WholeLog>> {
         let [first, second] = &self.0;
-        for (file, other) in [(first, second), (second, first)] {
-            if let Some(log) = replay_to_mark(file, other)? {
-                return Ok(Some(log));
-            }
-        }
-        replay_earlier_release(first, !second.is_empty())
+        let logs = [
+            replay_to_mark(first, second)?,
+            replay_to_mark(second, first)?,
+            replay_earlier_release(first, !second.is_empty())?,
+        ];
+        Ok(logs.into_iter().flatten().reduce(|best, log| if log.is_later_than(&best) { log } else { best }))
     }
 
     /// Whether both files have all of `log`, with both its marks.
@@ -73,6 +74,16 @@ impl WholeLog {
         self.records.extend(bytes.iter().take(room));
         self.records.resize(self.tally.end() - PAGE_BYTES, 0);
         Ok(true)
+    }
+
+    /// A write adds a record, unless it moves the log to new files.
+    fn is_later_than(&self, other: &Self) -> bool {
+        let progress = |Self { image, .. }: &Self| {
+            let Position { term, last } = image.position();
+            (term, image.head.purged, last)
+        };
+        !other.records.starts_with(&self.records)
+            && (self.records.starts_with(&other.records) || progress(self) > progress(other))
     }
 }
 

@@ -38,6 +38,47 @@ async fn a_start_makes_a_file_whole_again_that_was_cut_short_or_is_missing() {
     }
 }
 
+/// The disk has dropped some writes to one file, or somebody has put an old copy of it back.
+#[tokio::test]
+async fn a_file_that_is_whole_but_old_does_not_replace_the_newer_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut store, writer) = open(Disk::open(folder.path()).unwrap(), 3).await.unwrap();
+    let writes: [fn(&Store); 5] = [
+        |store| store.append((0..6).map(|index| entry(1, index))),
+        |store| store.set_vote(Vote::new(2, 1)),
+        |store| store.state().image.truncate_from(4),
+        |store| store.drop_up_to(LogId::new_term_index(1, 2)),
+        |store| store.append([entry(2, 4)]),
+    ];
+    let mut states = Vec::new();
+    for write in writes {
+        write(&store);
+        store.flush().await.unwrap();
+        states.push((used(read(folder.path())), contents(&mut store).await));
+    }
+    close(writer, folder.path()).await;
+    for (count, (new, expected)) in states.iter().enumerate() {
+        for (old, _) in &states[..count] {
+            for files in [[old, new], [new, old], [&as_release_0_2_0(new, new), old]] {
+                write(folder.path(), files);
+                assert_eq!(reopened(folder.path()).await, *expected, "write {count}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_log_is_mended_to_the_later_of_its_two_marks() {
+    let early = Log::written_by(fill).await;
+    let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+    let [old, new] = [&early, &log].map(|log| erased(&log.file, &[1]));
+    for files in [[&old, &new], [&new, &old]] {
+        write(log.path(), files);
+        assert_eq!(mend(&[&log, &peer])[0], Mending::Mended);
+        assert_eq!(reopened(log.path()).await, log.contents);
+    }
+}
+
 #[tokio::test]
 async fn a_bad_first_page_and_a_later_bad_record_are_not_taken_for_a_crash() {
     let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
