@@ -137,3 +137,18 @@ def test_no_node_deletes_a_sound_version_that_archiving_passes_over(mishaps):
     assert (mishaps.folder / f"restored/models/{versions[1]}").exists()
     assert [line["version"] for line in mishaps.audit("kept_on_nodes")] == [1]
     mishaps.run("audit verify backup/audit.jsonl --kit operator")
+
+
+def test_the_archive_stands_in_for_a_damaged_version_that_repeats_an_archived_one(mishaps):
+    begin_with_an_archive(mishaps)
+    mishaps.operate("cluster archive --before 3")
+    mishaps.run("study sign-restore charter.json --from-version 1 --at-version 3 --root root --out back.json")
+    mishaps.run("study sign-waiver charter.json --at-version 4 --same-sites --root root --out waiver.json")
+    mishaps.operate("study restore back.json --waiver waiver.json")
+    mishaps.advance(1)
+    versions = mishaps.versions()
+    assert versions[4] == versions[1]
+    damage_every_copy(mishaps, 4)
+    for version in (1, 4):
+        assert mishaps.operate(f"model get --version {version} --out model")["hash"] == versions[1]
+    assert mishaps.operate("cluster archive --before 5")["archived_before"] == 5

@@ -50,9 +50,7 @@ impl Downloads {
         if offset < version.bytes
             && self.log.ledger().studies().get(study).is_some_and(|study| study.is_archived(version))
         {
-            let pieces =
-                heartbeats.during(self.archive.stream(version.hash, offset)).await.map_err(unreadable)?;
-            return Ok(respond(version.bytes - offset, self.throttled(study, pieces)));
+            return self.send_from_archive(study, version, offset, heartbeats).await;
         }
         if is_newest {
             self.files.load(study, version.hash).await?;
@@ -60,12 +58,30 @@ impl Downloads {
             if !self.log.keeps_versions() {
                 return Err(Failure::unavailable("it keeps only the newest version; ask a replica"));
             }
-            self.files.check(version.hash).await?;
+            if let Err(error) = self.files.check(version.hash).await {
+                let has_it = |study: &Study| study.has_in_archive(version.hash);
+                if offset < version.bytes && self.log.ledger().studies().get(study).is_some_and(has_it) {
+                    return self.send_from_archive(study, version, offset, heartbeats).await;
+                }
+                return Err(error.into());
+            }
         }
         Ok(respond(
             version.bytes - offset,
             self.throttled(study, self.pieces(version.hash, offset..version.bytes)),
         ))
+    }
+
+    async fn send_from_archive(
+        &self,
+        study: Digest,
+        version: Version,
+        offset: u64,
+        heartbeats: Heartbeats,
+    ) -> Reply<Response> {
+        let pieces =
+            heartbeats.during(self.archive.stream(version.hash, offset)).await.map_err(unreadable)?;
+        Ok(respond(version.bytes - offset, self.throttled(study, pieces)))
     }
 
     /// Steps live only in memory, so there may be none to be had. The site then fetches the whole model.

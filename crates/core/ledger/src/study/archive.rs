@@ -1,6 +1,6 @@
 //! Which of a study's versions the nodes no longer keep.
 
-use wardround_identity::Name;
+use wardround_identity::{Digest, Name};
 use wardround_protocol::Event;
 
 use super::Study;
@@ -12,6 +12,11 @@ impl Study {
     /// Whether the archive has this version. The nodes may have its bytes too.
     pub fn is_in_archive(&self, version: u64) -> bool {
         version < self.archived_before && !self.is_kept_on_nodes(version)
+    }
+
+    /// Whether the archive has these bytes, as any version. A study that went back has the same bytes twice.
+    pub fn has_in_archive(&self, hash: Digest) -> bool {
+        self.versions.iter().any(|version| version.hash == hash && self.is_in_archive(version.number))
     }
 
     /// Whether an operator has told archiving to pass over this version.
