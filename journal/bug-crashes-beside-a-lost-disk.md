@@ -26,3 +26,6 @@ Nothing changes for a replica without a proof. [It still waits](bug-power-loss-w
 - With the fix, seeds 9400000 to 9403399 gave one failure, which is [an older bug](bug-replica-without-addresses.md). The wait had shown in only two seeds of 44,000, so this sweep says more about safety than about the wait.
 
 **The cost.** None is known.
+
+**An independent review** played 56 random mishaps on real clusters of three, four and five replicas. In each, one replica missed a write, and another came back with an empty disk, an old one, or an old one with its void witness. The rest ran on, crashed or lost power.
+No confirmed write was lost. The cluster waited five times, each time for a lost disk beside losses of power that [the runbook](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator) lists. It did not try two lost disks at once on real processes.

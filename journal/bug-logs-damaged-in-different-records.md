@@ -46,3 +46,10 @@ Among them, `logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_
 
 **The cost.** A write to the log still takes two syncs: one for each file, where the record and its mark had one each. It writes each record twice, with one more page for the mark, and the log takes twice the space. A purge writes two files, and so does a start that finds them different, which therefore needs free space of the log's size. The time that this adds was not measured.
 Both files are on one disk, so this does not help against the loss of that disk. For `mend-logs`, an operator must bring the logs together on one machine.
+
+**An independent review** lost a saved version with a `log.wal` that was whole but old, as after writes that a disk has dropped. The node took that file, and overwrote the current one. Two such replicas then went on with a third that lagged.
+A start now takes the later of the logs that the two files describe, and `mend-logs` tries the later mark first. For that, each start reads the records up to three times.
+`test_two_nodes_whose_first_files_are_old_lose_nothing_beside_one_that_lags`, `a_file_that_is_whole_but_old_does_not_replace_the_newer_one` and `a_log_is_mended_to_the_later_of_its_two_marks` failed before.
+
+The rest held. The review killed all three nodes 50 times, in rounds and in starts, and after every second time removed, cut or garbled one file on most of them. It switched between release 0.2.0 and this one seven times on the same folders, and it cut the power at each call of a repair.
+The tests in which nodes repair their own logs fail if the second file is not read. From reading alone, it noted that a crash while a log is being set aside can make `mend-logs` refuse that log, since the note then no longer says that it is all that was lost.

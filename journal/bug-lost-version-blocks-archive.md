@@ -12,3 +12,8 @@ We rejected passing over a version just because no replica lists it. A replica a
 **The tests** are the last two of [`test_lost_versions.py`](../python/tests/test_lost_versions.py), and `a_version_that_archiving_passes_over_stays_among_the_files_of_the_replicas` in [the ledger's `upkeep.rs`](../crates/core/ledger/tests/ledger/upkeep.rs).
 
 **The cost.** Format 7 gains a field of the ledger, an operator's act and an audit line. The order cannot be taken back, so a version that turns up again keeps its room on the replicas. Until then, `cluster backup` goes on reporting that it lacks the version.
+
+**An independent review** found that the order could put a sound copy out of reach. A study that has gone back has the same bytes as two versions. If the earlier one was archived and the later one was damaged on every node, the command advised `--except`, and neither version could be fetched or backed up.
+A node now turns to the archive if no node gives bytes that the archive has, both for a download and for archiving. `test_the_archive_stands_in_for_a_damaged_version_that_repeats_an_archived_one` failed before.
+
+Repeated orders, an unknown version, a site's kit, a backup and its restore, the refill of an empty replica and `audit verify` all held. `test_no_node_deletes_a_sound_version_that_archiving_passes_over` fails if the version is left out of the replicas' files.

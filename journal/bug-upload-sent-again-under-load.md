@@ -20,3 +20,6 @@ We could not make the scenario itself fail again. Before the fix it sent nothing
 **What stays.** A node that gives no report for a second, while its peer runs, cannot be told from a frozen one, and its uploads are sent again. So a machine that stops one process for that long can still fail the test on real processes.
 
 **The cost.** An upload that is whole at a node which reports but cannot commit moves on when that node steps aside, which takes about 3 s, and no longer after 2 s. After a node's pause, its first offers wait for one report.
+
+**An independent review** looked for an upload or a round that now hangs, and found none. On real processes it froze one, two and all three nodes, let one run only in short bursts, and cut or throttled the calls to one, four times each.
+No round was aborted, and two more versions were saved within 2 s of each fault's end. It did not bring about a node that reports an upload for all of the 20 s without stepping aside.

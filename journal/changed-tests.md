@@ -1350,3 +1350,8 @@ These changed with [the mend for a large update](bug-large-update-shows.md).
 | `two_opened_sums_differ_by_rounding_alone` and `an_outlier_is_clipped_alike_in_every_opened_sum` | They need an outlier whose packed tensors are cut too, so they play a study that began in format 6, with the same updates and assertions. `dwarfing.rs` has a test for the newer kind. |
 | The simulators' checks of the mean | They scale an outlier to the norm that the sites were told, as before. That is now the median. |
 | The boosts in the `inquest` suite | They were multiples of a clipped update, which was at the bound. They are now multiples of an update just within the bound, so they are as large as before. |
+
+## A check of the changes for the log, the gate, the archive and slow uploads
+
+An independent review read the changes to existing tests that came with [the log's second file](#for-the-logs-second-file), [the stalled seeds](#the-seeds-that-stalled-beside-a-lost-disk), [`--except`](bug-lost-version-blocks-archive.md) and [the wait for a peer's verdict](bug-upload-sent-again-under-load.md). Each test is at least as strict as before.
+One change had no entry here: `a_revoked_replica_is_voted_out_only_once_a_majority_of_the_others_have_every_model` runs 24 seeds in place of 12. They include the former ones, and all must pass.

@@ -67,6 +67,22 @@ async fn a_file_that_is_whole_but_old_does_not_replace_the_newer_one() {
     }
 }
 
+/// Neither file is whole by itself.
+#[tokio::test]
+async fn a_power_cut_at_any_call_of_a_repair_loses_nothing() {
+    let log = Log::in_batches(6).await;
+    for call in 0.. {
+        let root = tempfile::tempdir().unwrap();
+        write(root.path(), [&erased(&log.file, &[1]), &erased(&log.file, &[0, 2])]);
+        let Ok(disk) = faulty::open_failing(root.path(), call..usize::MAX) else { continue };
+        if open(disk, 3).await.is_ok() {
+            return assert!(call > 10, "there were only {call} calls");
+        }
+        faulty::lose_power(root.path()).unwrap();
+        assert_eq!(reopened(root.path()).await, log.contents, "call {call}");
+    }
+}
+
 #[tokio::test]
 async fn a_log_is_mended_to_the_later_of_its_two_marks() {
     let early = Log::written_by(fill).await;
