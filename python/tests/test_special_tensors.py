@@ -1,5 +1,8 @@
 """Local tensors are kept exactly and go back with the study, and tied weights stay equal."""
 
+import tracemalloc
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -7,6 +10,7 @@ import wardround
 from agent import Agent
 from scripted import error
 from test_privacy import HOSPITAL, SHORT_ROUNDS
+from wardround._ties import find_drifting_tie
 
 
 @pytest.mark.parametrize(("from_version", "expected"), [(1, 0), (2, 1001)])
@@ -153,6 +157,18 @@ def test_a_tie_is_found_in_another_shape_or_number_format(tmp_path, copy, drift,
     with Agent.running(f"for task in wardround.connect(samples=1): task.submit({weights})") as agent:
         agent.give(tmp_path / "model", needs_noted_ties=True)
         assert agent.receive()["kind"] == answer
+
+
+def test_the_search_for_ties_reads_little_of_layers_that_only_look_alike():
+    """Layers that start from one uniform distribution have nearly the same least and greatest values."""
+    random = np.random.default_rng(0)
+    old = {f"layer{i}": random.uniform(-0.03, 0.03, (500, 500)).astype(np.float32) for i in range(4)}
+    new = {name: array + np.float32(1e-5) for name, array in old.items()}
+    tracemalloc.start()
+    pair = find_drifting_tie(SimpleNamespace(tensors=old, bfloat16=set()), new)
+    _, most_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert pair is None and most_bytes < old["layer0"].nbytes / 10
 
 
 @pytest.mark.parametrize(("values", "answer"), [([1.0, 2.0], "wrong_shape"), ([0.0, 0.0], "update")])

@@ -10,6 +10,8 @@ import numpy as np
 from ._tensors import is_torch, to_array
 
 if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
     from ._file import Model
 
 
@@ -27,38 +29,47 @@ def find_drifting_tie(model: Model, new: Mapping[str, Any]) -> tuple[str, str] |
     Values are compared and not memory, since a script may have copied its tensors. One may be the other's
     transpose, or have another shape or number format. Tensors that are reset to a constant do not count.
     """
-    alike: dict[int, list[tuple[str, float, float]]] = {}
+    alike: dict[int, list[tuple[str, NDArray[Any]]]] = {}
     for name, value in new.items():
         if model.tensors[name].dtype.kind != "f" or not (array := to_array(value)).size:
             continue
-        if (least := float(array.min())) != (most := float(array.max())):
-            others, margin = alike.setdefault(array.size, []), _BFLOAT16_EPSILON * max(-least, most)
-            for other, other_least, other_most in others:
-                is_near = abs(least - other_least) <= margin and abs(most - other_most) <= margin
-                if is_near and _has_drifted(model, new, name, other):
+        if (least := array.min()) != (most := array.max()):
+            # A model can have thousands of pairs of one size, so a few values of each are compared first.
+            every = array.size // 64 + 1
+            sample, turned = (np.append(it.flat[::every], [least, most]) for it in (array, array.T))
+            others = alike.setdefault(array.size, [])
+            for other, theirs in others:
+                may_be_equal = any(_are_equal(model, name, other, it, theirs) for it in (sample, turned))
+                if may_be_equal and _has_drifted(model, new, name, other):
                     return other, name
-            others.append((name, least, most))
+            others.append((name, sample))
     return None
 
 
 _BFLOAT16_EPSILON = 2.0**-7
-"""No number format that a model may have is coarser."""
 
 
 def _has_drifted(model: Model, new: Mapping[str, Any], name: str, other: str) -> bool:
     """A difference so small that rounding could have removed it does not count. That may happen to two
     biases that start alike and get the same gradients."""
-    (fine, _), (epsilon, tiny) = sorted(_number_format(model, it) for it in (name, other))
+    epsilon, tiny = max(_number_format(model, it) for it in (name, other))
     given, back = model.tensors[other].ravel(), to_array(new[other]).ravel()
     old, array = model.tensors[name], to_array(new[name])
     for was, now in (old.ravel(), array.ravel()), (old.T.ravel(), array.T.ravel()):
-        # If the formats differ, a script may hand back one copy as the other's rounding.
-        slack = 0 if fine == epsilon else (epsilon * np.abs(now, dtype=np.float64) + tiny) / 2
-        if (np.abs(np.subtract(now, back, dtype=np.float64)) <= slack).all():
+        if _are_equal(model, name, other, now, back):
             rounding = epsilon * np.maximum(np.abs(now), np.abs(was), dtype=np.float64) + tiny
             if (np.abs(was - given) > 2 * rounding).any():
                 return True
     return False
+
+
+def _are_equal(model: Model, name: str, other: str, ours: NDArray[Any], theirs: NDArray[Any]) -> bool:
+    """If the two tensors' formats differ, a script may hand back one copy as the other's rounding."""
+    (fine, _), (epsilon, tiny) = sorted(_number_format(model, it) for it in (name, other))
+    if fine == epsilon:
+        return np.array_equal(ours, theirs)
+    slack = (epsilon * np.abs(ours, dtype=np.float64) + tiny) / 2
+    return bool((np.abs(np.subtract(ours, theirs, dtype=np.float64)) <= slack).all())
 
 
 def _number_format(model: Model, name: str) -> tuple[float, float]:
