@@ -118,11 +118,17 @@ impl Study {
         }
     }
 
-    /// Whether a round was sealed with its heavy sites although the others were enough. Some rule then forbade taking them
-    /// out and may do so each time, so it must be possible not to invite them.
+    /// Whether a round was sealed with its heavy sites although the others were enough, or could have been.
+    ///
+    /// Some rule forbade taking them out, or their uploads made the quorum, so that a slow site was not given its time.
+    /// That may happen in each attempt, so it must be possible not to invite them.
     fn failed_to_leave_out(&self, ended: &Round) -> bool {
-        let has_enough_others =
-            |intake: &Intake| intake.without_heavy_sites(intake.accepted.keys()).len() >= ended.quorum();
+        let has_enough_others = |intake: &Intake| {
+            let joined = Vec::from_iter(ended.answered.difference(&ended.withdrawn));
+            let has_late_site = joined.iter().any(|site| !intake.accepted.contains_key(*site));
+            intake.without_heavy_sites(intake.accepted.keys()).len() >= ended.quorum()
+                || has_late_site && joined.len() > ended.quorum()
+        };
         self.may_leave_out_heavy_sites() && ended.intake().is_some_and(has_enough_others)
     }
 }

@@ -76,6 +76,24 @@ fn a_heavy_site_that_rounds_fail_to_leave_out_is_not_invited() {
     assert!(!invite(&mut outweighed(6, &[100, 1, 1, 1, 1]), 0..INVITED).contains(&0));
 }
 
+/// Site 4 is honest, but too slow for the upload or even for the deal. A round that has its quorum does not wait long for
+/// it. One without the heavy site does, and longer in each attempt.
+#[test]
+fn a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_for_a_slow_site_that_could_replace_it() {
+    for dealers in [5, 4] {
+        let mut rig = outweighed(4, &[100, 1, 1, 1]);
+        for _ in 0..2 {
+            rig.order(Decision::Invite((0..5).map(name).collect()));
+            rig.send_keys(0..5).order(Decision::FormCommittee);
+            deal(&mut rig, &[100, 1, 1, 1, 1][..dealers]);
+            rig.accept(0..QUORUM);
+            rig.seal();
+            rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
+        }
+        assert!(!invite(&mut rig, 0..5).contains(&0), "with {dealers} dealers");
+    }
+}
+
 const TIME_BOX: Duration = Duration::from_secs(10);
 
 /// So many rounds have been sealed with the first sites, at these weights, and aborted.
