@@ -2,6 +2,7 @@
 
 mod accuracy;
 mod alliance;
+mod boosts;
 mod clipping;
 mod colluders;
 mod differing;
