@@ -57,6 +57,14 @@ def test_tiny_steps_under_an_ordinary_limit_are_accurate_and_cost_one_repeat(scr
     assert scripted.audit("inquest_closed") and not scripted.audit("convicted")
 
 
+def test_a_tiny_step_is_accurate_in_the_zeros_of_a_tensor_that_has_large_weights_too(scripted):
+    """Saving the model rounds away a small error in the ones of an identity matrix, but not in its zeros."""
+    scripted.open('new["w"] += 1e-8 * draw((30, 30), task.version, site)')
+    scripted.play(1, {"w": np.eye(30, dtype=np.float32)}, max_abs_update=1e6)
+    zeros = np.eye(30) == 0
+    assert error(scripted.step(1)[zeros], scripted.mean_update(1)[zeros]) < 1e-3
+
+
 def test_running_statistics_that_have_settled_do_not_stop_a_study(scripted):
     """Each site measures its own inputs, as a first layer does. The limits are those that `init` writes."""
     scripted.open(f'{SMALL_STEPS}\nnew["running_var"] = 1 + 0.1 * draw(4, site)', (100,) * 5)

@@ -100,21 +100,31 @@ impl Encoding {
 
 /// The norm of a tensor's weights.
 pub(super) fn norm_of_weights(base: &impl BaseModel, tensor: usize, grid: &Grid) -> f64 {
-    let (mut squares, mut weights) = (0.0, Vec::new());
-    for piece in noise::pieces(grid.len()) {
-        weights.resize(piece.len(), 0.0);
-        base.read(tensor, piece.start, &mut weights);
-        squares += weights.iter().map(|weight| weight * weight).sum::<f64>();
-    }
+    let mut squares = 0.0;
+    read_weights(base, tensor, grid, |piece| squares += piece.iter().map(|it| it * it).sum::<f64>());
     squares.sqrt()
 }
 
 /// The norm of the error that is accepted in a tensor however small its step. It is at most half a step of the number
 /// format in each weight, which saving the model rounds away anyway. A half-precision tensor is held to float32's.
+///
+/// The error is as large in the smallest weight as in any other, so that weight decides.
 fn rounding_of_weights(base: &impl BaseModel, tensor: usize, grid: &Grid) -> f64 {
     let epsilon = if grid.extent.format == Format::Float64 { f64::EPSILON } else { f32::EPSILON.into() };
-    let least = f64::from(f32::from_bits(1));
-    (epsilon / 4.0 * norm_of_weights(base, tensor, grid)).max(least / 2.0 * grid.root())
+    let mut smallest = f64::INFINITY;
+    read_weights(base, tensor, grid, |piece| {
+        smallest = piece.iter().fold(smallest, |min, it| min.min(it.abs()))
+    });
+    (epsilon / 4.0 * smallest).max(f64::from(f32::from_bits(1)) / 2.0) * grid.root()
+}
+
+fn read_weights(base: &impl BaseModel, tensor: usize, grid: &Grid, mut take: impl FnMut(&[f64])) {
+    let mut weights = Vec::new();
+    for piece in noise::pieces(grid.len()) {
+        weights.resize(piece.len(), 0.0);
+        base.read(tensor, piece.start, &mut weights);
+        take(&weights);
+    }
 }
 
 /// Leaves off the zeros at the end, so that the list is empty in most studies.
