@@ -3,8 +3,9 @@
 use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Format, Terms, Weights, ZeroModel};
 
 use crate::accuracy::mixed;
-use crate::alliance::any_calibration;
+use crate::alliance::{Alliance, any_calibration, draws};
 use crate::world::Dist::*;
+use crate::world::Size::Small;
 use crate::world::{Study, norm, rounding, tensor};
 
 /// The norm of every honest update in [`study`].
@@ -89,5 +90,21 @@ fn counters_are_neither_clipped_with_the_whole_update_nor_counted_in_its_norm() 
         let words = encoding.encode(vec![weight, 20.0], &ZeroModel, 1, &[], &rounding(0)).unwrap().words;
         let sent = encoding.site_update(&words, 1).unwrap();
         assert!((sent[0] - expected).abs() < 1e-6 && (sent[1] - 20.0).abs() < 0.5);
+    }
+}
+
+/// Sites cannot check a calibration. If one could scale large updates down below a small one, the sum would be that one.
+#[test]
+fn no_bound_and_no_median_let_a_lying_coordinator_pick_out_the_smallest_site() {
+    let trainers = draws(&[2000], 0.0, |task, _| if task.site == 0 { 1e-3 } else { 2e-3 });
+    for (bound, median) in (60..80).flat_map(|bound| [(bound, 1), (bound, bound - 11)]) {
+        let mut alliance = Alliance::new([100; 16], Small, &[2000]);
+        alliance.calibration = any_calibration(bound, Some((median, 1)), Vec::new(), 0, None);
+        let attempt = alliance.attempt(trainers);
+        let (victim, sum) =
+            (attempt.sent_by(0, 100), attempt.encoding.site_update(&attempt.sum(), 100).unwrap());
+        let dot: f64 = victim.iter().zip(&sum).map(|(victim, sum)| victim * sum).sum();
+        let cosine = dot / norm(victim.into_iter()) / norm(sum.into_iter());
+        assert!(cosine < 0.35, "a cosine of {cosine:.6}, with the bound in class {bound}");
     }
 }
