@@ -856,7 +856,7 @@ components:
             round: {$ref: "#/components/schemas/Count"}
             cause: {$ref: "#/components/schemas/RepeatCause"}
     RepeatCause:
-      enum: [updates_grew, tensor_overflow, too_coarse, no_median, bounds_fixed, limit_too_wide, one_update_dwarfs]
+      enum: [updates_grew, tensor_overflow, too_coarse, no_median, bounds_fixed, limit_too_wide]
     UpdateLimits:
       description: The charter's limits on one site's update. `by_name` gives `max_abs_update` for tensors whose names match a pattern.
       type: object

@@ -266,7 +266,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A forger can hide that a sum clipped honest sites](bug-forged-cut.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
-- [A version can be nearly the update of a large site that is not clipped](bug-large-update-shows.md)
+- [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)

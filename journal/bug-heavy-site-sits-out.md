@@ -18,4 +18,8 @@ We had planned to remember each site's last weight, and to decide at the invitat
 **The tests** are in [the ledger's `heavy_sites.rs`](../crates/core/ledger/tests/ledger/heavy_sites.rs). The first is the case above. Others have an accomplice that comes and goes, and two false weights.
 `test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it` in [`test_one_sum.py`](../python/tests/test_one_sum.py) takes a site out on real processes.
 
+**An independent review** found that this fix let a false weight stop a study, if the quorum then needed an honest site that took more than ten time boxes. The heavy site's upload made the quorum, so no round was given up for want of uploads, and no wait ever doubled.
+On real processes twelve rounds in a row were aborted. Now a round also counts against the heavy site if it ended without a site that had joined it, and the others could have made a quorum. After two such rounds the heavy site is not invited to every other one, and that study saved its version in the eighth round.
+The test is `a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_for_a_slow_site_that_could_replace_it`. The price is that an honest heavy site can still miss a version, after six aborts of which two also lost a site.
+
 **The cost.** A site that is taken out has trained in vain, and the other sites of its batch send their uploads again. The ledger has one more field in format 7. A cluster in format 6 behaves as before.

@@ -1,6 +1,6 @@
 # A patched agent can exceed its bound unseen
 
-**This bug is open.** One part of it is fixed: a site that answers an inquest can no longer pass with twice its bound.
+**This bug is open.** One part of it is fixed: a site that answers an inquest can no longer pass with words of twice the norm that they may have. [That is not always twice the clip](#what-the-proof-does-not-measure).
 
 **How it shows.** An independent review found it (G4). Beside large hospitals, a site with 0.02% of the records sent 20 times its bound. Two versions were 33% off the honest step, and the log said `clipped_sites: 0`.
 The simulator [now reports that](bug-simulator-passes-a-boost.md), so `wardround sim scenarios/inquests.toml` and some `--any` worlds with a `boosted_update` do not pass.
@@ -35,6 +35,18 @@ The tighter limit also makes it easier for a lying coordinator to [search for a 
 
 **The tests.** `with_every_round_checked_a_version_with_twice_the_bound_is_marked` was an expected failure, and now passes. [`inquest/tests/length.rs`](../crates/core/secagg/src/inquest/tests/length.rs) attacks the proof.
 The larger claims would have made the entry that opens an inquest too long from about 5,900 sites on, because its length was measured as if they were in an audit line. They are now left out of that measure, and a test has 10,000.
+
+## What the proof does not measure
+
+**An independent review** read the proof, and found no fault in it. The ranges keep every equation from wrapping, each transcript binds the question, the site and the commitments, and no blinding is used twice.
+On real processes no honest site failed, at its clip or with noise, with 1, 3 or 140,000 values, with one record beside 60,000, or with many limbs. The review did not run an inquest that began under release 0.2.0.
+
+But the limit is on the norm of a site's high words, and that is not always the norm of its update. Both of these cases had 100 sites, and their versions were saved.
+
+- **In a packed model** each large tensor has a scale of its own, and the limit allows for all of them at their bounds together. With 16 tensors, one of which held nearly the whole update, six times the clip passed.
+- **No row measures the low limbs.** They are worth little beside the heaviest site's bound, but a very light site's bound is worth less. A site with a millionth of the records passed with ten times the clip.
+
+A fix needs rows that weigh each tensor by its scale and include the limbs, which has not been built. Both cases are expected failures in [`encoding/boosts.rs`](../crates/core/secagg/tests/encoding/boosts.rs).
 
 ## Tried: an inquest after every version
 

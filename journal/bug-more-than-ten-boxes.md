@@ -16,5 +16,7 @@ We had planned to let a site say whether its transfer makes progress, but a host
 - So does a round in which a node has failed, since that must cost no site its work, and one that follows an abort for lopsided weights. So does every round in format 6.
 - A site that nobody can replace gets twice the usual wait in the next attempt, and twice as long again each time that it has run the wait out. This cannot be avoided. Until the eleventh box, the leader sees the same of a hung site as of one that takes eleven boxes. A rule that always gives up on the first never saves a version with the second.
 
+**An independent review** read the new limit against slow sites, thin links and failed nodes, and ran no new case. A round that the limit ends counts as an overrun for each late site, so the next attempt that needs that site waits in full. It found no fault.
+
 **The tests.** `a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [the ledger's `late_sites.rs`](../crates/core/ledger/tests/ledger/late_sites.rs) shows the fix.
 `a_hung_trainer_holds_a_round_that_lacks_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [its `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs) is expected to fail.

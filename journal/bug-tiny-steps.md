@@ -29,8 +29,14 @@ We did not let a tensor's scale follow its step down instead, which would need n
 **The tests.** [`encoding/tiny_steps.rs`](../crates/core/secagg/tests/encoding/tiny_steps.rs) has the four former expected failures, both cases that defeated the earlier fixes, and steps from 1e-3 to 1e-36 under the widest limits and weights.
 `test_tiny_steps_under_an_ordinary_limit_are_accurate_and_cost_one_repeat` in [`test_accuracy.py`](../python/tests/test_accuracy.py) runs real processes.
 
+**An independent review** found that a step could still be saved 3.5% off. The negligible error went by the norm of a tensor's weights, so the ones of an identity matrix excused an error in its zeros. The smallest weight now decides.
+`test_a_tiny_step_is_accurate_in_the_zeros_of_a_tensor_that_has_large_weights_too` failed before that.
+On real processes, a trainer that moved another idle tensor in each version cost two repeats in three versions, and all sites passed the inquests on uploads with many limbs. Reading the code showed no leak through the marks, the limbs or the two opened sums, and no fault after a restore.
+The review also confirmed the first cost below. Among five sites with a quorum of four, one trainer caused such a repeat and then failed for good. The study [waited for the root](bug-retry-waits-for-root.md), and `status` named the site.
+Such a trainer can also lose the sum that [fixes the bounds](bug-fixed-bounds-wait.md), which took an accident before.
+
 **The cost.**
 
 - A study with such a tensor repeats a round whose sum was opened, usually its first, so [the retry rule](../docs/protocol.md#the-retry-rule) applies to the repeat.
-- That tensor takes more words: one more for the bias, and about five more for a tensor of zeros whose step was rounded away altogether. A hostile trainer can cause that in any tensor of zeros, and a lying coordinator can ask for thirteen words for every value.
+- That tensor takes more words: one more for the bias, and about five more for a tensor that holds a zero and whose step was rounded away altogether. A hostile trainer can cause that in any such tensor that is idle. From the second refusal on, every tensor that is not packed and holds a zero takes as many for a while, and most others take one more. A lying coordinator can ask for thirteen words for every value.
 - Each upload has one more word for each tensor, and the calibration has [a new stored form](../crates/core/secagg/src/encoding/stored.rs). Both need format 7. Until `cluster finish-upgrade`, a cluster that was upgraded keeps the old rule.

@@ -9,4 +9,7 @@ It does not find other rearrangements, such as a tensor that is a slice of anoth
 
 **The tests.** `test_a_weight_and_its_transpose_do_not_drift_apart` and `test_a_tie_is_found_in_another_shape_or_number_format` in [`test_special_tensors.py`](../python/tests/test_special_tensors.py). Both failed without the fix.
 
+**An independent review** found no sound trainer that the check refuses, but it made some slow. Layers that start from one uniform distribution have nearly the same least and greatest values, so every pair of them was compared in full.
+That took 6.6 s in each round for 36 tensors of 768 by 768, and grew with the square of their number. A few values are now compared first, which takes 0.03 s. The test is `test_the_search_for_ties_reads_little_of_layers_that_only_look_alike`.
+
 **The cost.** Such a study now stops, as one with plain copies does. The note in the file cannot describe these ties, so it needs a lower rate, or a model with only one of the two tensors.

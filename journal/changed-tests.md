@@ -1309,6 +1309,7 @@ The three tests in which an aggregator sends a false report write that message b
 Someone who did not write them read the last allowances in `kept.no_abort` and `log.acts_once`, which are listed [for the fifth check](#for-the-fifth-check). They excuse only an abort that the checker's own arithmetic requires, and one line for each waiver that was given.
 
 The checker's rule `kept.outlasts_minority` let a round leave out a site in good standing only after a sum had been opened on the same version. It now also allows that after four attempts at a version, one of them aborted for `one_site_outweighs`, since [the leader then takes a heavy site out](bug-heavy-site-sits-out.md). In every other history it is as strict as before.
+An independent review found this looser, as the fix requires. In such a round it is also looser than it need be, since it does not check that the site which was left out is a heavy one. Only the ledger's tests check that.
 
 `test_later_versions_can_be_archived_although_an_old_one_is_damaged_on_every_node` was an expected failure that gave the plain command. [The fix](bug-lost-version-blocks-archive.md) needs the operator's word, so the test now requires that the plain command stops and names `--except`, and that it succeeds with that option.
 
@@ -1326,7 +1327,9 @@ Five tests are about a cheat that an inquest lets through, and [the new proof](b
 | `neighbours_who_pool_their_bounds_get_away_once_...` | A new test, in which the same four sites never get away |
 | The four tests in `inquest/searches.rs` whose liar sends twice its bound | A new test in which that liar is convicted, and a new case of the search with a liar at 1.25 times its bound |
 
-The noised test of the search is unchanged, but its liar is now always convicted before any search. The `binding` suite has learned to change the new value of a scope.
+An independent review found that three of those four, and the noised test, no longer played a search under the new proof or at all. So each now runs under both proofs, with a liar at 1.25 times its bound under the new one. The noised liar is searched for only under the old one.
+
+The `binding` suite has learned to change the new value of a scope.
 
 ## More words for tiny steps
 
@@ -1340,16 +1343,7 @@ These changed with [the fix for tiny steps](bug-tiny-steps.md).
 | `any_flipped_bit_of_any_value_or_check_word_...` | It flips the same words. They no longer end where the histograms begin, since the move marks lie between. |
 | `recalibrate_when_updates_outgrow_the_bound_...` | Its first step of 1e-14 used to be saved inexactly. That round is now repeated first, so the round under test is the third. |
 
-## An outlier is scaled down to the median
-
-These changed with [the mend for a large update](bug-large-update-shows.md).
-
-| Test | The change |
-|---|---|
-| `test_a_version_is_not_the_update_of_the_one_site_whose_step_dwarfs_the_others` | It is no longer expected to fail, and has moved to `test_one_sum.py`. It needs two saved versions, where a refusal would have passed. |
-| `two_opened_sums_differ_by_rounding_alone` and `an_outlier_is_clipped_alike_in_every_opened_sum` | They need an outlier whose packed tensors are cut too, so they play a study that began in format 6, with the same updates and assertions. `dwarfing.rs` has a test for the newer kind. |
-| The simulators' checks of the mean | They scale an outlier to the norm that the sites were told, as before. That is now the median. |
-| The boosts in the `inquest` suite | They were multiples of a clipped update, which was at the bound. They are now multiples of an update just within the bound, so they are as large as before. |
+An independent review found each of these as strict as before, or stricter. So are the tests that changed with the fixes for a heavy site, for short time boxes and for transposed ties.
 
 ## A check of the changes for the log, the gate, the archive and slow uploads
 

@@ -71,7 +71,6 @@ Where going on could lose or reveal something, the system now waits.
 | [A site sends a false overflow mark](bug-unfair-clipping.md) | A round, and some versions with two words, as for a true overflow |
 | [One word is too coarse](bug-inexact-steps.md) for an outlier's tensor or for a tiny `tau` | A round, and some versions with two words |
 | [Two words are too coarse](bug-tiny-steps.md) for a tensor's step | A round, and more words for that tensor while its step is so small |
-| [One update dwarfs the others](bug-large-update-shows.md) in a study's first round | A round. In any round, an honest outlier counts only as much as the median site |
 | The quorum needs [a site that takes more than ten time boxes](bug-hung-trainer.md) | The study loses a few rounds at its start |
 | A retry needs [a site that is over ten times as slow as its quorum](bug-more-than-ten-boxes.md) | One round, however short the time box |
 | [A large, slow site](bug-hung-trainer.md) keeps missing versions | It is awaited in full only now and then |

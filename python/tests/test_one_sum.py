@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from cluster import wait_for
-from scripted import SMALL_STEPS, Scripted, cosine, error
+from scripted import SMALL_STEPS, Scripted, error
 
 SIGNS = 'new["w"] += 1e-3 * np.sign(draw(1000, site))'
 
@@ -46,27 +46,6 @@ def test_no_sum_is_opened_from_which_one_of_two_heavy_sites_could_read_the_other
 def test_the_weight_of_sites_that_did_not_move_hides_nobody(scripted):
     scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[4000, 3, 3, 1000, 1000])
     assert is_kept_closed(scripted, "take at least one step")
-
-
-def test_a_version_is_not_the_update_of_the_one_site_whose_step_dwarfs_the_others(scripted):
-    scripted.open('new["w"] += (1e-3 if site == 0 else 1e-7) * draw(1000, site)', samples=[100] * 4)
-    scripted.play(2)
-    assert all(cosine(scripted.step(it, "--kit s1"), scripted.update(it, 0)) < 0.9 for it in (1, 2))
-    assert [line["cause"] for line in scripted.audit("recalibrated")] == ["one_update_dwarfs"]
-    assert len(scripted.audit("opened")) == 2
-
-
-def test_a_large_update_is_not_clipped_in_a_retry_if_an_opened_sum_may_have_had_it_whole(scripted):
-    """The other sites' steps shrink once the first model is rejected."""
-    scripted.write("check.sh", "if rm veto; then touch rejected; exit 1; fi")
-    scripted.write("veto")
-    scripted.node_options = "--validate 'sh check.sh'"
-    scripted.open('new["w"] += (1e-7 if site and os.path.exists("rejected") else 1e-3) * draw(1000, site)')
-    assert scripted.sign()
-    scripted.launch()
-    scripted.allow(1)
-    wait_for(lambda: scripted.audit("saved"), "version 1")
-    assert scripted.audit("saved")[0]["clipped_sites"] == 0 and not scripted.audit("recalibrated")
 
 
 def test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it(scripted):

@@ -1,7 +1,6 @@
 """Open bugs by which honest sums show one site's update. `journal/bug-NAME.md` has the cause of each."""
 
 import numpy as np
-import pytest
 
 from known_issue import known_issue, promise
 from scripted import cosine
@@ -32,8 +31,7 @@ def keep_hidden(estimate: np.ndarray, update: np.ndarray) -> None:
 
 
 @known_issue("large-update-shows")
-@pytest.mark.parametrize(("others", "clip_norm"), [(3e-5, "outliers"), (1e-7, "none")])
-def test_a_version_is_not_the_update_of_a_large_site_that_is_not_clipped(scripted, others, clip_norm):
-    scripted.open(f'new["w"] += (1e-3 if site == 0 else {others}) * draw(1000, site)', samples=[100] * 4)
-    if scripted.saves(1, clip_norm=clip_norm):
+def test_a_version_is_not_the_update_of_the_one_site_whose_step_dwarfs_the_others(scripted):
+    scripted.open('new["w"] += (1e-3 if site == 0 else 1e-7) * draw(1000, site)', samples=[100] * 4)
+    if scripted.saves(1):
         keep_hidden(scripted.step(1, "--kit s1"), scripted.update(1, 0))

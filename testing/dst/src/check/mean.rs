@@ -78,12 +78,10 @@ fn weighted_mean(updates: &[&Update], clipping: Option<&Encoding>, env: &Env) ->
     let total: f64 = updates.iter().map(|update| weight(update)).sum();
     let (mut mean, mut largest) = (vec![0.0; env.cast.first_model.layout().parameters()], 0.0);
     // The model is too small to be packed, so only the whole update has a bound.
-    let (bound, clipped) =
-        clipping.map_or((f64::INFINITY, 0.0), |it| (it.outlier_bound(), it.outlier_norm()));
+    let bound = clipping.map_or(f64::INFINITY, Encoding::outlier_bound);
     for update in updates {
         let values = || update.values.iter().map(|&value| f64::from(value));
-        let norm = values().map(|value| value * value).sum::<f64>().sqrt();
-        let clip = if norm > bound { clipped / norm } else { 1.0 };
+        let clip = (bound / values().map(|value| value * value).sum::<f64>().sqrt()).min(1.0);
         largest = values().map(|value| clip * value.abs()).fold(largest, f64::max);
         let share = clip * weight(update) / total;
         mean.iter_mut().zip(values()).for_each(|(sum, value)| *sum += share * value);

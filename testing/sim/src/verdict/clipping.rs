@@ -76,7 +76,6 @@ impl<'a> Clipper<'a> {
             others.push(norm);
             if norm > bound {
                 outliers.push(norm);
-                clip_to(self.world, encoding.outlier_norm(), std::slice::from_mut(site));
                 cut_to_tensor_bounds(encoding, site);
             }
         }

@@ -37,9 +37,6 @@ pub struct Calibration {
     /// `None` in a round that began in format 6, whose uploads have no move marks and at most two words for a value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) precision: Option<Precision>,
-    /// An outlier is scaled down to the median, and not only to the bound. It needs format 7.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) hides_outliers: bool,
 }
 
 /// Why the size histograms or the sum had a round repeated.
@@ -54,8 +51,6 @@ pub enum RepeatCause {
     BoundsFixed,
     /// Even two words were too coarse for some tensor's mean. It gets more, except in format 6.
     LimitTooWide,
-    /// The sum would have been nearly the update of its largest site. The next attempt has a bound.
-    OneUpdateDwarfs,
 }
 
 /// The part of a calibration that decided how an opened sum was clipped. It is small enough to keep for every version,
@@ -126,12 +121,6 @@ impl Calibration {
     /// The calibration for a round in format 7, in which a tensor can have as many words as its step needs.
     pub fn in_format_7(self) -> Self {
         Self { precision: Some(self.precision.unwrap_or_default()), ..self }
-    }
-
-    /// The calibration for a study that began in format 7. An outlier at the bound would still be most of a small sum, so it
-    /// is scaled down to the median. An older study must go on clipping as its opened sums did.
-    pub fn hiding_outliers(self) -> Self {
-        Self { hides_outliers: true, ..self.in_format_7() }
     }
 
     /// Whether a bound on the whole update has been learned. Until then, only the charter's limits hold.
@@ -207,7 +196,6 @@ impl Default for Calibration {
             last_repeat: None,
             strict_mode: None,
             precision: None,
-            hides_outliers: false,
         }
     }
 }
@@ -252,7 +240,7 @@ impl RepeatCause {
     /// The nearest cause that a log in format 6 can hold.
     pub fn in_format_6(self) -> Self {
         match self {
-            Self::BoundsFixed | Self::OneUpdateDwarfs => Self::UpdatesGrew,
+            Self::BoundsFixed => Self::UpdatesGrew,
             Self::LimitTooWide => Self::TooCoarse,
             Self::UpdatesGrew | Self::TensorOverflow | Self::TooCoarse | Self::NoMedian => self,
         }
@@ -265,7 +253,6 @@ impl fmt::Display for RepeatCause {
             Self::UpdatesGrew => "the updates of several sites outgrew the learned bound",
             Self::TensorOverflow => "a tensor of some site's update was too large for one word",
             Self::TooCoarse => "one word was too coarse for the mean of some tensor",
-            Self::OneUpdateDwarfs => "one site's update was so much larger than the others that the sum would have shown it",
             Self::NoMedian => "the median size of the updates had to be measured first",
             Self::BoundsFixed => {
                 "it would have clipped more than clip_norm allows, and wider bounds would expose a site that an \

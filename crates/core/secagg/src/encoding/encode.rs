@@ -127,8 +127,7 @@ impl Encoding {
         let real = tensors().filter(|(grid, _)| grid.extent.is_real());
         let in_units = real.map(|(grid, measure)| measure.norm / grid.unit);
         let norm = in_units.map(|norm| norm * norm).sum::<f64>().sqrt();
-        let class = self.whole.of(norm);
-        let most = self.clip.unwrap_or(if class > self.bound { self.outlier_norm() } else { f64::INFINITY });
+        let (most, class) = (self.clip.unwrap_or(self.outlier_bound()), self.whole.of(norm));
         let mut clipped = Clipped {
             factor: if norm > most { most / norm } else { 1.0 },
             is_outlier: class > self.bound,

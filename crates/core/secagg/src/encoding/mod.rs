@@ -201,17 +201,10 @@ impl Encoding {
         self.clip
     }
 
-    /// The learned norm above which a whole update is an outlier. It is infinite until it is learned,
-    /// and in a study that does not clip outliers.
+    /// The learned norm above which a whole update is an outlier, and to which it is then clipped. It is infinite until it
+    /// is learned, and in a study that does not clip outliers.
     pub fn outlier_bound(&self) -> f64 {
         if self.bound < TOP_CLASS { self.whole.edge(self.bound) } else { f64::INFINITY }
-    }
-
-    /// The norm to which an outlier is scaled down. That is the last version's median, or else the bound.
-    pub fn outlier_norm(&self) -> f64 {
-        let median =
-            self.calibration.median.filter(|median| median.class > 0 && self.calibration.hides_outliers);
-        median.map_or(f64::INFINITY, |median| median.norm(self.whole)).min(self.outlier_bound())
     }
 
     /// The bounds of each tensor. They are infinite for a tensor that is never packed, and until they are learned. An

@@ -4,8 +4,6 @@
 //! narrows within a version. If packing fails, all tensors get two words, and then it cannot fail again. So the repeats
 //! come to an end. Each opens an inquest on the reports that caused it, which shuts out a site that forged them.
 //!
-//! A first sum has no bound, and would show an update that dwarfs the others. Its round is repeated with one.
-//!
 //! Once a sum in which a bound clipped anybody has been opened, no report widens a bound until the next version. The inquest
 //! would come too late for that, since the next sum would already show what had been clipped off. A round that those
 //! bounds would clip unfairly is then repeated as it is, until the updates fit or the root lets the bounds give way.
@@ -49,24 +47,6 @@ impl Encoding {
             Ok(count) => count.repeat().map_or_else(|| Review::Open(count.after_opening()), Review::Repeat),
             Err(rows) => Review::Malformed(rows),
         }
-    }
-
-    /// For histograms that the review would open: the repeat that is due if no bound has been learned, and an outlier would
-    /// dwarf the other updates. Sizes are judged as [weights are](super::is_lopsided).
-    ///
-    /// It narrows the bound. So do not ask once a sum on this model has been opened, or the difference of two sums could be
-    /// one site's update.
-    pub fn repeat_if_dwarfed(&self, histograms: &[u32], counted: Weights, colluders: u32) -> Option<Repeat> {
-        let count = Count::new(self, histograms, counted, colluders).ok()?;
-        let (old, bound) = (count.unchanged(), count.next_bound());
-        let sizes = Vec::from_iter(count.whole.descending().map(|class| self.whole.edge(class)));
-        let dwarfs = count.whole.above(bound) > 0 && sizes[0] >= 9.0 * sizes.iter().skip(2).sum::<f64>();
-        // The repeat sets the trusted sizes, so a study has only one.
-        (dwarfs && old.hides_outliers && old.trust.is_none()).then(|| {
-            let next =
-                Calibration { bound, median: Some(count.median()), trust: Some(count.reported()), ..old };
-            count.repeat_with(RepeatCause::OneUpdateDwarfs, None, next)
-        })
     }
 }
 

@@ -11,7 +11,7 @@ use super::calibration::{Calibration, Precision};
 enum Ending {
     Normal,
     Strict(u8),
-    Format7(Option<u8>, bool, Precision),
+    Format7(Option<u8>, Precision),
 }
 
 impl Serialize for Calibration {
@@ -23,7 +23,7 @@ impl Serialize for Calibration {
             bound, is_fixed, median, trust, packings, failures, unpacked_versions, last_repeat, ..
         } = self;
         let ending = match self.precision.clone() {
-            Some(precision) => Ending::Format7(self.strict_mode, self.hides_outliers, precision),
+            Some(precision) => Ending::Format7(self.strict_mode, precision),
             None => self.strict_mode.map_or(Ending::Normal, Ending::Strict),
         };
         (bound, is_fixed, median, trust, packings, failures, unpacked_versions, last_repeat, ending)
@@ -38,12 +38,10 @@ impl<'de> Deserialize<'de> for Calibration {
         }
         let (bound, is_fixed, median, trust, packings, failures, unpacked_versions, last_repeat, ending) =
             Deserialize::deserialize(deserializer)?;
-        let (strict_mode, hides_outliers, precision) = match ending {
-            Ending::Normal => (None, false, None),
-            Ending::Strict(halvings) => (Some(halvings), false, None),
-            Ending::Format7(strict_mode, hides_outliers, precision) => {
-                (strict_mode, hides_outliers, Some(precision))
-            }
+        let (strict_mode, precision) = match ending {
+            Ending::Normal => (None, None),
+            Ending::Strict(halvings) => (Some(halvings), None),
+            Ending::Format7(strict_mode, precision) => (strict_mode, Some(precision)),
         };
         Ok(Self {
             bound,
@@ -56,7 +54,6 @@ impl<'de> Deserialize<'de> for Calibration {
             last_repeat,
             strict_mode,
             precision,
-            hides_outliers,
         })
     }
 }

@@ -5,8 +5,8 @@ use rand::prelude::*;
 use rand_distr::{LogNormal, StandardNormal};
 use rayon::prelude::*;
 use wardround_secagg::encoding::{
-    Calibration, ClipNorm, Clipped, Encoded, Encoding, Mean, Repeat, RepeatCause, Review, Terms, Verdict,
-    Weights, ZeroModel,
+    Calibration, ClipNorm, Clipped, Encoded, Encoding, Mean, RepeatCause, Review, Terms, Verdict, Weights,
+    ZeroModel,
 };
 
 use crate::world::{Size, add_words, norm, rounding};
@@ -25,8 +25,6 @@ pub struct Alliance {
     pub quorum: usize,
     pub absent: Vec<usize>,
     pub calibration: Calibration,
-    /// False for a study that began in format 6, which scales an outlier down only to the bound.
-    pub hides_outliers: bool,
     /// The version that is to be made next.
     pub version: u64,
     /// The version and the cause of each repeat.
@@ -37,8 +35,6 @@ pub struct Alliance {
     pub error: f64,
     /// For each saved version, the words that an upload had for each parameter's value.
     pub words: Vec<f64>,
-    /// A sum has been opened for the version that is to be made next.
-    has_opened: bool,
     rng: SmallRng,
 }
 
@@ -79,13 +75,11 @@ impl Alliance {
             weights,
             absent: Vec::new(),
             calibration: Calibration::default(),
-            hides_outliers: true,
             version: 1,
             repeats: Vec::new(),
             clipped: 0,
             error: 0.0,
             words: Vec::new(),
-            has_opened: false,
             rng: SmallRng::seed_from_u64(0),
         }
     }
@@ -128,10 +122,7 @@ impl Alliance {
         for number in 0..20 {
             let mut attempt = self.numbered_attempt(number, &trainers);
             tamper(&mut attempt);
-            let is_open = matches!(attempt.review(), Review::Open(_));
-            let narrowed = attempt.narrowed().filter(|_| is_open && !self.has_opened);
-            self.has_opened |= is_open && narrowed.is_none();
-            match narrowed.map_or_else(|| attempt.verdict(), Verdict::Repeat) {
+            match attempt.verdict() {
                 Verdict::Garbage(_) => return Err(format!("version {} was taken for garbage", self.version)),
                 Verdict::Repeat(repeat) => {
                     self.repeats.push((self.version, repeat.cause));
@@ -143,7 +134,6 @@ impl Alliance {
                     self.error = self.error.max(self.worst_error(&mean.values, &attempt.exact));
                     self.clipped += mean.clipped_sites;
                     (self.calibration, self.version) = (mean.next.clone(), self.version + 1);
-                    self.has_opened = false;
                     return Ok((attempt, mean));
                 }
             }
@@ -165,7 +155,7 @@ impl Alliance {
     pub fn open_and_lose(&mut self, trainers: impl Trainers) -> Attempt {
         let attempt = self.attempt(trainers);
         let Review::Open(held) = attempt.review() else { panic!("{:?}", attempt.review()) };
-        (self.calibration, self.has_opened) = (held, true);
+        self.calibration = held;
         attempt
     }
 
@@ -190,7 +180,6 @@ impl Alliance {
         cohort.truncate(self.invited);
         let weights = |sites: &[usize]| Weights::of(sites.iter().map(|&site| self.weights[site]));
         let calibration = self.calibration.clone().in_format_7();
-        let calibration = if self.hides_outliers { calibration.hiding_outliers() } else { calibration };
         let encoding = Encoding::new(&self.terms, &calibration, weights(&cohort)).unwrap();
         cohort.retain(|site| !self.absent.contains(site));
         cohort.truncate(self.quorum);
@@ -242,11 +231,6 @@ impl Attempt {
     pub fn review(&self) -> Review {
         let histograms = &self.sum()[self.encoding.histogram_words()];
         self.encoding.review_histograms(histograms, self.counted, self.colluders)
-    }
-
-    fn narrowed(&self) -> Option<Repeat> {
-        let histograms = &self.sum()[self.encoding.histogram_words()];
-        self.encoding.repeat_if_dwarfed(histograms, self.counted, self.colluders)
     }
 
     /// What both of the coordinator's steps come to.

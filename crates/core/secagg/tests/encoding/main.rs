@@ -7,7 +7,6 @@ mod clipping;
 mod colluders;
 mod differing;
 mod digits;
-mod dwarfing;
 mod endless;
 mod extremes;
 mod full_size;

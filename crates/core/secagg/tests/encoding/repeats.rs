@@ -65,14 +65,6 @@ fn a_site_that_is_not_far_beyond_the_rest_is_not_clipped_when_all_have_grown() {
     calibrated(12, Small, ClipNorm::Outliers).run(1, trainers).assert_clean(1);
 }
 
-/// An outlier is scaled down only to the bound here, so its packed tensors are cut as well.
-fn cutting_outliers_tensors() -> Alliance {
-    let mut alliance = Alliance::new([100; 8], Large, &LENGTHS);
-    alliance.hides_outliers = false;
-    alliance.run(6, honest(|_, _| 1.0)).repeats.clear();
-    alliance
-}
-
 /// An outlier is clipped, the others' updates cancel in one tensor, and the sum turns out too coarse.
 #[test]
 fn two_opened_sums_differ_by_rounding_alone() {
@@ -82,7 +74,7 @@ fn two_opened_sums_differ_by_rounding_alone() {
         update[0].fill(if task.site / 2 == OUTLIER / 2 { 0.0 } else { 1e-4 * sign });
         update
     };
-    let mut alliance = cutting_outliers_tensors();
+    let mut alliance = calibrated(8, Large, ClipNorm::Outliers);
     let first = alliance.attempt(trainers);
     assert!(matches!((first.review(), first.verdict()), (Review::Open(_), Verdict::Repeat(_))));
     let (second, mean) = alliance.save(trainers, |_| ());
@@ -95,7 +87,7 @@ fn two_opened_sums_differ_by_rounding_alone() {
 /// The first sum is lost. The next is strict, or follows a restore, or has a new site that overflows, or is too coarse.
 #[test]
 fn an_outlier_is_clipped_alike_in_every_opened_sum() {
-    let mut alliance = cutting_outliers_tensors();
+    let mut alliance = calibrated(8, Large, ClipNorm::Outliers);
     let first = alliance.open_and_lose(with_outlier(|_, _| 1.0));
     assert!(!first.clipping_of(OUTLIER).tensors.is_empty());
     let held = alliance.calibration.clone();
