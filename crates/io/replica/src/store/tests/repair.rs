@@ -302,6 +302,31 @@ async fn a_log_that_was_set_aside_does_not_come_back_if_more_was_lost() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: logs-damaged-in-different-records")]
+async fn a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside() {
+    let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+    let mut refused = Vec::new();
+    for call in 0.. {
+        let root = tempfile::tempdir().unwrap();
+        write(root.path(), [&erased(&log.file, &[1]); 2]);
+        let Ok(disk) = faulty::open_failing(root.path(), call..usize::MAX) else { continue };
+        if open(disk, 3).await.is_ok() {
+            break;
+        }
+        faulty::lose_power(root.path()).unwrap();
+        reopened(root.path()).await;
+        let outcome =
+            mend_logs(&[root.path(), peer.path()].map(|path| Disk::open(path).unwrap())).unwrap()[0];
+        if outcome == Mending::Failed {
+            refused.push(call);
+        } else {
+            assert_eq!(reopened(root.path()).await, log.contents, "call {call}");
+        }
+    }
+    assert!(refused.is_empty(), "known issue: logs-damaged-in-different-records: at calls {refused:?}");
+}
+
+#[tokio::test]
 async fn a_file_from_an_earlier_loss_is_not_mended_in_place_of_one_that_is_missing() {
     let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
     std::fs::write(log.path().join(DAMAGED[0]), &log.file).unwrap();
