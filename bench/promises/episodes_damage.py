@@ -104,6 +104,29 @@ def damaged_logs_in_every_file(stage: Stage) -> None:
 
 
 @episode
+def old_log_file(stage: Stage) -> None:
+    """Two replicas save versions alone. On both, `log.wal` then goes back in time, and no other file does."""
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    stage.pause("adam")
+    stage.settle()
+    time.sleep(1)
+    laggard, *others = stage.draws.sample(stage.nodes, 3)
+    stage.kill(laggard)
+    for node in others:
+        stage.copy_disk(node)
+    stage.steer("adam", "resume", kind="resumed")
+    stage.expect_progress("while one replica falls behind")
+    stage.pause("adam")
+    stage.kill(*others)
+    for node in others:
+        shutil.copy(f"old-data-{node}/log/log.wal", f"data-{node}/log")
+    stage.start(*stage.nodes)
+    stage.settle()
+    stage.steer("adam", "resume", kind="resumed")
+    stage.expect_progress("after the old files")
+
+
+@episode
 def archive_past_a_lost_version(stage: Stage) -> None:
     """Version 2 is damaged on every replica, and is in no backup. The operator archives past it."""
     stage.begin(3, [Trial("mean", 5, 4)])
