@@ -203,7 +203,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One site's false metrics could end a study](bug-false-metrics.md)
 - [One slow patient could switch off the gradients of all the others](bug-interruption-stops-gradients.md)
 - [One sum could be one site's update](bug-one-site-sum.md)
-- [An honest heavy site could be left out of one version](bug-heavy-site-sits-out.md)
 - [One sum showed every update that has few distinct values](bug-few-values.md)
 - [Pooled figures could be wrong, and nothing said so](bug-pooled-figures.md)
 - [Removed nodes could form a second cluster](bug-removed-nodes-vote-again.md)
@@ -280,6 +279,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
+- [An honest heavy site can be left out of one version](bug-heavy-site-sits-out.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)

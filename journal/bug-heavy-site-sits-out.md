@@ -1,6 +1,6 @@
-# An honest heavy site could be left out of one version
+# An honest heavy site can be left out of one version
 
-This bug came with [the fix for a sum that was one site's update](bug-one-site-sum.md), which mended a worse one.
+**This bug is open.** The case that showed it is mended, and a rarer one is left. It came with [the fix for a sum that was one site's update](bug-one-site-sum.md), which mended a worse one.
 
 **How it showed.** The fifth check of the promises found it, in the episode `heavy-sites`. Three sites have three records each, and four have about a thousand. While two of the large ones are away, the rounds are rightly aborted as `one_site_outweighs`.
 When they returned, the next round might not invite the heaviest site, although it was punctual and the sum with it would have been safe. That one version was the right mean of the other sites, and nothing was revealed.
@@ -21,5 +21,6 @@ We had planned to remember each site's last weight, and to decide at the invitat
 **An independent review** found that this fix let a false weight stop a study, if the quorum then needed an honest site that took more than ten time boxes. The heavy site's upload made the quorum, so no round was given up for want of uploads, and no wait ever doubled.
 On real processes twelve rounds in a row were aborted. Now a round also counts against the heavy site if it ended without a site that had joined it, and the others could have made a quorum. After two such rounds the heavy site is not invited to every other one, and that study saved its version in the eighth round.
 The test is `a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_for_a_slow_site_that_could_replace_it`. The price is that an honest heavy site can still miss a version, after six aborts of which two also lost a site.
+The leader cannot tell that from the attack before it invites, and we know of no rule that serves both. `a_heavy_site_is_invited_once_a_site_that_balances_it_has_stopped_dropping_out` is expected to fail.
 
 **The cost.** A site that is taken out has trained in vain, and the other sites of its batch send their uploads again. The ledger has one more field in format 7. A cluster in format 6 behaves as before.
