@@ -45,7 +45,7 @@ An independent review made the first version lose a committed enrolment, by havi
 [The store's tests](../crates/io/replica/src/store/tests/repair.rs) erase every pair of pages, and every set of pages around a purge. They also forge a record inside a command, and give logs different votes and entries.
 Among them, `logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries` and `a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside` are expected to fail.
 
-**The cost.** A write to the log still takes two syncs: one for each file, where the record and its mark had one each. It writes each record twice, with one more page for the mark, and the log takes twice the space. A purge writes two files, and so does a start that finds them different, which therefore needs free space of the log's size. The time that this adds was not measured.
+**The cost.** A write to the log still takes two syncs: one for each file, where the record and its mark had one each. It writes each record twice, with one more page for the mark, and the log takes twice the space. A purge writes two files, and so does a start that finds them different, which therefore needs free space of the log's size. Its time was measured only [together with other fixes](cost-of-the-fixes.md#speed).
 Both files are on one disk, so this does not help against the loss of that disk. For `mend-logs`, an operator must bring the logs together on one machine.
 
 **An independent review** lost a saved version with a `log.wal` that was whole but old, as after writes that a disk has dropped. The node took that file, and overwrote the current one. Two such replicas then went on with a third that lagged.

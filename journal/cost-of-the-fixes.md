@@ -4,21 +4,23 @@ Each bug's entry has its own cost. This page adds them up.
 
 ## Speed
 
-We found no cost beyond the spread between runs. These are three runs of `wardround sim scenarios/NAME.toml --report r.json` for each commit, in turn, with release builds on an otherwise idle machine with 32 cores. The figure is the report's `wall_s`: the median, and then the range.
+Very short rounds take about half as long again, and longer ones showed no cost beyond the spread between runs. These are three runs of `wardround sim scenarios/NAME.toml --report r.json` for each commit, in turn, with release builds on an otherwise idle machine with 32 cores. The figure is the report's `wall_s`: the median, and then the range.
 
-| Scenario | `e623c12` (0.2.0) | `7344d90` |
-|---|---|---|
-| `small_rounds`: 60 rounds of 24 sites | 7.0 s (6.1 to 8.6) | 6.8 s (6.0 to 7.7) |
-| `fanout_tenth`: 3 rounds of 300 sites | 29.5 s (28.1 to 29.7) | 29.5 s (28.8 to 31.5) |
-| `flat_out`: 3 rounds with 20 million parameters | 40.0 s (39.6 to 78.3) | 40.5 s (39.4 to 44.3) |
+| Scenario | `e623c12` (0.2.0) | With the fixes | Timed at |
+|---|---|---|---|
+| `small_rounds`: 60 rounds of 24 sites | 7.4 s (7.4 to 7.7) | 11.0 s (8.9 to 11.7) | `26647c3` |
+| `fanout_tenth`: 3 rounds of 300 sites | 29.5 s (28.6 to 30.2) | 28.5 s (28.5 to 31.5) | `26647c3` |
+| `flat_out`: 3 rounds with 20 million parameters | 40.0 s (39.6 to 78.3) | 40.5 s (39.4 to 44.3) | `7344d90` |
+
+At `7344d90`, `small_rounds` was still as fast as in 0.2.0. The log's second file and the inquest's tighter proof came after that, and we did not time them apart. The first two scenarios together now take a third more processor time.
 
 No run broke a promise. None of them has aggregators, differential privacy or a restart, where the fixes add work. A disk that syncs more slowly than that machine's may also show these costs:
 
 - [Each write to the log takes a second sync](bug-power-cut-hides-damage.md), and [a node's start waits for a few syncs at its peers](bug-forgotten-process.md).
-- [Each replica keeps its log twice](bug-logs-damaged-in-different-records.md). That takes no further sync for a write, but one for a purge, and more than twice the bytes. It came after these runs, and was not timed.
+- [Each replica keeps its log twice](bug-logs-damaged-in-different-records.md). That takes no further sync for a write, but one for a purge, and more than twice the bytes.
 - [Every batch is written before its receipts](bug-accepted-updates-lost.md). With 100 sites, that tripled the bytes and the syncs for batches. At full size it is about 9 GB a round, in place of 0.5 GB.
 
-[The inquest's tighter proof](bug-hidden-boost.md#fixed-the-inquests-slack) came after those runs. It takes a site 3.3 s in place of 2.0 s for each answer, and a node up to about 6 ms more for every upload.
+[The inquest's tighter proof](bug-hidden-boost.md#fixed-the-inquests-slack) takes a site 3.3 s in place of 2.0 s for each answer, and a node up to about 6 ms more for every upload.
 
 [Aggregators take no uploads any more](bug-spoiled-sum.md), so a cluster that has them loses most of their gain. With nine of them, that gain was a factor of 2.6 in a full-size round with no training time.
 
