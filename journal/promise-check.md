@@ -1,6 +1,6 @@
-# Five independent checks of the promises, on real processes
+# Six independent checks of the promises, on real processes
 
-There have been five such checks. [The fifth](#the-fifth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been six such checks. [The sixth](#the-sixth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -514,3 +514,59 @@ sums that would show one site, going back after a site has left, trainers that s
 
 On the last records, each of the episodes' 67 rules noticed its spoiled records, 72 in all, and so did the timetable's rules in all 34 cases.
 The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire. It does not play `cluster mend-logs`.
+
+## The sixth check
+
+The sixth check repeats the fifth on the final code, commit `9dd5e728`, against the same frozen list. It was made by someone who had written none of the system.
+
+**Of the 61 promises, 11 are broken, 42 held, and 8 held as far as a record shows.** They are the same as in the fifth check, but D15 has a new cause.
+On that commit no step was wrong, the worst error being 6.1e-5, and no run lost or changed a saved version unless every copy was destroyed.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B13, R3 | [Every disk is lost](bug-every-copy-lost.md), and restoring a backup withdraws what came after it |
+| **Broken** | B15, R1, D16 | [A loss of power with one replica or its disk gone](bug-power-loss-with-one-gone.md) waits for an operator. For D16, so do two lost disks of three, one empty and one old |
+| **Broken** | B8, D32, and B15 and D16 again | [A small study waits for the root's waiver](bug-retry-waits-for-root.md), which exposes the site that it names. No episode exposed a site without one |
+| **Broken** | D15, and R1 again | [An honest site was suspended for one round](bug-slow-proof-suspends.md). That happened once, on `aee1cf2d`, and the rule has not changed since. No healthy site was left out in the 20,501 cases on the final commit |
+| **Broken** | D41 | Release 0.3.0 turns away the messages of 0.2.0, on purpose. It read that release's folders and kits |
+| Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As far as in [the fifth check](#the-verdicts-of-the-fifth-check). For D35, the suspended site was not convicted |
+| Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17, D18, D20, D21, D23 to D31, D34, D36, D37 | D34 only in the timetables, with the hospital as the unit |
+
+*Held* means only that no record broke the promise. [The known issues](../README.md#known-issues) break more of them, in ways that the check does not play.
+
+### The runs of the sixth check
+
+Every node was a process of its own, from a release build, on one machine that had up to seven times more work than cores. Each seed ran once. The timetables had disk images.
+
+| Commit | Run | Seed | Faults of nodes | Versions | Result |
+|---|---|---|---|---|---|
+| `597bb0ee` | 60 episodes | 6001 | 243 kills, 109 freezes, 6 cuts, 59 empty disks and 27 old ones | 1,797 | 49 broke no rule, as in the fifth check |
+| `597bb0ee` | Timetables with three and five replicas | 6001 | 33 each | 418 and 402 | Every rule held |
+| `aee1cf2d` | 63 episodes | 6009 | 310 kills, 114 freezes, 6 cuts, 64 empty disks and 21 old ones | 1,746 | 53 broke no rule. `heavy-sites` now held |
+| `aee1cf2d` | A timetable with three replicas | 6009 | 33 | 453 | Every rule held |
+| `aee1cf2d` | The same with five replicas | 6009 | 31 | 347 | The suspended site. Three studies also missed the limit for their first version, because the driver started them after 37 s |
+| **`9dd5e728`** | 64 episodes | 6012 | 321 kills, 115 freezes, 5 cuts, 59 empty disks and 27 old ones | 1,794 | 54 broke no rule |
+| `9dd5e728` | Timetables with three and five replicas | 6013 and 6015 | 34 and 33 | 457 and 345 | Every rule held |
+
+On the last records, the episodes' 68 rules noticed all 74 spoiled records, and the timetable's rules all 34. The other seeds from 6002 to 6011 ran the attacks below, or some episodes on builds in between, and broke nothing that is not named here.
+
+### What the sixth check added
+
+There are four new episodes, and all of them hold on the final commit.
+
+- `damaged-logs` and `damaged-logs-in-every-file` flip a bit or erase a page in a different record of each log, also beside a replica that lags. On `597bb0ee`, [two of the first one's four cases](bug-logs-damaged-in-different-records.md) could not be mended.
+- `old-log-file` puts one file of the log back in time on two replicas. On `aee1cf2d` it lost two versions, as another review had found just before.
+- `archive-past-a-lost-version` destroys every copy of one version. On `597bb0ee`, [archiving stopped there](bug-lost-version-blocks-archive.md). The nodes must serve nothing for that version, and every other one as before.
+
+Some earlier fixes were also attacked with real processes, on `597bb0ee`:
+
+| Fix | Result |
+|---|---|
+| [A restored cluster frees a model](bug-restored-cluster-frees-a-model.md) | **Broken in three of seven ways,** each of which gave a site's exact update: a surviving disk that lagged, a root whose clock was ahead, and a second cluster. Sites now never free a model, and they refused in all seven |
+| [`doctor` removes a patient](bug-doctor-cannot-remove-a-patient.md) | It failed a sound trainer if `PATH` had no shell, or if a variable's name had a dot. Both pass since the shell was taken out |
+| [A refused tie sends noise](bug-refused-tie-sends-noise.md) | Held under three optimizers. The copies [still drift](bug-ties-unnoticed.md) |
+| [Deadlines under new leaders](bug-deadlines-restart.md), and [a hung validation](bug-first-validation-hangs.md) | Held with the leader killed every 0.5 to 4 s, and with a command that hung on two replicas or was slow on all. The waits for a lost batch and for shares were not attacked |
+| [A snapshot blocks a vote](bug-snapshot-blocks-vote.md) (R8) | Its test passed, and the study went on within 3 s after each of ten leaders died as a replica was catching up. We did not confirm that any died during an installation |
+| [Frozen nodes cost sites their round](bug-punctual-site-left-out.md) (P11) | Its two episodes held on all three commits |
+
+The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire. Its updates are all of one ordinary size, so it does not test tiny steps or the clipping of outliers. Its torn writes tear only the first of the log's two files.
