@@ -5,13 +5,14 @@ The first long runs led to [bounds on a node's memory and open files](node-bound
 
 ## The sweeps of release 0.3.0
 
-These ran on one busy machine of 32 cores, with release builds. After `64f3fcc7`, the product changed only in [how `doctor` starts a trainer](bug-doctor-cannot-remove-a-patient.md). A failure was run again only to study it.
+These ran on one busy machine of 32 cores, with release builds. The product has not changed since `9dd5e728`. A failure was run again only to study it.
 
 | Commit | Seeds of `wardround-dst` | Ran | Failed |
 |---|---|---|---|
 | `6183c050` | 9100000 to 9105999 | 6,000 | 9105206 |
 | `c613cdbf` | 9200000 to 9207999 | 8,000 | none |
 | `64f3fcc7` | 9300000 to 9329999 | 30,000 | 9303351 and 9320208 |
+| `9dd5e728` | 9500000 to 9516999 | 17,000 | none |
 
 None lost, miscounted or revealed anything. All three are waits for an operator after a replica has lost its disk.
 In 9105206 and 9303351, [another replica had crashed](bug-crashes-beside-a-lost-disk.md), which is now mended. In 9320208 they had [lost power](bug-power-loss-with-one-gone.md), and the simulated operator vouched for only one of the two that waited.
@@ -29,6 +30,11 @@ None of them saved a wrong model. Ten of the eleven stalled, and all are of [kin
 - **130208** moves the clock of its only replica past the end of all memberships in every attempt.
 - **130166** has four sites and a quorum of three, and takes sites offline in every round.
 - **130054** saved every version, but one of its events was never played.
+
+At `9dd5e728`, 168 of the 180 worlds from 140000 to 140179 passed.
+
+- **140097 and 140122** saved a version with [a hidden boost](bug-hidden-boost.md), which is an open bug.
+- **Ten stalled,** with rounds aborted as `one_site_outweighs`: 140009, 140014, 140040, 140047, 140053, 140058, 140108, 140136, 140150 and 140179. We played the first six at `597bb0ee` too, before [the last change to heavy sites](bug-heavy-site-sits-out.md), and they stalled in the same way.
 
 **The scenarios.** At `64f3fcc7`, `larkspur.toml` saved its four versions with no abort, and a largest error of 8.9e-5. At `c613cdbf`, `whole_study.toml` saved its 3,000 with no abort, and a largest error of 8.8e-9.
 
