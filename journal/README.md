@@ -281,6 +281,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [An honest heavy site can be left out of one version](bug-heavy-site-sits-out.md)
 - [An honest site whose proof is slow can miss a round](bug-slow-proof-suspends.md)
+- [A leader that is partly cut off can hold a round up](bug-sick-leader-holds-a-round.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)

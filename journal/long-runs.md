@@ -12,9 +12,9 @@ These ran on one busy machine of 32 cores, with release builds. The product has 
 | `6183c050` | 9100000 to 9105999 | 6,000 | 9105206 |
 | `c613cdbf` | 9200000 to 9207999 | 8,000 | none |
 | `64f3fcc7` | 9300000 to 9329999 | 30,000 | 9303351 and 9320208 |
-| `9dd5e728` | 9500000 to 9516999 | 17,000 | none |
+| `9dd5e728` | 9500000 to 9529999 | 30,000 | [9528729](bug-sick-leader-holds-a-round.md) |
 
-None lost, miscounted or revealed anything. All three are waits for an operator after a replica has lost its disk.
+None lost, miscounted or revealed anything. The last is a round that stood still, and the other three are waits for an operator after a replica has lost its disk.
 In 9105206 and 9303351, [another replica had crashed](bug-crashes-beside-a-lost-disk.md), which is now mended. In 9320208 they had [lost power](bug-power-loss-with-one-gone.md), and the simulated operator vouched for only one of the two that waited.
 
 | Commit | `wardround sim --any` | Passed | Did not pass |
@@ -31,12 +31,13 @@ None of them saved a wrong model. Ten of the eleven stalled, and all are of [kin
 - **130166** has four sites and a quorum of three, and takes sites offline in every round.
 - **130054** saved every version, but one of its events was never played.
 
-At `9dd5e728`, 168 of the 180 worlds from 140000 to 140179 passed.
+At `9dd5e728`, 283 of the 300 worlds from 140000 to 140299 passed.
 
 - **140097 and 140122** saved a version with [a hidden boost](bug-hidden-boost.md), which is an open bug.
-- **Ten stalled,** with rounds aborted as `one_site_outweighs`: 140009, 140014, 140040, 140047, 140053, 140058, 140108, 140136, 140150 and 140179. We played the first six at `597bb0ee` too, before [the last change to heavy sites](bug-heavy-site-sits-out.md), and they stalled in the same way.
+- **140184** stalled, with sites that withdrew as `few_values`.
+- **Fourteen stalled,** with rounds aborted as `one_site_outweighs`: 140009, 140014, 140040, 140047, 140053, 140058, 140108, 140136, 140150, 140179, 140181, 140195, 140275 and 140289. We played the first six at `597bb0ee` too, before [the last change to heavy sites](bug-heavy-site-sits-out.md), and they stalled in the same way.
 
-**The scenarios.** At `64f3fcc7`, `larkspur.toml` saved its four versions with no abort, and a largest error of 8.9e-5. At `c613cdbf`, `whole_study.toml` saved its 3,000 with no abort, and a largest error of 8.8e-9.
+**The scenarios.** At `9dd5e728`, `larkspur.toml` saved its four versions with no abort, and a largest error of 9.3e-5. At `c613cdbf`, `whole_study.toml` saved its 3,000 with no abort, and a largest error of 8.8e-9.
 
 **The sepsis example,** on the real records at `64f3fcc7`, scored an AUROC of 0.845 with no attacker, and 0.843 to 0.844 under each of the three attacks of `poison.py`.
 
