@@ -124,7 +124,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 
 ## Bugs of release 0.2.0 that are fixed
 
-Independent reviews of commit `e623c12` found most of these, and the ids in the entries, such as R1, are theirs.
+Independent reviews of commit `e623c12` found most of these, and the ids in the entries, such as R1, are theirs. Some came with the fix for another, and were in no release.
 
 - [A `--validate` command that hung on its first run held the round for two hours](bug-first-validation-hangs.md)
 - [A broken `--validate` command counted as a rejection, and stopped the study](bug-broken-validation-rejects.md)

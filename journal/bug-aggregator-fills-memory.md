@@ -10,6 +10,7 @@
 
 **The fix.** A replica reads a file of shares only up to the aggregator's quota for the round. It holds at most eight of one aggregator's long proposals, files or batches at once, and the rest wait unread.
 A peer's answer may have 16 MiB, unless a file or a page of the audit log was asked for. An aggregator's standby copy must be of a signed upload that the round would take, and a node keeps one copy for each site and study.
+Since [a later fix](bug-spoiled-sum.md), a replica takes no batch or standby copy from an aggregator at all.
 
 
 **The tests.** The three tests of memory and open files in `cargo test --workspace --test alliance aggregator::`.

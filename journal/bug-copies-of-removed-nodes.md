@@ -1,5 +1,7 @@
 # Old copies of a whole former cluster can run again
 
+**This bug is open.**
+
 ## How it shows
 
 This is what remains of K22 after [removed nodes began to mark their kits](bug-removed-nodes-vote-again.md). If all replicas of an earlier cluster are started without any trace of what came after, they elect a leader and go on from their old log.

@@ -30,7 +30,7 @@ An independent review reran the cases A9, A17, A18, A19 and A23 on real processe
 | What it found | The mend |
 |---|---|
 | The fix stopped an ordinary study. With the limits that `init` writes, five sites and `clip_norm = "none"`, a running variance settled, and every round was then refused as `limit_too_wide` | An error below the rounding of the tensor's own float32 weights is accepted |
-| With a limit of 1e12 by name, a step that was rounded away altogether was saved as no step | A sum of zeros is refused if a step of about 1e-6 could have vanished, or of 1e-4 of the weights if that is more. A tensor with so wide a limit that nobody moves must now be `frozen` |
+| With a limit of 1e12 by name, a step that was rounded away altogether was saved as no step | A sum of zeros is refused if a step of about 1e-6 could have vanished, or of 1e-4 of the weights if that is more. [Move marks](bug-tiny-steps.md) have since replaced that rule |
 | One value of 0.5 in another tensor let counts get bfloat16's noise again, and the step was 0.8% off | The fractions must show a coarser format by themselves |
 
 A float32 trainer with a bfloat16 file is refused only if its whole update would drown. With AdamW at 2e-5 it was not, and the scales of its layer normalizations moved by 20 times their mean update. That is within the rounding of the file's format, which the promise excepts. With the refusal of two words, the count of outliers or the check of half-precision files switched off, the test of each failed.

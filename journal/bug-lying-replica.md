@@ -1,6 +1,6 @@
 # A replica that lies can destroy the log
 
-This is a known issue, and it cannot be fixed within Raft.
+**This bug is open.** It cannot be fixed within Raft.
 
 **How it shows.** Findings S1 and K15 of an independent review. With the kit of a voting replica, one forged snapshot makes another replica install an empty ledger.
 The thief can also have the log take keys, a deal or an upload that a site never signed, convict an honest site, or [bench one with false projections](bug-false-projections.md).

@@ -1,6 +1,6 @@
 # An agent that stops for lack of time shows a bound on its number of patients
 
-This bug is open. It comes from [the fix for the false epsilon](bug-patient-epsilon.md), and is the lesser harm.
+**This bug is open.** It comes from [the fix for the false epsilon](bug-patient-epsilon.md), and is the lesser harm.
 
 **How it shows.** With `seconds_each = 1` and a `least_training_s` of 100, a site with 79 patients takes part and one with 80 stops. So at that boundary one patient decides something that the coordinator sees, and no noise hides it.
 It is one bit for each charter that the hospital approves, and no model can change it.

@@ -4,7 +4,7 @@
 The rejected sum less the saved one was the sixth site's update, with a cosine of 1.000000, and `audit verify` passed. Eight of the first 300 seeds of the deterministic simulation did the same, and the sweep only counted them.
 A convicted site lost its protection in the same way, even if it was convicted in another study. The threat model said that an operator does not see the aborted sum, but its `--validate` command does.
 
-**The cause.** We had let progress outrank privacy. When no safe set was left, the leader exempted the sites in the way. The brief allows a round to be delayed, and never allows an update to be revealed.
+**The cause.** We had let progress outrank privacy. When no safe set was left, the leader exempted the sites in the way. The requirements allow a round to be delayed, and never allow an update to be revealed.
 
 **The fix.** Only the root's waiver exempts a site. No automatic way out exists, because every set that is left is unsafe. So the study waits, and `status` names the sites and prints the waiver's command.
 The ledger, `audit verify`, the promise checker and the seeds all follow this rule. The seeds fail on any exposure. Their root signs a waiver only after it has tried every set of the usable sites and found none safe, so a needless wait still fails.

@@ -15,7 +15,7 @@ It was not kept. The root's key would be needed after ordinary failures, to hide
 
 - An unmasked update may not be stored, so every restart loses it. A small study would then need the root whenever a site restarts between an opened sum and its retry.
 - Updates are masked in place, so each site needs memory for a second copy.
-- A round would count an update that was trained in an earlier round. The brief forbids that, and both checkers take it for a late update.
+- A round would count an update that was trained in an earlier round. The requirements forbid that, and both checkers take it for a late update.
 
 Until then, [differential privacy](../docs/privacy.md) bounds the leak.
 

@@ -1,8 +1,10 @@
 # A study waits for an operator if its quorum needs a suspect that lost its state
 
-**This bug cannot be fixed.**
+**This bug is open.** It cannot be fixed.
 
 **How it shows.** An independent review found it (H9, K34), with `wardround sim --any 1033`. A site that loses its state folder or its masked upload while an inquest into sabotage asks about it can never answer. If the quorum needs that site, the study waits for `roster reinstate`.
+
+**The cause.** A suspect is not invited until it has answered, and the answer needs secrets that only its state folder held.
 
 **Why no fix is possible.** [We promise](../docs/promises.md) that whoever spoils a sum is convicted or suspended, and that nobody is excused from an inquest into sabotage. Take two runs in which a sum is spoiled, and every site but one proves its update sound.
 
