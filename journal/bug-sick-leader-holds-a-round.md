@@ -1,12 +1,15 @@
-# A leader that is partly cut off can hold a round up
+# A leader that was partly cut off held a round up
 
-**This bug is open.**
+**How it showed.** Seed 9528729 of the deterministic simulation found it, in a sweep of 30,000. The leader of five replicas could not reach two of the others, and one of those two held an upload that the quorum needed.
+The round stood still for more than the 20 s that the simulation allows for one sick node. Nothing was lost or revealed.
 
-**How it shows.** The last sweep of the deterministic simulation found it, in one of 30,000 seeds. The leader of five replicas could not reach two of the others, and one of those two held an upload that the quorum needed.
-The round stood still for more than the 20 s that the simulation allows for one sick node, and the run was stopped there. Nothing was lost or revealed.
+**The cause** was [the fix for uploads that were sent again](bug-upload-sent-again-under-load.md). A node does not ask for an upload while a peer reports that it has all of it, and that fix raised the longest wait from 2 s to 20 s.
+It assumed that a peer which cannot reach the leader steps aside. But a node compares itself only with the peers that it hears, and here each of the two found the other just as late.
 
-**The cause** is not confirmed. We suspect [the fix for uploads that were sent again](bug-upload-sent-again-under-load.md). It raised from 2 s to 20 s the longest wait for a peer that has an upload, reports, and does not step aside.
+**The fix** is in [`upload.rs`](../crates/apps/coordinator/src/api/upload.rs). The long wait is only for a peer that reports that it is ready, which includes being in touch with the leader.
+Any other peer gets 2 s, as in release 0.2.0. That time starts only when the waiting node has heard the leader itself, so an election does not use it up.
 
-**The planned fix.** End that wait when the peer reports that it is out of touch with the leader. There was no time to try that, or to test the undoing of the earlier fix.
+**The tests.** The script `cut-off-batch` of [the deterministic simulation](../docs/dst.md#scripted-runs) cuts two followers off as one of them proposes a batch. Without the fix, the upload moved within 10 s in 6 seeds of 24, and with it in all.
+`seed_9528729_goes_on_beside_a_leader_that_is_partly_cut_off` was an expected failure, and now passes.
 
-**The test.** `seed_9528729_goes_on_beside_a_leader_that_is_partly_cut_off` in [the `seeds` suite](../testing/dst/tests/seeds/main.rs). A change to the nodes may move that seed off this path.
+**The cost.** A healthy node is not ready just after its start, or while it is being stopped. If it then needs over 2 s to have an upload accepted, and the site has left it, the upload is sent again.

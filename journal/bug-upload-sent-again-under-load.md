@@ -9,7 +9,7 @@
 
 **The fix** is in [`upload.rs`](../crates/apps/coordinator/src/api/upload.rs) and [`gossip.rs`](../crates/apps/coordinator/src/peers/gossip.rs).
 
-1. The wait ends when the peer has the upload accepted, falls silent or [steps aside](sick-nodes.md), as a node does that cannot reach the leader. The deadline that remains is the 20 s for which any node may let a whole upload wait.
+1. The wait ends when the peer has the upload accepted, falls silent, [steps aside](sick-nodes.md) or [has not been ready for 2 s](bug-sick-leader-holds-a-round.md). The deadline that remains is the 20 s for which any node may let a whole upload wait.
 2. A node answers no offer while its report of a replica is more than 1.5 s old. It first gets a new one, or passes that replica over. It counts a peer's silence in steps of one round trip, so a pause of its own counts as one step.
 
 **The tests.** The scripts `slow-batch` and `slow-batch-after-a-pause` of [the deterministic simulation](../docs/dst.md#scripted-runs), in [`scripted.rs`](../testing/dst/tests/seeds/scripted.rs).
@@ -19,7 +19,7 @@ We could not make the scenario itself fail again. Before the fix it sent nothing
 
 **What stays.** A node that gives no report for a second, while its peer runs, cannot be told from a frozen one, and its uploads are sent again. So a machine that stops one process for that long can still fail the test on real processes.
 
-**The cost.** An upload that is whole at a node which reports but cannot commit moves on when that node steps aside, which takes about 3 s, and no longer after 2 s. After a node's pause, its first offers wait for one report.
+**The cost.** An upload that is whole at a node which hears the leader but cannot commit moves on when that node steps aside, which takes about 3 s, and no longer after 2 s. After a node's pause, its first offers wait for one report.
 
 **An independent review** looked for an upload or a round that now hangs, and found none. On real processes it froze one, two and all three nodes, let one run only in short bursts, and cut or throttled the calls to one, four times each.
 No round was aborted, and two more versions were saved within 2 s of each fault's end. It did not bring about a node that reports an upload for all of the 20 s without stepping aside.

@@ -57,6 +57,8 @@ pub enum Script {
     SlowBatch,
     /// The same, but the other nodes are frozen at first, and the first report that they ask for afterwards is slow.
     SlowBatchAfterAPause,
+    /// As a follower of five proposes a batch, it and another lose their links to the leader. Neither steps aside.
+    CutOffBatch,
     /// A replica crashes when it has noted that both its peers were replaced, but has not stored the newcomers' addresses.
     UnstoredAddresses,
 }
@@ -118,6 +120,7 @@ impl Script {
             Self::SlowBatch | Self::SlowBatchAfterAPause | Self::UnstoredAddresses => {
                 Plan { nodes: 3, quorum: 4, ..plan }
             }
+            Self::CutOffBatch => Plan { nodes: 5, quorum: 4, ..plan },
             Self::ForgedShares => Plan { lie: Some(Lie::ForgedShares), ..plan },
             Self::Garbage => Plan { lie: Some(Lie::Garbage), ..plan },
             Self::LostSealedBatch
@@ -149,7 +152,7 @@ impl Env {
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::ForgedShares | Script::Garbage) => self.crash_when_a_lie_is_noticed(aftermath),
             // These strike as a node proposes a batch.
-            Some(Script::SlowBatch | Script::SlowBatchAfterAPause) => None,
+            Some(Script::SlowBatch | Script::SlowBatchAfterAPause | Script::CutOffBatch) => None,
             Some(Script::UploadsLostInCrashes) | None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {

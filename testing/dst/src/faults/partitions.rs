@@ -28,6 +28,10 @@ impl Env {
         peers.shuffle(&mut self.rng);
         let lost = self.draw(1..peers.len().max(2) as u64);
         peers.truncate(lost as usize);
+        self.cut_from(id, peers, until);
+    }
+
+    pub(super) fn cut_from(&mut self, id: NodeId, peers: Vec<NodeId>, until: Ms) {
         self.tell(|| format!("FAULT node {id} cannot reach nodes {peers:?} until {until}"));
         for peer in peers {
             let (node, other) = (Party::Node(id), Party::Node(peer));

@@ -1,4 +1,4 @@
-//! A healthy node takes seconds to have an upload accepted, as on an overloaded machine, and its site turns to another.
+//! A node takes long to have an upload accepted, because it is overloaded or cut off, and its site turns to another.
 
 use wardround_ledger::{Command, NodeId};
 
@@ -11,29 +11,44 @@ pub struct WaitingUpload {
     node: NodeId,
     site: usize,
     round: u64,
+    since: Ms,
     /// When the other nodes wake, if they are frozen.
     thaw_at: Option<Ms>,
 }
 
 const BATCH_DELAY: Ms = 9_000;
+const CUT_OFF: Ms = 30_000;
+/// Time for a site to try both nodes that are cut off, and for a third to see that it need not wait.
+const PROMPT_MOVE: Ms = 10_000;
 const PAUSE: Ms = 3_000;
 /// Too short for a node to be passed over.
 const HICCUP: Ms = 700;
 
 impl Env {
     pub(crate) fn awaits_a_slow_batch(&self) -> bool {
-        matches!(self.plan.script, Some(Script::SlowBatch | Script::SlowBatchAfterAPause))
+        matches!(
+            self.plan.script,
+            Some(Script::SlowBatch | Script::SlowBatchAfterAPause | Script::CutOffBatch)
+        )
     }
 
     /// For how long a script holds this command back. It holds only the first batch.
     pub(crate) fn hold_a_batch(&mut self, node: NodeId, command: &Command) -> Option<Ms> {
         let Command::Batch(batch) = command else { return None };
         let site = self.cast.number_of(&batch.uploads.first()?.body.site)?;
-        let is_due = self.awaits_a_slow_batch();
+        let leader = self.leader()?;
+        let is_due =
+            self.awaits_a_slow_batch() && (self.plan.script != Some(Script::CutOffBatch) || node != leader);
         let script = self.plan.script.take_if(|_| is_due)?;
         self.tell(|| format!("FAULT {script:?} at node {node}"));
         let thaw_at = (script == Script::SlowBatchAfterAPause).then_some(self.now + PAUSE);
-        self.ambushes.waiting_upload = Some(WaitingUpload { node, site, round: batch.round, thaw_at });
+        self.ambushes.waiting_upload =
+            Some(WaitingUpload { node, site, round: batch.round, since: self.now, thaw_at });
+        if script == Script::CutOffBatch {
+            let other = self.members().into_iter().find(|&other| other != node && other != leader)?;
+            self.cut_from(leader, vec![node, other], self.now + CUT_OFF);
+            return Some(CUT_OFF);
+        }
         if let Some(thaw_at) = thaw_at {
             for other in self.members().into_iter().filter(|&other| other != node) {
                 self.ailments_mut(Party::Node(other)).frozen = thaw_at;
@@ -49,6 +64,13 @@ impl Env {
         };
         if (self.now..=self.now + TICK).contains(&thaw_at) {
             self.ailments_mut(Party::Node(node)).frozen = thaw_at + HICCUP;
+        }
+    }
+
+    pub(crate) fn note_that_the_waiting_upload_is_sent(&mut self) {
+        self.coverage.reach("upload: sent again while it waited whole");
+        if self.ambushes.waiting_upload.is_some_and(|waiting| self.now < waiting.since + PROMPT_MOVE) {
+            self.coverage.reach("upload: moved promptly");
         }
     }
 

@@ -65,7 +65,7 @@ impl Link for Tap {
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
         if self.upload_waits_at(query.round).is_some() {
-            env::with(|env| env.coverage.reach("upload: sent again while it waited whole"));
+            env::with(Env::note_that_the_waiting_upload_is_sent);
         }
         if self.spoils_uploads() {
             self.send_garbage(query, rest).await

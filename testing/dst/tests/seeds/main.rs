@@ -28,6 +28,12 @@ fn seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise() {
 }
 
 #[test]
+fn seed_9528729_goes_on_beside_a_leader_that_is_partly_cut_off() {
+    let summary = runner(None).sweep(9_528_729..9_528_730, 1);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let summary = runner(None).sweep(0..300, threads());
     assert!(summary.failures.is_empty(), "{summary}");
@@ -133,13 +139,4 @@ fn runner(bug: Option<Bug>) -> Runner {
 
 fn threads() -> usize {
     available_parallelism().map_or(1, NonZero::get).min(8)
-}
-
-#[test]
-#[should_panic(expected = "known issue: sick-leader-holds-a-round")]
-fn seed_9528729_goes_on_beside_a_leader_that_is_partly_cut_off() {
-    let summary = runner(None).sweep(9_528_729..9_528_730, 1);
-    let mut violations = summary.failures.values().flatten();
-    assert!(violations.all(|violation| violation.promise == wardround_dst::Promise::Progress), "{summary}");
-    assert!(summary.failures.is_empty(), "known issue: sick-leader-holds-a-round: {summary}");
 }

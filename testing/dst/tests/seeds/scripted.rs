@@ -114,6 +114,11 @@ fn a_node_that_was_paused_asks_for_no_upload_before_it_has_heard_its_peers_again
     assert_is_offered_but_not_sent_again(Script::SlowBatchAfterAPause);
 }
 
+#[test]
+fn an_upload_does_not_wait_at_a_node_that_answers_its_peers_but_cannot_reach_the_leader() {
+    assert_all_finish_by(3 * SEEDS, Script::CutOffBatch, "upload: moved promptly");
+}
+
 /// The others finish the study in any case. A replica that never starts shows by keeping the files of its last round.
 #[test]
 fn a_replica_whose_peers_were_all_replaced_while_it_caught_up_starts_again() {

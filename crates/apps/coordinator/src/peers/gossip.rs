@@ -102,6 +102,10 @@ impl Gossip {
             .any(|report| report.status.sickness.is_none() && report.uploads.contains(upload))
     }
 
+    pub fn waits_at_a_ready_node(&self, upload: &Digest) -> bool {
+        self.reports.borrow().values().any(|report| report.status.ready && report.uploads.contains(upload))
+    }
+
     /// The length of the longest standby copy of this upload at a peer that works, or 0.
     pub fn longest_standby_copy(&self, upload: &Digest) -> usize {
         let reports = self.reports.borrow();
