@@ -43,6 +43,17 @@ impl Downloads {
         offset: u64,
         heartbeats: Heartbeats,
     ) -> Reply<Response> {
+        let len = version.bytes - offset;
+        if self.must_use_archive(study, version, offset).await? {
+            let pieces =
+                heartbeats.during(self.archive.stream(version.hash, offset)).await.map_err(unreadable)?;
+            return Ok(respond(len, self.throttled(study, pieces)));
+        }
+        Ok(respond(len, self.throttled(study, self.pieces(version.hash, offset..version.bytes))))
+    }
+
+    /// Whether only the archive can give this version. If not, this node has fetched and checked its own copy.
+    async fn must_use_archive(&self, study: Digest, version: Version, offset: u64) -> Reply<bool> {
         // Only the model that sites train on earns a place in memory.
         let has_it_as_newest =
             |in_use: &Study| in_use.digest == study && in_use.newest().hash == version.hash;
@@ -50,7 +61,7 @@ impl Downloads {
         if offset < version.bytes
             && self.log.ledger().studies().get(study).is_some_and(|study| study.is_archived(version))
         {
-            return self.send_from_archive(study, version, offset, heartbeats).await;
+            return Ok(true);
         }
         if is_newest {
             self.files.load(study, version.hash).await?;
@@ -61,27 +72,12 @@ impl Downloads {
             if let Err(error) = self.files.check(version.hash).await {
                 let has_it = |study: &Study| study.has_in_archive(version.hash);
                 if offset < version.bytes && self.log.ledger().studies().get(study).is_some_and(has_it) {
-                    return self.send_from_archive(study, version, offset, heartbeats).await;
+                    return Ok(true);
                 }
                 return Err(error.into());
             }
         }
-        Ok(respond(
-            version.bytes - offset,
-            self.throttled(study, self.pieces(version.hash, offset..version.bytes)),
-        ))
-    }
-
-    async fn send_from_archive(
-        &self,
-        study: Digest,
-        version: Version,
-        offset: u64,
-        heartbeats: Heartbeats,
-    ) -> Reply<Response> {
-        let pieces =
-            heartbeats.during(self.archive.stream(version.hash, offset)).await.map_err(unreadable)?;
-        Ok(respond(version.bytes - offset, self.throttled(study, pieces)))
+        Ok(false)
     }
 
     /// Steps live only in memory, so there may be none to be had. The site then fetches the whole model.
