@@ -51,6 +51,8 @@ With that order, we found no way to aim poison past fairly drawn groups. It is n
 - **It leaves an update of nearly five times the longest honest one,** since the bound allows for three so that a site's silence reveals nothing. With the patient as the unit, the poison that was found is 12.
 - **It needs proofs before the seal,** which are [only a prototype](bug-hidden-boost.md#tried-proofs-before-the-seal). We ran out of time for those, so this design is not shown to be impossible.
 
-The tighter proof alone has cut the room for poison in a checked round to two fifths. `plan` and `approve` still print the larger figure, which holds in format 6.
+The tighter proof alone has cut the room for poison in a checked round to two fifths. `plan` and `approve` ask no cluster for its format, so they print a figure for each: twice the norm that an inquest allows, and six times in format 6.
+They used to print four times that norm. That was too much for format 7, and too little for format 6, where poison in a single value always passes at six times.
+`the_stated_room_for_poison_is_what_an_inquest_lets_through` checks both figures against the real projections.
 
 **The test.** `a_site_that_passes_an_inquest_moves_a_noised_sum_by_no_more_than_a_few_clips` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs).

@@ -49,6 +49,11 @@ def test_plan_says_which_unit_suits_an_alliance():
     options = "--epsilon 8 --uploads 40 --invite 200 --quorum 200 --colluders 15 --parameters 1000"
     text = subprocess.check_output(command(f"plan {options}"), text=True)
     assert "by hospital  noise of 4.5" in text and "more than 77% of the time" in text
+    figures = plan(options)["noise"][0]
+    assert (
+        f"poison {figures['poison_room']:.0f} times an honest update ({3 * figures['poison_room']:.0f} times"
+        in text
+    )
 
 
 def gradient_step(script: str, model, clip=1.0, max_samples=10) -> np.ndarray:
@@ -179,7 +184,7 @@ def test_a_hospital_reads_the_terms_and_its_budget_outlasts_the_loss_of_its_reco
     sign("first", privacy=HOSPITAL)
     terms = approve("first.json")
     assert "had always sent zeros" in terms and "77% of the time" in terms and "is now the limit" in terms
-    assert "adds no noise" not in terms
+    assert "adds no noise" not in terms and "until an upgrade from release 0.2.0 is finished" in terms
     assert "budget does not limit" in approve("plain.json")
 
     (alliance.folder / "a/budget-records.jsonl").unlink()

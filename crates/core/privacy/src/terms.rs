@@ -217,10 +217,16 @@ impl Privacy {
         f64::from(self.noise_steps) * f64::from(sites).sqrt() / f64::from(self.clip_steps)
     }
 
-    /// How many times as long as the longest honest update a patched agent's poison can be, and still pass an inquest
-    /// about half of the time. That is in format 6. The length rows of format 7 leave two fifths of this room.
+    /// The most poison that a patched agent can hope to get past an inquest, in longest honest updates. Words of twice the
+    /// allowed norm pass about once in 100,000 times.
     pub fn poison_room(&self) -> f64 {
-        4.0 * self.inquest_norm() / self.update_steps()
+        2.0 * self.inquest_norm() / self.update_steps()
+    }
+
+    /// The same in a cluster of format 6, whose inquests always pass one value of six times the allowed norm. Longer words
+    /// pass at most about once in 30 times.
+    pub fn poison_room_in_format_6(&self) -> f64 {
+        6.0 * self.inquest_norm() / self.update_steps()
     }
 
     /// How far one unit can move a sum after rounding (Kairouz et al., proposition 22).

@@ -101,7 +101,9 @@ mod tests {
     use wardround_privacy::{Noise, Request, StudySize, Unit};
 
     use super::*;
+    use crate::Masks;
     use crate::encoding::Format;
+    use crate::inquest::{Challenge, Projector, Scope, UpdateCheck};
 
     const SITES: u32 = 5;
 
@@ -144,6 +146,32 @@ mod tests {
         let Verdict::Good(mean) = decode(false, |_| {}) else { panic!("it is garbage") };
         assert!((mean.values[..1000].iter().sum::<f32>() / 1000.0 - 0.5).abs() < 0.01);
         assert!(mean.values[1000] <= 1e-30 && mean.values[1001] == 0.0);
+    }
+
+    /// In how many of 100 inquests poison of this many updates passes, if it is spread over so many values.
+    fn passes(update: UpdateCheck, updates: f64, values: usize) -> usize {
+        let (encoding, scope) = (encoding(), Scope { histograms: HistogramRows::default(), update });
+        let mut words = vec![0; 1002];
+        let steps = updates * encoding.terms().clip * encoding.terms().scale();
+        words[..values].fill((steps / (values as f64).sqrt()) as u32);
+        words.extend(check_words(&words));
+        let passes = |&challenge: &u8| {
+            let probe = Projector::new(&Challenge([challenge; 32]), encoding.shape()).probe(scope);
+            let rows = probe.residue_of_words(&words, &Masks::default());
+            scope.claim(rows, encoding.bounds()).allows(&rows)
+        };
+        (0..100).filter(passes).count()
+    }
+
+    #[test]
+    fn the_stated_room_for_poison_is_what_an_inquest_lets_through() {
+        let terms = *encoding().terms();
+        for values in [1, 2, 1000] {
+            assert_eq!(passes(UpdateCheck::Length, terms.poison_room(), values), 0);
+            assert!(passes(UpdateCheck::Length, 0.7 * terms.poison_room(), values) > 50);
+            assert!(passes(UpdateCheck::Ranges, 1.01 * terms.poison_room_in_format_6(), values) < 10);
+        }
+        assert_eq!(passes(UpdateCheck::Ranges, terms.poison_room_in_format_6(), 1), 100);
     }
 
     #[test]
