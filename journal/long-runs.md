@@ -40,7 +40,7 @@ At `9dd5e728`, 283 of the 300 worlds from 140000 to 140299 passed.
 **The scenarios.** At `9dd5e728`, `larkspur.toml` saved its four versions with no abort, and a largest error of 9.3e-5. At `c613cdbf`, `whole_study.toml` saved its 3,000 with no abort, and a largest error of 8.8e-9.
 
 **The sepsis example** ran on the real records. `experiment.py`, which takes the plain mean, scored an AUROC of 0.8478 at `6183c050` and 0.8468 at `50299ff1`. The second run counted 6,113 updates of 6,400 invited, with 385 sites and the leader killed, and no abort.
-`poison.py` clips to the median. At `64f3fcc7` it scored 0.845 with no attacker, and 0.843 to 0.844 under each of its three attacks.
+`poison.py` clips to the median. At `64f3fcc7` it scored 0.845 with no attacker, and 0.843 to 0.844 under each of its three attacks. At `50299ff1` we repeated only the attack with flipped signs, which gave 0.842.
 
 ## The sweeps of release 0.2.0
 
