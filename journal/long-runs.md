@@ -5,7 +5,7 @@ The first long runs led to [bounds on a node's memory and open files](node-bound
 
 ## The sweeps of release 0.3.0
 
-These ran on one busy machine of 32 cores, with release builds. The product has not changed since `9dd5e728`. A failure was run again only to study it.
+These ran on one busy machine of 32 cores, with release builds. A failure was run again only to study it.
 
 | Commit | Seeds of `wardround-dst` | Ran | Failed |
 |---|---|---|---|
