@@ -7,20 +7,23 @@ When they returned, the next round might not invite the heaviest site, although 
 
 **The cause.** Any site can claim the greatest weight, so each such abort gives the heaviest site a miss. From the fourth abort on, every other round did not invite it. The leader learns the weights only after it has invited the sites, so it could not know that those which had returned would balance it.
 
-**The fix.** The leader now decides once it knows the weights, in [`scheduler/heavy_sites.rs`](../crates/core/ledger/src/scheduler/heavy_sites.rs).
+**The fix.** The ledger now decides once it knows the weights, which the sites give with their deals. The rule is in [`round/cohort.rs`](../crates/core/ledger/src/round/cohort.rs).
 
 - A site whose only fault is its weight is still invited, unless it would take the place of another online site.
-- From the fourth abort on, the leader takes the heavy sites' uploads out of a round that they outweigh, if the others make a quorum. It waits for sites at work that would balance them, or that would complete that quorum.
-- The window rule or the retry rule can forbid taking a site out. A site that outweighs two such rounds, although the others were enough, is not invited to every other round, as before. So a false weight cannot stop the study in that way either.
+- From the fourth abort on, a cohort is formed without the dealers that outweigh it, if the others are a quorum that the retry rule allows. No sum with one of those dealers could have been opened, whoever else delivered. Nobody has uploaded yet, so no receipt is voided.
+- That does not help if the dealers which balance a heavy site do not deliver, or if the retry rule forbids the others. A site that outweighs two such rounds, although the others were enough, is not invited to every other round, as before. So a false weight cannot stop the study in that way either.
 
-We had planned to remember each site's last weight, and to decide at the invitation. That is only a guess: an accomplice can be online and deliver nothing, and an honest site can return a moment later. The weights of the accepted uploads need no trust.
+We had planned to remember each site's last weight, and to decide at the invitation. That is only a guess: an accomplice can be online and send nothing, and an honest site can return a moment later.
 
-**The tests** are in [the ledger's `heavy_sites.rs`](../crates/core/ledger/tests/ledger/heavy_sites.rs). The first is the case above. Others have an accomplice that comes and goes, and two false weights.
-`test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it` in [`test_one_sum.py`](../python/tests/test_one_sum.py) takes a site out on real processes.
+The first form of this fix waited for the uploads, and then voided the heavy site's batch. That broke the promise that an accepted update is sent only once, and [the checker was loosened to allow it](changed-tests.md#a-heavy-site-voids-no-receipt). Both are undone.
 
-**An independent review** found that this fix let a false weight stop a study, if the quorum then needed an honest site that took more than ten time boxes. The heavy site's upload made the quorum, so no round was given up for want of uploads, and no wait ever doubled.
+**The tests** are in [the ledger's `heavy_sites.rs`](../crates/core/ledger/tests/ledger/heavy_sites.rs). The first is the case above. Others have an accomplice that comes and goes, two false weights, and three that balance each other.
+`test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it` in [`test_one_sum.py`](../python/tests/test_one_sum.py) leaves a site out on real processes. So does `a_study_does_without_a_site_that_outweighs_the_others_and_voids_no_receipt` in [`sim.rs`](../testing/sim/tests/sim.rs), under the checker.
+
+**An independent review** found that the first form let a false weight stop a study, if the quorum then needed an honest site that took more than ten time boxes. The heavy site's upload made the quorum, so no round was given up for want of uploads, and no wait ever doubled.
 On real processes twelve rounds in a row were aborted. Now a round also counts against the heavy site if it ended without a site that had joined it, and the others could have made a quorum. After two such rounds the heavy site is not invited to every other one, and that study saved its version in the eighth round.
+A site that is slow only to upload no longer needs that, since the heavy site is then not in the cohort. One that is slow to deal still does.
 The test is `a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_for_a_slow_site_that_could_replace_it`. The price is that an honest heavy site can still miss a version, after six aborts of which two also lost a site.
 The leader cannot tell that from the attack before it invites, and we know of no rule that serves both. `a_heavy_site_is_invited_once_a_site_that_balances_it_has_stopped_dropping_out` is expected to fail.
 
-**The cost.** A site that is taken out has trained in vain, and the other sites of its batch send their uploads again. The ledger has one more field in format 7. A cluster in format 6 behaves as before.
+**The cost.** A site that is left out has trained in vain. If the dealers that balance it do not deliver, the round is lost, which each false weight can bring about a few times for each version. The ledger has one more field in format 7. A cluster in format 6 behaves as before.

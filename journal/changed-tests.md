@@ -1309,9 +1309,23 @@ The three tests in which an aggregator sends a false report write that message b
 Someone who did not write them read the last allowances in `kept.no_abort` and `log.acts_once`, which are listed [for the fifth check](#for-the-fifth-check). They excuse only an abort that the checker's own arithmetic requires, and one line for each waiver that was given.
 
 The checker's rule `kept.outlasts_minority` let a round leave out a site in good standing only after a sum had been opened on the same version. It now also allows that after four attempts at a version, one of them aborted for `one_site_outweighs`, since [the leader then takes a heavy site out](bug-heavy-site-sits-out.md). In every other history it is as strict as before.
-An independent review found this looser, as the fix requires. In such a round it is also looser than it need be, since it does not check that the site which was left out is a heavy one. Only the ledger's tests check that.
+An independent review found this looser, as the fix requires. In such a round it is also looser than it need be, since it does not check that the site which was left out is a heavy one. Only the ledger's tests check that. [The change has since been undone](#a-heavy-site-voids-no-receipt).
 
 `test_later_versions_can_be_archived_although_an_old_one_is_damaged_on_every_node` was an expected failure that gave the plain command. [The fix](bug-lost-version-blocks-archive.md) needs the operator's word, so the test now requires that the plain command stops and names `--except`, and that it succeeds with that option.
+
+## A heavy site voids no receipt
+
+Loosening `kept.outlasts_minority` for a heavy site was wrong: the system should have been mended. A heavy site is now [left out when the cohort is formed](bug-heavy-site-sits-out.md), before anyone has a receipt.
+The checker's rule is again word for word what it was before, and the exception is gone from [the list of promises](../docs/promises.md). A new test in `sim.rs` plays such a study under that rule.
+
+These tests in the ledger's `heavy_sites.rs` named the old mechanism, and changed with it.
+
+| Test | The change |
+|---|---|
+| `a_heavy_site_is_left_out_only_after_four_attempts`, `an_accomplice_that_comes_and_goes_...`, `two_false_weights_are_left_out_together_...`, `a_round_waits_for_the_site_that_lets_it_do_without_a_heavy_one` | With the same weights, they require that the same sites are missing from the cohort, where they required a decision to take their uploads out. |
+| `a_heavy_site_is_invited_once_the_sites_that_balance_it_have_returned` | The round now closes by itself when all have delivered. The test requires that it has, with all seven uploads. |
+| `a_heavy_site_that_rounds_fail_to_leave_out_is_not_invited` | Its fifth and sixth rounds can no longer be sealed with the heavy site as they were. They now have two dealers that balance it and do not deliver. |
+| `a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_...` | It keeps the site that is slow to deal. Beside one that is slow to upload, the heavy site is no longer in the cohort, which `a_round_waits_for_the_site_...` checks. |
 
 ## The seeds that stalled beside a lost disk
 

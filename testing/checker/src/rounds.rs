@@ -17,8 +17,6 @@ pub struct Round<'a> {
     pub seals: Vec<(usize, &'a [String])>,
     pub confirmed: Option<usize>,
     pub opened: Option<usize>,
-    /// Whether it was aborted because one site had nearly all the weight.
-    pub was_outweighed: bool,
     /// Its `saved` and `aborted` lines.
     pub ends: Vec<usize>,
 }
@@ -86,11 +84,7 @@ impl<'a> Round<'a> {
             Event::Sealed { sites, .. } => self.seals.push((seq, sites)),
             Event::Confirmed { .. } => self.confirmed = Some(seq),
             Event::Opened { .. } => self.opened = Some(seq),
-            Event::Saved(_) => self.ends.push(seq),
-            Event::Aborted { reason, .. } => {
-                self.was_outweighed = reason == "one_site_outweighs";
-                self.ends.push(seq);
-            }
+            Event::Saved(_) | Event::Aborted { .. } => self.ends.push(seq),
             _ => {}
         }
     }

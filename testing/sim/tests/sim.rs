@@ -315,6 +315,25 @@ fn the_root_signs_the_waiver_that_a_study_with_no_sites_to_spare_needs() {
     assert_eq!(audit.iter().filter(|line| line["kind"] == "retry_allowed").count(), 1);
 }
 
+/// The checker lets no batch be voided here, since no node fails and no sum is opened twice on one version.
+#[test]
+fn a_study_does_without_a_site_that_outweighs_the_others_and_voids_no_receipt() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = r#"
+        seed = 1
+        study = { enrolled = 6, invited = 6, quorum = 5, rounds = 2, replicas = 1, colluders = 1 }
+        declared = { median_training_s = 60.0, max_samples = 100000 }
+        training = { median_s = 0.3, p99_over_median = 1.1 }
+        samples = { median = 100, sigma = 0.1, min = 10, giants = [100000] }
+        model = { tensors = [{ name = "w", shape = [500], dist = "normal", scale = 0.01 }] }
+        expect = { saved_versions = 2, give_up_after_s = 300 }"#;
+    let path = dir.path().join("scenario.toml");
+    fs::write(&path, scenario).unwrap();
+    let (_, audit) = pass_and_read(path.to_str().unwrap(), "audit/node-1.jsonl");
+    let has = |kind: &str| audit.iter().any(|line| line["kind"] == kind);
+    assert!(has("left_out") && !has("voided"));
+}
+
 fn pass(scenario: &str) -> Value {
     let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &[]);
     assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));

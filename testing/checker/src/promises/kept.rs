@@ -25,10 +25,8 @@ fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
             Event::LeftOut { round, sites } => {
                 // Only a retry may leave out sites in good standing, and only the batches that hold them may be voided for it.
                 let base = rounds.get(round).map(|round| round.base_version);
-                let earlier = rounds.range(..round).map(|(_, earlier)| earlier);
-                let attempts = Vec::from_iter(earlier.filter(|it| Some(it.base_version) == base));
-                let may_drop_heavy_sites = attempts.len() >= 4 && attempts.iter().any(|it| it.was_outweighed);
-                if may_drop_heavy_sites || attempts.iter().any(|it| it.opened.is_some()) {
+                let mut earlier = rounds.range(..round).map(|(_, earlier)| earlier);
+                if earlier.any(|earlier| earlier.opened.is_some() && Some(earlier.base_version) == base) {
                     left_out.extend(sites.iter().map(|site| (round, site)));
                 }
                 let shut_out =

@@ -1,6 +1,6 @@
 //! The cohort: the sites that had dealt their shares when the round's set-up ended. Only they can upload.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -9,8 +9,9 @@ use wardround_merkle::Tree;
 use wardround_protocol::{
     Cohort, Context, Event, Exhibit, Graph, Holding, Invitation, Member, Placed, Placement,
 };
-use wardround_secagg::encoding::Calibration;
+use wardround_secagg::encoding::{Calibration, is_lopsided};
 use wardround_secagg::inquest::Challenge;
+use wardround_secagg::retry::Rule;
 use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex};
 
 use super::{Phase, Round};
@@ -66,8 +67,28 @@ impl Round {
         sites.into_iter().filter_map(weigh).collect()
     }
 
+    /// The dealers that no sum which may be opened could hold, because they outweigh the others. There are none unless
+    /// the others are a quorum, and a set that the retry rule allows.
+    pub(crate) fn spare_heavy_dealers(&self, rule: &Rule<&Name>) -> BTreeSet<Name> {
+        let Phase::Setup(setup) = &self.phase else { return BTreeSet::new() };
+        let staying = setup.dealers().filter(|member| !self.withdrawn.contains(member.site()));
+        let (others, heavy) = split_off_heavy_sites(staying);
+        let can_spare = others.len() >= self.quorum() && rule.allows(others.iter().map(|it| it.site()));
+        if can_spare { heavy.iter().map(|it| it.site().clone()).collect() } else { BTreeSet::new() }
+    }
+
+    /// Whether the accepted sites are a quorum without those that outweigh the rest.
+    pub(crate) fn has_quorum_without_heavy_sites(&self) -> bool {
+        self.intake().is_some_and(|intake| {
+            let accepted = intake.accepted.keys().filter_map(|site| intake.dealt.member(site));
+            split_off_heavy_sites(accepted).0.len() >= self.quorum()
+        })
+    }
+
+    /// The dealers that are `left_out` get no place in it. No site has a receipt yet, so that voids nothing.
     pub(crate) fn form_cohort(
         &mut self,
+        left_out: BTreeSet<Name>,
         graph: Graph,
         calibration: Calibration,
         authority: &Authority,
@@ -78,7 +99,7 @@ impl Round {
         let Some(holders) = setup.holders().cloned() else { return Outcome::NoOp };
         // A dealer that has withdrawn already would only cost the recovery of its masks.
         let staying = setup.dealers().filter(|member| !self.withdrawn.contains(member.site()));
-        let members: Vec<_> = staying.cloned().collect();
+        let members: Vec<_> = staying.filter(|member| !left_out.contains(member.site())).cloned().collect();
         if members.len() < quorum {
             return Outcome::NoOp;
         }
@@ -99,7 +120,11 @@ impl Round {
             threshold: dealt.holders.threshold,
             neighbours: dealt.context.ring.degree(),
         });
-        self.phase = Phase::uploading(dealt);
+        if !left_out.is_empty() {
+            let sites = left_out.iter().cloned().collect();
+            audit.record(Event::LeftOut { round: self.invitation.round, sites });
+        }
+        self.phase = Phase::uploading(dealt, left_out);
         Outcome::Done
     }
 }
@@ -191,6 +216,20 @@ impl Dealt {
             tree: Arc::new(tree).into(),
         }
     }
+}
+
+/// Returns the most of these members whose weights are not lopsided, which may be none, and then the heavier ones. Every
+/// set of the members that has one of those is lopsided.
+fn split_off_heavy_sites<'a>(
+    members: impl Iterator<Item = &'a Member>,
+) -> (Vec<&'a Member>, Vec<&'a Member>) {
+    let weight = |member: &&Member| member.dealing.body.weight;
+    let (mut others, mut heavy) = (Vec::from_iter(members), Vec::new());
+    others.sort_by_key(weight);
+    while !others.is_empty() && is_lopsided(others.iter().map(weight)) {
+        heavy.extend(others.pop());
+    }
+    (others, heavy)
 }
 
 /// Applying an entry has no randomness. But every node makes the same signature, and no site can.

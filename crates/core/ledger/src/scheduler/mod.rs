@@ -8,7 +8,6 @@
 //! - `waits` is the table of how long to wait for what.
 //! - `start`, `setup` and `uploads` say which wait applies, in the order of a round.
 //! - `closing` has the rules by which a round with a quorum stops taking uploads.
-//! - `heavy_sites` deals with a round that one site outweighs.
 //! - `late_sites` limits the time for which a few sites can hold a round.
 //! - `node_failures` lengthens the set-up and the time box when a node fails.
 
@@ -16,7 +15,6 @@ mod alarm;
 mod closing;
 mod context;
 mod giving_up;
-mod heavy_sites;
 mod invite;
 mod late_sites;
 mod lost_batches;

@@ -40,24 +40,13 @@ impl<'a> SchedulerContext<'a> {
     }
 
     /// Leaves sites out of a round that has its quorum, but in a set that the retry rule forbids.
-    pub(super) fn leave_out_extra_sites(&self, round: &Round, intake: &Intake) -> Option<Decision> {
-        self.keep_only(round, intake, |_| true, |_| true)
-    }
-
-    /// Leaves out all but an allowed set of the accepted sites that `may_stay`, which must pass `is_fit`.
     ///
     /// An upload cannot be taken out of its batch, so the batch is voided and its other sites send the same bytes
     /// again. That is far cheaper than training again.
-    pub(super) fn keep_only(
-        &self,
-        round: &Round,
-        intake: &Intake,
-        may_stay: impl Fn(&Name) -> bool,
-        is_fit: impl Fn(&BTreeSet<&Name>) -> bool,
-    ) -> Option<Decision> {
+    pub(super) fn leave_out_extra_sites(&self, round: &Round, intake: &Intake) -> Option<Decision> {
         let can_resend =
             |site: &Name| self.presence(round, site) == Some(true) && !intake.leaving.contains_key(site);
-        let mut accepted = self.named(|site| intake.accepted.contains_key(site) && may_stay(site));
+        let mut accepted = self.named(|site| intake.accepted.contains_key(site));
         // A site that an earlier choice kept is kept again, before one that has uploaded since.
         accepted.sort_by_key(|site| (!can_resend(site), !intake.was_voided(site)));
         let is_feasible = |kept: &BTreeSet<&Name>| {
@@ -66,8 +55,7 @@ impl<'a> SchedulerContext<'a> {
             round.window_rule_holds(|site| kept.contains(site))
                 && voided.all(|batch| batch.sites.iter().all(|site| !kept.contains(site) || can_resend(site)))
         };
-        let kept =
-            self.study.allowed_sets(&self.rule, accepted).find(|kept| is_fit(kept) && is_feasible(kept))?;
+        let kept = self.study.allowed_sets(&self.rule, accepted).find(is_feasible)?;
         Some(Decision::LeaveOut(
             intake.accepted.keys().filter(|site| !kept.contains(site)).cloned().collect(),
         ))

@@ -32,7 +32,7 @@ impl Study {
         outweighed.is_some_and(|&rounds| self.misses(site).saturating_sub(rounds) < MISSES_OF_A_FAILING_SITE)
     }
 
-    /// Whether the leader may take the uploads of sites that outweigh the others out of a round.
+    /// Whether a cohort may be formed without the dealers that outweigh the others.
     pub(crate) fn may_leave_out_heavy_sites(&self) -> bool {
         self.attempts.aborts >= USUAL_ATTEMPTS && !self.attempts.outweighed.is_empty()
     }
@@ -120,15 +120,17 @@ impl Study {
 
     /// Whether a round was sealed with its heavy sites although the others were enough, or could have been.
     ///
-    /// Some rule forbade taking them out, or their uploads made the quorum, so that a slow site was not given its time.
-    /// That may happen in each attempt, so it must be possible not to invite them.
+    /// The sites that balanced them in the cohort did not deliver, or the retry rule forbade leaving them out, or their deals
+    /// made the quorum, so that a slow site was not given its time. That may happen in each attempt, so it must be possible
+    /// not to invite them.
     fn failed_to_leave_out(&self, ended: &Round) -> bool {
-        let has_enough_others = |intake: &Intake| {
+        let could_have_enough_others = |intake: &Intake| {
             let joined = Vec::from_iter(ended.answered.difference(&ended.withdrawn));
             let has_late_site = joined.iter().any(|site| !intake.accepted.contains_key(*site));
-            intake.without_heavy_sites(intake.accepted.keys()).len() >= ended.quorum()
-                || has_late_site && joined.len() > ended.quorum()
+            has_late_site && joined.len() > ended.quorum()
         };
-        self.may_leave_out_heavy_sites() && ended.intake().is_some_and(has_enough_others)
+        self.may_leave_out_heavy_sites()
+            && (ended.has_quorum_without_heavy_sites()
+                || ended.intake().is_some_and(could_have_enough_others))
     }
 }

@@ -9,7 +9,7 @@ use wardround_secagg::encoding::Calibration;
 use super::{Shared, Study};
 use crate::participation::Part;
 use crate::setup::Checks;
-use crate::{BootId, Decision, Inquiry, NewVersion, Outcome, Roster, Round, ShareCheck};
+use crate::{BootId, Decision, Inquiry, NewVersion, Outcome, Round, ShareCheck};
 
 impl Study {
     /// Takes a site's message. One that merely comes too late is a no-op: the site learns that from its next site events.
@@ -41,7 +41,7 @@ impl Study {
     /// to leave sites out. A closed round is sealed once its batches are stored.
     pub(crate) fn take_due_steps(&mut self, shared: &mut Shared) {
         if let Some(step) = self.round.as_ref().and_then(Round::step_after_all_answers)
-            && !self.may_leave_sites_out(shared.roster)
+            && !self.retry_rule(shared.roster).applies()
         {
             self.decide_in_round(self.last_round, step, shared);
         }
@@ -82,13 +82,8 @@ impl Study {
         self.abort_with(round, why, None, shared)
     }
 
-    fn may_leave_sites_out(&self, roster: &Roster) -> bool {
-        self.retry_rule(roster).applies() || self.may_leave_out_heavy_sites()
-    }
-
     fn decide_in_round(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
         let rule = self.retry_rule(shared.roster);
-        let may_leave_sites_out = self.may_leave_sites_out(shared.roster);
         let Some(round) = &mut self.round else { return Outcome::NoOp };
         match decision {
             Decision::Invite(_) | Decision::Exempt(..) | Decision::RestartDeadline(..) => Outcome::NoOp,
@@ -98,7 +93,7 @@ impl Study {
                 self.abort(number, AbortReason::BatchLost, shared)
             }
             Decision::Void(batch) => round.void(&batch, &mut self.participation, shared.audit),
-            Decision::LeaveOut(_) if !may_leave_sites_out => Outcome::NoOp,
+            Decision::LeaveOut(_) if !rule.applies() => Outcome::NoOp,
             Decision::LeaveOut(sites) => round.leave_out(sites, &mut self.participation, shared.audit),
             Decision::Close => round.close(&rule),
             Decision::Open(held) => self.open(held, shared),
@@ -166,8 +161,12 @@ impl Study {
 
     fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
         let (graph, calibration) = (self.settings.graph, self.next_calibration(shared.roster));
+        let heavy_sites = (self.round.as_ref())
+            .filter(|_| self.may_leave_out_heavy_sites())
+            .map(|round| round.spare_heavy_dealers(&self.retry_rule(shared.roster)))
+            .unwrap_or_default();
         let Some(round) = &mut self.round else { return Outcome::NoOp };
-        let outcome = round.form_cohort(graph, calibration, shared.authority, shared.audit);
+        let outcome = round.form_cohort(heavy_sites, graph, calibration, shared.authority, shared.audit);
         if outcome == Outcome::Done && self.has_format_7 {
             round.follows_failed_inquest = self.strict_mode.has_failed_inquest();
             self.opened_sums.compare_weights(&round.weights(&round.invited, shared.roster));

@@ -17,52 +17,83 @@ fn a_heavy_site_is_invited_once_the_sites_that_balance_it_have_returned() {
     assert!(invite(&mut rig, 0..INVITED).contains(&0));
     deal(&mut rig, &[90, 1, 1, 1, 80, 70, 60]);
     rig.accept(0..INVITED);
-    assert_eq!(Leader::new(0..INVITED).next(&rig).1, Decision::Close);
+    assert!(rig.ledger.round().unwrap().awaits_seal() && rig.accepted() == INVITED);
 }
 
 #[test]
 fn a_heavy_site_is_left_out_only_after_four_attempts() {
-    for (aborts, expected) in [(3, Decision::Close), (4, Decision::LeaveOut(vec![name(0)]))] {
+    for (aborts, first) in [(3, 0), (4, 1)] {
         let mut rig = outweighed(aborts, &[100, 1, 1, 1, 1]);
         deal(&mut rig, &[100, 1, 1, 1, 1]);
-        rig.accept(0..5);
-        assert_eq!(Leader::new(0..5).next(&rig).1, expected);
+        assert_eq!(cohort(&rig), Vec::from_iter(first..5));
     }
 }
 
-/// Site 6 is online for the invitation, and claims a weight that would balance site 0. It never delivers.
+#[test]
+fn doing_without_a_heavy_site_costs_no_site_its_receipt() {
+    let mut rig = outweighed(4, &[100, 1, 1, 1, 1]);
+    deal(&mut rig, &[100, 1, 1, 1, 1]);
+    rig.accept(cohort(&rig));
+    assert_eq!(Leader::new(0..5).next(&rig).1, Decision::Close);
+}
+
+/// Site 6 is online for the invitation, and claims as much weight as site 0. It never delivers.
 #[test]
 fn an_accomplice_that_comes_and_goes_does_not_keep_a_false_weight_in_the_round() {
     for online in [0..6, 0..7] {
         let mut rig = outweighed(4, &[100, 1, 1, 1, 1, 1]);
         assert!(invite(&mut rig, 0..INVITED).contains(&0));
         deal(&mut rig, &[100, 1, 1, 1, 1, 1, 100]);
-        rig.accept(0..6);
-        assert_eq!(Leader::new(online.clone()).next(&rig).1, Decision::LeaveOut(vec![name(0)]));
-        rig.order(Decision::LeaveOut(vec![name(0)]));
+        assert_eq!(cohort(&rig), Vec::from_iter(1..6));
         rig.accept(1..6);
         assert_eq!(Leader::new(online).next(&rig).1, Decision::Close);
     }
 }
 
+/// Three sites claim weights that balance each other, and only one of them delivers. They take turns at that if they can.
 #[test]
-fn two_false_weights_are_left_out_together_although_every_invited_site_has_delivered() {
-    let mut rig = outweighed(4, &[100, 100, 1, 1, 1, 1, 1]);
-    deal(&mut rig, &[100, 100, 1, 1, 1, 1, 1]);
-    rig.accept(0..INVITED);
-    assert!(!rig.ledger.round().unwrap().awaits_seal());
-    assert_eq!(Leader::new(0..INVITED).next(&rig).1, Decision::LeaveOut(vec![name(0), name(1)]));
+fn accomplices_that_balance_each_other_and_do_not_deliver_cannot_stop_a_study() {
+    for takes_turns in [false, true] {
+        let mut rig = outweighed(4, &[100, 1, 1, 1, 1]);
+        let reaches_a_sum = (0..8).any(|attempt| {
+            let mut invited = invite(&mut rig, 0..INVITED);
+            invited.retain(|&site| site < INVITED);
+            invited.iter().for_each(|&site| _ = rig.send_keys(site..site + 1));
+            rig.order(Decision::FormCommittee);
+            deal_by(&mut rig, invited.iter().map(|&site| (site, if site < 3 { 100 } else { 1 })));
+            let (heavy, honest): (Vec<_>, Vec<_>) = cohort(&rig).into_iter().partition(|&site| site < 3);
+            assert_eq!(honest.len(), QUORUM);
+            if heavy.is_empty() {
+                return true;
+            }
+            let delivering = heavy[if takes_turns { attempt % heavy.len() } else { 0 }];
+            rig.accept(honest.into_iter().chain([delivering]));
+            rig.seal();
+            rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
+            false
+        });
+        assert!(reaches_a_sum);
+    }
 }
 
+#[test]
+fn two_false_weights_are_left_out_together_although_every_invited_site_has_dealt() {
+    let mut rig = outweighed(4, &[100, 100, 1, 1, 1, 1, 1]);
+    deal(&mut rig, &[100, 100, 1, 1, 1, 1, 1]);
+    assert_eq!(cohort(&rig), Vec::from_iter(2..INVITED));
+}
+
+/// The heavy site does not make the quorum, so the round waits as any does that lacks an upload.
 #[test]
 fn a_round_waits_for_the_site_that_lets_it_do_without_a_heavy_one() {
     let mut rig = outweighed(4, &[100, 1, 1, 1]);
     deal(&mut rig, &[100, 1, 1, 1, 1]);
-    rig.accept(0..QUORUM);
+    assert_eq!(cohort(&rig), Vec::from_iter(1..5));
+    rig.accept(1..QUORUM);
     let mut leader = Leader::new(0..5);
     assert_eq!(leader.within(5 * TIME_BOX, &rig), None);
     rig.accept([QUORUM]);
-    assert_eq!(leader.next(&rig).1, Decision::LeaveOut(vec![name(0)]));
+    assert_eq!(leader.next(&rig).1, Decision::Close);
 }
 
 #[test]
@@ -70,28 +101,33 @@ fn a_heavy_site_takes_no_place_that_an_online_site_could_have() {
     assert!(!invite(&mut outweighed(4, &[100, 1, 1, 1]), 0..INVITED + 1).contains(&0));
 }
 
-/// The window rule or the retry rule can forbid taking it out.
+/// Sites 5 and 6 balance it in the cohort, and do not deliver.
 #[test]
 fn a_heavy_site_that_rounds_fail_to_leave_out_is_not_invited() {
-    assert!(!invite(&mut outweighed(6, &[100, 1, 1, 1, 1]), 0..INVITED).contains(&0));
+    let mut rig = outweighed(4, &[100, 1, 1, 1, 1]);
+    for _ in 0..2 {
+        deal(&mut rig, &[100, 1, 1, 1, 1, 100, 100]);
+        rig.accept(0..5);
+        rig.seal();
+        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
+    }
+    assert!(!invite(&mut rig, 0..INVITED).contains(&0));
 }
 
-/// Site 4 is honest, but too slow for the upload or even for the deal. A round that has its quorum does not wait long for
-/// it. One without the heavy site does, and longer in each attempt.
+/// Site 4 is honest, but too slow for the deal. A set-up that has its quorum does not wait long for it. One without the
+/// heavy site does.
 #[test]
 fn a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_for_a_slow_site_that_could_replace_it() {
-    for dealers in [5, 4] {
-        let mut rig = outweighed(4, &[100, 1, 1, 1]);
-        for _ in 0..2 {
-            rig.order(Decision::Invite((0..5).map(name).collect()));
-            rig.send_keys(0..5).order(Decision::FormCommittee);
-            deal(&mut rig, &[100, 1, 1, 1, 1][..dealers]);
-            rig.accept(0..QUORUM);
-            rig.seal();
-            rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
-        }
-        assert!(!invite(&mut rig, 0..5).contains(&0), "with {dealers} dealers");
+    let mut rig = outweighed(4, &[100, 1, 1, 1]);
+    for _ in 0..2 {
+        rig.order(Decision::Invite((0..5).map(name).collect()));
+        rig.send_keys(0..5).order(Decision::FormCommittee);
+        deal(&mut rig, &[100, 1, 1, 1]);
+        rig.accept(0..QUORUM);
+        rig.seal();
+        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
     }
+    assert!(!invite(&mut rig, 0..5).contains(&0));
 }
 
 /// Site 4 would balance the heavy site. It joins two rounds and drops out of them, and is then back for good.
@@ -132,9 +168,17 @@ fn invite(rig: &mut Rig, online: Range<usize>) -> Vec<usize> {
 
 fn deal(rig: &mut Rig, weights: &[u32]) {
     rig.play_until(Stage::Deal);
-    for (site, &weight) in weights.iter().enumerate() {
+    deal_by(rig, weights.iter().copied().enumerate());
+}
+
+fn deal_by(rig: &mut Rig, sites_and_weights: impl Iterator<Item = (usize, u32)>) {
+    for (site, weight) in sites_and_weights {
         let deal = rig.deal(site, |dealing| dealing.weight = weight);
         assert_eq!(rig.send(site, SiteMessage::Deal(deal)), Outcome::Done);
     }
     rig.order(Decision::FormCohort);
+}
+
+fn cohort(rig: &Rig) -> Vec<usize> {
+    (0..=INVITED).filter(|&site| rig.ledger.round().unwrap().has_dealt(&name(site))).collect()
 }
