@@ -237,6 +237,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One node's witness could let another vote on an old disk](bug-witness-of-another-node.md)
 - [Among four or six replicas, an old disk could rely on a witness that was void](bug-unconfirmed-witness.md)
 - [A replica that crashed beside a lost disk could wait for peers that needed it](bug-crashes-beside-a-lost-disk.md)
+- [An honest site whose proof was slow could miss a round](bug-slow-proof-suspends.md)
 - [On an overloaded machine, a site sent its upload again although a healthy node had it](bug-upload-sent-again-under-load.md)
 - [A leader that is partly cut off held a round up](bug-sick-leader-holds-a-round.md)
 - [With one replica gone, a restart of another stopped all studies](bug-restart-with-one-gone.md)
@@ -281,7 +282,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [An honest heavy site can be left out of one version](bug-heavy-site-sits-out.md)
-- [An honest site whose proof is slow can miss a round](bug-slow-proof-suspends.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)

@@ -1,13 +1,17 @@
-# An honest site whose proof is slow can miss a round
+# An honest site whose proof was slow could miss a round
 
-**This bug is open.**
-
-**How it shows.** The sixth check of the promises found it, in a timetable with five replicas on an overloaded machine. A site was frozen for 3 s while it made its proof for a spot check, and then every node's disk was full for 7 s.
+**How it showed.** The sixth check of the promises found it, in a timetable with five replicas on an overloaded machine. A site was frozen for 3 s while it made its proof for a spot check, and then every node's disk was full for 7 s.
 The first round after that suspended the site and went without it. Its answer was logged 0.2 s later, and the next round had it again. Nothing was lost or revealed, but an online site was not counted.
 
-**The cause.** A site may take part in two more rounds while it owes a proof, and the leader then waits only a short while for it. Rounds of a few seconds use that up before a delayed proof is ready.
-Release 0.2.0 has the same rule. [The tighter proof](bug-hidden-boost.md) takes longer, which makes this likelier. With rounds of ten minutes, a site has twenty minutes.
+**The cause.** A site may take part in two more rounds while it owes a proof for a spot check, and in none after garbage or a change of size. The leader then waited only until the answers had stopped for 5 s.
+Rounds of a few seconds used all that up before a delayed proof was ready. Release 0.2.0 has the same rule. [The tighter proof](bug-hidden-boost.md) takes longer, which made this likelier.
 
-**What was considered.** No fix was tried. A site that is still proving looks like one that never will, so some limit must stay. It could be a time as well as a number of rounds, but a silent booster would then spoil more versions of a fast study.
+**The fix.** The round that would be the first to go without an online site now [waits for its proof](../crates/core/ledger/src/scheduler/start.rs) for one time box, counted from the end of the round before. With a short box it waits 30 s, but at most ten boxes. `status` says that proofs are owed.
+So a site has at least as long to prove as it has to train. A leader that has only just started also waits, since it cannot yet tell who is offline.
 
-**The test.** `an_online_site_that_is_still_making_its_proof_is_invited` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).
+Some limit must stay, because a site that is still proving looks like one that never will. A proof that takes longer than this wait is late, as an upload can be, and its site is suspended until it arrives.
+We did not let the site take part for longer instead. A silent booster would then spoil more versions. No round runs during the wait, so it spoils as many as before.
+
+**The tests** are in [the ledger's `slow_proofs.rs`](../crates/core/ledger/tests/ledger/slow_proofs.rs). The first is the case above, with three lengths of the time box. The others show that a silent site is awaited only once and is not invited, that an offline one is not awaited, and that a new leader does not begin the wait again.
+
+**The cost.** Sites that answer promptly cost nothing, and neither do sites that have dropped out. A site that stays online and cannot or will not answer, such as a saboteur or one that has lost its state folder, holds the study up for that wait once for each inquest that asks it. That used to be 5 s.

@@ -1327,6 +1327,11 @@ These tests in the ledger's `heavy_sites.rs` named the old mechanism, and change
 | `a_heavy_site_that_rounds_fail_to_leave_out_is_not_invited` | Its fifth and sixth rounds can no longer be sealed with the heavy site as they were. They now have two dealers that balance it and do not deliver. |
 | `a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_...` | It keeps the site that is slow to deal. Beside one that is slow to upload, the heavy site is no longer in the cohort, which `a_round_waits_for_the_site_...` checks. |
 
+## The wait for a slow proof
+
+`an_online_site_that_is_still_making_its_proof_is_invited` was an expected failure in which the proofs never came. It could have passed only if a silent site took part for longer, which [the fix](bug-slow-proof-suspends.md) must not allow.
+It is now in `slow_proofs.rs`, with the same sites and the same assertion. The proofs come a second before the wait ends, and no round may start before them. Another test there requires that a site whose proof never comes is not invited.
+
 ## The seeds that stalled beside a lost disk
 
 `seed_9303351_goes_on_after_repeated_crashes_beside_a_lost_disk` was an expected failure. With [the fix](bug-crashes-beside-a-lost-disk.md) it is `seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise`, which also runs seed 9105206 and allows no violation.

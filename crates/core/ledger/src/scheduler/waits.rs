@@ -33,6 +33,9 @@ pub(super) struct Waits {
     /// The wait for the proofs that online sites owe to an inquest. Without this wait, a site that answers at once with
     /// a false proof could spoil a second round.
     pub proofs: Wait,
+    /// The least of that wait, from the end of the last round. A site has as long to prove as to train. A proof takes
+    /// seconds however small the model is, so with a short time box it has 30 s, but no more than ten boxes.
+    pub proving: Duration,
     /// The round's age until which the keys of further online sites are awaited, while the committee has room.
     pub keys: Duration,
     /// The most by which a busy machine or a slow network lengthens the waits for sites that have not answered. The
@@ -95,6 +98,7 @@ impl Waits {
             gathering: timing.delayed_answer(),
             backoff: backoff(study.attempts.aborts).min(seconds(30)),
             proofs: Wait::after_silence(timing.silence()),
+            proving: (3 * timing.outage()).clamp(training, training.saturating_mul(LONGEST_STRETCH)),
             keys: (training / 10).max(time_to_answer),
             after_the_quorum: timing.suspicion(),
             spread_of_holders: training / 100,

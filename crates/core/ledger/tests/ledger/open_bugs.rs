@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Decision, Outcome};
+use wardround_ledger::Outcome;
 use wardround_protocol::{Settings, Stage, Steering};
 
 use crate::late_sites::{lacks_one_upload, timed};
@@ -47,20 +47,4 @@ fn a_hung_trainer_holds_a_round_that_lacks_its_quorum_for_ten_boxes_at_most_howe
     let rig = lacks_one_upload(timed(Rig::new(), time_box));
     let decided = Leader::new(0..INVITED).within(11 * time_box, &rig);
     assert!(decided.is_some(), "known issue: more-than-ten-boxes: the round is open after eleven boxes");
-}
-
-/// Sites 0 to 3 are online and still making their proofs for a spot check, since the rounds are short.
-#[test]
-#[should_panic(expected = "known issue: slow-proof-suspends")]
-fn an_online_site_that_is_still_making_its_proof_is_invited() {
-    let mut rig = Rig::new();
-    let settings = Settings { rounds: 100, ..rig.ledger.study().unwrap().settings.clone() };
-    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
-    rig.steer(Steering::SpotCheck);
-    for _ in 0..3 {
-        rig.play_until(Stage::Keys);
-        rig.play_until(Stage::Ended);
-    }
-    let (_, Decision::Invite(sites)) = Leader::new(0..INVITED + 1).next(&rig) else { panic!() };
-    assert!(sites.len() == INVITED, "known issue: slow-proof-suspends: only {sites:?} are invited");
 }

@@ -190,6 +190,7 @@ fn describe(status: &Status) -> String {
 pub fn activity(status: &Status) -> String {
     let Status { round, invited, accepted, quorum, .. } = status;
     let suspects = status.standings.get(&Standing::Suspect).copied().unwrap_or(0);
+    let debtors = suspects + status.standings.get(&Standing::Suspended).copied().unwrap_or(0);
     match status.stage {
         _ if status.finished => match status.target_reached_by {
             Some(version) => format!("finished; version {version} is the one that reached the target"),
@@ -213,6 +214,10 @@ pub fn activity(status: &Status) -> String {
             "between rounds; the next needs {quorum} sites online that are no suspects. A suspect is cleared by its \
              answer to the inquest, or by `wardround roster reinstate` if it has lost its state. `wardround roster list` \
              names them"
+        ),
+        Stage::Ended if status.sites_online >= *quorum && debtors > 0 => format!(
+            "between rounds; {debtors} site(s) owe an inquest a proof. An online one is awaited once, for one time box \
+             or up to 30 s if that is longer, and the study then goes on by itself. `wardround roster list` names them"
         ),
         Stage::Ended if status.sites_online >= *quorum => "between rounds".into(),
         Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),

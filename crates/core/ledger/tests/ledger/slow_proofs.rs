@@ -1,0 +1,93 @@
+//! The next round waits for the proofs of online sites, for a limited time. `journal/bug-slow-proof-suspends.md` says why.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::{Command, Decision, Finding, Outcome};
+use wardround_protocol::{AbortReason, Settings, Stage, Steering};
+
+use crate::late_sites::timed;
+use crate::rig::*;
+
+const LONG_BOX: Duration = Duration::from_secs(600);
+const SECOND: Duration = Duration::from_secs(1);
+const EVERYONE: Range<usize> = 0..INVITED + 1;
+
+#[test]
+fn an_online_site_that_is_still_making_its_proof_is_invited() {
+    for (time_box, wait) in boxes_and_waits() {
+        let (mut rig, mut leader) = (with_proofs_due(time_box), Leader::new(EVERYONE));
+        assert_eq!(leader.within(wait - SECOND, &rig), None);
+        answer(&mut rig, 0..QUORUM);
+        let (0, Decision::Invite(sites)) = leader.next(&rig) else { panic!("no invitation at once") };
+        assert_eq!(sites.len(), INVITED);
+    }
+}
+
+#[test]
+fn a_silent_site_holds_up_one_round_and_takes_part_in_no_further_one() {
+    for (time_box, wait) in boxes_and_waits() {
+        let mut rig = with_proofs_due(time_box);
+        answer(&mut rig, 1..QUORUM);
+        for expected in [wait, Duration::ZERO] {
+            let (waited_ms, Decision::Invite(sites)) = Leader::new(EVERYONE).next(&rig) else { panic!() };
+            assert_eq!((waited_ms, sites.contains(&name(0))), (expected.as_millis(), false));
+            rig.order(Decision::Invite(sites));
+            rig.order(Decision::Abort(AbortReason::Operator));
+        }
+    }
+}
+
+#[test]
+fn no_round_waits_for_the_proof_of_a_site_that_has_dropped_out() {
+    let mut rig = with_proofs_due(LONG_BOX);
+    answer(&mut rig, 1..QUORUM);
+    assert!(matches!(Leader::new(1..INVITED + 1).next(&rig), (0, Decision::Invite(_))));
+}
+
+#[test]
+fn a_leader_that_has_just_started_does_not_take_a_proving_site_for_offline() {
+    let mut rig = with_proofs_due(SECOND);
+    answer(&mut rig, 1..QUORUM);
+    let mut leader = Leader::new(1..INVITED + 1);
+    leader.sites_have_reconnected = false;
+    assert_eq!(leader.within(2 * SECOND, &rig), None);
+}
+
+#[test]
+fn a_new_leader_does_not_begin_the_wait_again() {
+    let rig = with_proofs_due(LONG_BOX);
+    let mut leader = Leader::new(EVERYONE);
+    assert_eq!(leader.within(LONG_BOX - 10 * SECOND, &rig), None);
+    assert!(leader.succeeded_after(SECOND).within(11 * SECOND, &rig).is_some());
+}
+
+/// The wait is one time box, or 30 s if that is longer, but never more than ten boxes.
+fn boxes_and_waits() -> [(Duration, Duration); 3] {
+    [(1, 10), (8, 30), (600, 600)].map(|(time_box, wait)| (time_box * SECOND, wait * SECOND))
+}
+
+/// Sites 0 to 3 owe a spot check their proofs, and have had their two further rounds.
+fn with_proofs_due(time_box: Duration) -> Rig {
+    let mut rig = timed(Rig::new(), time_box);
+    let settings = Settings { rounds: 100, ..rig.ledger.study().unwrap().settings.clone() };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    rig.steer(Steering::SpotCheck);
+    for _ in 0..3 {
+        rig.play_until(Stage::Keys);
+        rig.play_until(Stage::Ended);
+    }
+    rig
+}
+
+fn answer(rig: &mut Rig, sites: Range<usize>) {
+    for site in sites {
+        let events = rig.ledger.site_events(&name(site), rig.poll()).unwrap();
+        for request in events.pending_proofs.unwrap().proof_requests {
+            let finding = Finding::Sound { ring_index: request.placement.own.ring_index, edges: Vec::new() };
+            let (study, round) = (rig.study(), request.placement.context.round);
+            assert_eq!(rig.apply(Command::Examined { study, round, finding }), Outcome::Done);
+        }
+    }
+}
