@@ -1,6 +1,6 @@
 # Logs that were damaged in different records lost versions, although every record had a good copy
 
-**This bug is open.** It is mended, except for three cases in which most replicas have lost the same pages of both their files.
+**This bug is open.** It is mended, except for two cases in which most replicas have lost the same pages of both their files.
 
 **How it showed.** With real processes, one bit was flipped in each replica's log, or one page erased, each time in a different record. The replicas stopped, and only a backup brought the cluster back, without what came after it.
 With two such logs of three, the operator could only choose the third, which may lag. A log whose first page was bad beside a later record passed for a shorter log.
@@ -20,15 +20,15 @@ With two such logs of three, the operator could only choose the third, which may
 - The first file is synced before the second is touched. So a crash tears one file at most, and the other has all that was confirmed.
 - A copy of the mark follows the last record. If both first pages are lost, it shows that no record is missing at the end.
 - A log that was set aside comes back only if the node has stored no vote and no entry since, and if that log is all that the node has lost. [The note of its loss](bug-missing-logs-follow-a-laggard.md) says so by not being empty.
+  A crash while the log was being set aside used to pass for a second loss. The node now first makes the file `log.wal.successor`, in which it later builds its empty log. While that file is there, no other log has existed, so the loss is still the first.
 - Release 0.2.0 still reads `log.wal`, since all that is new lies where it expects padding. It removes a file called `log.wal.fresh` when it starts, which is why the copy has that name: going back leaves no old copy behind.
 
-**What is left.** The command leaves a log as it is, and says so, in the three cases below. Nothing is lost while a majority of the logs are whole or mended, so each must strike most replicas, and in both files.
+**What is left.** The command leaves a log as it is, and says so, in the two cases below. Nothing is lost while a majority of the logs are whole or mended, so each must strike most replicas, and in both files.
 
 - **No file has the very snapshot or entry that the log has lost.** If nothing else holds its contents, [no fix is possible](bug-every-copy-lost.md). But replicas take snapshots at different entries, so a peer may hold the same state in another form.
   The command does not use that, since the mark cannot vouch for it. The operator can then choose that peer's disk, and loses what it lagged by. A fix would have to trust the peer's snapshot, and needs a mark that can check the later entries without the earlier ones. It was not tried.
 - **The first page of both files is lost, and a record in both too.** Only its own disk knows how a node voted and how far it had come, and after a bad record, a page that looks like a mark may be a command's bytes.
   Another format could raise the number of pages that this takes, but each has some whose loss is final.
-- **The node crashed in the moment when it set the damaged log aside.** Its next start takes that for a second loss, so the note no longer says that this log is all that was lost. No fix was tried.
 
 A log that was damaged before this release first started on it has no copy and no such mark. It is set aside and refilled from a peer, as in 0.2.0.
 
@@ -43,7 +43,7 @@ An independent review made the first version lose a committed enrolment, by havi
 
 **The tests.** [`test_damaged_logs.py`](../python/tests/test_damaged_logs.py) erases pages under real nodes, in one file and in both: in the first, a middle and the last record, with the mark, and beside a replica that lags.
 [The store's tests](../crates/io/replica/src/store/tests/repair.rs) erase every pair of pages, and every set of pages around a purge. They also forge a record inside a command, and give logs different votes and entries.
-Among them, `logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries` and `a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside` are expected to fail.
+Among them, `logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries` is expected to fail.
 
 **The cost.** A write to the log still takes two syncs: one for each file, where the record and its mark had one each. It writes each record twice, with one more page for the mark, and the log takes twice the space. A purge writes two files, and so does a start that finds them different, which therefore needs free space of the log's size. Its time was measured only [together with other fixes](cost-of-the-fixes.md#speed).
 Both files are on one disk, so this does not help against the loss of that disk. For `mend-logs`, an operator must bring the logs together on one machine.
@@ -53,4 +53,4 @@ A start now takes the later of the logs that the two files describe, and `mend-l
 `test_two_nodes_whose_first_files_are_old_lose_nothing_beside_one_that_lags`, `a_file_that_is_whole_but_old_does_not_replace_the_newer_one` and `a_log_is_mended_to_the_later_of_its_two_marks` failed before.
 
 The rest held. The review killed all three nodes 50 times, in rounds and in starts, and after every second time removed, cut or garbled one file on most of them. It switched between release 0.2.0 and this one seven times on the same folders, and it cut the power at each call of a repair.
-The tests in which nodes repair their own logs fail if the second file is not read. It also found the third case that is left.
+The tests in which nodes repair their own logs fail if the second file is not read. It also found that a crash while a log was being set aside kept it from being mended, which `a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside` shows.

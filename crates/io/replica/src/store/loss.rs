@@ -13,12 +13,9 @@ pub(super) fn note(disk: &Disk) -> io::Result<()> {
     disk.sync_dir()
 }
 
-/// Like [`note`], for a log that is about to be set aside. Unless an earlier loss is still noted, that file is all that
-/// the node has lost, and the note says so by not being empty.
-pub(super) fn note_damage(disk: &Disk) -> io::Result<()> {
-    if is_noted(disk)? {
-        return note(disk);
-    }
+/// Like [`note`], if the log that is about to be set aside is all that the node has lost. The note says so by not being
+/// empty.
+pub(super) fn note_only_damage(disk: &Disk) -> io::Result<()> {
     let file = disk.create(NOTE)?;
     file.write_at(0, b"The file that was set aside is all that was lost.\n")?;
     file.sync()?;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use wardround_disk::Disk;
 
-use super::file::{CURRENT, DAMAGED, LogFile, remove_damaged};
+use super::file::{CURRENT, DAMAGED, LogFile, SUCCESSOR, remove_damaged};
 use super::loss;
 use super::mark::{Checksum, Mark, chain, checksum_of};
 use super::record::Record;
@@ -47,22 +47,28 @@ pub fn mend_logs(disks: &[Disk]) -> io::Result<Vec<Mending>> {
 }
 
 fn mend_log(disk: &Disk, parts: &Parts) -> io::Result<Mending> {
-    let Some(current) = Pair::read(disk, CURRENT)? else { return Ok(Mending::Failed) };
-    let (damaged, was_set_aside) = match current.replay()? {
-        None => (current, false),
+    let current = Pair::read(disk, CURRENT)?;
+    let (names, was_set_aside) = match current.as_ref().map(Pair::replay).transpose()? {
         // A node that has stored anything since may have made promises on it.
-        Some(WholeLog { image, .. }) if image.head.vote.is_some() || image.position().last.is_some() => {
+        Some(Some(WholeLog { image, .. }))
+            if image.head.vote.is_some() || image.position().last.is_some() =>
+        {
             return Ok(Mending::NotNeeded);
         }
-        // The log may be from an earlier loss, or from a refill that was not finished. It would then be an old disk.
-        Some(_) if !loss::is_only_the_damaged_file(disk)? => return Ok(Mending::Failed),
-        Some(_) => match Pair::read(disk, DAMAGED)? {
-            Some(damaged) => (damaged, true),
-            None => return Ok(Mending::Failed),
-        },
+        // The node crashed while it set the log aside, so each file may have either name.
+        _ if loss::has(disk, SUCCESSOR)? => (vec![CURRENT, DAMAGED], true),
+        Some(None) => (vec![CURRENT], false),
+        Some(Some(_)) if loss::is_only_the_damaged_file(disk)? => (vec![DAMAGED], true),
+        // A log that was set aside may be from an earlier loss, or from a refill that was not finished. It would then be
+        // an old disk.
+        _ => return Ok(Mending::Failed),
     };
-    // Only the first pages count. After a bad record, a page that looks like a mark may be a command's bytes.
-    let mut marks = Vec::from_iter(damaged.0.iter().filter_map(|file| Mark::read(file, 0)));
+    let mut marks = Vec::new();
+    for names in names {
+        // Only the first pages count. After a bad record, a page that looks like a mark may be a command's bytes.
+        let files = Pair::read(disk, names)?.into_iter().flat_map(|pair| pair.0);
+        marks.extend(files.filter_map(|file| Mark::read(&file, 0)));
+    }
     marks.sort_by_key(|mark| Reverse((mark.head.purged, mark.end)));
     for mark in marks {
         if let Some(record) = parts.find(&mark)? {

@@ -302,28 +302,67 @@ async fn a_log_that_was_set_aside_does_not_come_back_if_more_was_lost() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: logs-damaged-in-different-records")]
 async fn a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside() {
     let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
-    let mut refused = Vec::new();
-    for call in 0.. {
-        let root = tempfile::tempdir().unwrap();
-        write(root.path(), [&erased(&log.file, &[1]); 2]);
-        let Ok(disk) = faulty::open_failing(root.path(), call..usize::MAX) else { continue };
-        if open(disk, 3).await.is_ok() {
-            break;
-        }
-        faulty::lose_power(root.path()).unwrap();
-        reopened(root.path()).await;
-        let outcome =
-            mend_logs(&[root.path(), peer.path()].map(|path| Disk::open(path).unwrap())).unwrap()[0];
-        if outcome == Mending::Failed {
-            refused.push(call);
-        } else {
-            assert_eq!(reopened(root.path()).await, log.contents, "call {call}");
+    let [marked, unmarked] = [&[1][..], &[0, 1]].map(|pages| erased(&log.file, pages));
+    for files in [[&marked, &marked], [&marked, &unmarked], [&unmarked, &marked]] {
+        for (loses_power, restarts) in [(true, true), (true, false), (false, true), (false, false)] {
+            for call in 0.. {
+                let root = tempfile::tempdir().unwrap();
+                let path = root.path().join("log");
+                std::fs::create_dir(&path).unwrap();
+                write(&path, files);
+                let has_started = start_until(call, &path, loses_power).await;
+                if restarts {
+                    // The next start is broken off too, and the one after it is not.
+                    start_until(call / 2, &path, loses_power).await;
+                    assert!(start_until(usize::MAX, &path, loses_power).await);
+                }
+                assert_eq!(mend_folders(&[&path, peer.path()])[0], Mending::Mended, "call {call}");
+                assert_eq!(reopened(&path).await, log.contents, "call {call}");
+                assert_eq!(Disk::open(&path).unwrap().list().unwrap(), CURRENT, "call {call}");
+                if has_started {
+                    assert!(call > 20, "there were only {call} calls");
+                    break;
+                }
+            }
         }
     }
-    assert!(refused.is_empty(), "known issue: logs-damaged-in-different-records: at calls {refused:?}");
+}
+
+/// The node has voted on the log that replaced the first, and then finds that log damaged or missing.
+#[tokio::test]
+async fn a_power_cut_in_a_second_loss_does_not_bring_the_first_log_back() {
+    let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+    for (is_missing, has_caught_up) in [(true, true), (true, false), (false, true), (false, false)] {
+        for call in 0.. {
+            let root = tempfile::tempdir().unwrap();
+            let path = root.path().join("log");
+            std::fs::create_dir(&path).unwrap();
+            write(&path, [&erased(&log.file, &[1]); 2]);
+            start_until(call, &path, true).await;
+            let (mut store, writer) = open(faulty::open(&path).unwrap(), 3).await.unwrap();
+            if has_caught_up {
+                store.note_caught_up();
+            }
+            store.save_vote(&Vote::new(9, 2)).await.unwrap();
+            close(writer, &path).await;
+            if is_missing {
+                CURRENT.iter().for_each(|name| std::fs::remove_file(path.join(name)).unwrap());
+            } else {
+                write(&path, [&vec![0x5a; PAGE_BYTES]; 2]);
+            }
+            faulty::forget(&path).unwrap();
+
+            let has_started = start_until(call, &path, true).await;
+            assert_eq!(mend_folders(&[&path, peer.path()])[0], Mending::Failed, "call {call}");
+            start_until(usize::MAX, &path, true).await;
+            assert_eq!(mend_folders(&[&path, peer.path()])[0], Mending::Failed, "call {call}");
+            if has_started && call > 40 {
+                break;
+            }
+        }
+    }
 }
 
 #[tokio::test]
@@ -404,6 +443,30 @@ fn erased(file: &[u8], pages: &[usize]) -> Vec<u8> {
     file
 }
 
+/// Starts a node that has other data too, with every call to the disk failing from `call` on. Says whether it got through.
+async fn start_until(call: usize, path: &Path, loses_power: bool) -> bool {
+    let disk = faulty::open_failing(path, call..usize::MAX).unwrap();
+    let writer = match expect_log(&disk) {
+        Ok(()) => open(disk, 3).await.ok().map(|(_, writer)| writer),
+        Err(_) => {
+            drop(disk);
+            None
+        }
+    };
+    let has_started = writer.is_some();
+    if let Some(writer) = writer {
+        close(writer, path).await;
+    }
+    if loses_power {
+        faulty::lose_power(path).unwrap();
+    }
+    has_started
+}
+
 fn mend(logs: &[&Log]) -> Vec<Mending> {
-    mend_logs(&Vec::from_iter(logs.iter().map(|log| Disk::open(log.path()).unwrap()))).unwrap()
+    mend_folders(&Vec::from_iter(logs.iter().map(|log| log.path())))
+}
+
+fn mend_folders(paths: &[&Path]) -> Vec<Mending> {
+    mend_logs(&Vec::from_iter(paths.iter().map(|path| Disk::open(path).unwrap()))).unwrap()
 }
