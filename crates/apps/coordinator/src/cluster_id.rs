@@ -18,6 +18,7 @@ use wardround_audit::Store;
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit, codec};
 use wardround_ledger::NodeId;
+use wardround_replica::Mending;
 
 use crate::milestone::Milestones;
 
@@ -62,6 +63,15 @@ enum Hold {
 struct Claim {
     id: String,
     is_running: bool,
+}
+
+/// Mends the logs in these folders `log`. One takes another's snapshot only if both have the same cluster id.
+pub fn mend_logs(logs: &[Disk]) -> io::Result<Vec<Mending>> {
+    wardround_replica::mend_logs(logs, |log| {
+        let mut ids = marks(log)?;
+        ids.remove(UNDECIDED);
+        Ok(ids.pop_first().filter(|_| ids.is_empty()))
+    })
 }
 
 impl ClusterId {

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::image::Head;
+use super::outline::{self, Outliner};
 use super::record::Record;
 use super::seal::{PAGE_BYTES, seal, unseal};
 use crate::codec::encode;
@@ -39,6 +40,7 @@ pub(super) struct Tally {
     /// For each index, the checksum of the entries up to it.
     links: BTreeMap<u64, Checksum>,
     snapshot: Option<Checksum>,
+    outliner: Outliner,
 }
 
 impl Mark {
@@ -47,31 +49,21 @@ impl Mark {
         Some(unseal(file.get(at + OFFSET_BYTES..)?).ok()??.0)
     }
 
-    /// The page that follows the last record, until the next one overwrites it.
-    pub fn last_page(&self) -> io::Result<Vec<u8>> {
-        self.put_into(vec![0; PAGE_BYTES])
-    }
-
-    /// A file's first page. It begins with where the durable records end, which is all the mark that release 0.2.0 knows.
-    /// That must not run ahead of the disk, since that release has no copy to fall back on after a crash.
-    pub fn first_page(&self, durable_end: u64) -> io::Result<Vec<u8>> {
-        self.put_into(seal(&durable_end)?)
+    /// How the page that follows the last record begins, up to the outline.
+    pub fn start_of_last_page(&self) -> io::Result<Vec<u8>> {
+        Ok([&[0; OFFSET_BYTES], &seal(self)?[..outline::OFFSET_BYTES - OFFSET_BYTES]].concat())
     }
 
     /// Whether the first page has neither a mark nor the remains of one.
     pub fn is_absent(file: &[u8]) -> bool {
         file.iter().take(PAGE_BYTES).skip(OFFSET_BYTES).all(|&byte| byte == 0)
     }
-
-    fn put_into(&self, mut page: Vec<u8>) -> io::Result<Vec<u8>> {
-        page[OFFSET_BYTES..].copy_from_slice(&seal(self)?[..PAGE_BYTES - OFFSET_BYTES]);
-        Ok(page)
-    }
 }
 
 impl Tally {
     /// Takes in a record that fills `room` bytes of the file.
     pub fn add(&mut self, record: &Record, room: usize) -> io::Result<()> {
+        self.outliner.add(record, self.end(), room);
         self.records_bytes += room;
         self.head = record.head;
         if let Some(from) = record.from {
@@ -95,6 +87,19 @@ impl Tally {
         let indexes = self.links.keys().next().copied().zip(self.links.keys().next_back().copied());
         let (end, entries) = (self.end() as u64, self.last_link());
         Mark { end, head: self.head, indexes, entries, snapshot: self.snapshot }
+    }
+
+    /// The page that follows the last record, until the next one overwrites it.
+    pub fn last_page(&self) -> io::Result<Vec<u8>> {
+        let mut page = [self.mark().start_of_last_page()?, seal(&self.outliner.outline())?].concat();
+        page.truncate(PAGE_BYTES);
+        Ok(page)
+    }
+
+    /// A file's first page. It begins with where the durable records end, which is all the mark that release 0.2.0 knows.
+    /// That must not run ahead of the disk, since that release has no copy to fall back on after a crash.
+    pub fn first_page(&self, durable_end: usize) -> io::Result<Vec<u8>> {
+        Ok([&seal(&(durable_end as u64))?[..OFFSET_BYTES], &self.last_page()?[OFFSET_BYTES..]].concat())
     }
 
     fn last_link(&self) -> Option<Checksum> {

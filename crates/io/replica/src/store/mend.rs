@@ -1,8 +1,9 @@
 //! Mends the logs of stopped nodes from each other. `journal/bug-logs-damaged-in-different-records.md` has the argument.
 //!
 //! A log's mark holds its node's vote, and the checksums of its entries and of its snapshot. Those are looked for in all
-//! the files, and count only if they have these checksums. So a mended log holds exactly what its node had stored,
-//! whatever the other files hold.
+//! the files, and count only if they have these checksums. Such a log holds exactly what its node had stored,
+//! whatever the other files hold. If that fails, the [`History`] of the node's cluster may have the same state in another
+//! form.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -13,8 +14,10 @@ use serde::Serialize;
 use wardround_disk::Disk;
 
 use super::file::{CURRENT, DAMAGED, LogFile, SUCCESSOR, remove_damaged};
+use super::history::History;
 use super::loss;
 use super::mark::{Checksum, Mark, chain, checksum_of};
+use super::outline::Outline;
 use super::record::Record;
 use super::replay::{Pair, WholeLog, from, splice};
 use super::seal::{PAGE_BYTES, unseal};
@@ -33,8 +36,12 @@ pub enum Mending {
     Failed,
 }
 
-/// Takes the folders of the logs, and says what became of each.
-pub fn mend_logs(disks: &[Disk]) -> io::Result<Vec<Mending>> {
+/// Takes the folders of the logs, and says what became of each. `cluster_of` names the cluster whose log a folder holds,
+/// if that is known. It must differ for any two that were founded or seeded separately.
+pub fn mend_logs(
+    disks: &[Disk],
+    cluster_of: impl Fn(&Disk) -> io::Result<Option<String>>,
+) -> io::Result<Vec<Mending>> {
     let mut parts = Parts::default();
     for disk in disks {
         for names in [DAMAGED, CURRENT] {
@@ -43,44 +50,99 @@ pub fn mend_logs(disks: &[Disk]) -> io::Result<Vec<Mending>> {
             }
         }
     }
-    disks.iter().map(|disk| mend_log(disk, &parts)).collect()
+    let (mut logs, mut histories) = (Vec::new(), BTreeMap::<String, History>::new());
+    for disk in disks {
+        let (log, cluster) = (Log::read(disk)?, cluster_of(disk)?);
+        if let Some(cluster) = &cluster {
+            log.add_to(histories.entry(cluster.clone()).or_default(), &parts)?;
+        }
+        logs.push((log, cluster));
+    }
+    let mend = |(log, cluster): (Log, Option<String>)| log.mend(&parts, cluster.map(|it| &histories[&it]));
+    logs.into_iter().map(mend).collect()
 }
 
-fn mend_log(disk: &Disk, parts: &Parts) -> io::Result<Mending> {
-    let current = Pair::read(disk, CURRENT)?;
-    let (names, was_set_aside) = match current.as_ref().map(Pair::replay).transpose()? {
-        // A node that has stored anything since may have made promises on it.
-        Some(Some(WholeLog { image, .. }))
-            if image.head.vote.is_some() || image.position().last.is_some() =>
-        {
+/// The latest log that a node had.
+struct Log<'a> {
+    disk: &'a Disk,
+    state: State,
+    /// A file that is missing has no bytes.
+    files: [Vec<u8>; 2],
+}
+
+#[derive(PartialEq)]
+enum State {
+    Whole,
+    Damaged,
+    SetAside,
+}
+
+impl<'a> Log<'a> {
+    fn read(disk: &'a Disk) -> io::Result<Self> {
+        let read =
+            |names| Ok::<_, io::Error>(Pair::read(disk, names)?.map(|pair| pair.0).unwrap_or_default());
+        let (state, files) = match Pair::read(disk, CURRENT)?.as_ref().map(Pair::replay).transpose()? {
+            // A node that has stored anything since may have made promises on it.
+            Some(Some(WholeLog { image, .. }))
+                if image.head.vote.is_some() || image.position().last.is_some() =>
+            {
+                (State::Whole, read(CURRENT)?)
+            }
+            // The node crashed while it set the log aside, so each file may have either name.
+            _ if loss::has(disk, SUCCESSOR)? => {
+                let name =
+                    |file| io::Result::Ok(if loss::has(disk, CURRENT[file])? { CURRENT } else { DAMAGED });
+                (State::SetAside, read([name(0)?[0], name(1)?[1]])?)
+            }
+            Some(None) => (State::Damaged, read(CURRENT)?),
+            Some(Some(_)) if loss::is_only_the_damaged_file(disk)? => (State::SetAside, read(DAMAGED)?),
+            // A log that was set aside may be from an earlier loss, or from a refill that was not finished. It would then
+            // be an old disk.
+            _ => (State::Damaged, Default::default()),
+        };
+        Ok(Self { disk, state, files })
+    }
+
+    /// The mark of each file, with its outline.
+    fn marks(&self) -> [Option<(Mark, Option<Outline>)>; 2] {
+        // Only the first pages count. After a bad record, a page that looks like a mark may be a command's bytes.
+        self.files.each_ref().map(|file| {
+            let mark = Mark::read(file, 0)?;
+            let outline = Outline::read(file, 0).filter(|outline| outline.end == mark.end);
+            Some((mark, outline))
+        })
+    }
+
+    fn add_to(&self, history: &mut History, parts: &Parts) -> io::Result<()> {
+        let [first, second] = &self.files;
+        for ((file, copy), marked) in [(first, second), (second, first)].into_iter().zip(self.marks()) {
+            history.add_records(file, copy, marked.as_ref().and_then(|(_, outline)| outline.as_ref()));
+            if let Some((mark, outline)) = marked {
+                history.add_entries(parts.find_entries(&mark)?.unwrap_or_default());
+                outline.inspect(|outline| history.add_terms(&mark, outline));
+            }
+        }
+        Ok(())
+    }
+
+    fn mend(&self, parts: &Parts, history: Option<&History>) -> io::Result<Mending> {
+        if self.state == State::Whole {
             return Ok(Mending::NotNeeded);
         }
-        // The node crashed while it set the log aside, so each file may have either name.
-        _ if loss::has(disk, SUCCESSOR)? => (vec![CURRENT, DAMAGED], true),
-        Some(None) => (vec![CURRENT], false),
-        Some(Some(_)) if loss::is_only_the_damaged_file(disk)? => (vec![DAMAGED], true),
-        // A log that was set aside may be from an earlier loss, or from a refill that was not finished. It would then be
-        // an old disk.
-        _ => return Ok(Mending::Failed),
-    };
-    let mut marks = Vec::new();
-    for names in names {
-        // Only the first pages count. After a bad record, a page that looks like a mark may be a command's bytes.
-        let files = Pair::read(disk, names)?.into_iter().flat_map(|pair| pair.0);
-        marks.extend(files.filter_map(|file| Mark::read(&file, 0)));
-    }
-    marks.sort_by_key(|mark| Reverse((mark.head.purged, mark.end)));
-    for mark in marks {
-        if let Some(record) = parts.find(&mark)? {
-            LogFile::create(disk.clone(), WholeLog::of(&record)?)?;
-            if was_set_aside {
-                remove_damaged(disk)?;
-                loss::clear(disk)?;
+        let mut marks = Vec::from_iter(self.marks().into_iter().flatten());
+        marks.sort_by_key(|(mark, _)| Reverse((mark.head.purged, mark.end)));
+        for (mark, outline) in marks {
+            if let Some(record) = parts.find(&mark)?.or_else(|| history?.rebuild(&mark, &outline?)) {
+                LogFile::create(self.disk.clone(), WholeLog::of(&record)?)?;
+                if self.state == State::SetAside {
+                    remove_damaged(self.disk)?;
+                    loss::clear(self.disk)?;
+                }
+                return Ok(Mending::Mended);
             }
-            return Ok(Mending::Mended);
         }
+        Ok(Mending::Failed)
     }
-    Ok(Mending::Failed)
 }
 
 /// What logs are put together from. None of it is trusted.

@@ -5,11 +5,13 @@
 //! the start, when all of it is checked, so bytes that rot later can never be served.
 
 mod file;
+mod history;
 mod image;
 mod log;
 mod loss;
 mod mark;
 mod mend;
+mod outline;
 mod record;
 mod replay;
 #[cfg(test)]

@@ -50,7 +50,7 @@ impl Pair {
     /// Whether both files have all of `log`, with both its marks.
     pub fn both_hold(&self, log: &WholeLog) -> io::Result<bool> {
         let mark = log.tally.mark();
-        let last_page = mark.last_page()?;
+        let last_page = log.tally.last_page()?;
         Ok(self.0.iter().all(|file| {
             Mark::read(file, 0).is_some_and(|first| first == mark)
                 && from(file, PAGE_BYTES).starts_with(&log.records)
@@ -118,7 +118,7 @@ fn replay_to_mark(file: &[u8], other: &[u8]) -> io::Result<Option<WholeLog>> {
         let is_complete = match &first_mark {
             Some(mark) => *mark == so_far,
             // A record begins with a checksum where this page has zeros, so no command's bytes can pass for it.
-            None => from(file, at).starts_with(&so_far.last_page()?),
+            None => from(file, at).starts_with(&so_far.start_of_last_page()?),
         };
         if is_complete {
             // A crash may have kept a record without its mark.

@@ -7,6 +7,7 @@ use wardround_samples::{Samples, assert_every_type_is_sampled};
 
 use super::Note;
 use super::mark::Mark;
+use super::outline::Outline;
 use super::record::Record;
 use crate::peers::incarnations::Incarnations;
 use crate::peers::wire::{Reply, Request};
@@ -25,6 +26,7 @@ fn samples() {
         .binary::<Incarnations>("Incarnations")
         .binary::<Note>("Note")
         .binary::<Mark>("Mark")
+        .binary::<Outline>("Outline")
         .check();
     assert_every_type_is_sampled(&[messages, records], &["io/replica"], &[]);
 }

@@ -1,9 +1,14 @@
 //! Damaged logs, which a node repairs from its own copy, or `mend_logs` from other nodes.
 
-use super::super::mark::Mark;
-use super::super::record::Record;
-use super::super::seal::{PAGE_BYTES, seal, unseal};
 use super::*;
+use crate::store::mark::Mark;
+use crate::store::record::Record;
+use crate::store::seal::{PAGE_BYTES, seal, unseal};
+
+mod other_snapshots;
+
+/// A folder with this file is not of the same cluster as the others.
+const OF_ANOTHER_CLUSTER: &str = "of-another-cluster";
 
 #[tokio::test]
 async fn a_node_repairs_any_page_of_one_file_together_with_any_other_page_of_the_second() {
@@ -194,29 +199,6 @@ async fn a_log_is_left_as_it_is_if_no_file_has_one_of_its_entries() {
     logs.iter().zip(&damaged).for_each(|(log, damaged)| write(log.path(), [damaged; 2]));
     assert_eq!(mend(&logs.each_ref()), [Mending::Failed; 2]);
     assert!(logs.iter().zip(damaged).all(|(log, damaged)| log.files() == [damaged.clone(), damaged]));
-}
-
-/// The third log has an earlier snapshot with all the entries after it, but for the last, which the other two still have.
-#[tokio::test]
-#[should_panic(expected = "known issue: logs-damaged-in-different-records")]
-async fn logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries() {
-    let ahead = async |store: &mut Store| {
-        fill(store).await;
-        let covered = LogId::new_term_index(1, 39);
-        let meta = SnapshotMeta { last_log_id: Some(covered), ..Default::default() };
-        store.keep_own_snapshot(Snapshot { meta, snapshot: vec![8; 100].into() });
-        store.drop_up_to(covered);
-        store.flush().await.unwrap();
-        Store::append(store, [entry(1, 40)]);
-    };
-    let logs = [Log::written_by(ahead).await, Log::written_by(ahead).await, Log::written_by(fill).await];
-    logs[..2].iter().for_each(|log| write(log.path(), [&erased(&log.file, &[1]); 2]));
-    let outcomes = mend(&logs.each_ref());
-    assert_eq!(outcomes[2], Mending::NotNeeded);
-    assert!(
-        !outcomes.contains(&Mending::Failed),
-        "known issue: logs-damaged-in-different-records: only the log that lags is left"
-    );
 }
 
 /// The peer has entries that this log has overwritten, and the other way round. Its vote is its own too.
@@ -468,5 +450,7 @@ fn mend(logs: &[&Log]) -> Vec<Mending> {
 }
 
 fn mend_folders(paths: &[&Path]) -> Vec<Mending> {
-    mend_logs(&Vec::from_iter(paths.iter().map(|path| Disk::open(path).unwrap()))).unwrap()
+    let disks = Vec::from_iter(paths.iter().map(|path| Disk::open(path).unwrap()));
+    let cluster_of = |disk: &Disk| Ok(Some(loss::has(disk, OF_ANOTHER_CLUSTER)?.to_string()));
+    mend_logs(&disks, cluster_of).unwrap()
 }
