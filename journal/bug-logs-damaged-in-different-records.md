@@ -1,24 +1,27 @@
 # Logs that were damaged in different records lost versions, although every record had a good copy
 
-**This bug is open.** It is mended, except for two cases in which most replicas have lost the same pages of both their files.
+**This bug is open.** It is mended, except for the cases under "What is left", in which most replicas have each lost several parts of their logs.
 
 **How it showed.** With real processes, one bit was flipped in each replica's log, or one page erased, each time in a different record. The replicas stopped, and only a backup brought the cluster back, without what came after it.
 With two such logs of three, the operator could only choose the third, which may lag. A log whose first page was bad beside a later record passed for a shorter log.
 
 **The cause.** A replica set its whole log aside for one bad record, and expected a peer to have a whole one. And only a record itself said what it held, so nobody could know what a lost one had been.
 
-**The fix** has two parts.
+**The fix** has three parts.
 
 1. **Each replica keeps its log twice**, in `log.wal` and `log.wal.fresh`, and confirms a write only when both have it. At its start it takes each record from whichever file has it whole, and [writes both anew](../crates/io/replica/src/store/file.rs) if they differ.
    So damage to one file needs no operator and no peer, even if that file is cut short or missing, or is one snapshot that no peer shares. Nor does a bad page in each file, unless it is the same page.
 2. **The [mark](../crates/io/replica/src/store/mark.rs) says what the log holds.** The mark is a file's first page, and used to say only where the records end. It now also has the vote, the indexes of the entries, a checksum of the entries and one of the snapshot.
    If both files have lost the same record, [`wardround cluster mend-logs`](../docs/runbook.md#when-most-logs-are-damaged) looks for the entries and the snapshot in the files of all the replicas, and [puts the log together again](../crates/io/replica/src/store/mend.rs).
+3. **A log can take another snapshot than its own.** Replicas take snapshots at different entries, so a lost snapshot may have no exact copy, and a peer may have purged a lost entry.
+   The command then [joins the nearest snapshot of the same cluster to the entries after it](../crates/io/replica/src/store/history.rs). For that, each mark has an [*outline*](../crates/io/replica/src/store/outline.rs) beside it, which says how far the snapshot reached, where each term began, and in which pages records begin.
 
-**Why that is safe.** A log that was put together counts only if it matches one of its node's marks, and each mark covers every write that was confirmed. So it has that node's vote and all its entries, committed or not, and the node passes [the recovery gate](recovery-gate.md) as after a power cut.
+**Why that is safe.** A log that was put together from its own snapshot counts only if it matches one of its node's marks, and each mark covers every write that was confirmed. So it has that node's vote and all its entries, committed or not, and the node passes [the recovery gate](recovery-gate.md) as after a power cut.
 
 - No other source need be trusted. Bytes of a command that look like a record do not match the mark. Nor does a mixture of the files from before and after a purge, which a crash can leave side by side.
 - The first file is synced before the second is touched. So a crash tears one file at most, and the other has all that was confirmed.
-- A copy of the mark follows the last record. If both first pages are lost, it shows that no record is missing at the end.
+- A copy of the mark follows the last record. If both first pages are lost, it shows that no record is missing at the end, and the log can be mended from it.
+  That copy names its own place in the file. If a command has bytes that would pass for it, the node first writes an empty record, so that they come to lie elsewhere.
 - A log that was set aside comes back only if the node has stored no vote and no entry since, and if that log is all that the node has lost. [The note of its loss](bug-missing-logs-follow-a-laggard.md) says so by not being empty.
   A crash while the log was being set aside used to pass for a second loss. The node now first makes the file `log.wal.successor`, in which it later builds its empty log. While that file is there, no other log has existed, so the loss is still the first.
 - Release 0.2.0 still reads `log.wal`, since all that is new lies where it expects padding. It removes a file called `log.wal.fresh` when it starts, which is why the copy has that name: going back leaves no old copy behind.
@@ -42,10 +45,12 @@ A log that was damaged before this release first started on it has no copy and n
 An independent review made the first version lose a committed enrolment, by having it bring back a file from an earlier loss. The rule about the note comes from that, with `test_a_damaged_log_from_before_the_last_loss_does_not_come_back`.
 
 **The tests.** [`test_damaged_logs.py`](../python/tests/test_damaged_logs.py) erases pages under real nodes, in one file and in both: in the first, a middle and the last record, with the mark, and beside a replica that lags.
-[The store's tests](../crates/io/replica/src/store/tests/repair.rs) erase every pair of pages, and every set of pages around a purge. They also forge a record inside a command, and give logs different votes and entries.
-Among them, `logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries` is expected to fail.
+[The store's tests](../crates/io/replica/src/store/tests/repair/mod.rs) erase every pair of pages, and every set of pages around a purge. They also forge a record inside a command, and give logs different votes and entries.
+[Others](../crates/io/replica/src/store/tests/repair/other_snapshots.rs) mend from earlier and later snapshots, and refuse those of another cluster, of an earlier loss and of a command. `test_damaged_logs.py` does the first three under real nodes.
+`a_log_that_has_lost_one_file_and_the_first_page_and_a_record_of_the_other_is_mended` is expected to fail.
 
 **The cost.** A write to the log still takes two syncs: one for each file, where the record and its mark had one each. It writes each record twice, with one more page for the mark, and the log takes twice the space. A purge writes two files, and so does a start that finds them different, which therefore needs free space of the log's size. Its time was measured only [together with other fixes](cost-of-the-fixes.md#speed).
+The outline takes no further page or sync. A log that is mended from an earlier snapshot holds purged entries again until its next purge, and one that is mended from a later snapshot starts only once a peer has sent it the audit lines.
 Both files are on one disk, so this does not help against the loss of that disk. For `mend-logs`, an operator must bring the logs together on one machine.
 
 **An independent review** lost a saved version with a `log.wal` that was whole but old, as after writes that a disk has dropped. The node took that file, and overwrote the current one. Two such replicas then went on with a third that lagged.

@@ -1259,6 +1259,8 @@ Each replica now [keeps its log twice](bug-logs-damaged-in-different-records.md)
 | `a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage` | Yes. It asserts the same of a file as 0.2.0 writes it, and also tears each of the two new files. |
 | `a_damaged_log_is_mended_to_the_very_bytes_that_it_had_or_left_as_it_is` is now `a_log_that_has_lost_the_same_pages_in_both_files_is_mended_from_a_peer` | It requires the same vote, entries and snapshot, and no longer the same grouping into records. It requires a mend in every case that it used to excuse, but for the loss of both marks, which has its own test. |
 | `test_logs_that_have_lost_the_first_page_of_different_records_are_mended` was an expected failure | Stricter. Two tests in its place must pass: with the page erased in one file, and in both. |
+| `a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside` and `logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries` were expected failures | Stricter. Both must pass. The first also crashes twice, and mends without a restart. The second also compares what the mended logs hold. |
+| `a_bad_first_page_and_a_later_bad_record_are_not_taken_for_a_crash` required that a log without both first pages is not mended | It now requires that the log is mended to exactly what it held. A single such file must still be refused. |
 
 ## The last check
 

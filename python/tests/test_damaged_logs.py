@@ -91,6 +91,56 @@ def test_two_mended_logs_bring_back_what_the_third_replica_missed(mishaps):
     assert_all_is_back(mishaps)
 
 
+def test_two_logs_that_have_lost_their_first_pages_and_a_record_are_mended_beside_one_that_lags(mishaps):
+    enrol_and_stop(mishaps, lagging=3)
+    for node, site in [(1, SITES[0]), (2, SITES[2])]:
+        damage(mishaps, node, site, erases=True)
+        for path in log_files(mishaps, node):
+            erase_page(path, 0)
+    assert mishaps.run(MEND) == {"logs": ["mended", "mended", "not_needed"]}
+    assert_all_is_back(mishaps)
+
+
+def test_two_logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_that_lags(mishaps):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.enrol_sites(SITES[:1])
+    purge_by_starting_a_study(mishaps, "first", NODES)
+    # Node 3 is left as if it had crashed just before its next purge.
+    old_files = {path: mishaps.folder / path.name for path in log_files(mishaps, 3)}
+    for path, old in old_files.items():
+        old.hardlink_to(path)
+    purge_by_starting_a_study(mishaps, "second", NODES)
+    mishaps.end("node-3")
+    for path, old in old_files.items():
+        old.replace(path)
+    mishaps.enrol_sites(SITES[1:])
+    mishaps.end(*NAMES)
+    lose_snapshots(mishaps, 1, 2)
+
+    assert mishaps.run(MEND) == {"logs": ["mended", "mended", "not_needed"]}
+    assert_all_is_back(mishaps)
+
+
+def test_a_log_that_has_lost_its_snapshot_takes_a_later_one_but_only_of_its_own_cluster(mishaps):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.enrol_sites(SITES[:1])
+    purge_by_starting_a_study(mishaps, "first", NODES)
+    mishaps.end("node-1")
+    mishaps.enrol_sites(SITES[1:])
+    purge_by_starting_a_study(mishaps, "second", [2, 3])
+    mishaps.end(*NAMES)
+    lose_snapshots(mishaps, 1, 2)
+
+    mishaps.copy("data-3", "foreign")
+    (mark,) = (mishaps.folder / "foreign/log").glob("cluster-*")
+    mark.rename(f"{mark}0")
+    assert "data-1 cannot be mended" in mishaps.attempt("cluster mend-logs data-1 foreign").stderr
+    assert mishaps.run(MEND) == {"logs": ["mended", "mended", "not_needed"]}
+    assert_all_is_back(mishaps)
+
+
 def test_a_damaged_log_from_before_the_last_loss_does_not_come_back(mishaps):
     enrol_and_stop(mishaps)
     damage(mishaps, 1, SITES[0])
@@ -128,6 +178,20 @@ def enrol_and_stop(mishaps: Mishaps, lagging: int | None = None) -> None:
         for node in set(NODES) - {lagging}:
             wait_for(lambda node=node, site=site: has_stored(mishaps, node, site), f"node {node}")
     mishaps.end(*NAMES)
+
+
+def purge_by_starting_a_study(mishaps: Mishaps, name: str, nodes) -> None:
+    """A purge moves a log to new files."""
+    paths = [path for node in nodes for path in log_files(mishaps, node)]
+    before = {path: path.stat().st_ino for path in paths}
+    mishaps.start_study(name=name)
+    wait_for(lambda: all(path.stat().st_ino != before[path] for path in paths), "the purges")
+
+
+def lose_snapshots(mishaps: Mishaps, *nodes: int) -> None:
+    for node in nodes:
+        for path in log_files(mishaps, node):
+            erase_page(path, PAGE_BYTES)
 
 
 def has_stored(mishaps: Mishaps, node: int, site: str) -> bool:

@@ -3,7 +3,7 @@
 //! It identifies the log's contents by checksums. So whatever is put together from a damaged file and other sources can
 //! be checked against it, and those sources need not be trusted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
@@ -49,6 +49,15 @@ impl Mark {
         Some(unseal(file.get(at + OFFSET_BYTES..)?).ok()??.0)
     }
 
+    /// Where the page begins that has the file's mark. It is the first page, or else the one after the last record.
+    ///
+    /// Release 0.2.0 does not keep commands from passing for that page, so a file needs a copy to show that it is not one of
+    /// that release.
+    pub fn find(file: &[u8], has_copy: bool) -> Option<usize> {
+        let last = || marks_in(file).filter(|(at, mark)| has_copy && mark.end == *at as u64).last();
+        Self::read(file, 0).map(|_| 0).or_else(|| last().map(|(at, _)| at))
+    }
+
     /// How the page that follows the last record begins, up to the outline.
     pub fn start_of_last_page(&self) -> io::Result<Vec<u8>> {
         Ok([&[0; OFFSET_BYTES], &seal(self)?[..outline::OFFSET_BYTES - OFFSET_BYTES]].concat())
@@ -61,6 +70,23 @@ impl Mark {
 }
 
 impl Tally {
+    /// Takes in a record, and returns the bytes that add it to the file.
+    ///
+    /// A command's bytes may look like the mark that follows the last record, which names its own place. Empty records then
+    /// go first, until none of those is in the place that it names.
+    pub fn seal(&mut self, record: &Record) -> io::Result<Vec<u8>> {
+        let sealed = seal(record)?;
+        let bad_starts =
+            BTreeSet::from_iter(marks_in(&sealed).filter_map(|(at, mark)| mark.end.checked_sub(at as u64)));
+        let mut bytes = Vec::new();
+        while bad_starts.contains(&(self.end() as u64)) {
+            let empty = Record { head: self.head, from: None, entries: Vec::new(), snapshot: None };
+            bytes.extend(self.seal(&empty)?);
+        }
+        self.add(record, sealed.len())?;
+        Ok(if bytes.is_empty() { sealed } else { [bytes, sealed].concat() })
+    }
+
     /// Takes in a record that fills `room` bytes of the file.
     pub fn add(&mut self, record: &Record, room: usize) -> io::Result<()> {
         self.outliner.add(record, self.end(), room);
@@ -105,6 +131,12 @@ impl Tally {
     fn last_link(&self) -> Option<Checksum> {
         self.links.values().next_back().copied()
     }
+}
+
+/// The pages that look like marks, and where each begins.
+fn marks_in(bytes: &[u8]) -> impl Iterator<Item = (usize, Mark)> {
+    let pages = (0..).step_by(PAGE_BYTES).zip(bytes.chunks(PAGE_BYTES));
+    pages.filter_map(|(at, page)| Some((at, Mark::read(page, 0)?)))
 }
 
 /// The checksum of a run of entries, from its last one and the checksum of those before.

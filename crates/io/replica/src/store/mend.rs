@@ -105,10 +105,11 @@ impl<'a> Log<'a> {
 
     /// The mark of each file, with its outline.
     fn marks(&self) -> [Option<(Mark, Option<Outline>)>; 2] {
-        // Only the first pages count. After a bad record, a page that looks like a mark may be a command's bytes.
+        let has_copy = self.files.iter().all(|file| !file.is_empty());
         self.files.each_ref().map(|file| {
-            let mark = Mark::read(file, 0)?;
-            let outline = Outline::read(file, 0).filter(|outline| outline.end == mark.end);
+            let at = Mark::find(file, has_copy)?;
+            let mark = Mark::read(file, at)?;
+            let outline = Outline::read(file, at).filter(|outline| outline.end == mark.end);
             Some((mark, outline))
         })
     }

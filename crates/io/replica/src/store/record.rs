@@ -7,7 +7,7 @@ use super::image::{Changes, Head, Image};
 use crate::types::{Entry, Snapshot, SnapshotMeta};
 
 /// One write's [`Changes`], as they are stored.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Record {
     pub head: Head,
     pub from: Option<u64>,

@@ -11,7 +11,7 @@ use wardround_disk::Disk;
 use super::image::{Image, Position};
 use super::mark::{Mark, Tally};
 use super::record::Record;
-use super::seal::{PAGE_BYTES, seal, unseal};
+use super::seal::{PAGE_BYTES, unseal};
 
 /// The bytes of a log's two files. One that is missing has none.
 pub(super) struct Pair(pub [Vec<u8>; 2]);
@@ -63,7 +63,17 @@ impl WholeLog {
     /// A log that is this record alone.
     pub fn of(record: &Record) -> io::Result<Self> {
         let mut log = Self::default();
-        log.add(&seal(record)?).map(|_| log)
+        log.push(record.clone()).map(|()| log)
+    }
+
+    /// The same log, as this release would have written it. Release 0.2.0 let a command's bytes pass for a mark.
+    pub fn sealed_anew(&self) -> io::Result<Self> {
+        let (mut log, mut at) = (Self::default(), 0);
+        while let Some((record, room)) = unseal(from(&self.records, at))? {
+            log.push(record)?;
+            at += room;
+        }
+        Ok(log)
     }
 
     /// Adds the record that `bytes` begin with, and says whether a whole one was there.
@@ -74,6 +84,12 @@ impl WholeLog {
         self.records.extend(bytes.iter().take(room));
         self.records.resize(self.tally.end() - PAGE_BYTES, 0);
         Ok(true)
+    }
+
+    fn push(&mut self, record: Record) -> io::Result<()> {
+        self.records.extend(self.tally.seal(&record)?);
+        record.apply_to(&mut self.image);
+        Ok(())
     }
 
     /// A write adds a record, unless it moves the log to new files.

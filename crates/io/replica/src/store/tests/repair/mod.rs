@@ -110,10 +110,85 @@ async fn a_bad_first_page_and_a_later_bad_record_are_not_taken_for_a_crash() {
         write(log.path(), [&damaged, &log.file]);
         assert_eq!(reopened(log.path()).await, log.contents, "page {page}");
         write(log.path(), [&damaged; 2]);
-        assert_eq!(mend(&[&log, &peer])[0], Mending::Failed, "page {page}");
+        assert_eq!(mend(&[&log, &peer])[0], Mending::Mended, "page {page}");
+        assert_eq!(reopened(log.path()).await, log.contents, "page {page}");
+        write(log.path(), [&damaged; 2]);
         std::fs::remove_file(log.path().join(CURRENT[1])).unwrap();
         assert_eq!(mend(&[&log, &peer])[0], Mending::Failed, "page {page}");
     }
+}
+
+#[tokio::test]
+async fn any_one_of_a_logs_four_marks_is_enough_to_mend_it() {
+    let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+    let last = log.pages().end - 1;
+    let [first_only, last_only, neither] =
+        [&[1, last][..], &[0, 1], &[0, 1, last]].map(|pages| erased(&log.file, pages));
+    for marked in [&first_only, &last_only] {
+        for files in [[marked, &neither], [&neither, marked]] {
+            write(log.path(), files);
+            assert_eq!(mend(&[&log, &peer])[0], Mending::Mended);
+            assert_eq!(reopened(log.path()).await, log.contents);
+        }
+    }
+    write(log.path(), [&neither; 2]);
+    assert_eq!(mend(&[&log, &peer])[0], Mending::Failed);
+}
+
+/// The command has the mark of an empty log for each of the next places that its record could be moved to.
+#[tokio::test]
+async fn bytes_of_a_command_that_look_like_the_last_mark_are_not_taken_for_it() {
+    let forged = |page: usize| {
+        let mark = Mark { end: (page * PAGE_BYTES) as u64, ..mark::Tally::default().mark() };
+        let mut bytes = mark.start_of_last_page().unwrap();
+        bytes.resize(PAGE_BYTES, 0);
+        bytes
+    };
+    let forgeries = [2, 4, 6, 8].map(forged).concat();
+    let with_padding = |padding: usize| {
+        let payload =
+            EntryPayload::Normal(Commands(vec![[vec![1; padding], forgeries.clone()].concat().into()]));
+        let head = image::Head { vote: Some(Vote::new(1, 1)), purged: None };
+        Record { head, from: Some(0), entries: vec![Entry { payload, ..entry(1, 0) }], snapshot: None }
+    };
+    let place =
+        |record| seal(&record).unwrap().windows(forgeries.len()).position(|it| it == forgeries).unwrap();
+    let record = with_padding(PAGE_BYTES - place(with_padding(PAGE_BYTES)) % PAGE_BYTES);
+
+    let appended = Log::written_by(async |store| {
+        store.set_vote(Vote::new(1, 1));
+        Store::append(store, record.entries.clone());
+    })
+    .await;
+    let sealed = seal(&record).unwrap();
+    let of_release_0_2_0 = [seal(&((PAGE_BYTES + sealed.len()) as u64)).unwrap(), sealed].concat();
+    write_as_release_0_2_0(appended.path(), &of_release_0_2_0);
+    assert_eq!(reopened(appended.path()).await, appended.contents);
+    let upgraded = read(appended.path());
+    LogFile::create(Disk::open(appended.path()).unwrap(), replay::WholeLog::of(&record).unwrap()).unwrap();
+    let purged = read(appended.path());
+
+    for file in [&appended.file, &upgraded, &purged] {
+        write(appended.path(), [file; 2]);
+        assert_eq!(reopened(appended.path()).await, appended.contents);
+        for pages in 2..file.len() / PAGE_BYTES {
+            write(appended.path(), [&erased(&file[..pages * PAGE_BYTES], &[0, 1]); 2]);
+            assert_eq!(mend(&[&appended]), [Mending::Failed], "{pages} pages");
+        }
+    }
+    write_as_release_0_2_0(appended.path(), &erased(&of_release_0_2_0, &[0, 1]));
+    assert_eq!(mend(&[&appended]), [Mending::Failed]);
+}
+
+/// The mark after the last record is still there, but a file of release 0.2.0 can have the same bytes in a command.
+#[tokio::test]
+#[should_panic(expected = "known issue: logs-damaged-in-different-records")]
+async fn a_log_that_has_lost_one_file_and_the_first_page_and_a_record_of_the_other_is_mended() {
+    let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
+    write(log.path(), [&erased(&log.file, &[0, 1]); 2]);
+    std::fs::remove_file(log.path().join(CURRENT[1])).unwrap();
+    let outcome = mend(&[&log, &peer])[0];
+    assert_eq!(outcome, Mending::Mended, "known issue: logs-damaged-in-different-records");
 }
 
 /// The start of the first page, which is for release 0.2.0, does not cover the last record.
