@@ -26,12 +26,21 @@ With two such logs of three, the operator could only choose the third, which may
   A crash while the log was being set aside used to pass for a second loss. The node now first makes the file `log.wal.successor`, in which it later builds its empty log. While that file is there, no other log has existed, so the loss is still the first.
 - Release 0.2.0 still reads `log.wal`, since all that is new lies where it expects padding. It removes a file called `log.wal.fresh` when it starts, which is why the copy has that name: going back leaves no old copy behind.
 
-**What is left.** The command leaves a log as it is, and says so, in the two cases below. Nothing is lost while a majority of the logs are whole or mended, so each must strike most replicas, and in both files.
+**Why another snapshot is safe.** No checksum vouches for it, so the argument is Raft's: in one cluster, an entry's id stands for that entry and all before it, and a snapshot holds only what is committed.
 
-- **No file has the very snapshot or entry that the log has lost.** If nothing else holds its contents, [no fix is possible](bug-every-copy-lost.md). But replicas take snapshots at different entries, so a peer may hold the same state in another form.
-  The command does not use that, since the mark cannot vouch for it. The operator can then choose that peer's disk, and loses what it lagged by. A fix would have to trust the peer's snapshot, and needs a mark that can check the later entries without the earlier ones. It was not tried.
-- **The first page of both files is lost, and a record in both too.** Only its own disk knows how a node voted and how far it had come, and after a bad record, a page that looks like a mark may be a command's bytes.
-  Another format could raise the number of pages that this takes, but each has some whose loss is final.
+- The mark and its outline give the id of the last entry that the node had, in its log or in its snapshot. The command walks back from there to the snapshot, and fails if an entry is missing. It drops only entries that the snapshot covers or has overruled.
+- The node keeps its vote. If the snapshot is from a later term, the node enters that term with its vote spent.
+- Only folders with the same [cluster id](../crates/apps/coordinator/src/cluster_id.rs) count, and each founding or restore draws a new one. Of each folder only the latest log counts. If two entries have one id and differ, no other snapshot is used at all.
+- A record counts only if it follows the file's first page or another record that counts, or if the file's outline says that one begins there. So a command's bytes never do.
+- A forced start on an old disk keeps the cluster id, but begins another history. The runbook therefore forbids mending with logs from before it.
+
+**What is left.** The command leaves a log as it is, and says so, in the cases below. Nothing is lost while a majority of the logs are whole or mended, so each must strike most replicas.
+
+- **Every copy of something is destroyed.** That is an entry which no file has and no snapshot that is left covers, or all four copies of a log's mark, which alone says how its node voted and how far it had come. Then [no fix is possible](bug-every-copy-lost.md).
+- **One file is gone altogether, and the other has lost its first page and a record.** The mark after the last record is still there, but nothing shows that it is one. Release 0.2.0 keeps a single file, and stores any command as it is.
+  Take such a file whose last record begins in the lost page, with a command that holds all the bytes from there to the end of that mark. After the same damage the two files are alike, although this node had another vote and other entries.
+  No reader can be right about both, so a fix needs evidence from outside the file, or an end to reading the logs of 0.2.0.
+- **The outline does not reach back far enough.** It must fit into a page, so it has the last 50 terms and the last 75 MiB of a file. That matters only if another snapshot is needed, and the entries after it go back further. Every round's end starts a new file.
 
 A log that was damaged before this release first started on it has no copy and no such mark. It is set aside and refilled from a peer, as in 0.2.0.
 
@@ -46,7 +55,7 @@ An independent review made the first version lose a committed enrolment, by havi
 
 **The tests.** [`test_damaged_logs.py`](../python/tests/test_damaged_logs.py) erases pages under real nodes, in one file and in both: in the first, a middle and the last record, with the mark, and beside a replica that lags.
 [The store's tests](../crates/io/replica/src/store/tests/repair/mod.rs) erase every pair of pages, and every set of pages around a purge. They also forge a record inside a command, and give logs different votes and entries.
-[Others](../crates/io/replica/src/store/tests/repair/other_snapshots.rs) mend from earlier and later snapshots, and refuse those of another cluster, of an earlier loss and of a command. `test_damaged_logs.py` does the first three under real nodes.
+[Others](../crates/io/replica/src/store/tests/repair/other_snapshots.rs) mend from earlier and later snapshots, and refuse those of another cluster, of an earlier loss and of a command. `test_damaged_logs.py` does so under real nodes with an earlier snapshot, a later one and another cluster's id.
 `a_log_that_has_lost_one_file_and_the_first_page_and_a_record_of_the_other_is_mended` is expected to fail.
 
 **The cost.** A write to the log still takes two syncs: one for each file, where the record and its mark had one each. It writes each record twice, with one more page for the mark, and the log takes twice the space. A purge writes two files, and so does a start that finds them different, which therefore needs free space of the log's size. Its time was measured only [together with other fixes](cost-of-the-fixes.md#speed).

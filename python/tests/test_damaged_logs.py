@@ -184,7 +184,7 @@ def purge_by_starting_a_study(mishaps: Mishaps, name: str, nodes) -> None:
     """A purge moves a log to new files."""
     paths = [path for node in nodes for path in log_files(mishaps, node)]
     before = {path: path.stat().st_ino for path in paths}
-    mishaps.start_study(name=name)
+    mishaps.start_study(name=name, accepted_risks=["same_model"])
     wait_for(lambda: all(path.stat().st_ino != before[path] for path in paths), "the purges")
 
 
