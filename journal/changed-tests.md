@@ -1328,6 +1328,7 @@ These tests in the ledger's `heavy_sites.rs` named the old mechanism, and change
 | `a_heavy_site_is_invited_once_the_sites_that_balance_it_have_returned` | The round now closes by itself when all have delivered. The test requires that it has, with all seven uploads. |
 | `a_heavy_site_that_rounds_fail_to_leave_out_is_not_invited` | Its fifth and sixth rounds can no longer be sealed with the heavy site as they were. They now have two dealers that balance it and do not deliver. |
 | `a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_...` | It keeps the site that is slow to deal. Beside one that is slow to upload, the heavy site is no longer in the cohort, which `a_round_waits_for_the_site_...` checks. |
+| The expected failure, `..._has_stopped_dropping_out` | One more heavy site does not balance the first, so the promise did not apply to its weights. It now has two. |
 
 ## The wait for a slow proof
 

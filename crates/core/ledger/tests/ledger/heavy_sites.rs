@@ -130,20 +130,20 @@ fn a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_for_a_slow_site_t
     assert!(!invite(&mut rig, 0..5).contains(&0));
 }
 
-/// Site 4 would balance the heavy site. It joins two rounds and drops out of them, and is then back for good.
+/// Sites 4 and 5 would balance the heavy site. They join two rounds and drop out of them, and are then back for good.
 #[test]
 #[should_panic(expected = "known issue: heavy-site-sits-out")]
 fn a_heavy_site_is_invited_once_a_site_that_balances_it_has_stopped_dropping_out() {
     let mut rig = outweighed(4, &[100, 1, 1, 1]);
     for _ in 0..2 {
-        rig.order(Decision::Invite((0..5).map(name).collect()));
-        rig.send_keys(0..5).order(Decision::FormCommittee);
-        deal(&mut rig, &[100, 1, 1, 1, 100]);
+        rig.order(Decision::Invite((0..6).map(name).collect()));
+        rig.send_keys(0..6).order(Decision::FormCommittee);
+        deal(&mut rig, &[100, 1, 1, 1, 100, 100]);
         rig.accept(0..QUORUM);
         rig.seal();
         rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
     }
-    assert!(invite(&mut rig, 0..5).contains(&0), "known issue: heavy-site-sits-out: it is not invited");
+    assert!(invite(&mut rig, 0..6).contains(&0), "known issue: heavy-site-sits-out: it is not invited");
 }
 
 const TIME_BOX: Duration = Duration::from_secs(10);
