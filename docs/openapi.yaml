@@ -841,7 +841,7 @@ components:
             doubled:
               description: Why there are two or more words, of four bytes each, for a parameter
               oneOf:
-                - {enum: [null, small_model, strict_mode, precision]}
+                - {enum: [null, small_model, strict_mode, precision, clipping]}
                 - type: object
                   properties:
                     after_repeat:

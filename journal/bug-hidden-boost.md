@@ -41,12 +41,60 @@ The larger claims would have made the entry that opens an inquest too long from 
 **An independent review** read the proof, and found no fault in it. The ranges keep every equation from wrapping, each transcript binds the question, the site and the commitments, and no blinding is used twice.
 On real processes no honest site failed, at its clip or with noise, with 1, 3 or 140,000 values, with one record beside 60,000, or with many limbs. The review did not run an inquest that began under release 0.2.0.
 
-But the limit is on the norm of a site's high words, and that is not always the norm of its update. Both of these cases had 100 sites, and their versions were saved.
+But the limit is on the norm of a site's high words, and that is not always the norm of its update. The review found two such cases, with 100 sites and saved versions.
 
 - **In a packed model** each large tensor has a scale of its own, and the limit allows for all of them at their bounds together. With 16 tensors, one of which held nearly the whole update, six times the clip passed.
-- **No row measures the low limbs.** They are worth little beside the heaviest site's bound, but a very light site's bound is worth less. A site with a millionth of the records passed with ten times the clip.
+  This is fixed for a study that clips every update, and **open under the default `clip_norm`**.
+- **No row measures the low limbs.** They are worth little beside the heaviest site's bound, but a very light site's bound is worth less. A site with a millionth of the records passed with ten times the clip. **This is open.**
 
-A fix needs rows that weigh each tensor by its scale and include the limbs, which has not been built. Both cases are expected failures in [`encoding/boosts.rs`](../crates/core/secagg/tests/encoding/boosts.rs).
+The open cases are the expected failures in [`encoding/boosts.rs`](../crates/core/secagg/tests/encoding/boosts.rs). The figures below are from [`encoding/boost_trials.rs`](../crates/core/secagg/tests/encoding/boost_trials.rs), which compares rows in the clear and makes no proofs.
+
+### Fixed: a packed model that is clipped
+
+With `clip_norm = "median"` or a number, a tensor is now packed only if it has the whole update's scale, and otherwise it has two words. The norm of the high words is then the norm of the update, as in a small model.
+The proof and the limit's formula are unchanged, and so are the chance that an honest site fails and what an answer shows. Format 6 packs as before.
+
+**What it cost.** Such a study's uploads are up to twice as long. With 2M parameters and 400 sites, they had 1.2 to 2.0 words for each parameter in place of one, and no round was lost to the rule.
+The status and the log have a new reason for doubled uploads, `clipping`, which raises no alert. `wardround plan` does not know a study's `clip_norm`, and still reckons with one word.
+
+**The tests.** `six_times_the_clip_fails_the_inquest_of_a_packed_model` was an expected failure, and now passes.
+In `a_large_model_holds_each_site_to_the_charters_clip_in_any_tensor`, light and heavy sites pass at their very clip and fail at 2.1 times it, whether that lies in one value, one tensor or all.
+
+### Tried: a packed model under the default
+
+The same rule would be sound here too. But the learned bound is at least 45 times the usual update, and a clip of three times it already left nothing worth packing. So the rule would double nearly every large study's uploads, where a full-size one is required to be 80 MB.
+We left it out for that reason. A study that fears poison needs `"median"` or a number anyway.
+
+We then tried rows that multiply each tensor's words by what they are worth. With 2M parameters and 400 sites, a booster sent 1, 2, 6, 20 or 100 times the learned bound.
+
+| Its records | The most that passes now | With weighted rows | Their limit on the norm |
+|---|---|---|---|
+| 100 | 6 | 1 | 2^23.5 |
+| 2,500, the median | 6 | 1 | 2^28.1 |
+| 25,000 | **100** | **100** | 2^31.5 |
+| 120,000 | **100** | **100** | 2^33.7 |
+
+**It fails for heavy sites.** Rows are taken modulo 2^32, where even random words show a norm of only 2^30.7, so a higher limit proves nothing. In the model of 16 tensors, whose scales differ more, it failed from a thousandth of the records on.
+The second column also shows that the gap is wider than the review found: a heavy site's limit in a packed model is already too high to prove anything. Only the checks on the sum hold such a site.
+
+### Tried: rows over the low limbs
+
+A site with one record added 1, 4 or 56 high words' worth to each of its 64,000 limbs, among 100 sites.
+
+- **Length rows over the limbs fail,** and so do rows over both words together. An honest site's limbs are so many and so large that the rows wrap. Beside a site of 100,000 records they showed 2^30.6 for honest limbs, and 2^30.7 for ten times the clip.
+- **Short rows help, but do not close the gap.** Each of 26 rows added 100 limbs that were drawn at random, so that it could not wrap. Honest limbs passed all 300 trials.
+
+| The heaviest site's records | The update, in clips, and how many of 100 trials passed |
+|---|---|
+| 100,000 | 1.0: 94. 1.3: none. 10.6: none |
+| 1,000,000 | **2.1: 96.** 7.6: none |
+| 10,000,000 | **18.9: 96.** 75.4: none |
+
+So short rows catch the case that was found, and a lighter site gets through again. They still let one high word in each element pass, and so does the limit on the high words, which must allow for rounding.
+They are not in the protocol. They would change the projection, the stored bounds and the proof, and there was not the time to test that for a part of a fix. We did not try a booster that changes only a few limbs.
+A whole fix needs both words of a value to be masked and projected as one wider number, or much narrower limbs. We built neither.
+
+What such a site gains is small. A limb is worth at most 128 high words among 300 sites. At full size, all its limbs together so move the mean by at most about 0.03% of the clip, unless one site has over a fifteenth of the weight.
 
 ## Tried: an inquest after every version
 

@@ -22,6 +22,8 @@ No run broke a promise. None of them has aggregators, differential privacy or a 
 
 [The inquest's tighter proof](bug-hidden-boost.md#fixed-the-inquests-slack) takes a site 3.3 s in place of 2.0 s for each answer, and a node up to about 6 ms more for every upload.
 
+With `clip_norm = "median"` or a number, [a large model's uploads are up to twice as long](bug-hidden-boost.md#fixed-a-packed-model-that-is-clipped). At full size that is 160 MB in place of 80 MB. The default is not affected.
+
 [Aggregators take no uploads any more](bug-spoiled-sum.md), so a cluster that has them loses most of their gain. With nine of them, that gain was a factor of 2.6 in a full-size round with no training time.
 
 ## Availability

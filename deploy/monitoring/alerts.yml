@@ -115,7 +115,7 @@ groups:
 
       - alert: UploadsStayDoubled
         expr: >
-          max by (study) (max without (reason) (wardround_study_uploads_doubled{reason!="small_model"}) == 1
+          max by (study) (max without (reason) (wardround_study_uploads_doubled{reason!="small_model", reason!="clipping"}) == 1
           and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
         for: 1h
         labels: {severity: warning}

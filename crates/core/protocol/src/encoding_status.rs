@@ -72,7 +72,7 @@ impl EncodingStatus {
             Some(Doubled::SmallModel) => {
                 format!("{start}, about eight bytes for each parameter, as in any small model.")
             }
-            Some(why @ Doubled::Precision) => {
+            Some(why @ (Doubled::Precision | Doubled::Clipping)) => {
                 let times = upload.words as f64 / upload.parameters as f64;
                 format!("{start}, {times:.1} times the usual size, because {why}.")
             }

@@ -234,13 +234,14 @@ fn of_encoding(encoding: &EncodingStatus) -> Gauges {
 }
 
 /// Each reason for which uploads can be doubled, and whether it held for the last version.
-fn reasons_for_doubling(encoding: &EncodingStatus) -> [(&'static str, bool); 4] {
+fn reasons_for_doubling(encoding: &EncodingStatus) -> [(&'static str, bool); 5] {
     let doubled = encoding.upload.and_then(|upload| upload.doubled);
     [
         ("small_model", doubled == Some(Doubled::SmallModel)),
         ("strict_mode", doubled == Some(Doubled::StrictMode)),
         ("after_repeat", matches!(doubled, Some(Doubled::AfterRepeat { .. }))),
         ("precision", doubled == Some(Doubled::Precision)),
+        ("clipping", doubled == Some(Doubled::Clipping)),
     ]
 }
 

@@ -72,7 +72,15 @@ pub(super) struct Grid {
 }
 
 /// Lays the tensors out. An upload has all elements in order, and then the low limbs.
-pub(super) fn grids(terms: &Terms, calibration: &Calibration, scales: Scales) -> Vec<Grid> {
+///
+/// An inquest limits the norm of the high words, which is the norm of the update only if all tensors have one scale. With
+/// `has_one_scale`, a tensor that would need a finer scale for one word gets two words instead.
+pub(super) fn grids(
+    terms: &Terms,
+    calibration: &Calibration,
+    scales: Scales,
+    has_one_scale: bool,
+) -> Vec<Grid> {
     let counters = terms.tensors.iter().filter(|tensor| !tensor.is_real() && !tensor.is_fixed());
     let counters_root = root(counters.map(|tensor| tensor.len).sum());
     let may_pack = calibration.strict_mode.is_none() && calibration.unpacked_versions == 0;
@@ -96,7 +104,8 @@ pub(super) fn grids(terms: &Terms, calibration: &Calibration, scales: Scales) ->
             limb_bits: 0,
             depth: 0,
         };
-        match grid.packed_scale(scales).filter(|_| may_pack) {
+        let is_allowed = |&packed: &f64| may_pack && (!has_one_scale || packed <= scale);
+        match grid.packed_scale(scales).filter(is_allowed) {
             Some(scale) => grid.scale = scale,
             None if extent.is_fixed() => {}
             None => {

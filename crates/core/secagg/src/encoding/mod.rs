@@ -2,7 +2,7 @@
 //!
 //! One bound on the L2 norm of the whole update decides who is clipped. It also gives the scale of a format with two
 //! words for each value. A tensor whose step is too small even for those gets more. To halve a long upload, each large tensor of a large
-//! model is *packed* into one word, with a scale of its own.
+//! model is *packed* into one word, with a scale of its own. A study that clips every update allows no such scale.
 //!
 //! Sites append *size histograms* that say how large their updates were. From their sum the coordinator learns the next
 //! round's [`Calibration`], as in adaptive clipping (Andrew et al., 2021). The histograms are unmasked first. If they
@@ -73,6 +73,8 @@ pub struct Encoding {
     bound: Class,
     /// The norm that the charter clips every update to, if it does.
     clip: Option<f64>,
+    /// No packed tensor may have a scale of its own.
+    has_one_scale: bool,
     clip_norm: ClipNorm,
     calibration: Calibration,
     extra_words: usize,
@@ -119,14 +121,18 @@ impl Encoding {
             // could open one in which an outlier is most of the sum.
             (ClipNorm::Median { .. }, None) => Some(0.0),
         };
-        let norm = clip.filter(|&clip| clip > 0.0).unwrap_or(f64::INFINITY).min(whole.edge(bound));
+        let real_clip = clip.filter(|&clip| clip > 0.0);
+        let norm = real_clip.unwrap_or(f64::INFINITY).min(whole.edge(bound));
+        // A charter that asks for a clip gets an inquest that can hold a site to it. Format 6 has no `precision`.
+        let has_one_scale = real_clip.is_some() && calibration.precision.is_some();
         let scales = Scales::new(terms, norm, calibration.strict_mode, cohort);
         Ok(Self {
-            grids: grid::grids(terms, calibration, scales),
+            grids: grid::grids(terms, calibration, scales, has_one_scale),
             scales,
             whole,
             bound,
             clip,
+            has_one_scale,
             clip_norm: terms.clip_norm,
             calibration: calibration.clone(),
             extra_words: terms.extra_words,
@@ -159,7 +165,9 @@ impl Encoding {
             _ if self.packable().next().is_none() => Some(Doubled::SmallModel),
             _ if self.calibration.strict_mode.is_some() => Some(Doubled::StrictMode),
             Some(cause) if versions_left > 0 => Some(Doubled::AfterRepeat { cause, versions_left }),
-            _ => (self.limbs() > parameters / 10).then_some(Doubled::Precision),
+            _ if self.limbs() <= parameters / 10 => None,
+            _ if self.has_one_scale => Some(Doubled::Clipping),
+            _ => Some(Doubled::Precision),
         };
         Width { words: self.words() as u64, parameters: parameters as u64, doubled }
     }

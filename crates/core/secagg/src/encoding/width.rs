@@ -30,6 +30,8 @@ pub enum Doubled {
     },
     /// Some tensors need more words than usual, and those add over a tenth of a word for each parameter.
     Precision,
+    /// The charter has every update clipped, so all tensors have one scale, at which one word is too coarse for some.
+    Clipping,
 }
 
 impl Width {
@@ -45,6 +47,7 @@ impl fmt::Display for Doubled {
             Self::StrictMode => f.write_str("the study is in strict mode"),
             Self::AfterRepeat { cause, .. } => write!(f, "a round was repeated because {cause}"),
             Self::Precision => f.write_str("fewer words would be too coarse for some tensors"),
+            Self::Clipping => f.write_str("that lets an inquest hold each site to the study's clip_norm"),
         }
     }
 }

@@ -145,4 +145,7 @@ fn an_encoding_says_why_its_uploads_are_doubled() {
     assert_eq!(doubled(alliance.run(3, usual(|_, _| 1.0))), None);
     alliance.calibration = alliance.calibration.clone().strict(1);
     assert_eq!(doubled(&mut alliance), Some(Doubled::StrictMode));
+
+    let mut alliance = Alliance::new([100; 8], Large, &LENGTHS).with_clip_norm(ClipNorm::Fixed(100.0));
+    assert_eq!(doubled(alliance.run(2, usual(|_, _| 1.0))), Some(Doubled::Clipping));
 }

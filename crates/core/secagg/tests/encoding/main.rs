@@ -2,6 +2,7 @@
 
 mod accuracy;
 mod alliance;
+mod boost_trials;
 mod boosts;
 mod clipping;
 mod colluders;
