@@ -68,3 +68,7 @@ A start now takes the later of the logs that the two files describe, and `mend-l
 
 The rest held. The review killed all three nodes 50 times, in rounds and in starts, and after every second time removed, cut or garbled one file on most of them. It switched between release 0.2.0 and this one seven times on the same folders, and it cut the power at each call of a repair.
 The tests in which nodes repair their own logs fail if the second file is not read. It also found that a crash while a log was being set aside kept it from being mended, which `a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside` shows.
+
+**A second review** lost a saved version with one file that was whole but old, beside a current one with a bad record. The node took the old log, although the other mark showed a later one, and `mend-logs` would have done the same.
+Such a log now counts as damaged, and the earlier mark is not used. The exception is what a crash explains, which is a first file that is one record ahead. A crash in a purge, followed by damage to the new file, thus costs a refill from a peer.
+The review also found that a node stopped if reading one file gave an error, as a bad sector does. It now goes on if the other file is whole. The tests are `an_old_file_does_not_stand_in_for_a_later_one_that_is_damaged` and `a_file_that_cannot_be_read_is_made_again_from_the_other`.

@@ -33,6 +33,7 @@ Where going on could lose or reveal something, the system now waits.
 | What happens | What it costs |
 |---|---|
 | [A sum is opened and aborted](bug-retry-exemptions.md), or [a study goes back](bug-repeated-step-shows-records.md), with fewer than three sites to spare | The study may wait for a missing site, or for the root's waiver |
+| [A replica crashes in a purge of its log](bug-logs-damaged-in-different-records.md), and the new file is damaged before its next start | A refill from a peer, since the other file could be an old one |
 | [A site sends garbage that no inquest can prove](bug-scaled-sums.md) | About 5 to 10 rounds, or a wait for the operator if too few sites can sit out |
 | [A site loses its masked upload and reboots](bug-unchecked-question.md) before an inquest asks about it | It is suspended until an operator reinstates it, or the quorum needs it |
 | [An inquest into a saved round convicts a site](bug-spoiled-version-built-on.md) | The study waits until an operator restores an earlier version or resumes |

@@ -131,6 +131,8 @@ impl<'a> Log<'a> {
             return Ok(Mending::NotNeeded);
         }
         let mut marks = Vec::from_iter(self.marks().into_iter().flatten());
+        let pair = Pair(self.files.clone());
+        marks.retain(|(mark, _)| !pair.has_gone_beyond(mark));
         marks.sort_by_key(|(mark, _)| Reverse((mark.head.purged, mark.end)));
         for (mark, outline) in marks {
             if let Some(record) = parts.find(&mark)?.or_else(|| history?.rebuild(&mark, &outline?)) {

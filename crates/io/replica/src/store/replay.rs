@@ -2,7 +2,8 @@
 //!
 //! A write is confirmed only once both files have it and their marks cover it. So a log that matches any one mark holds
 //! all that its node has promised. After a crash the two may differ by a write that was never confirmed, even by a purge.
-//! But a file is also whole if the disk has dropped its last writes, so the later of the two logs counts.
+//! But a file is also whole if the disk has dropped its last writes, so the later of the two logs counts. If only
+//! the earlier one is whole, the log is damaged.
 
 use std::io::{self, ErrorKind};
 
@@ -12,6 +13,7 @@ use super::image::{Image, Position};
 use super::mark::{Mark, Tally};
 use super::record::Record;
 use super::seal::{PAGE_BYTES, unseal};
+use crate::types::term_of;
 
 /// The bytes of a log's two files. One that is missing has none.
 pub(super) struct Pair(pub [Vec<u8>; 2]);
@@ -26,13 +28,22 @@ pub(super) struct WholeLog {
 }
 
 impl Pair {
-    /// `None` if both files are missing.
+    /// `None` if both files are missing. A bad sector shows as an error, so a file that cannot be read counts as missing
+    /// if the other is whole.
     pub fn read(disk: &Disk, names: [&str; 2]) -> io::Result<Option<Self>> {
         let [first, second] = names.map(|name| match disk.read(name) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             read => read.map(Some),
         });
-        let files = [first?, second?];
+        let files = match [first, second] {
+            [Err(error), Ok(Some(file))] | [Ok(Some(file)), Err(error)]
+                if replay_to_mark(&file, &[])?.is_some() =>
+            {
+                tracing::warn!("one of the log's two files is unreadable, so the other counts: {error}");
+                [Some(file), None]
+            }
+            [first, second] => [first?, second?],
+        };
         Ok(files.iter().any(Option::is_some).then(|| Self(files.map(Option::unwrap_or_default))))
     }
 
@@ -44,7 +55,25 @@ impl Pair {
             replay_to_mark(second, first)?,
             replay_earlier_release(first, !second.is_empty())?,
         ];
-        Ok(logs.into_iter().flatten().reduce(|best, log| if log.is_later_than(&best) { log } else { best }))
+        let latest =
+            logs.into_iter().flatten().reduce(|best, log| if log.is_later_than(&best) { log } else { best });
+        Ok(latest.filter(|log| !self.has_gone_beyond(&log.tally.mark())))
+    }
+
+    /// Whether a first page shows a later log than the one with this mark, which may then lack confirmed writes.
+    ///
+    /// A crash can leave the first file's mark ahead by the one record that was being added. That does not count.
+    pub fn has_gone_beyond(&self, mark: &Mark) -> bool {
+        let progress = |Mark { head, indexes, .. }: &Mark| {
+            (head.vote.as_ref().map_or(0, term_of), head.purged, indexes.map(|(_, last)| last))
+        };
+        let differs_by_a_purge = |it: &Mark| it.head.purged != mark.head.purged;
+        // A truncation lowers the last index, so an earlier mark can have the greater one.
+        let is_later =
+            |it: &Mark| progress(it) > progress(mark) && (differs_by_a_purge(it) || it.end > mark.end);
+        let [first, second] = self.0.each_ref().map(|file| Mark::read(file, 0).filter(is_later));
+        let durable_end = unseal::<u64>(&self.0[0]).ok().flatten().map_or(0, |(end, _)| end);
+        second.is_some() || first.is_some_and(|it| differs_by_a_purge(&it) || durable_end > mark.end)
     }
 
     /// Whether both files have all of `log`, with both its marks.

@@ -72,6 +72,44 @@ async fn a_file_that_is_whole_but_old_does_not_replace_the_newer_one() {
     }
 }
 
+/// The later file has gone on by three records, or by a purge.
+#[tokio::test]
+async fn an_old_file_does_not_stand_in_for_a_later_one_that_is_damaged() {
+    for purges in [false, true] {
+        let log = Log::written_by(async |store| {
+            for index in 0..4 {
+                Store::append(store, [entry(1, index)]);
+                store.flush().await.unwrap();
+            }
+            if purges {
+                store.drop_up_to(LogId::new_term_index(1, 0));
+            }
+        })
+        .await;
+        let old = Log::written_by(async |store| Store::append(store, [entry(1, 0)])).await.file;
+        let damaged = erased(&log.file, &[log.page_of(&entry(1, 3))]);
+        for files in [[&old, &damaged], [&damaged, &old]] {
+            let log = Log::written_by(async |_| {}).await;
+            write(log.path(), files);
+            assert_eq!(mend(&[&log]), [Mending::Failed], "purges: {purges}");
+            reopened(log.path()).await;
+            assert!(log.is_noted_as_lost(), "purges: {purges}");
+        }
+    }
+}
+
+/// Reading a process's memory at address 0 gives the same error as a bad sector.
+#[tokio::test]
+async fn a_file_that_cannot_be_read_is_made_again_from_the_other() {
+    let log = Log::in_batches(2).await;
+    for name in CURRENT {
+        std::fs::remove_file(log.path().join(name)).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", log.path().join(name)).unwrap();
+        assert_eq!(reopened(log.path()).await, log.contents);
+        assert!(log.files()[0] == log.files()[1] && !log.is_noted_as_lost());
+    }
+}
+
 /// Neither file is whole by itself.
 #[tokio::test]
 async fn a_power_cut_at_any_call_of_a_repair_loses_nothing() {
