@@ -17,3 +17,6 @@ We rejected passing over a version just because no replica lists it. A replica a
 A node now turns to the archive if no node gives bytes that the archive has, both for a download and for archiving. `test_the_archive_stands_in_for_a_damaged_version_that_repeats_an_archived_one` failed before.
 
 Repeated orders, an unknown version, a site's kit, a backup and its restore, the refill of an empty replica and `audit verify` all held. `test_no_node_deletes_a_sound_version_that_archiving_passes_over` fails if the version is left out of the replicas' files.
+
+**A second review** found no way for archiving to delete a last copy, with the nodes' copies damaged, or one store's or both. But the archive did not stand in while the repeated version was the study's newest. Neither version could then be fetched, and the study stood still without saying why.
+The archive is now the last source of [every file that a node fetches](../crates/apps/coordinator/src/files/mod.rs), if the ledger says that it has it, so the replicas also get their copies back. The test is `test_a_study_that_has_just_gone_back_goes_on_from_the_archive_if_its_model_is_damaged`.

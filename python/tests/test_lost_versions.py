@@ -139,12 +139,24 @@ def test_no_node_deletes_a_sound_version_that_archiving_passes_over(mishaps):
     mishaps.run("audit verify backup/audit.jsonl --kit operator")
 
 
-def test_the_archive_stands_in_for_a_damaged_version_that_repeats_an_archived_one(mishaps):
+def go_back_to_an_archived_version(mishaps: Mishaps) -> None:
+    """Version 4 then has the bytes of version 1."""
     begin_with_an_archive(mishaps)
     mishaps.operate("cluster archive --before 3")
     mishaps.run("study sign-restore charter.json --from-version 1 --at-version 3 --root root --out back.json")
     mishaps.run("study sign-waiver charter.json --at-version 4 --same-sites --root root --out waiver.json")
     mishaps.operate("study restore back.json --waiver waiver.json")
+
+
+def test_a_study_that_has_just_gone_back_goes_on_from_the_archive_if_its_model_is_damaged(mishaps):
+    go_back_to_an_archived_version(mishaps)
+    damage_every_copy(mishaps, 4)
+    assert mishaps.operate("model get --version 1 --out model")["hash"] == mishaps.versions()[4]
+    mishaps.advance(1)
+
+
+def test_the_archive_stands_in_for_a_damaged_version_that_repeats_an_archived_one(mishaps):
+    go_back_to_an_archived_version(mishaps)
     mishaps.advance(1)
     versions = mishaps.versions()
     assert versions[4] == versions[1]

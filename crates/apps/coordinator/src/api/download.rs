@@ -69,13 +69,7 @@ impl Downloads {
             if !self.log.keeps_versions() {
                 return Err(Failure::unavailable("it keeps only the newest version; ask a replica"));
             }
-            if let Err(error) = self.files.check(version.hash).await {
-                let has_it = |study: &Study| study.has_in_archive(version.hash);
-                if offset < version.bytes && self.log.ledger().studies().get(study).is_some_and(has_it) {
-                    return Ok(true);
-                }
-                return Err(error.into());
-            }
+            self.files.check(version.hash).await?;
         }
         Ok(false)
     }

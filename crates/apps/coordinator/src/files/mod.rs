@@ -14,6 +14,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
@@ -34,6 +35,9 @@ const PIECE_BYTES: u64 = 256 << 10;
 /// How many files are fetched from peers at once. Each fetch holds a whole file in memory, and a connection.
 pub const PARALLEL_RESTORES: usize = 4;
 
+/// Reads the file with this hash from the archive, if it is an archived version.
+pub type FromArchive = Box<dyn Fn(Digest) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
+
 #[derive(Clone)]
 pub struct Files(Arc<Shared>);
 
@@ -41,6 +45,7 @@ struct Shared {
     disk: Disk,
     peers: Peers,
     newest_length: NewestLength,
+    from_archive: FromArchive,
     index: Mutex<Index>,
     cache: Cache,
     restoring: Semaphore,
@@ -71,7 +76,13 @@ enum Work {
 }
 
 impl Files {
-    pub fn open(disk: Disk, peers: Peers, newest_length: NewestLength, budget: Budget) -> io::Result<Self> {
+    pub fn open(
+        disk: Disk,
+        peers: Peers,
+        newest_length: NewestLength,
+        from_archive: FromArchive,
+        budget: Budget,
+    ) -> io::Result<Self> {
         let on_disk = disk.list()?.iter().filter_map(|name| name.parse().ok()).collect();
         let index = Mutex::new(Index { on_disk, ..Index::default() });
         let (turns, checking, failure, changes) = Default::default();
@@ -80,6 +91,7 @@ impl Files {
             disk,
             peers,
             newest_length,
+            from_archive,
             index,
             cache,
             restoring,
@@ -292,8 +304,12 @@ impl Files {
         blocking(move || read(&disk, hash)).await.inspect_err(strike).ok()
     }
 
+    /// A study that went back has a version with the bytes of an earlier one, so the archive may have the last copies.
     async fn fetch(&self, hash: Digest) -> io::Result<Bytes> {
-        fetch::from_peers(&self.0.peers, hash, &self.0.newest_length).await
+        match fetch::from_peers(&self.0.peers, hash, &self.0.newest_length).await {
+            Err(error) => (self.0.from_archive)(hash).await.ok_or(error),
+            bytes => bytes,
+        }
     }
 
     /// Runs to its end even if the caller goes away, so that the index always matches the disk.

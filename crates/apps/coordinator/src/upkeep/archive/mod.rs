@@ -20,6 +20,8 @@ use wardround_protocol::Timing;
 
 use self::store::{Pieces, Store};
 use crate::UpkeepConfig;
+use crate::files::FromArchive;
+use crate::machine::Machine;
 
 #[derive(Clone)]
 pub struct Archive(Arc<Shared>);
@@ -68,6 +70,16 @@ impl Archive {
 
     pub async fn get(&self, hash: Digest) -> io::Result<Bytes> {
         self.read(hash, |store| store.get(hash)).await
+    }
+
+    /// Lets a node's own store turn to the archive, but only for what the ledger says is there.
+    pub fn as_source_of_files(&self, machine: Arc<Machine>) -> FromArchive {
+        let archive = self.clone();
+        Box::new(move |hash| {
+            let has_it = machine.ledger().studies().iter().any(|study| study.has_in_archive(hash));
+            let archive = archive.clone();
+            Box::pin(async move { if has_it { archive.get(hash).await.ok() } else { None } })
+        })
     }
 
     /// The bytes from `offset` on, of a copy that has just been checked. It is read twice, so that the node need not hold it.
