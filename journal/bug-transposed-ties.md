@@ -12,4 +12,8 @@ It does not find other rearrangements, such as a tensor that is a slice of anoth
 **An independent review** found no sound trainer that the check refuses, but it made some slow. Layers that start from one uniform distribution have nearly the same least and greatest values, so every pair of them was compared in full.
 That took 6.6 s in each round for 36 tensors of 768 by 768, and grew with the square of their number. A few values are now compared first, which takes 0.03 s. The test is `test_the_search_for_ties_reads_little_of_layers_that_only_look_alike`.
 
+**A second review** tried 3,456 ties of different shapes, formats and sizes, and comparing a few values first hid none. But a tie between float16 and bfloat16 was often missed, since both copies are rounded, and so the two roundings now add up.
+The first comparison had also replaced a cheaper one of the least and greatest values, so 1,000 small tensors took 5 s. With both they take 0.04 s. The tests are `test_a_tie_is_found_between_the_two_formats_of_half_precision` and `test_the_search_for_ties_compares_few_of_many_small_tensors`, which failed before.
+Tensors that really are equal are still compared pair by pair, which takes 3 s for 24 unfrozen masks of a million values.
+
 **The cost.** Such a study now stops, as one with plain copies does. The note in the file cannot describe these ties, so it needs a lower rate, or a model with only one of the two tensors.

@@ -159,6 +159,27 @@ def test_a_tie_is_found_in_another_shape_or_number_format(tmp_path, copy, drift,
         assert agent.receive()["kind"] == answer
 
 
+@pytest.mark.parametrize(("drift", "pair"), [(1.5, ("a", "b")), (1, None)])
+def test_a_tie_is_found_between_the_two_formats_of_half_precision(drift, pair):
+    """Each copy is rounded by itself, and float16 has few digits for the smallest values."""
+    import torch
+
+    def copies(a, b):
+        return {"a": a.astype(np.float16), "b": torch.tensor(b).bfloat16().float().numpy()}
+
+    shared = np.random.default_rng(0).normal(0, 1e-3, 1000)
+    model = SimpleNamespace(tensors=copies(drift * shared, shared), bfloat16={"b"})
+    assert find_drifting_tie(model, copies(1.1 * shared, 1.1 * shared)) == pair
+
+
+def test_the_search_for_ties_compares_few_of_many_small_tensors(monkeypatch):
+    random, compared = np.random.default_rng(0), []
+    old = {f"bias{i}": random.normal(size=256).astype(np.float32) for i in range(200)}
+    monkeypatch.setattr("wardround._ties._are_equal", lambda *pair: compared.append(pair))
+    assert find_drifting_tie(SimpleNamespace(tensors=old, bfloat16=set()), old) is None
+    assert len(compared) < len(old) ** 2 / 20
+
+
 def test_the_search_for_ties_reads_little_of_layers_that_only_look_alike():
     """Layers that start from one uniform distribution have nearly the same least and greatest values."""
     random = np.random.default_rng(0)

@@ -29,34 +29,39 @@ def find_drifting_tie(model: Model, new: Mapping[str, Any]) -> tuple[str, str] |
     Values are compared and not memory, since a script may have copied its tensors. One may be the other's
     transpose, or have another shape or number format. Tensors that are reset to a constant do not count.
     """
-    alike: dict[int, list[tuple[str, NDArray[Any]]]] = {}
+    alike: dict[int, list[tuple[str, float, float, NDArray[Any]]]] = {}
     for name, value in new.items():
         if model.tensors[name].dtype.kind != "f" or not (array := to_array(value)).size:
             continue
-        if (least := array.min()) != (most := array.max()):
+        if (least := float(array.min())) != (most := float(array.max())):
             # A model can have thousands of pairs of one size, so a few values of each are compared first.
             every = array.size // 64 + 1
-            sample, turned = (np.append(it.flat[::every], [least, most]) for it in (array, array.T))
+            sample, turned = array.flat[::every], array.T.flat[::every]
             others = alike.setdefault(array.size, [])
-            for other, theirs in others:
+            margin = _BFLOAT16_EPSILON * max(-least, most) + _LEAST_FLOAT16
+            for other, other_least, other_most, theirs in others:
+                if abs(least - other_least) > margin or abs(most - other_most) > margin:
+                    continue
                 may_be_equal = any(_are_equal(model, name, other, it, theirs) for it in (sample, turned))
                 if may_be_equal and _has_drifted(model, new, name, other):
                     return other, name
-            others.append((name, sample))
+            others.append((name, least, most, sample))
     return None
 
 
 _BFLOAT16_EPSILON = 2.0**-7
+_LEAST_FLOAT16 = 2.0**-24
+"""No number format that a model may have is coarser than these two."""
 
 
 def _has_drifted(model: Model, new: Mapping[str, Any], name: str, other: str) -> bool:
     """A difference so small that rounding could have removed it does not count. That may happen to two
     biases that start alike and get the same gradients."""
-    epsilon, tiny = max(_number_format(model, it) for it in (name, other))
+    epsilon, tiny = np.max([_number_format(model, it) for it in (name, other)], axis=0)
     given, back = model.tensors[other].ravel(), to_array(new[other]).ravel()
     old, array = model.tensors[name], to_array(new[name])
     for was, now in (old.ravel(), array.ravel()), (old.T.ravel(), array.T.ravel()):
-        if _are_equal(model, name, other, now, back):
+        if _are_equal(model, name, other, now, back) and not np.array_equal(was, given):
             rounding = epsilon * np.maximum(np.abs(now), np.abs(was), dtype=np.float64) + tiny
             if (np.abs(was - given) > 2 * rounding).any():
                 return True
@@ -64,10 +69,11 @@ def _has_drifted(model: Model, new: Mapping[str, Any], name: str, other: str) ->
 
 
 def _are_equal(model: Model, name: str, other: str, ours: NDArray[Any], theirs: NDArray[Any]) -> bool:
-    """If the two tensors' formats differ, a script may hand back one copy as the other's rounding."""
-    (fine, _), (epsilon, tiny) = sorted(_number_format(model, it) for it in (name, other))
-    if fine == epsilon:
+    """If the two tensors' formats differ, a script may hand back each copy rounded to its own."""
+    formats = [_number_format(model, it) for it in (name, other)]
+    if formats[0] == formats[1]:
         return np.array_equal(ours, theirs)
+    epsilon, tiny = np.sum(formats, axis=0)
     slack = (epsilon * np.abs(ours, dtype=np.float64) + tiny) / 2
     return bool((np.abs(np.subtract(ours, theirs, dtype=np.float64)) <= slack).all())
 
