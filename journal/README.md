@@ -265,6 +265,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A patched agent can exceed its bound unseen](bug-hidden-boost.md)
 - [A forger can hide that a sum clipped honest sites](bug-forged-cut.md)
+- [A step of a float64 tensor is inexact or lost if it is too small for float32](bug-steps-below-float32.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)

@@ -18,5 +18,7 @@ We had planned to let a site say whether its transfer makes progress, but a host
 
 **An independent review** read the new limit against slow sites, thin links and failed nodes, and ran no new case. A round that the limit ends counts as an overrun for each late site, so the next attempt that needs that site waits in full. It found no fault.
 
+**A second review** ran real processes with boxes of 0.3 s. A retry that needed a hung site ended after 3 s, and the next after 40 s, as described above. A slow site, two that were slow in turn, and a slow one that balanced the weights each cost one round and were then counted. It found no fault.
+
 **The tests.** `a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [the ledger's `late_sites.rs`](../crates/core/ledger/tests/ledger/late_sites.rs) shows the fix.
 `a_hung_trainer_holds_a_round_that_lacks_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [its `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs) is expected to fail.

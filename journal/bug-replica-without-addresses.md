@@ -13,3 +13,6 @@ They do not go into the kit, because a node that replays an old log would then o
 **The test.** `a_replica_whose_peers_were_all_replaced_while_it_caught_up_starts_again` in [`scripted.rs`](../testing/dst/tests/seeds/scripted.rs), which failed without the fix.
 
 **The cost.** A mark is a line of JSON, where it was empty.
+
+**An independent review** replaced both peers of a real replica, once and twice over, and gave it its old kit back. It came back each time, also after all nodes had lost power, with a mark empty or garbled, and with one newcomer dead.
+If its log is from before the changes too, it waits for the removed nodes and does not use the marks. Nothing is lost, and like any [kit that missed the changes](../docs/operations.md) it needs a fresh `cluster.toml`.

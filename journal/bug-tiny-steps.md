@@ -35,6 +35,9 @@ On real processes, a trainer that moved another idle tensor in each version cost
 The review also confirmed the first cost below. Among five sites with a quorum of four, one trainer caused such a repeat and then failed for good. The study [waited for the root](bug-retry-waits-for-root.md), and `status` named the site.
 Such a trainer can also lose the sum that [fixes the bounds](bug-fixed-bounds-wait.md), which took an accident before.
 
+**A second review** ran thirteen studies on real processes, with an inquest in every round: steps down to 1e-50, packed, empty and scalar tensors, steps that cancel, the median's clipping, and limits from 1e-12 to 1e12. None stalled, and none needed more than two repeats.
+All were within the promise but [float64 steps that float32 cannot hold](bug-steps-below-float32.md).
+
 **The cost.**
 
 - A study with such a tensor repeats a round whose sum was opened, usually its first, so [the retry rule](../docs/protocol.md#the-retry-rule) applies to the repeat.

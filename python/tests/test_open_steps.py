@@ -1,10 +1,11 @@
 """Open bugs that spoil a saved step. `journal/bug-NAME.md` has the cause of each."""
 
 import numpy as np
+import pytest
 
 from cluster import wait_for
 from known_issue import known_issue, promise
-from scripted import SMALL_STEPS
+from scripted import SMALL_STEPS, error
 from test_privacy import HOSPITAL, SHORT_ROUNDS
 from test_special_tensors import two_copies
 
@@ -34,3 +35,13 @@ def test_the_noise_between_two_copies_of_a_tied_weight_does_not_use_up_the_clip(
         given, new = (scripted.noted(kind, 1, 0) for kind in ("given", "new"))
         learned, undone = (np.linalg.norm(new[name] - given[name]) for name in ("w", "embedding"))
         promise(undone <= HOSPITAL["clip"], f"an update of {learned:.2f} has {undone:.0f} more for the noise")
+
+
+@known_issue("steps-below-float32")
+@pytest.mark.parametrize("size", [1e-44, 1e-50])
+def test_a_step_of_a_float64_tensor_is_accurate_even_if_float32_cannot_hold_it(scripted, size):
+    scripted.open(f'{SMALL_STEPS}\nnew["v"] += {size} * draw(100, site)')
+    scripted.play(1, {"w": np.zeros(1000, np.float32), "v": np.zeros(100)})
+    truth = np.mean([scripted.noted("new", 0, site)["v"] for site in range(3)], 0)
+    off = error(scripted.model(1)["v"], truth)
+    promise(off < 1e-3, f"the step is {off:.0%} off")

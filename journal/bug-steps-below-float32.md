@@ -1,0 +1,13 @@
+# A step of a float64 tensor is inexact or lost if it is too small for float32
+
+**This bug is open.**
+
+**How it shows.** An independent review found it while attacking [the fix for tiny steps](bug-tiny-steps.md). A float64 tensor of zeros whose step was about 1e-44 in each element was saved 10% off. A step of 1e-50 was saved as none. No round was repeated for either, and no site withdrew.
+A step of 1e-38 was accurate. The error is at most about 1e-45 in each element, so it breaks the promise of 1e-3 only for steps below about 1e-42, in weights that are below about 1e-29 themselves.
+
+**The cause.** A trainer hands over its update and the remainders as float32, and the coordinator holds the mean as float32. The least such number is 1.4e-45. So the encoding accepts half of that as an error in any tensor, although a float64 file could hold far less.
+
+**What a fix needs.** The update of a float64 tensor would have to be scaled on its way from the trainer, and the mean kept in float64. The least float64 would also take about 45 more words for each value. That changes the trainer's protocol and the uploads, and it was not tried.
+A site could refuse such a step instead. But one that is only the trainer's rounding would then stop a study, which is why the earlier fixes for tiny steps failed.
+
+**The test.** `test_a_step_of_a_float64_tensor_is_accurate_even_if_float32_cannot_hold_it` in [`test_open_steps.py`](../python/tests/test_open_steps.py) is expected to fail.
