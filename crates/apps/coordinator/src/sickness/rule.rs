@@ -57,10 +57,13 @@ pub fn better_validators(own: &Condition, peers: &[Condition]) -> BTreeSet<NodeI
 }
 
 impl Comparison {
-    /// A node that hears too few peers to judge for itself takes the word of those that it hears.
+    /// A node that does not hear every peer may be missing the prompt ones, so it also takes the word of those that it
+    /// hears. Otherwise two nodes with the same bad links would each find the other as late, and both stay.
     pub fn of(own_lag: f32, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Self {
-        let by_hearsay = || peers.iter().filter_map(|peer| peer.majority_lag).min_by(f32::total_cmp);
-        match majority_lag(replicas, peers.iter()).or_else(by_hearsay) {
+        let seen = majority_lag(replicas, peers.iter());
+        let needs_hearsay = seen.is_none() || peers.len() + 1 < replicas.len();
+        let hearsay = peers.iter().filter_map(|peer| peer.majority_lag).filter(|_| needs_hearsay);
+        match hearsay.chain(seen).min_by(f32::total_cmp) {
             Some(usual) if own_lag > 1.0 && own_lag > MARGIN * usual => Self::Late,
             Some(_) => Self::Prompt,
             None if peers.is_empty() => Self::Alone,
@@ -139,6 +142,23 @@ mod tests {
         assert_eq!(Comparison::of(20.0, &replicas, &leader(Some(0.1))), Late);
         assert_eq!(Comparison::of(20.0, &replicas, &leader(None)), Needed);
         assert_eq!(Comparison::of(20.0, &replicas, &[]), Alone);
+    }
+
+    #[test]
+    fn two_late_nodes_of_five_that_miss_a_prompt_one_do_not_excuse_each_other() {
+        let replicas = BTreeSet::from_iter(1..=5);
+        let heard = |usual| {
+            [(2, 20.0, 20.0), (3, 0.1, usual), (4, 0.1, usual)].map(|(node, lag, usual)| Condition {
+                node,
+                lag,
+                is_working: true,
+                majority_lag: Some(usual),
+                ..Condition::default()
+            })
+        };
+        assert_eq!(Comparison::of(20.0, &replicas, &heard(0.1)), Late);
+        // If the fifth is dead or late too, nobody hears a prompt majority.
+        assert_eq!(Comparison::of(20.0, &replicas, &heard(20.0)), Prompt);
     }
 
     #[test]
