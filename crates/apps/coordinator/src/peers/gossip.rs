@@ -151,6 +151,11 @@ impl Gossip {
         }
     }
 
+    #[cfg(test)]
+    pub fn pretend_to_hear(&self, peer: NodeId, report: Report) {
+        self.reports.send_modify(|reports| _ = reports.insert(peer, report));
+    }
+
     fn pass_over(&self, peer: NodeId) {
         self.peers.hear_clock(peer, None);
         self.failures.note_not_working(peer);
