@@ -240,6 +240,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An honest site whose proof was slow could miss a round](bug-slow-proof-suspends.md)
 - [On an overloaded machine, a site sent its upload again although a healthy node had it](bug-upload-sent-again-under-load.md)
 - [A leader that is partly cut off held a round up](bug-sick-leader-holds-a-round.md)
+- [Two late followers of five excused each other](bug-late-nodes-excuse-each-other.md)
+- [One bad link between two followers stopped a study](bug-copies-over-a-bad-link.md)
 - [With one replica gone, a restart of another stopped all studies](bug-restart-with-one-gone.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
 - [`cluster restore` refuses a folder whose `log` is a new volume](bug-restore-refuses-new-volume.md)

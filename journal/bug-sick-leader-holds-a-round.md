@@ -4,7 +4,7 @@
 The round stood still for more than the 20 s that the simulation allows for one sick node. Nothing was lost or revealed.
 
 **The cause** was [the fix for uploads that were sent again](bug-upload-sent-again-under-load.md). A node does not ask for an upload while a peer reports that it has all of it, and that fix raised the longest wait from 2 s to 20 s.
-It assumed that a peer which cannot reach the leader steps aside. But a node compares itself only with the peers that it hears, and here each of the two found the other just as late.
+It assumed that a peer which cannot reach the leader steps aside. But a node compared itself only with the peers that it hears, and here each of the two found the other just as late.
 
 **The fix** is in [`upload.rs`](../crates/apps/coordinator/src/api/upload.rs). The long wait is only for a peer that reports that it is ready, which includes being in touch with the leader.
 Any other peer gets 2 s, as in release 0.2.0. That time starts only when the waiting node has heard the leader itself, so an election does not use it up.
@@ -13,3 +13,6 @@ Any other peer gets 2 s, as in release 0.2.0. That time starts only when the wai
 `seed_9528729_goes_on_beside_a_leader_that_is_partly_cut_off` was an expected failure, and now passes.
 
 **The cost.** A healthy node is not ready just after its start, or while it is being stopped. If it then needs over 2 s to have an upload accepted, and the site has left it, the upload is sent again.
+
+**An independent review** cut links among three and five real nodes while uploads were arriving, with a quorum that needed every site. It tried cuts in one direction and in both, flapping links, lost large packets and elections.
+It found no fault in this wait, but two other causes of stalled rounds, which are now fixed: [the two followers still excused each other](bug-late-nodes-excuse-each-other.md), and [copies kept going over a bad link](bug-copies-over-a-bad-link.md).

@@ -71,6 +71,7 @@ Where going on could lose or reveal something, the system now waits.
 | [One replica of three loses its disk while another loses power](bug-empty-folder-beside-old-disk.md) | The other needs `--trust-disk` |
 | [One replica of four is gone, and a second loses power while a third crashes](bug-unconfirmed-witness.md) | The cluster needs `--trust-disk` |
 | [An upload is whole at a node that hears the leader but cannot commit](bug-upload-sent-again-under-load.md) | It moves on when that node steps aside, after about 3 s, and at the latest after 20 s. It was 2 s |
+| [The link to one peer carries reports but no transfers](bug-copies-over-a-bad-link.md) | After 3 s, a copy that is under way on it is made a second time, to another peer |
 | [The cluster grows to five replicas](bug-growth-splits-the-log.md) | The other four must be running |
 | [No replica can run its `--validate` command](bug-broken-validation-rejects.md) | The round waits |
 | [A sum that clipped a site is lost, and more than `colluders` sites then exceed its bounds](bug-unfair-clipping.md) | Rounds are repeated until the updates fit, or the root signs a waiver |

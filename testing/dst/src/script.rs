@@ -57,7 +57,7 @@ pub enum Script {
     SlowBatch,
     /// The same, but the other nodes are frozen at first, and the first report that they ask for afterwards is slow.
     SlowBatchAfterAPause,
-    /// As a follower of five proposes a batch, it and another lose their links to the leader. Neither steps aside.
+    /// As a follower of five proposes a batch, it and another lose their links to the leader.
     CutOffBatch,
     /// A replica crashes when it has noted that both its peers were replaced, but has not stored the newcomers' addresses.
     UnstoredAddresses,
