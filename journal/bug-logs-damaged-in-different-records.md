@@ -22,6 +22,7 @@ With two such logs of three, the operator could only choose the third, which may
 - The first file is synced before the second is touched. So a crash tears one file at most, and the other has all that was confirmed.
 - A copy of the mark follows the last record. If both first pages are lost, it shows that no record is missing at the end, and the log can be mended from it.
   That copy names its own place in the file. If a command has bytes that would pass for it, the node first writes an empty record, so that they come to lie elsewhere.
+  Release 0.2.0 does not do that, so the copy counts only if there are two files and neither begins as that release's do. A folder that 0.2.0 left in the middle of a purge, and that has then lost both first pages, cannot be told apart.
 - A log that was set aside comes back only if the node has stored no vote and no entry since, and if that log is all that the node has lost. [The note of its loss](bug-missing-logs-follow-a-laggard.md) says so by not being empty.
   A crash while the log was being set aside used to pass for a second loss. The node now first makes the file `log.wal.successor`, in which it later builds its empty log. While that file is there, no other log has existed, so the loss is still the first.
 - Release 0.2.0 still reads `log.wal`, since all that is new lies where it expects padding. It removes a file called `log.wal.fresh` when it starts, which is why the copy has that name: going back leaves no old copy behind.
@@ -70,5 +71,5 @@ The rest held. The review killed all three nodes 50 times, in rounds and in star
 The tests in which nodes repair their own logs fail if the second file is not read. It also found that a crash while a log was being set aside kept it from being mended, which `a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside` shows.
 
 **A second review** lost a saved version with one file that was whole but old, beside a current one with a bad record. The node took the old log, although the other mark showed a later one, and `mend-logs` would have done the same.
-Such a log now counts as damaged, and the earlier mark is not used. The exception is what a crash explains, which is a first file that is one record ahead. A crash in a purge, followed by damage to the new file, thus costs a refill from a peer.
+Such a log now counts as damaged, and the earlier mark is not used, even if the later one is left only after the last record. The exception is what a crash explains, which is a first file that is one record ahead. A crash in a purge, followed by damage to the new file, thus costs a refill from a peer.
 The review also found that a node stopped if reading one file gave an error, as a bad sector does. It now goes on if the other file is whole. The tests are `an_old_file_does_not_stand_in_for_a_later_one_that_is_damaged` and `a_file_that_cannot_be_read_is_made_again_from_the_other`.

@@ -49,13 +49,9 @@ impl Mark {
         Some(unseal(file.get(at + OFFSET_BYTES..)?).ok()??.0)
     }
 
-    /// Where the page begins that has the file's mark. It is the first page, or else the one after the last record.
-    ///
-    /// Release 0.2.0 does not keep commands from passing for that page, so a file needs a copy to show that it is not one of
-    /// that release.
-    pub fn find(file: &[u8], has_copy: bool) -> Option<usize> {
-        let last = || marks_in(file).filter(|(at, mark)| has_copy && mark.end == *at as u64).last();
-        Self::read(file, 0).map(|_| 0).or_else(|| last().map(|(at, _)| at))
+    /// Where the page begins that follows the last record, however many records are lost.
+    pub fn find_last(file: &[u8]) -> Option<usize> {
+        marks_in(file).filter(|(at, mark)| mark.end == *at as u64).last().map(|(at, _)| at)
     }
 
     /// How the page that follows the last record begins, up to the outline.

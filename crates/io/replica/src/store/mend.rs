@@ -17,7 +17,6 @@ use super::file::{CURRENT, DAMAGED, LogFile, SUCCESSOR, remove_damaged};
 use super::history::History;
 use super::loss;
 use super::mark::{Checksum, Mark, chain, checksum_of};
-use super::outline::Outline;
 use super::record::Record;
 use super::replay::{Pair, WholeLog, from, splice};
 use super::seal::{PAGE_BYTES, unseal};
@@ -66,8 +65,7 @@ pub fn mend_logs(
 struct Log<'a> {
     disk: &'a Disk,
     state: State,
-    /// A file that is missing has no bytes.
-    files: [Vec<u8>; 2],
+    files: Pair,
 }
 
 #[derive(PartialEq)]
@@ -100,23 +98,12 @@ impl<'a> Log<'a> {
             // be an old disk.
             _ => (State::Damaged, Default::default()),
         };
-        Ok(Self { disk, state, files })
-    }
-
-    /// The mark of each file, with its outline.
-    fn marks(&self) -> [Option<(Mark, Option<Outline>)>; 2] {
-        let has_copy = self.files.iter().all(|file| !file.is_empty());
-        self.files.each_ref().map(|file| {
-            let at = Mark::find(file, has_copy)?;
-            let mark = Mark::read(file, at)?;
-            let outline = Outline::read(file, at).filter(|outline| outline.end == mark.end);
-            Some((mark, outline))
-        })
+        Ok(Self { disk, state, files: Pair(files) })
     }
 
     fn add_to(&self, history: &mut History, parts: &Parts) -> io::Result<()> {
-        let [first, second] = &self.files;
-        for ((file, copy), marked) in [(first, second), (second, first)].into_iter().zip(self.marks()) {
+        let [first, second] = &self.files.0;
+        for ((file, copy), marked) in [(first, second), (second, first)].into_iter().zip(self.files.marks()) {
             history.add_records(file, copy, marked.as_ref().and_then(|(_, outline)| outline.as_ref()));
             if let Some((mark, outline)) = marked {
                 history.add_entries(parts.find_entries(&mark)?.unwrap_or_default());
@@ -130,9 +117,8 @@ impl<'a> Log<'a> {
         if self.state == State::Whole {
             return Ok(Mending::NotNeeded);
         }
-        let mut marks = Vec::from_iter(self.marks().into_iter().flatten());
-        let pair = Pair(self.files.clone());
-        marks.retain(|(mark, _)| !pair.has_gone_beyond(mark));
+        let mut marks = Vec::from_iter(self.files.marks().into_iter().flatten());
+        marks.retain(|(mark, _)| !self.files.has_gone_beyond(mark));
         marks.sort_by_key(|(mark, _)| Reverse((mark.head.purged, mark.end)));
         for (mark, outline) in marks {
             if let Some(record) = parts.find(&mark)?.or_else(|| history?.rebuild(&mark, &outline?)) {

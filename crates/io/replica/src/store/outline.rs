@@ -44,6 +44,11 @@ impl Outline {
         Some(unseal(file.get(at + OFFSET_BYTES..)?).ok()??.0)
     }
 
+    /// Where the last record begins.
+    pub fn last_record(&self) -> Option<usize> {
+        (0..self.end as usize).step_by(PAGE_BYTES).rfind(|&at| self.has_record_at(at))
+    }
+
     pub fn has_record_at(&self, at: usize) -> bool {
         let left_out = bitmap_bytes(self.end as usize).saturating_sub(self.record_starts.len());
         let page = at / PAGE_BYTES;

@@ -11,6 +11,7 @@ use wardround_disk::Disk;
 
 use super::image::{Image, Position};
 use super::mark::{Mark, Tally};
+use super::outline::Outline;
 use super::record::Record;
 use super::seal::{PAGE_BYTES, unseal};
 use crate::types::term_of;
@@ -60,7 +61,23 @@ impl Pair {
         Ok(latest.filter(|log| !self.has_gone_beyond(&log.tally.mark())))
     }
 
-    /// Whether a first page shows a later log than the one with this mark, which may then lack confirmed writes.
+    /// The mark of each file with its outline, from the first page, or else from the one after the last record.
+    ///
+    /// Release 0.2.0 lets a command's bytes pass for the latter, so it counts only in files that do not look like its own.
+    pub fn marks(&self) -> [Option<(Mark, Option<Outline>)>; 2] {
+        let may_be_of_earlier_release = self.0.iter().any(|file| {
+            file.is_empty() || (Mark::is_absent(file) && matches!(unseal::<u64>(file), Ok(Some(_))))
+        });
+        self.0.each_ref().map(|file| {
+            let is_first = may_be_of_earlier_release || Mark::read(file, 0).is_some();
+            let at = if is_first { 0 } else { Mark::find_last(file)? };
+            let mark = Mark::read(file, at)?;
+            let outline = Outline::read(file, at).filter(|outline| outline.end == mark.end);
+            Some((mark, outline))
+        })
+    }
+
+    /// Whether a file's mark shows a later log than the one with this mark, which may then lack confirmed writes.
     ///
     /// A crash can leave the first file's mark ahead by the one record that was being added. That does not count.
     pub fn has_gone_beyond(&self, mark: &Mark) -> bool {
@@ -71,9 +88,14 @@ impl Pair {
         // A truncation lowers the last index, so an earlier mark can have the greater one.
         let is_later =
             |it: &Mark| progress(it) > progress(mark) && (differs_by_a_purge(it) || it.end > mark.end);
-        let [first, second] = self.0.each_ref().map(|file| Mark::read(file, 0).filter(is_later));
-        let durable_end = unseal::<u64>(&self.0[0]).ok().flatten().map_or(0, |(end, _)| end);
-        second.is_some() || first.is_some_and(|it| differs_by_a_purge(&it) || durable_end > mark.end)
+        let [first, second] = self.marks().map(|marked| marked.filter(|(it, _)| is_later(it)));
+        let last_write_began = |outline: Option<Outline>| match unseal::<u64>(&self.0[0]) {
+            Ok(Some((durable_end, _))) => durable_end,
+            _ => outline.and_then(|outline| outline.last_record()).unwrap_or(0) as u64,
+        };
+        second.is_some()
+            || first
+                .is_some_and(|(it, outline)| differs_by_a_purge(&it) || last_write_began(outline) > mark.end)
     }
 
     /// Whether both files have all of `log`, with both its marks.

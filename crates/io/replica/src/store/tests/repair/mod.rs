@@ -88,7 +88,8 @@ async fn an_old_file_does_not_stand_in_for_a_later_one_that_is_damaged() {
         .await;
         let old = Log::written_by(async |store| Store::append(store, [entry(1, 0)])).await.file;
         let damaged = erased(&log.file, &[log.page_of(&entry(1, 3))]);
-        for files in [[&old, &damaged], [&damaged, &old]] {
+        let unmarked = erased(&damaged, &[0]);
+        for files in [[&old, &damaged], [&damaged, &old], [&old, &unmarked], [&unmarked, &old]] {
             let log = Log::written_by(async |_| {}).await;
             write(log.path(), files);
             assert_eq!(mend(&[&log]), [Mending::Failed], "purges: {purges}");
@@ -214,6 +215,9 @@ async fn bytes_of_a_command_that_look_like_the_last_mark_are_not_taken_for_it() 
             assert_eq!(mend(&[&appended]), [Mending::Failed], "{pages} pages");
         }
     }
+    // That release has a second file only after a crash in a purge.
+    write(appended.path(), [&erased(&of_release_0_2_0, &[0, 1]), &of_release_0_2_0[..PAGE_BYTES].to_vec()]);
+    assert_eq!(mend(&[&appended]), [Mending::Failed]);
     write_as_release_0_2_0(appended.path(), &erased(&of_release_0_2_0, &[0, 1]));
     assert_eq!(mend(&[&appended]), [Mending::Failed]);
 }
