@@ -7,7 +7,10 @@ A step of 1e-38 was accurate. The error is at most about 1e-45 in each element, 
 
 **The cause.** A trainer hands over its update and the remainders as float32, and the coordinator holds the mean as float32. The least such number is 1.4e-45. So the encoding accepts half of that as an error in any tensor, although a float64 file could hold far less.
 
-**What a fix needs.** The update of a float64 tensor would have to be scaled on its way from the trainer, and the mean kept in float64. The least float64 would also take about 45 more words for each value. That changes the trainer's protocol and the uploads, and it was not tried.
-A site could refuse such a step instead. But one that is only the trainer's rounding would then stop a study, which is why the earlier fixes for tiny steps failed.
+**What a fix needs.** The update of a float64 tensor would have to be scaled on its way from the trainer, and the mean kept in float64. The least float64 would also take about 45 more words for each value. That changes the trainer's protocol and the uploads, and it was not built.
+
+**What was tried.** We had the Python package withdraw from a round if float32 changes a float64 tensor's step by more than 1e-4 of its norm, and ran that on real processes, with three sites and a quorum of three.
+No wrong version was saved, but neither was any other. That also happened when only one site had such a step, as a saturated sigmoid gives, and the others moved the tensor by 1e-3. Without the refusal, that mean is accurate.
+A site cannot tell the two cases apart, since it does not know the others' steps. So the refusal stops sound studies to prevent an error of 1e-45, and we left it out.
 
 **The test.** `test_a_step_of_a_float64_tensor_is_accurate_even_if_float32_cannot_hold_it` in [`test_open_steps.py`](../python/tests/test_open_steps.py) is expected to fail.
