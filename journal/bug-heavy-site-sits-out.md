@@ -26,4 +26,9 @@ A site that is slow only to upload no longer needs that, since the heavy site is
 The test is `a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_for_a_slow_site_that_could_replace_it`. The price is that an honest heavy site can still miss a version, after six aborts of which two also lost a site.
 The leader cannot tell that from the attack before it invites, and we know of no rule that serves both. `a_heavy_site_is_invited_once_a_site_that_balances_it_has_stopped_dropping_out` is expected to fail.
 
-**The cost.** A site that is left out has trained in vain. If the dealers that balance it do not deliver, the round is lost, which each false weight can bring about a few times for each version. The ledger has one more field in format 7. A cluster in format 6 behaves as before.
+**A second independent review** tried accomplices, retries after an opened sum, slow sites, and four killed leaders on real processes. No receipt was voided and no lopsided sum was opened.
+But false weights could still stop a study whose quorum needed an honest site that was slow even to send its keys. Their deals made the quorum, the cohort was formed without that site, and the round did not count against them, since it had never joined.
+On real processes, with two false weights and a site behind a round trip of 0.7 s, all ten rounds that we watched were aborted. From the fourth abort on, [a set-up whose dealers could only give a lopsided sum](../crates/core/ledger/src/scheduler/setup.rs) now waits for online sites as one that lacks its quorum does. That study then saved its version in the fifth round.
+The test is `a_set_up_waits_for_a_silent_online_site_that_could_replace_a_heavy_one`.
+
+**The cost.** A round that would be aborted anyway can wait for a silent online site for half a time box, from 15 s to 5 min. A site that is left out has trained in vain. If the dealers that balance it do not deliver, the round is lost, which each false weight can bring about a few times for each version. The ledger has one more field in format 7. A cluster in format 6 behaves as before.

@@ -1330,10 +1330,18 @@ These tests in the ledger's `heavy_sites.rs` named the old mechanism, and change
 | `a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_...` | It keeps the site that is slow to deal. Beside one that is slow to upload, the heavy site is no longer in the cohort, which `a_round_waits_for_the_site_...` checks. |
 | The expected failure, `..._has_stopped_dropping_out` | One more heavy site does not balance the first, so the promise did not apply to its weights. It now has two. |
 
+An independent review confirmed that the whole checker is byte for byte what it was before the rule was loosened, and that the promise has its former words. Six of the eight changed tests are as strict as before. Two had lost a case, and each case now has a test of its own.
+
+| What was lost | The test that restores it |
+|---|---|
+| A site that needs more than ten time boxes to upload. `a_round_waits_for_the_site_...` covers only five, which the faulty code passed too. | `a_site_that_could_replace_a_heavy_one_gets_longer_for_its_upload_in_each_attempt` requires waits of 10, 20 and 40 boxes. |
+| Rounds in which all deliver, but the heavy site may not be left out. `a_heavy_site_that_rounds_fail_to_leave_out_is_not_invited` now has only accomplices that do not deliver. | `a_heavy_site_that_the_retry_rule_keeps_in_the_cohort_is_not_invited` |
+
 ## The wait for a slow proof
 
 `an_online_site_that_is_still_making_its_proof_is_invited` was an expected failure in which the proofs never came. It could have passed only if a silent site took part for longer, which [the fix](bug-slow-proof-suspends.md) must not allow.
 It is now in `slow_proofs.rs`, with the same sites and the same assertion. The proofs come a second before the wait ends, and no round may start before them. Another test there requires that a site whose proof never comes is not invited.
+An independent review found the change sound. The old test demanded an invitation with no proof at all, and so was wrong. The new one demands the same full invitation, at once, and fails if the leader waits only 5 s.
 
 ## The seeds that stalled beside a lost disk
 

@@ -70,11 +70,20 @@ impl Round {
     /// The dealers that no sum which may be opened could hold, because they outweigh the others. There are none unless
     /// the others are a quorum, and a set that the retry rule allows.
     pub(crate) fn spare_heavy_dealers(&self, rule: &Rule<&Name>) -> BTreeSet<Name> {
-        let Phase::Setup(setup) = &self.phase else { return BTreeSet::new() };
-        let staying = setup.dealers().filter(|member| !self.withdrawn.contains(member.site()));
-        let (others, heavy) = split_off_heavy_sites(staying);
+        let (others, heavy) = split_off_heavy_sites(self.staying_dealers());
         let can_spare = others.len() >= self.quorum() && rule.allows(others.iter().map(|it| it.site()));
         if can_spare { heavy.iter().map(|it| it.site().clone()).collect() } else { BTreeSet::new() }
+    }
+
+    /// Whether the dealers are a quorum without those that outweigh the rest. If not, no sum of theirs can be opened.
+    pub(crate) fn has_enough_balanced_dealers(&self) -> bool {
+        split_off_heavy_sites(self.staying_dealers()).0.len() >= self.quorum()
+    }
+
+    /// The dealers that have not withdrawn. There are none once the set-up has ended.
+    fn staying_dealers(&self) -> impl Iterator<Item = &Member> {
+        let setup = if let Phase::Setup(setup) = &self.phase { Some(setup) } else { None };
+        setup.into_iter().flat_map(Setup::dealers).filter(|member| !self.withdrawn.contains(member.site()))
     }
 
     /// Whether the accepted sites are a quorum without those that outweigh the rest.

@@ -32,10 +32,13 @@ pub(super) struct Waits {
     pub backoff: Duration,
     /// The wait for the proofs that online sites owe to an inquest. Without this wait, a site that answers at once with
     /// a false proof could spoil a second round.
-    pub proofs: Wait,
-    /// The least of that wait, from the end of the last round. A site has as long to prove as to train. A proof takes
-    /// seconds however small the model is, so with a short time box it has 30 s, but no more than ten boxes.
+    ///
+    /// It runs from the end of the last round. A site has as long to prove as to train. A proof takes seconds however
+    /// small the model is, so with a short time box it has 30 s, but no more than ten boxes.
     pub proving: Duration,
+    /// The most by which one answer lengthens that wait. Without a limit, each of a few accomplices could double the wait
+    /// by answering at the last moment.
+    pub next_proof: Duration,
     /// The round's age until which the keys of further online sites are awaited, while the committee has room.
     pub keys: Duration,
     /// The most by which a busy machine or a slow network lengthens the waits for sites that have not answered. The
@@ -97,8 +100,8 @@ impl Waits {
         Self {
             gathering: timing.delayed_answer(),
             backoff: backoff(study.attempts.aborts).min(seconds(30)),
-            proofs: Wait::after_silence(timing.silence()),
             proving: (3 * timing.outage()).clamp(training, training.saturating_mul(LONGEST_STRETCH)),
+            next_proof: 3 * timing.outage(),
             keys: (training / 10).max(time_to_answer),
             after_the_quorum: timing.suspicion(),
             spread_of_holders: training / 100,

@@ -8,6 +8,7 @@ use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{AbortReason, SiteMessage, Stage};
 
 use crate::late_sites::timed;
+use crate::retries::open_and_abort;
 use crate::rig::*;
 
 /// Three sites are tiny and four are large. Two of the large ones are away for four rounds, and then return.
@@ -96,6 +97,61 @@ fn a_round_waits_for_the_site_that_lets_it_do_without_a_heavy_one() {
     assert_eq!(leader.next(&rig).1, Decision::Close);
 }
 
+/// Site 4 is honest, but takes more than ten time boxes to upload.
+#[test]
+fn a_site_that_could_replace_a_heavy_one_gets_longer_for_its_upload_in_each_attempt() {
+    let mut rig = outweighed(4, &[100, 1, 1, 1]);
+    let waits_ms = [(); 3].map(|()| {
+        rig.order(Decision::Invite((0..5).map(name).collect()));
+        rig.send_keys(0..5).order(Decision::FormCommittee);
+        deal(&mut rig, &[100, 1, 1, 1, 1]);
+        rig.accept(cohort(&rig).into_iter().filter(|&site| site != 4));
+        let (waited_ms, decision) = Leader::new(0..5).next(&rig);
+        assert_eq!(decision, Decision::Abort(AbortReason::TooFewUploads));
+        rig.now = rig.now + Duration::from_millis(waited_ms as u64);
+        rig.order(decision);
+        waited_ms
+    });
+    assert_eq!(waits_ms, [10, 20, 40].map(|boxes| boxes * TIME_BOX.as_millis()));
+}
+
+/// Site 4 is honest and online, but slow even to send its keys. Without the heavy site, the set-up would wait 15 s for it.
+#[test]
+fn a_set_up_waits_for_a_silent_online_site_that_could_replace_a_heavy_one() {
+    for arrives in [true, false] {
+        let mut rig = outweighed(4, &[100, 1, 1, 1]);
+        rig.order(Decision::Invite((0..5).map(name).collect()));
+        rig.send_keys(0..4).order(Decision::FormCommittee);
+        send_deals(&mut rig, [100, 1, 1, 1].into_iter().enumerate());
+        let mut leader = Leader::new(0..5);
+        assert_eq!(leader.within(Duration::from_secs(14), &rig), None);
+        if arrives {
+            rig.send_keys(4..5);
+            deal_by(&mut rig, [(4, 1)].into_iter());
+            assert_eq!(cohort(&rig), Vec::from_iter(1..5));
+        } else {
+            assert_eq!(leader.next(&rig), (1_000, Decision::FormCohort));
+        }
+    }
+}
+
+/// The sum of sites 3 to 6 has been opened. One with sites 1 and 2 as well would differ from it by those two.
+#[test]
+fn a_heavy_site_that_the_retry_rule_keeps_in_the_cohort_is_not_invited() {
+    let mut rig = timed(Rig::new(), TIME_BOX);
+    rig.play_until(Stage::Deal);
+    deal_by(&mut rig, (3..INVITED).map(|site| (site, 1)));
+    open_and_abort(&mut rig, 3..INVITED);
+    for _ in 0..5 {
+        deal(&mut rig, &[100, 1, 1, 1, 1, 1, 1]);
+        assert_eq!(cohort(&rig), Vec::from_iter(0..INVITED));
+        rig.accept(0..INVITED);
+        rig.seal();
+        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
+    }
+    assert!(!invite(&mut rig, 0..INVITED).contains(&0));
+}
+
 #[test]
 fn a_heavy_site_takes_no_place_that_an_online_site_could_have() {
     assert!(!invite(&mut outweighed(4, &[100, 1, 1, 1]), 0..INVITED + 1).contains(&0));
@@ -172,11 +228,15 @@ fn deal(rig: &mut Rig, weights: &[u32]) {
 }
 
 fn deal_by(rig: &mut Rig, sites_and_weights: impl Iterator<Item = (usize, u32)>) {
+    send_deals(rig, sites_and_weights);
+    rig.order(Decision::FormCohort);
+}
+
+fn send_deals(rig: &mut Rig, sites_and_weights: impl Iterator<Item = (usize, u32)>) {
     for (site, weight) in sites_and_weights {
         let deal = rig.deal(site, |dealing| dealing.weight = weight);
         assert_eq!(rig.send(site, SiteMessage::Deal(deal)), Outcome::Done);
     }
-    rig.order(Decision::FormCohort);
 }
 
 fn cohort(rig: &Rig) -> Vec<usize> {

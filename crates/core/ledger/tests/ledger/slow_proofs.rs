@@ -39,6 +39,19 @@ fn a_silent_site_holds_up_one_round_and_takes_part_in_no_further_one() {
     }
 }
 
+/// Sites 1 to 3 each answer just before the wait would end, and site 0 never does.
+#[test]
+fn accomplices_that_answer_at_the_last_moment_do_not_double_the_wait() {
+    let (mut rig, mut leader) = (with_proofs_due(LONG_BOX), Leader::new(EVERYONE));
+    assert_eq!(leader.within(LONG_BOX - SECOND, &rig), None);
+    for site in 1..3 {
+        answer(&mut rig, site..site + 1);
+        assert_eq!(leader.within(29 * SECOND, &rig), None);
+    }
+    answer(&mut rig, 3..QUORUM);
+    assert_eq!(leader.next(&rig).0, 30_000);
+}
+
 #[test]
 fn no_round_waits_for_the_proof_of_a_site_that_has_dropped_out() {
     let mut rig = with_proofs_due(LONG_BOX);
