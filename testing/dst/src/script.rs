@@ -59,6 +59,8 @@ pub enum Script {
     SlowBatchAfterAPause,
     /// As a follower of five proposes a batch, it and another lose their links to the leader.
     CutOffBatch,
+    /// A follower of three loses that link as it proposes a round's last batch. No entry follows, so it does not step aside.
+    CutOffLastBatch,
     /// A replica crashes when it has noted that both its peers were replaced, but has not stored the newcomers' addresses.
     UnstoredAddresses,
 }
@@ -121,6 +123,8 @@ impl Script {
                 Plan { nodes: 3, quorum: 4, ..plan }
             }
             Self::CutOffBatch => Plan { nodes: 5, quorum: 4, ..plan },
+            // It waits for a round whose last batch is a follower's.
+            Self::CutOffLastBatch => Plan { nodes: 3, quorum: 4, versions: 8, ..plan },
             Self::ForgedShares => Plan { lie: Some(Lie::ForgedShares), ..plan },
             Self::Garbage => Plan { lie: Some(Lie::Garbage), ..plan },
             Self::LostSealedBatch
@@ -152,7 +156,8 @@ impl Env {
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::ForgedShares | Script::Garbage) => self.crash_when_a_lie_is_noticed(aftermath),
             // These strike as a node proposes a batch.
-            Some(Script::SlowBatch | Script::SlowBatchAfterAPause | Script::CutOffBatch) => None,
+            Some(Script::SlowBatch | Script::SlowBatchAfterAPause) => None,
+            Some(Script::CutOffBatch | Script::CutOffLastBatch) => None,
             Some(Script::UploadsLostInCrashes) | None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {

@@ -1,6 +1,7 @@
 //! A node takes long to have an upload accepted, because it is overloaded or cut off, and its site turns to another.
 
 use wardround_ledger::{Command, NodeId};
+use wardround_protocol::Event;
 
 use crate::Script;
 use crate::env::{Env, Ms, Party, TICK};
@@ -28,17 +29,30 @@ impl Env {
     pub(crate) fn awaits_a_slow_batch(&self) -> bool {
         matches!(
             self.plan.script,
-            Some(Script::SlowBatch | Script::SlowBatchAfterAPause | Script::CutOffBatch)
+            Some(
+                Script::SlowBatch
+                    | Script::SlowBatchAfterAPause
+                    | Script::CutOffBatch
+                    | Script::CutOffLastBatch
+            )
         )
     }
 
-    /// For how long a script holds this command back. It holds only the first batch.
+    /// For how long a script holds this command back. It holds only one batch.
     pub(crate) fn hold_a_batch(&mut self, node: NodeId, command: &Command) -> Option<Ms> {
         let Command::Batch(batch) = command else { return None };
         let site = self.cast.number_of(&batch.uploads.first()?.body.site)?;
         let leader = self.leader()?;
-        let is_due =
-            self.awaits_a_slow_batch() && (self.plan.script != Some(Script::CutOffBatch) || node != leader);
+        let is_due = match self.plan.script? {
+            Script::CutOffBatch => node != leader,
+            Script::CutOffLastBatch => {
+                let is_receipt =
+                    |event: &&Event| matches!(event, Event::Accepted { round, .. } if *round == batch.round);
+                let accepted = self.history.events().filter(is_receipt).count();
+                node != leader && accepted + batch.uploads.len() >= self.sites.len()
+            }
+            _ => self.awaits_a_slow_batch(),
+        };
         let script = self.plan.script.take_if(|_| is_due)?;
         self.tell(|| format!("FAULT {script:?} at node {node}"));
         let thaw_at = (script == Script::SlowBatchAfterAPause).then_some(self.now + PAUSE);
@@ -47,6 +61,10 @@ impl Env {
         if script == Script::CutOffBatch {
             let other = self.members().into_iter().find(|&other| other != node && other != leader)?;
             self.cut_from(leader, vec![node, other], self.now + CUT_OFF);
+            return Some(CUT_OFF);
+        }
+        if script == Script::CutOffLastBatch {
+            self.cut_from(leader, vec![node], self.now + CUT_OFF);
             return Some(CUT_OFF);
         }
         if let Some(thaw_at) = thaw_at {

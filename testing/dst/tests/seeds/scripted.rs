@@ -119,6 +119,11 @@ fn an_upload_does_not_wait_at_a_node_that_answers_its_peers_but_cannot_reach_the
     assert_all_finish_by(3 * SEEDS, Script::CutOffBatch, "upload: moved promptly");
 }
 
+#[test]
+fn an_upload_does_not_wait_at_a_node_that_is_cut_off_from_the_leader_and_does_not_step_aside() {
+    assert_all_finish_by(3 * SEEDS, Script::CutOffLastBatch, "upload: moved promptly");
+}
+
 /// The others finish the study in any case. A replica that never starts shows by keeping the files of its last round.
 #[test]
 fn a_replica_whose_peers_were_all_replaced_while_it_caught_up_starts_again() {
