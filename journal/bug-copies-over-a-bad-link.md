@@ -13,4 +13,8 @@ It does so only while enough of its other links are prompt, since further copies
 
 **The cost.** A copy that is under way on such a link is made a second time, to another peer.
 
-**What stays.** A new model is still relayed over the bad link. The node that misses it fetches it from a peer, and these rounds were hardly slower for that. We did not try this fault with a large model, or with uploads that are slow enough for standby copies.
+**What stays.** A new model is still relayed over the bad link. The node that misses it fetches it from a peer, and these rounds were hardly slower for that. We did not try this fault with a model of more than 300,000 weights, or with uploads that are slow enough for standby copies.
+
+**A second independent review** found no fault on real processes. With such links among three and five replicas it killed a minority, and no round was aborted or held up. When the bad link was the only one left, the study went on within 2 s of its repair.
+It also filled links of 2 to 8 Mbit/s, with queues of 0.1 to 5 s and a model of 300,000 weights. Over six pairs of runs, the nodes sent each other 658 MB with the fix and 650 MB without it.
+With 2 Mbit/s and queues of 5 s, one node of three stepped aside once, for about 7 s, both with the fix and without it.

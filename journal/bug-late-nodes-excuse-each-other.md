@@ -14,3 +14,6 @@ Both followers now step aside, and the longest gap between versions was 4.8 s in
 **The test** is `two_late_nodes_of_five_that_miss_a_prompt_one_do_not_excuse_each_other`, in the same file.
 
 **The cost.** None was found. A node still steps aside only if some replica hears a prompt majority without it.
+
+**A second independent review** ran real processes with one replica dead and two or all of the others slow, with links cut in a ring, and with three followers that could not call the leader. It also killed a third node while two were aside.
+No majority stepped aside, no node flapped, none stepped aside while all were slow, and the two came back within 2 s of being needed. It checked only by reading that an aggregator's word does not count.
