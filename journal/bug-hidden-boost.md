@@ -44,8 +44,8 @@ On real processes no honest site failed, at its clip or with noise, with 1, 3 or
 But the limit is on the norm of a site's high words, and that is not always the norm of its update. The review found two such cases, with 100 sites and saved versions.
 
 - **In a packed model** each large tensor has a scale of its own, and the limit allows for all of them at their bounds together. With 16 tensors, one of which held nearly the whole update, six times the clip passed.
-  This is fixed for a study that clips every update, and **open under the default `clip_norm`**.
-- **No row measures the low limbs.** They are worth little beside the heaviest site's bound, but a very light site's bound is worth less. A site with a millionth of the records passed with ten times the clip. **This is open.**
+  This is fixed for a study that clips every update, but for its light sites, and **open under the default `clip_norm`**.
+- **No row measures the low limbs.** They are worth little beside the heaviest site's bound, but a very light site's bound is worth less. A site with a millionth of the records passed with ten times the clip. A larger model has more limbs, so at full size a hundred records are light enough. **This is open.**
 
 The open cases are the expected failures in [`encoding/boosts.rs`](../crates/core/secagg/tests/encoding/boosts.rs). The figures below are from [`encoding/boost_trials.rs`](../crates/core/secagg/tests/encoding/boost_trials.rs), which compares rows in the clear and makes no proofs.
 
@@ -55,10 +55,16 @@ With `clip_norm = "median"` or a number, a tensor is now packed only if it has t
 The proof and the limit's formula are unchanged, and so are the chance that an honest site fails and what an answer shows. Format 6 packs as before.
 
 **What it cost.** Such a study's uploads are up to twice as long. With 2M parameters and 400 sites, they had 1.2 to 2.0 words for each parameter in place of one, and no round was lost to the rule.
-The status and the log have a new reason for doubled uploads, `clipping`, which raises no alert. `wardround plan` does not know a study's `clip_norm`, and still reckons with one word.
+The status and the log have a new reason for doubled uploads, `clipping`, which raises no alert. `wardround plan --clip-norm` reckons with two words.
 
 **The tests.** `six_times_the_clip_fails_the_inquest_of_a_packed_model` was an expected failure, and now passes.
 In `a_large_model_holds_each_site_to_the_charters_clip_in_any_tensor`, light and heavy sites pass at their very clip and fail at 2.1 times it, whether that lies in one value, one tensor or all.
+
+**An independent review** ran 1,800 versions of 180 random studies, with idle tensors, steps from 1e-14 to 0.3, and sudden changes of up to 10,000 times. No high words passed with 2.1 times the clip, no honest site failed, the worst error was 7e-4, and no version took more than two repeats. Tiny steps took up to 2.8 words.
+Real processes stayed accurate and convicted nobody, also through an upgrade from 0.2.0 in mid-study. The review found two faults:
+
+- **The second word is a low limb, which no row measures.** With 20M parameters and 300 sites of 1.45M records in all, a site of 100 records passes with 5.5 times the clip, one of 500 with 1.9, and one of 2,500 with 1.2, when its high words are at the clip. **This is open,** and `a_site_with_a_hundred_records_cannot_hide_a_boost_in_the_limbs_of_a_large_model` shows it.
+- **An agent that had just started expected one word,** and so kept too little of its time box for the upload. It now expects two, as `a_site_expects_two_words_for_each_value_if_every_update_is_clipped` shows. After the attempt that only measures the median, which is packed, it still expects too little for one round.
 
 ### Tried: a packed model under the default
 

@@ -1,7 +1,7 @@
 //! Running variances stay at zero or above, and keep their small elements, whatever their names are.
 
 use wardround_model::{DType, Model, OptimizerSettings, Tensor, TensorTerms, UpdateLimits};
-use wardround_secagg::encoding::{Calibration, Mean, Rounding, UploadFormat, Verdict, Weights};
+use wardround_secagg::encoding::{Calibration, ClipNorm, Mean, Rounding, UploadFormat, Verdict, Weights};
 
 const OPTIMIZERS: [&str; 4] = ["FedAvg", "FedAvgM", "FedAdam", "FedYogi"];
 /// The first values of a new layer's scale, shift, mean and variance.
@@ -103,6 +103,17 @@ fn a_model_without_notes_is_packed_as_before() {
         model.layout().likely_upload_words(&UpdateLimits::uniform(1.0))
     };
     assert_eq!(words("bn.running_var"), words("bn.weight"));
+}
+
+/// A site that expects half of its upload lets its trainer work too long, and is late for the round.
+#[test]
+fn a_site_expects_two_words_for_each_value_if_every_update_is_clipped() {
+    let model = Model::from_tensors([floats("w", 0.0, 1 << 21)]).unwrap();
+    let words_each = |clip_norm| {
+        model.layout().likely_upload_words(&UpdateLimits { clip_norm, ..UpdateLimits::uniform(1.0) }) >> 21
+    };
+    let clip_norms = [ClipNorm::Outliers, ClipNorm::None, ClipNorm::MEDIAN, ClipNorm::Fixed(0.5)];
+    assert_eq!(clip_norms.map(words_each), [1, 1, 2, 2]);
 }
 
 #[test]

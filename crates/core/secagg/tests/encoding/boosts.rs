@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use wardround_secagg::Masks;
-use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Weights};
+use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Terms, Weights};
 use wardround_secagg::inquest::{Challenge, Projector, Scope, UpdateCheck};
 
-use crate::alliance::{Alliance, Attempt, Trainers, draws};
+use crate::alliance::{Alliance, Attempt, Trainers, draws, uneven};
 use crate::world::Size::{self, Large, Small};
 use crate::world::norm;
 
@@ -84,6 +84,21 @@ fn a_light_site_cannot_hide_a_boost_in_its_low_limbs() {
         words[encoding.parameters()..].fill(7 << 28);
     });
     assert!(!passes || times < 2.0, "known issue: hidden-boost: {times:.1} times the clip passes");
+}
+
+/// A large model has limbs too if every update is clipped, and so many that an ordinary small hospital is light enough.
+#[test]
+#[should_panic(expected = "known issue: hidden-boost")]
+fn a_site_with_a_hundred_records_cannot_hide_a_boost_in_the_limbs_of_a_large_model() {
+    let terms = Terms { clip_norm: ClipNorm::Fixed(10.0), ..Terms::uniform([200_000; 20], 1.0) };
+    let cohort = Weights::of(uneven(300, [120_000, 100]));
+    let encoding = Encoding::new(&terms, &Calibration::default().in_format_7(), cohort).unwrap();
+    let mut words = aimed(&encoding, 100, 0..encoding.parameters(), 10.0);
+    words[encoding.parameters()..][..encoding.shape().limbs as usize].fill(7 << 28);
+    encoding.write_check_words(&mut words);
+    let times = norm(encoding.site_update(&words, 100).unwrap().into_iter()) / 10.0;
+    let is_held = times < 2.0 || !passes(&encoding, &words, 100);
+    assert!(is_held, "known issue: hidden-boost: {times:.1} times the clip passes");
 }
 
 /// The first of 100 sites has this weight, and changes the words of its values. Returns whether it could prove them short,

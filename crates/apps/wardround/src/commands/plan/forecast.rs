@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 use wardround_ledger::{AtWork, ClosingRule, Tally};
 use wardround_protocol::{Timing, Work};
-use wardround_secagg::encoding::SMALL_MODEL;
+use wardround_secagg::encoding::{ClipNorm, SMALL_MODEL};
 use wardround_secagg::{MAX_HOLDERS, Ring, threshold};
 
 use super::Args;
@@ -96,13 +96,15 @@ impl<'a> Model<'a> {
     fn new(args: &'a Args) -> Self {
         let (colluders, holders) = (args.colluders(), args.invite.min(MAX_HOLDERS));
         let bytes = 4.0 * args.parameters as f64;
+        let is_packed = args.parameters as usize > SMALL_MODEL
+            && matches!(args.clip_norm, ClipNorm::Outliers | ClipNorm::None);
         let ring = Ring::for_cohort(args.invite, args.quorum, colluders);
         Self {
             args,
             ring,
             holders,
             threshold: threshold(holders, colluders),
-            up_bytes: if args.parameters as usize > SMALL_MODEL { bytes } else { 2.0 * bytes },
+            up_bytes: if is_packed { bytes } else { 2.0 * bytes },
             down_bytes: bytes * (1.0 - COMPACT_SAVING * args.invited_twice_running()),
         }
     }
@@ -216,6 +218,13 @@ mod tests {
     fn a_small_model_is_uploaded_with_two_words_for_each_parameter() {
         assert_eq!(forecast("--parameters 1000000").site_up_mb, 8.0);
         assert_eq!(forecast("--parameters 3000000").site_up_mb, 12.0);
+    }
+
+    #[test]
+    fn so_is_a_large_model_whose_updates_are_all_clipped() {
+        let up_mb =
+            |clip_norm| forecast(&format!("--invite 4 --quorum 4 --clip-norm {clip_norm}")).site_up_mb;
+        assert_eq!(["outliers", "none", "median", "0.5", "2"].map(up_mb), [80.0, 80.0, 160.0, 160.0, 160.0]);
     }
 
     #[test]

@@ -10,7 +10,8 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use wardround_program::output::Output;
 use wardround_protocol::privacy::StudySize;
-use wardround_protocol::{DEFAULT_INCLUSION, MAX_COLLUDERS, MAX_INVITED, usual_colluders};
+use wardround_protocol::{DEFAULT_INCLUSION, MAX_COLLUDERS, MAX_INVITED, read_clip_norm, usual_colluders};
+use wardround_secagg::encoding::ClipNorm;
 
 use self::forecast::Forecast;
 use self::noise::{NoiseArgs, NoisePlan};
@@ -44,6 +45,9 @@ pub struct Args {
     /// The model's size
     #[arg(long, default_value_t = 20_000_000)]
     parameters: u64,
+    /// As in study.toml: outliers, median, none or a number. With median or a number, uploads are taken at twice the size
+    #[arg(long, default_value = "outliers", value_parser = parse_clip_norm)]
+    clip_norm: ClipNorm,
     /// The median site's training time
     #[arg(long, default_value_t = 600.0)]
     training_s: f64,
@@ -161,6 +165,10 @@ impl FromStr for Link {
         };
         link.filter(is_sound).context("give four positive numbers, such as 100:2:10:120")
     }
+}
+
+fn parse_clip_norm(text: &str) -> Result<ClipNorm> {
+    Ok(read_clip_norm(&text.parse::<f64>().map_or_else(|_| text.into(), Into::into))?)
 }
 
 fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
