@@ -33,7 +33,7 @@ With two such logs of three, the operator could only choose the third, which may
 - The node keeps its vote. If the snapshot is from a later term, the node enters that term with its vote spent.
 - Only folders with the same [cluster id](../crates/apps/coordinator/src/cluster_id.rs) count, and each founding or restore draws a new one. Of each folder only the latest log counts. If two entries have one id and differ, no other snapshot is used at all.
 - A record counts only if it follows the file's first page or another record that counts, or if the file's outline says that one begins there. So a command's bytes never do.
-- A forced start on an old disk keeps the cluster id, but begins another history. The runbook therefore forbids mending with logs from before it.
+- A forced start on an old disk keeps the cluster id, but begins another history. The runbook therefore forbids mending with logs from before it. The command notices such a log only if an entry conflicts, and otherwise gives it a snapshot of the other history.
 
 **What is left.** The command leaves a log as it is, and says so, in the cases below. Nothing is lost while a majority of the logs are whole or mended, so each must strike most replicas.
 
@@ -73,3 +73,8 @@ The tests in which nodes repair their own logs fail if the second file is not re
 **A second review** lost a saved version with one file that was whole but old, beside a current one with a bad record. The node took the old log, although the other mark showed a later one, and `mend-logs` would have done the same.
 Such a log now counts as damaged, and the earlier mark is not used, even if the later one is left only after the last record. The exception is what a crash explains, which is a first file that is one record ahead. A crash in a purge, followed by damage to the new file, thus costs a refill from a peer.
 The review also found that a node stopped if reading one file gave an error, as a bad sector does. It now goes on if the other file is whole. The tests are `an_old_file_does_not_stand_in_for_a_later_one_that_is_damaged` and `a_file_that_cannot_be_read_is_made_again_from_the_other`.
+
+**A third independent review** lost a saved version under real nodes with an old file beside a current one that had a bad sector, since the whole of that file then counted as missing. Now only the pages that cannot be read do, and a file that cannot even be opened stops the node.
+In the store's tests it also found three faults that are mended. An old file passed for the log if a new leader had replaced its entries with fewer. A log that was set aside came back after release 0.2.0 had run on the folder and lost its own log. And `log.wal.successor` alone hid that a log was missing. [The four tests](../crates/io/replica/src/store/tests/repair/old_files.rs) failed before.
+It killed all three nodes 25 times, and no crash passed for damage. It confirmed that `mend-logs` accepts a folder from before a forced start, which only the runbook forbids.
+One more case is left, which the review found by reading: the node crashes while it sets its log aside, release 0.2.0 runs next, and that release's log is then deleted. `mend-logs` would bring the earlier log back.

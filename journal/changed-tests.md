@@ -1379,3 +1379,13 @@ An independent review found each of these as strict as before, or stricter. So a
 
 An independent review read the changes to existing tests that came with [the log's second file](#for-the-logs-second-file), [the stalled seeds](#the-seeds-that-stalled-beside-a-lost-disk), [`--except`](bug-lost-version-blocks-archive.md) and [the wait for a peer's verdict](bug-upload-sent-again-under-load.md). Each test is at least as strict as before.
 One change had no entry here: `a_revoked_replica_is_voted_out_only_once_a_majority_of_the_others_have_every_model` runs 24 seeds in place of 12. They include the former ones, and all must pass.
+
+## For mending more logs
+
+These changed with [the later fixes for damaged logs](bug-logs-damaged-in-different-records.md). An independent review found each as strict as before, or stricter.
+
+| Test | The change |
+|---|---|
+| `a_bad_first_page_and_a_later_bad_record_are_not_taken_for_a_crash` | With both first pages lost, it needed a refusal, so that no shorter log could pass. It now needs a mended log with exactly the former contents, which rules that out too. With one file missing it still needs the refusal. |
+| `logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries` | It was an expected failure. It has the same indexes, with each entry in a record of its own, and now also compares the contents of the mended logs. |
+| `a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside` | It was an expected failure. It needs a mended log after every call, and adds mere crashes, a second broken start and lost first pages. |

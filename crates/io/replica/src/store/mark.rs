@@ -10,11 +10,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::image::Head;
-use super::outline::{self, Outliner};
+use super::outline::{self, Outline, Outliner};
 use super::record::Record;
 use super::seal::{PAGE_BYTES, seal, unseal};
 use crate::codec::encode;
-use crate::types::{Entry, SnapshotMeta};
+use crate::types::{Entry, LogId, SnapshotMeta};
 
 /// Where a mark begins in its page. Release 0.2.0 reads the start of a page, so it never sees one.
 const OFFSET_BYTES: usize = 128;
@@ -52,6 +52,13 @@ impl Mark {
     /// Where the page begins that follows the last record, however many records are lost.
     pub fn find_last(file: &[u8]) -> Option<usize> {
         marks_in(file).filter(|(at, mark)| mark.end == *at as u64).last().map(|(at, _)| at)
+    }
+
+    /// The log's latest entry, which may be in its snapshot.
+    pub fn last(&self, outline: &Outline) -> Option<LogId> {
+        let last_entry = self.indexes.zip(outline.term_starts.last());
+        let last_entry = last_entry.map(|((_, index), start)| LogId::new(start.leader_id, index));
+        last_entry.or(self.head.purged).max(outline.covered)
     }
 
     /// How the page that follows the last record begins, up to the outline.

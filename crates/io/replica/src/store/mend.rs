@@ -79,21 +79,30 @@ impl<'a> Log<'a> {
     fn read(disk: &'a Disk) -> io::Result<Self> {
         let read =
             |names| Ok::<_, io::Error>(Pair::read(disk, names)?.map(|pair| pair.0).unwrap_or_default());
-        let (state, files) = match Pair::read(disk, CURRENT)?.as_ref().map(Pair::replay).transpose()? {
+        let current = Pair::read(disk, CURRENT)?;
+        let (state, files) = match current.as_ref().map(Pair::replay).transpose()? {
             // A node that has stored anything since may have made promises on it.
             Some(Some(WholeLog { image, .. }))
                 if image.head.vote.is_some() || image.position().last.is_some() =>
             {
                 (State::Whole, read(CURRENT)?)
             }
-            // The node crashed while it set the log aside, so each file may have either name.
+            // The node crashed while it set the log aside, which it does with one file after the other.
             _ if loss::has(disk, SUCCESSOR)? => {
-                let name =
-                    |file| io::Result::Ok(if loss::has(disk, CURRENT[file])? { CURRENT } else { DAMAGED });
-                (State::SetAside, read([name(0)?[0], name(1)?[1]])?)
+                let names = match [loss::has(disk, CURRENT[0])?, loss::has(disk, CURRENT[1])?] {
+                    [true, _] => CURRENT,
+                    [false, true] => [DAMAGED[0], CURRENT[1]],
+                    [false, false] => DAMAGED,
+                };
+                (State::SetAside, read(names)?)
             }
             Some(None) => (State::Damaged, read(CURRENT)?),
-            Some(Some(_)) if loss::is_only_the_damaged_file(disk)? => (State::SetAside, read(DAMAGED)?),
+            Some(Some(_))
+                if !current.is_some_and(|pair| pair.is_of_earlier_release())
+                    && loss::is_only_the_damaged_file(disk)? =>
+            {
+                (State::SetAside, read(DAMAGED)?)
+            }
             // A log that was set aside may be from an earlier loss, or from a refill that was not finished. It would then
             // be an old disk.
             _ => (State::Damaged, Default::default()),
@@ -118,7 +127,9 @@ impl<'a> Log<'a> {
             return Ok(Mending::NotNeeded);
         }
         let mut marks = Vec::from_iter(self.files.marks().into_iter().flatten());
-        marks.retain(|(mark, _)| !self.files.has_gone_beyond(mark));
+        marks.retain(|(mark, outline)| {
+            !self.files.has_gone_beyond(mark, outline.as_ref().and_then(|it| mark.last(it)))
+        });
         marks.sort_by_key(|(mark, _)| Reverse((mark.head.purged, mark.end)));
         for (mark, outline) in marks {
             if let Some(record) = parts.find(&mark)?.or_else(|| history?.rebuild(&mark, &outline?)) {

@@ -14,7 +14,7 @@ use super::mark::{Mark, Tally};
 use super::outline::Outline;
 use super::record::Record;
 use super::seal::{PAGE_BYTES, unseal};
-use crate::types::term_of;
+use crate::types::{LogId, term_of};
 
 /// The bytes of a log's two files. One that is missing has none.
 pub(super) struct Pair(pub [Vec<u8>; 2]);
@@ -29,20 +29,16 @@ pub(super) struct WholeLog {
 }
 
 impl Pair {
-    /// `None` if both files are missing. A bad sector shows as an error, so a file that cannot be read counts as missing
-    /// if the other is whole.
+    /// `None` if both files are missing. A bad sector shows as an error, which is passed over if the other file is whole.
     pub fn read(disk: &Disk, names: [&str; 2]) -> io::Result<Option<Self>> {
         let [first, second] = names.map(|name| match disk.read(name) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             read => read.map(Some),
         });
+        let is_whole = |file: &[u8]| replay_to_mark(file, &[]).map(|log| log.is_some());
         let files = match [first, second] {
-            [Err(error), Ok(Some(file))] | [Ok(Some(file)), Err(error)]
-                if replay_to_mark(&file, &[])?.is_some() =>
-            {
-                tracing::warn!("one of the log's two files is unreadable, so the other counts: {error}");
-                [Some(file), None]
-            }
+            [Err(_), Ok(Some(file))] if is_whole(&file)? => [Some(good_pages(disk, names[0])?), Some(file)],
+            [Ok(Some(file)), Err(_)] if is_whole(&file)? => [Some(file), Some(good_pages(disk, names[1])?)],
             [first, second] => [first?, second?],
         };
         Ok(files.iter().any(Option::is_some).then(|| Self(files.map(Option::unwrap_or_default))))
@@ -58,16 +54,20 @@ impl Pair {
         ];
         let latest =
             logs.into_iter().flatten().reduce(|best, log| if log.is_later_than(&best) { log } else { best });
-        Ok(latest.filter(|log| !self.has_gone_beyond(&log.tally.mark())))
+        Ok(latest.filter(|log| !self.has_gone_beyond(&log.tally.mark(), log.image.position().last)))
+    }
+
+    /// Whether release 0.2.0 was the last to write the first file.
+    pub fn is_of_earlier_release(&self) -> bool {
+        begins_as_in_earlier_release(&self.0[0])
     }
 
     /// The mark of each file with its outline, from the first page, or else from the one after the last record.
     ///
     /// Release 0.2.0 lets a command's bytes pass for the latter, so it counts only in files that do not look like its own.
     pub fn marks(&self) -> [Option<(Mark, Option<Outline>)>; 2] {
-        let may_be_of_earlier_release = self.0.iter().any(|file| {
-            file.is_empty() || (Mark::is_absent(file) && matches!(unseal::<u64>(file), Ok(Some(_))))
-        });
+        let may_be_of_earlier_release =
+            self.0.iter().any(|file| file.is_empty() || begins_as_in_earlier_release(file));
         self.0.each_ref().map(|file| {
             let is_first = may_be_of_earlier_release || Mark::read(file, 0).is_some();
             let at = if is_first { 0 } else { Mark::find_last(file)? };
@@ -77,18 +77,25 @@ impl Pair {
         })
     }
 
-    /// Whether a file's mark shows a later log than the one with this mark, which may then lack confirmed writes.
+    /// Whether a file's mark shows a later log than the one with this mark and `last` entry, which may then lack
+    /// confirmed writes.
     ///
     /// A crash can leave the first file's mark ahead by the one record that was being added. That does not count.
-    pub fn has_gone_beyond(&self, mark: &Mark) -> bool {
+    pub fn has_gone_beyond(&self, mark: &Mark, last: Option<LogId>) -> bool {
         let progress = |Mark { head, indexes, .. }: &Mark| {
             (head.vote.as_ref().map_or(0, term_of), head.purged, indexes.map(|(_, last)| last))
         };
         let differs_by_a_purge = |it: &Mark| it.head.purged != mark.head.purged;
-        // A truncation lowers the last index, so an earlier mark can have the greater one.
-        let is_later =
-            |it: &Mark| progress(it) > progress(mark) && (differs_by_a_purge(it) || it.end > mark.end);
-        let [first, second] = self.marks().map(|marked| marked.filter(|(it, _)| is_later(it)));
+        // A truncation lowers the last index, so an earlier mark can have the greater one. The later log then differs in
+        // where its records end, and in the term of its last entry.
+        let is_later = |(it, outline): &(Mark, Option<Outline>)| {
+            if differs_by_a_purge(it) {
+                return progress(it) > progress(mark);
+            }
+            let its_last = outline.as_ref().and_then(|outline| it.last(outline));
+            it.end > mark.end && (progress(it) > progress(mark) || its_last > last)
+        };
+        let [first, second] = self.marks().map(|marked| marked.filter(is_later));
         let last_write_began = |outline: Option<Outline>| match unseal::<u64>(&self.0[0]) {
             Ok(Some((durable_end, _))) => durable_end,
             _ => outline.and_then(|outline| outline.last_record()).unwrap_or(0) as u64,
@@ -175,6 +182,23 @@ pub(super) fn splice(file: &[u8], other: &[u8], at: usize) -> Option<Vec<u8>> {
 /// What a file has from `at` on.
 pub(super) fn from(file: &[u8], at: usize) -> &[u8] {
     file.get(at..).unwrap_or_default()
+}
+
+/// A file with zeros in place of the pages that cannot be read. What is left may show that the other file is old.
+fn good_pages(disk: &Disk, name: &str) -> io::Result<Vec<u8>> {
+    let file = disk.open_file(name)?;
+    let mut bytes = vec![0; file.len()? as usize];
+    for (at, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks_mut(PAGE_BYTES)) {
+        if let Err(error) = file.read_at(at, page) {
+            tracing::warn!("a page of one of the log's two files is lost: {error}");
+            page.fill(0);
+        }
+    }
+    Ok(bytes)
+}
+
+fn begins_as_in_earlier_release(file: &[u8]) -> bool {
+    Mark::is_absent(file) && matches!(unseal::<u64>(file), Ok(Some(_)))
 }
 
 /// The log that the mark in `file` describes. If the first page is bad, the mark after the last record counts.

@@ -5,6 +5,7 @@ use crate::store::mark::Mark;
 use crate::store::record::Record;
 use crate::store::seal::{PAGE_BYTES, seal, unseal};
 
+mod old_files;
 mod other_snapshots;
 
 /// A folder with this file is not of the same cluster as the others.
