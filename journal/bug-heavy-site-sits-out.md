@@ -31,4 +31,8 @@ But false weights could still stop a study whose quorum needed an honest site th
 On real processes, with two false weights and a site behind a round trip of 0.7 s, all ten rounds that we watched were aborted. From the fourth abort on, [a set-up whose dealers could only give a lopsided sum](../crates/core/ledger/src/scheduler/setup.rs) now waits for online sites as one that lacks its quorum does. That study then saved its version in the fifth round.
 The test is `a_set_up_waits_for_a_silent_online_site_that_could_replace_a_heavy_one`.
 
-**The cost.** A round that would be aborted anyway can wait for a silent online site for half a time box, from 15 s to 5 min. A site that is left out has trained in vain. If the dealers that balance it do not deliver, the round is lost, which each false weight can bring about a few times for each version. The ledger has one more field in format 7. A cluster in format 6 behaves as before.
+**A third independent review** added a frozen slow site, a killed node and an accomplice that withdraws, and those studies went on. So did studies with differential privacy, in which a trainer's sample count has no weight.
+But three false weights could balance each other in their deals, so that the set-up did not wait, and two of them could then withdraw. On real processes all twelve rounds that we watched were aborted.
+From the fifth abort on, the set-up now waits for online sites whatever the dealers weigh. The test is `accomplices_that_balance_each_other_and_withdraw_cannot_keep_a_slow_site_out`, which failed before.
+
+**The cost.** A round that would be aborted anyway, or that follows five aborts of which one was for the weights, can wait for a silent online site for half a time box, from 15 s to 5 min. A site that is left out has trained in vain. If the dealers that balance it do not deliver, the round is lost, which each false weight can bring about a few times for each version. The ledger has one more field in format 7. A cluster in format 6 behaves as before.

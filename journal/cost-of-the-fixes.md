@@ -44,7 +44,7 @@ Where going on could lose or reveal something, the system now waits.
 | [A study follows one that was stopped in mid-round](bug-restored-cluster-frees-a-model.md) | The same |
 | [Under three sites move, or one has nine tenths of the weight](bug-one-site-sum.md) | That round. A heavy site costs four rounds for each version and is then left out, or stops a study whose quorum needs it |
 | [An online site does not give the proof that it owes](bug-slow-proof-suspends.md) | One time box, or up to 30 s if that is longer, once for each inquest, and up to 30 s more for each late answer. It was 5 s |
-| [A heavy site is left out of a cohort](bug-heavy-site-sits-out.md) | It has trained in vain. If the sites that balance it deal and then do not deliver, that round is lost. If the others are no quorum, the set-up waits up to half a box for an online site |
+| [A heavy site is left out of a cohort](bug-heavy-site-sits-out.md) | It has trained in vain. If the sites that balance it deal and then do not deliver, that round is lost. If the others are no quorum, or five attempts have failed, the set-up waits up to half a box for an online site |
 | [One site has nine tenths of the weight once the second heaviest is set aside, or could have among those that moved](bug-one-site-sum.md) | That round. A study of three sites needs the heaviest to weigh under nine times the lightest, which a lower `max_samples` ensures |
 | [An update has few distinct values](bug-few-values.md) | That site's part in the round, unless the charter accepts the risk |
 | [A counted site is revoked](bug-revoked-site-counted.md) between the seal and the opening | That round |

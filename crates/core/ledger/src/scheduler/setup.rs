@@ -17,6 +17,7 @@ use wardround_protocol::{AbortReason, Work};
 use wardround_secagg::MAX_HOLDERS;
 
 use super::context::SchedulerContext;
+use crate::study::USUAL_ATTEMPTS;
 use crate::{Decision, Round};
 
 /// The invited sites that can still take part, by how far they have got in the present stage.
@@ -67,9 +68,11 @@ impl SchedulerContext<'_> {
 
     /// Whether heavy sites make the quorum, as they have in earlier attempts. Such a cohort could only be aborted, so online
     /// sites get as long as in a set-up that lacks its quorum.
+    ///
+    /// Accomplices can balance each other in their deals and then withdraw. So the weights are believed for one attempt only.
     fn needs_more_dealers_for_the_weights(&self, round: &Round) -> bool {
         self.study.may_leave_out_heavy_sites()
-            && !round.has_enough_balanced_dealers()
+            && (self.study.attempts.aborts > USUAL_ATTEMPTS || !round.has_enough_balanced_dealers())
             && !self.has_timed_out()
     }
 

@@ -135,6 +135,34 @@ fn a_set_up_waits_for_a_silent_online_site_that_could_replace_a_heavy_one() {
     }
 }
 
+/// Sites 0 to 2 claim weights that balance each other, and two of them withdraw once the cohort is formed. The honest
+/// sites are a quorum only with site 6, which takes 14 s to send its keys.
+#[test]
+fn accomplices_that_balance_each_other_and_withdraw_cannot_keep_a_slow_site_out() {
+    let mut rig = outweighed(4, &[100, 1, 1, 1]);
+    let reaches_a_sum = (0..12).any(|_| {
+        let mut prompt = invite(&mut rig, 0..INVITED);
+        prompt.retain(|&site| site < 6);
+        prompt.iter().for_each(|&site| _ = rig.send_keys(site..site + 1));
+        rig.order(Decision::FormCommittee);
+        send_deals(&mut rig, prompt.iter().map(|&site| (site, if site < 3 { 100 } else { 1 })));
+        if Leader::new(0..INVITED).within(Duration::from_secs(14), &rig).is_none() {
+            send_deals(rig.send_keys(6..7), [(6, 1)].into_iter());
+        }
+        rig.order(Decision::FormCohort);
+        let (heavy, honest): (Vec<_>, Vec<_>) = cohort(&rig).into_iter().partition(|&site| site < 3);
+        if heavy.is_empty() {
+            return true;
+        }
+        heavy[1..].iter().for_each(|&site| _ = rig.send_withdrawals(site..site + 1));
+        rig.accept(honest.into_iter().chain([heavy[0]]));
+        rig.seal();
+        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
+        false
+    });
+    assert!(reaches_a_sum);
+}
+
 /// The sum of sites 3 to 6 has been opened. One with sites 1 and 2 as well would differ from it by those two.
 #[test]
 fn a_heavy_site_that_the_retry_rule_keeps_in_the_cohort_is_not_invited() {
