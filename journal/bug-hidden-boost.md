@@ -66,6 +66,8 @@ Real processes stayed accurate and convicted nobody, also through an upgrade fro
 - **The second word is a low limb, which no row measures.** With 20M parameters and 300 sites of 1.45M records in all, a site of 100 records passes with 5.5 times the clip, one of 500 with 1.9, and one of 2,500 with 1.2, when its high words are at the clip. **This is open,** and `a_site_with_a_hundred_records_cannot_hide_a_boost_in_the_limbs_of_a_large_model` shows it.
 - **An agent that had just started expected one word,** and so kept too little of its time box for the upload. It now expects two, as `a_site_expects_two_words_for_each_value_if_every_update_is_clipped` shows. After the attempt that only measures the median, which is packed, it still expects too little for one round.
 
+A second review ran a model of 1.2M parameters on real processes with `"outliers"`, `"median"` and two numbers, and `plan` gave the true upload each time, 4.8 or 9.6 MB.
+
 ### Tried: a packed model under the default
 
 The same rule would be sound here too. But the learned bound is at least 45 times the usual update, and a clip of three times it already left nothing worth packing. So the rule would double nearly every large study's uploads, where a full-size one is required to be 80 MB.

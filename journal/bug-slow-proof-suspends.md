@@ -16,5 +16,6 @@ We did not let the site take part for longer instead. A silent booster would the
 
 **An independent review** found that accomplices could double the wait, each in turn, by answering at the last moment. The silence had to last as long as the answers had been coming, and that could now be a whole time box. One answer now adds 30 s at most, which `accomplices_that_answer_at_the_last_moment_do_not_double_the_wait` shows.
 On real processes, a killed site cost no wait, also with a killed leader. A site without its secrets held the study up once, and a new leader went on with that wait. `test_it_says_that_the_study_waits_for_a_proof` in [`test_status.py`](../python/tests/test_status.py) checks what `status` says meanwhile.
+A second review only read the new limit, and found no way for it to stall a study, since it can only shorten the wait.
 
 **The cost.** Sites that answer promptly cost nothing, and neither do sites that count as offline. A site that freezes or is cut off without a word counts as online until its poll has ended. With a box of ten minutes that held a round up for 39 s, where the limit was 5 s. A site that stays online and cannot or will not answer, such as a saboteur or one that has lost its state folder, holds the study up for that wait once for each inquest that asks it. That used to be 5 s.

@@ -16,4 +16,6 @@ That took 6.6 s in each round for 36 tensors of 768 by 768, and grew with the sq
 The first comparison had also replaced a cheaper one of the least and greatest values, so 1,000 small tensors took 5 s. With both they take 0.04 s. The tests are `test_a_tie_is_found_between_the_two_formats_of_half_precision` and `test_the_search_for_ties_compares_few_of_many_small_tensors`, which failed before.
 Tensors that really are equal are still compared pair by pair, which takes 3 s for 24 unfrozen masks of a million values.
 
+**A third review** tried 31,500 pairs of untied tensors in the three formats of 16 and 32 bits, and the check refused three, as it did before: each was a tensor of two or three values that met its own moving average by chance, in one format of half precision.
+
 **The cost.** Such a study now stops, as one with plain copies does. The note in the file cannot describe these ties, so it needs a lower rate, or a model with only one of the two tensors.
