@@ -63,6 +63,8 @@ pub enum Script {
     CutOffLastBatch,
     /// A replica crashes when it has noted that both its peers were replaced, but has not stored the newcomers' addresses.
     UnstoredAddresses,
+    /// Links fail for good in one direction. The leader can still call a majority, but too few can call it.
+    UncallableLeader,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -125,6 +127,7 @@ impl Script {
             Self::CutOffBatch => Plan { nodes: 5, quorum: 4, ..plan },
             // It waits for a round whose last batch is a follower's.
             Self::CutOffLastBatch => Plan { nodes: 3, quorum: 4, versions: 8, ..plan },
+            Self::UncallableLeader => Plan { nodes: 3 + 2 * (plan.seed % 2), ..plan },
             Self::ForgedShares => Plan { lie: Some(Lie::ForgedShares), ..plan },
             Self::Garbage => Plan { lie: Some(Lie::Garbage), ..plan },
             Self::LostSealedBatch
@@ -154,6 +157,7 @@ impl Env {
             Some(Script::RemovedFounders) => self.restart_removed_founders(aftermath),
             Some(Script::SilentPowerLoss) => self.lose_power_silently(aftermath),
             Some(Script::LostReply) => self.lose_a_reply(),
+            Some(Script::UncallableLeader) => self.cut_calls_around_the_leader(),
             Some(Script::ForgedShares | Script::Garbage) => self.crash_when_a_lie_is_noticed(aftermath),
             // These strike as a node proposes a batch.
             Some(Script::SlowBatch | Script::SlowBatchAfterAPause) => None,

@@ -37,7 +37,8 @@ impl Watch {
         if env.is_stormy() || version > self.version {
             (self.version, self.attempts) = (version, 0);
         }
-        let has_a_sick_node = env.is_stormy() && env.plan.storm.sickness.is_some();
+        let has_a_sick_node =
+            env.is_stormy() && (env.plan.storm.sickness.is_some() || env.has_lasting_cuts());
         let only_the_other_is_left = env.study_has_ended() && !env.all_studies_have_ended();
         if (env.is_stormy() && !has_a_sick_node) || only_the_other_is_left || cursor != self.cursor {
             (self.cursor, self.moved_at) = (cursor, env.now);

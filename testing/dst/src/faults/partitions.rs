@@ -2,6 +2,7 @@
 
 use rand::seq::SliceRandom;
 use wardround_ledger::NodeId;
+use wardround_protocol::Stage;
 
 use crate::env::{Env, Ms, Party};
 use crate::plan::pick;
@@ -40,6 +41,28 @@ impl Env {
             self.note_half_reachable(peer, until);
         }
         self.note_half_reachable(id, until);
+    }
+
+    /// The leader keeps one link that works both ways among five replicas, and none among three.
+    pub(crate) fn cut_calls_around_the_leader(&mut self) -> Option<()> {
+        self.log.round().filter(|round| round.stage() == Stage::Upload)?;
+        let leader = self.leader()?;
+        let calls = match self.other_nodes(leader)[..] {
+            [a, b] => vec![(a, leader), (b, leader), (leader, a)],
+            [a, b, c, _] => vec![(leader, a), (leader, c), (b, leader), (b, a)],
+            _ => return None,
+        };
+        for (from, to) in calls {
+            self.cut(Cut::Calls, Hop { from: Party::Node(from), to: Party::Node(to) }, Ms::MAX);
+            self.note_half_reachable(from, Ms::MAX);
+        }
+        self.coverage.reach("nodes: too few could call the leader");
+        Some(())
+    }
+
+    /// Whether a script has cut links for the whole storm. The study must get round those as round a sick node.
+    pub(crate) fn has_lasting_cuts(&self) -> bool {
+        self.network.cuts.values().any(|&until| until == Ms::MAX)
     }
 
     fn cut(&mut self, cut: Cut, hop: Hop, until: Ms) {

@@ -124,6 +124,11 @@ fn an_upload_does_not_wait_at_a_node_that_is_cut_off_from_the_leader_and_does_no
     assert_all_finish_by(3 * SEEDS, Script::CutOffLastBatch, "upload: moved promptly");
 }
 
+#[test]
+fn a_leader_that_too_few_can_call_hands_over_although_it_makes_its_followers_late() {
+    assert_all_finish_by(3 * SEEDS, Script::UncallableLeader, "nodes: too few could call the leader");
+}
+
 /// The others finish the study in any case. A replica that never starts shows by keeping the files of its last round.
 #[test]
 fn a_replica_whose_peers_were_all_replaced_while_it_caught_up_starts_again() {

@@ -56,8 +56,10 @@ impl Watchdog {
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
             // An aggregator could otherwise have every replica step aside, by claiming to be far ahead of them.
             peers.retain(|peer| replicas.contains(&peer.node));
+            let links = lags::of_links(&self.log, &self.gossip, &replicas, &peers);
+            let lacks_links = links.lag.waited > timing.silence().max(self.queueing());
             let symptoms = [
-                lags::of_links(&self.log, &self.gossip, &replicas, &peers),
+                links,
                 lags::of_disk(&self.disk, timing),
                 backlog.lag(&self.log, &self.replica, &peers),
                 threads.lag(timing),
@@ -99,11 +101,12 @@ impl Watchdog {
                 hung_validations: self.validator.hung_runs(),
             };
             own.majority_lag = rule::majority_lag(&replicas, peers.iter().chain([&own]));
-            let better_validators = rule::better_validators(&own, &peers);
+            let better_leaders =
+                if lacks_links { rule::prompt_peers(&peers) } else { rule::better_validators(&own, &peers) };
             self.gossip.vitals.set_own(own);
             self.act(before, sickness).await;
-            if !better_validators.is_empty() {
-                let is_better = |id| better_validators.contains(&id);
+            if !better_leaders.is_empty() {
+                let is_better = |id| better_leaders.contains(&id);
                 leave::hand_over_to(&self.log, &self.replica, &self.gossip, is_better).await;
             }
             sleep(timing.report_interval()).await;

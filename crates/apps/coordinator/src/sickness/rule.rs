@@ -56,6 +56,12 @@ pub fn better_validators(own: &Condition, peers: &[Condition]) -> BTreeSet<NodeI
     peers.iter().filter(is_better).map(|peer| peer.node).collect()
 }
 
+/// The peers that are late with nothing, and so have working links with a majority. A leader without such links hands
+/// over to one of them. It cannot wait to be found sick, since it makes the followers that it cannot call just as late.
+pub fn prompt_peers(peers: &[Condition]) -> BTreeSet<NodeId> {
+    peers.iter().filter(|peer| peer.is_working && peer.lag <= 1.0).map(|peer| peer.node).collect()
+}
+
 impl Comparison {
     /// A node that does not hear every peer may be missing the prompt ones, so it also takes the word of those that it
     /// hears. Otherwise two nodes with the same bad links would each find the other as late, and both stay.
