@@ -241,6 +241,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [On an overloaded machine, a site sent its upload again although a healthy node had it](bug-upload-sent-again-under-load.md)
 - [A leader that is partly cut off held a round up](bug-sick-leader-holds-a-round.md)
 - [Two late followers of five excused each other](bug-late-nodes-excuse-each-other.md)
+- [A leader that too few could call kept the lead](bug-leader-nobody-can-call.md)
 - [One bad link between two followers stopped a study](bug-copies-over-a-bad-link.md)
 - [With one replica gone, a restart of another stopped all studies](bug-restart-with-one-gone.md)
 - [`--trust-disk` and the runbook's steps lost versions that could be kept](bug-runbook-loses-versions.md)
@@ -279,6 +280,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Logs that are damaged in both their files cannot always be mended](bug-logs-damaged-in-different-records.md)
+- [`mend-logs` can take a snapshot from a history that a forced start gave up](bug-mending-across-a-forced-start.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)

@@ -118,6 +118,22 @@ async fn a_snapshot_is_not_taken_from_a_log_that_has_another_entry_under_the_sam
     assert_eq!(mend(&[&log, &forked.await])[0], Mending::Failed);
 }
 
+/// The second folder is from before a forced start, after which other entries got the ids of its last ones.
+#[tokio::test]
+#[should_panic(expected = "known issue: mending-across-a-forced-start")]
+async fn a_snapshot_is_not_taken_from_a_history_that_a_forced_start_gave_up() {
+    let ids = run(&[(1, 12)]);
+    let log = node(&ids, 5).await;
+    let given_up = Log::written_by(async |store| {
+        store_all(store, &ids[..8], 8, Vote::new(1, 1)).await;
+        store.keep_snapshot(Snapshot { snapshot: "another history".into(), ..snapshot_at(ids[8]) });
+        store.drop_up_to(ids[8]);
+    });
+    lose_the_snapshot(&log);
+    let outcome = mend(&[&log, &given_up.await])[0];
+    assert_eq!(outcome, Mending::Failed, "known issue: mending-across-a-forced-start");
+}
+
 /// The forged record has a snapshot that would do, and an entry in place of the one after its own.
 #[tokio::test]
 async fn bytes_of_a_command_that_look_like_a_record_are_not_joined_to_a_snapshot() {
