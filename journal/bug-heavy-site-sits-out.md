@@ -34,5 +34,6 @@ The test is `a_set_up_waits_for_a_silent_online_site_that_could_replace_a_heavy_
 **A third independent review** added a frozen slow site, a killed node and an accomplice that withdraws, and those studies went on. So did studies with differential privacy, in which a trainer's sample count has no weight.
 But three false weights could balance each other in their deals, so that the set-up did not wait, and two of them could then withdraw. On real processes all twelve rounds that we watched were aborted.
 From the fifth abort on, the set-up now waits for online sites whatever the dealers weigh. The test is `accomplices_that_balance_each_other_and_withdraw_cannot_keep_a_slow_site_out`, which failed before. The study on real processes then saved each version in its sixth round.
+A fourth independent review had the three accomplices take turns at delivering, on real processes, which cost one version ten aborted rounds and 112 s but did not stop the study.
 
 **The cost.** A round that would be aborted anyway, or that follows five aborts of which one was for the weights, can wait for a silent online site for half a time box, from 15 s to 5 min. A site that is left out has trained in vain. If the dealers that balance it do not deliver, the round is lost, which each false weight can bring about a few times for each version. The ledger has one more field in format 7. A cluster in format 6 behaves as before.

@@ -12,4 +12,6 @@ It does not step aside for this, so the rule still cannot take a majority out of
 **The tests.** The script `uncallable-leader` of [the deterministic simulation](../docs/dst.md#scripted-runs) stalled in 24 seeds of 24 without the fix, and in none of 200 with it.
 The episodes `one-way-partition-of-three` and `one-way-partition-of-five` of the promise check play the same cuts on real processes.
 
+**An independent review** played twelve sets of cuts among three real replicas and 80 random sets among three or five in the simulation, and found no stall among three and no lead that changed more than once, but [some cuts among five still stall a study](bug-three-late-replicas.md).
+
 **The cost.** A leader whose links are so full that its calls wait for 5 s may hand over, where it stayed before if most of its peers were late too.

@@ -65,6 +65,8 @@ pub enum Script {
     UnstoredAddresses,
     /// Links fail for good in one direction. The leader can still call a majority, but too few can call it.
     UncallableLeader,
+    /// Links fail for good in one direction. The leader cannot call two followers of five, and a third can call only it.
+    LonelyFollower,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -124,7 +126,7 @@ impl Script {
             Self::SlowBatch | Self::SlowBatchAfterAPause | Self::UnstoredAddresses => {
                 Plan { nodes: 3, quorum: 4, ..plan }
             }
-            Self::CutOffBatch => Plan { nodes: 5, quorum: 4, ..plan },
+            Self::CutOffBatch | Self::LonelyFollower => Plan { nodes: 5, quorum: 4, ..plan },
             // It waits for a round whose last batch is a follower's.
             Self::CutOffLastBatch => Plan { nodes: 3, quorum: 4, versions: 8, ..plan },
             Self::UncallableLeader => Plan { nodes: 3 + 2 * (plan.seed % 2), ..plan },
@@ -158,6 +160,7 @@ impl Env {
             Some(Script::SilentPowerLoss) => self.lose_power_silently(aftermath),
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::UncallableLeader) => self.cut_calls_around_the_leader(),
+            Some(Script::LonelyFollower) => self.cut_calls_around_a_follower(),
             Some(Script::ForgedShares | Script::Garbage) => self.crash_when_a_lie_is_noticed(aftermath),
             // These strike as a node proposes a batch.
             Some(Script::SlowBatch | Script::SlowBatchAfterAPause) => None,

@@ -52,12 +52,26 @@ impl Env {
             [a, b, c, _] => vec![(leader, a), (leader, c), (b, leader), (b, a)],
             _ => return None,
         };
-        for (from, to) in calls {
+        self.cut_calls_for_good(&calls);
+        self.coverage.reach("nodes: too few could call the leader");
+        Some(())
+    }
+
+    /// The leader cannot call two followers of five, and a third can call only the leader. Three have whole links.
+    pub(crate) fn cut_calls_around_a_follower(&mut self) -> Option<()> {
+        self.log.round().filter(|round| round.stage() == Stage::Upload)?;
+        let leader = self.leader()?;
+        let [a, b, c, lonely] = self.other_nodes(leader)[..] else { return None };
+        self.cut_calls_for_good(&[(leader, b), (leader, c), (lonely, a), (lonely, b), (lonely, c)]);
+        self.coverage.reach("nodes: a follower could call only the leader");
+        Some(())
+    }
+
+    fn cut_calls_for_good(&mut self, calls: &[(NodeId, NodeId)]) {
+        for &(from, to) in calls {
             self.cut(Cut::Calls, Hop { from: Party::Node(from), to: Party::Node(to) }, Ms::MAX);
             self.note_half_reachable(from, Ms::MAX);
         }
-        self.coverage.reach("nodes: too few could call the leader");
-        Some(())
     }
 
     /// Whether a script has cut links for the whole storm. The study must get round those as round a sick node.

@@ -1,6 +1,6 @@
 //! Rare paths of the real nodes and agents, each reached by a script in every one of a few seeds.
 
-use wardround_dst::{Runner, Script};
+use wardround_dst::{Promise, Runner, Script};
 
 use crate::{runner, threads};
 
@@ -127,6 +127,15 @@ fn an_upload_does_not_wait_at_a_node_that_is_cut_off_from_the_leader_and_does_no
 #[test]
 fn a_leader_that_too_few_can_call_hands_over_although_it_makes_its_followers_late() {
     assert_all_finish_by(3 * SEEDS, Script::UncallableLeader, "nodes: too few could call the leader");
+}
+
+#[test]
+#[should_panic(expected = "known issue: three-late-replicas")]
+fn a_study_goes_on_although_bad_links_make_three_replicas_of_five_late() {
+    let summary = Runner { script: Some(Script::LonelyFollower), ..runner(None) }.sweep(0..SEEDS, threads());
+    assert!(summary.failures.values().flatten().all(|it| it.promise == Promise::Progress), "{summary}");
+    assert!(summary.failures.is_empty(), "known issue: three-late-replicas: {summary}");
+    assert_eq!(summary.coverage.seeds_reaching("nodes: a follower could call only the leader"), SEEDS);
 }
 
 /// The others finish the study in any case. A replica that never starts shows by keeping the files of its last round.
