@@ -1,5 +1,6 @@
 """Episodes in which several replicas have damaged logs, or every copy of one old version is damaged."""
 
+import itertools
 import shutil
 import time
 from collections.abc import Callable
@@ -11,6 +12,7 @@ from record import now
 from stage import Stage
 from trials import Trial
 
+LOG_FILES = ("log.wal", "log.wal.fresh")
 #: Changes the contents of a log's file at a place.
 Harm = Callable[[bytearray, int], None]
 
@@ -58,6 +60,11 @@ def damage_logs(stage: Stage, harm: Harm, files: str, has_a_laggard: bool) -> No
                     contents, PAGE_BYTES + 100 if has_a_laggard and node == nodes[0] else contents.index(name)
                 )
                 file.write_bytes(contents)
+    start_or_mend(stage, harm=harm.__name__, files=files, has_a_laggard=has_a_laggard)
+
+
+def start_or_mend(stage: Stage, **case: object) -> None:
+    """Starts the stopped replicas. If they do not all come back, the operator mends their logs."""
 
     def comes_back() -> bool:
         stage.start(*stage.nodes)
@@ -71,7 +78,6 @@ def damage_logs(stage: Stage, harm: Harm, files: str, has_a_laggard: bool) -> No
         said = stage.call("cluster", "mend-logs", *[f"data-{node}" for node in stage.nodes]).stderr.decode()
         is_back = comes_back()
     stage.record.add("stops", site=None, t0=began, t1=now())
-    case = {"harm": harm.__name__, "files": files, "has_a_laggard": has_a_laggard}
     stage.record.add("mendings", **case, is_back=is_back, said=said and said[-200:])
     if not is_back:
         # No real operator has these sound copies. They let the episode go on to its next case.
@@ -124,6 +130,82 @@ def old_log_file(stage: Stage) -> None:
     stage.settle()
     stage.steer("adam", "resume", kind="resumed")
     stage.expect_progress("after the old files")
+
+
+def harm_file(file: Path, harm: Harm, place: int | bytes) -> None:
+    contents = bytearray(file.read_bytes())
+    harm(contents, place if isinstance(place, int) else contents.index(place))
+    file.write_bytes(contents)
+
+
+def stop_and_copy(stage: Stage) -> None:
+    stage.kill(*stage.nodes)
+    for node in stage.nodes:
+        stage.copy_disk(node)
+
+
+@episode
+def old_file_beside_a_damaged_one(stage: Stage) -> None:
+    """Two replicas save versions alone. On both, one file of the log goes back and the other is damaged."""
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    for old, current in (LOG_FILES, reversed(LOG_FILES)):
+        for loses_its_mark in (False, True):
+            stage.pause("adam")
+            stage.settle()
+            time.sleep(1)
+            laggard, *others = stage.draws.sample(stage.nodes, 3)
+            stage.kill(laggard)
+            earlier = {node: Path(f"data-{node}/log/{old}").read_bytes() for node in others}
+            stage.steer("adam", "resume", kind="resumed")
+            stage.expect_progress("while one replica falls behind")
+            stage.pause("adam")
+            time.sleep(1)
+            names = [enrol_spare(stage, others) for _ in range(3)]
+            stop_and_copy(stage)
+            for node, name in zip(others, names, strict=False):
+                Path(f"data-{node}/log/{old}").write_bytes(earlier[node])
+                harm = (erase_a_page, 0) if loses_its_mark else (flip_a_bit, name)
+                harm_file(Path(f"data-{node}/log/{current}"), *harm)
+            start_or_mend(stage, old=old, loses_its_mark=loses_its_mark)
+
+
+@episode
+def lost_snapshots(stage: Stage) -> None:
+    """Two replicas lose every copy of their snapshot. The third has an earlier one, and then a later one."""
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+
+    def lose_snapshots(nodes: list[int], left: str) -> None:
+        stop_and_copy(stage)
+        for node, name in itertools.product(nodes, LOG_FILES):
+            harm_file(Path(f"data-{node}/log/{name}"), erase_a_page, PAGE_BYTES)
+        start_or_mend(stage, snapshot_left=left)
+
+    stage.settle()
+    laggard, *others = stage.draws.sample(stage.nodes, 3)
+    files = [Path(f"data-{laggard}/log/{name}") for name in LOG_FILES]
+    with stage.gate("adam"):
+        stage.steer("adam", "pause", kind="paused")
+        time.sleep(1)
+        for file in files:
+            Path(file.name).hardlink_to(file)
+    # A purge moves the log to new files. The laggard is left as if it had crashed just before.
+    stage.until("it purges its log", lambda: not any(file.samefile(file.name) for file in files))
+    stage.kill(laggard)
+    for file in files:
+        Path(file.name).replace(file)
+    enrol_spare(stage, others)
+    lose_snapshots(others, "earlier")
+
+    stage.pause("adam")
+    stage.settle()
+    time.sleep(1)
+    stage.kill(laggard)
+    stage.steer("adam", "resume", kind="resumed")
+    stage.expect_progress("while one replica falls behind")
+    stage.pause("adam")
+    enrol_spare(stage, others)
+    lose_snapshots([laggard, others[0]], "later")
+    storm(stage, 1)
 
 
 @episode

@@ -196,6 +196,40 @@ def half_working_node(stage: Stage) -> None:
 
 
 @episode
+def partial_partitions(stage: Stage) -> None:
+    """Some links among five replicas fail in mid-round, and the quorum needs every site."""
+    stage.switched = {f"n{node}" for node in range(1, 6)}
+    stage.begin(5, [Trial("mean", 10, 10)])
+    # Each pair is a caller and whom it cannot call. Replica 0 is the leader.
+    two_from_the_leader = [(0, 1), (1, 0), (0, 2), (2, 0)]
+    cases = {
+        "two followers cut off from the leader": two_from_the_leader,
+        "two followers that miss the leader and a third": [(1, 0), (2, 0), (1, 3), (3, 1), (2, 3), (3, 2)],
+        "a leader that reaches one follower": [*two_from_the_leader, (0, 3), (3, 0)],
+        "two pairs with a bridge": [(a, b) for a in range(4) for b in range(4) if a // 2 != b // 2],
+    }
+
+    def strike(why: str, links: set[tuple[str, int]], pairs: list[tuple[int, int]]) -> None:
+        stage.next_line("accepted")
+        links |= {(f"n{caller}", stage.port + callee) for caller, callee in pairs}
+        stage.note("partial cut", pairs[0][0], pairs=pairs)
+        for _ in range(2):
+            stage.expect_progress(f"with {why}")
+        links.clear()
+        stage.expect_progress(f"after {why}")
+        stage.settle()
+
+    stage.settle()
+    for why, pairs in cases.items():
+        nodes = [stage.leader(), *stage.followers()]
+        strike(why, stage.switch.cuts, [(nodes[caller], nodes[callee]) for caller, callee in pairs])
+    # A node copies its files to the next replicas by id.
+    followers = stage.followers()
+    node = next(it for it in followers if it + 1 in followers)
+    strike("a link that carries no full packet", stage.switch.narrow, [(node, node + 1), (node + 1, node)])
+
+
+@episode
 def wrong_clocks(stage: Stage) -> None:
     """One replica's clock is a day ahead, and later a day behind, while leaders die. It needs libfaketime."""
     [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")

@@ -3,13 +3,14 @@
 import contextlib
 import re
 import shutil
+import signal
 import time
 from dataclasses import replace
 from pathlib import Path
 
 from blake3 import blake3
 from episodes import episode, while_the_leader_dies
-from record import now
+from record import in_background, now
 from stage import PATIENCE_S, GaveUp, Stage
 from trials import SLOW_START_S, Trial
 
@@ -203,6 +204,50 @@ def heavy_sites(stage: Stage) -> None:
         for _ in range(3):
             stage.expect_progress("after the large sites have returned")
         expect_return(stage, 6, "beside the other large sites")
+
+
+@episode
+def heavy_among_light(stage: Stage) -> None:
+    """Five sites with three records each are a quorum. Of three large ones, two leave. The leader dies."""
+    stage.begin(3, [Trial("mean", 8, 4, box_s=3, light_sites=5)])
+    stage.pause("mean")
+    stage.kill_sites(5, 6)
+    stage.steer("mean", "resume", kind="resumed")
+    stage.expect_progress("with one large site")
+    stage.next_line("cohort_formed")
+    while_the_leader_dies(stage, lambda: None)
+    stage.expect_progress("with one large site and a new leader")
+    stage.start_sites(5, 6)
+    expect_return(stage, 7, "beside the other large sites")
+    stage.expect_progress("after the large sites have returned")
+
+
+def starve(stage: Stage, site: int, seconds: float) -> None:
+    """Its agent runs for a moment four times a second. It stays online and punctual, so this is no fault."""
+    agent, end = stage.processes["mean", site], now() + seconds
+    while now() < end:
+        agent.send_signal(signal.SIGSTOP)
+        time.sleep(0.25)
+        agent.send_signal(signal.SIGCONT)
+        time.sleep(0.003)
+
+
+@episode
+def slow_proof(stage: Stage) -> None:
+    """An honest site needs over 20 s for the proof of a spot check. The second time, the leader dies."""
+    stage.begin(3, [Trial("mean", 6, 4)])
+    for site, loses_the_leader in [(2, False), (4, True)]:
+        stage.settle()
+        with stage.gate("mean"):
+            stage.steer("mean", "spot-check", kind="spot_check_requested")
+            closed = len(stage.lines("inquest_closed"))
+            starving = in_background(starve, stage, site, 22)
+        if loses_the_leader:
+            time.sleep(12)
+            while_the_leader_dies(stage, lambda: None)
+        starving.join()
+        stage.until("all have answered", lambda closed=closed: stage.lines("inquest_closed")[closed:])
+        stage.expect_progress("after the proof")
 
 
 @episode
