@@ -195,38 +195,59 @@ def half_working_node(stage: Stage) -> None:
         stage.switch.delays.clear()
 
 
+def begin_with_no_site_to_spare(stage: Stage, replicas: int) -> None:
+    stage.switched = {f"n{node}" for node in range(1, replicas + 1)}
+    stage.begin(replicas, [Trial("mean", 10, 10)])
+    stage.settle()
+
+
+def break_links(stage: Stage, why: str, links: set[tuple[str, int]], pairs: list[tuple[int, int]]) -> None:
+    """Each pair is a caller and whom it calls. Their links are added to `links` in mid-round, for a while."""
+    stage.next_line("accepted")
+    links |= {(f"n{caller}", stage.port + callee) for caller, callee in pairs}
+    stage.note("partial cut", pairs[0][0], pairs=pairs)
+    if stage.expect_progress(f"with {why}"):
+        stage.expect_progress(f"with {why}")
+    links.clear()
+    stage.expect_progress(f"after {why}")
+    stage.settle()
+
+
+def cut_links(stage: Stage, why: str, pairs: list[tuple[int, int]]) -> None:
+    """Here the leader has the number 0, and the followers have theirs by lot."""
+    nodes = [stage.leader(), *stage.followers()]
+    break_links(stage, why, stage.switch.cuts, [(nodes[caller], nodes[callee]) for caller, callee in pairs])
+
+
 @episode
 def partial_partitions(stage: Stage) -> None:
     """Some links among five replicas fail in mid-round, and the quorum needs every site."""
-    stage.switched = {f"n{node}" for node in range(1, 6)}
-    stage.begin(5, [Trial("mean", 10, 10)])
-    # Each pair is a caller and whom it cannot call. Replica 0 is the leader.
+    begin_with_no_site_to_spare(stage, 5)
     two_from_the_leader = [(0, 1), (1, 0), (0, 2), (2, 0)]
-    cases = {
-        "two followers cut off from the leader": two_from_the_leader,
-        "two followers that miss the leader and a third": [(1, 0), (2, 0), (1, 3), (3, 1), (2, 3), (3, 2)],
-        "a leader that reaches one follower": [*two_from_the_leader, (0, 3), (3, 0)],
-        "two pairs with a bridge": [(a, b) for a in range(4) for b in range(4) if a // 2 != b // 2],
-    }
-
-    def strike(why: str, links: set[tuple[str, int]], pairs: list[tuple[int, int]]) -> None:
-        stage.next_line("accepted")
-        links |= {(f"n{caller}", stage.port + callee) for caller, callee in pairs}
-        stage.note("partial cut", pairs[0][0], pairs=pairs)
-        for _ in range(2):
-            stage.expect_progress(f"with {why}")
-        links.clear()
-        stage.expect_progress(f"after {why}")
-        stage.settle()
-
-    stage.settle()
-    for why, pairs in cases.items():
-        nodes = [stage.leader(), *stage.followers()]
-        strike(why, stage.switch.cuts, [(nodes[caller], nodes[callee]) for caller, callee in pairs])
+    cut_links(stage, "two followers cut off from the leader", two_from_the_leader)
+    from_a_third = [(1, 3), (3, 1), (2, 3), (3, 2)]
+    cut_links(stage, "two followers that miss the leader and a third", [(1, 0), (2, 0), *from_a_third])
+    cut_links(stage, "a leader that reaches one follower", [*two_from_the_leader, (0, 3), (3, 0)])
+    across = [(caller, callee) for caller in range(4) for callee in range(4) if caller // 2 != callee // 2]
+    cut_links(stage, "two pairs and a bridge", across)
     # A node copies its files to the next replicas by id.
     followers = stage.followers()
     node = next(it for it in followers if it + 1 in followers)
-    strike("a link that carries no full packet", stage.switch.narrow, [(node, node + 1), (node + 1, node)])
+    break_links(stage, "a link for small packets", stage.switch.narrow, [(node, node + 1), (node + 1, node)])
+
+
+@episode
+def one_way_partition_of_three(stage: Stage) -> None:
+    """Nobody can call the leader, and it can call only one follower. The followers reach each other."""
+    begin_with_no_site_to_spare(stage, 3)
+    cut_links(stage, "a leader that nobody can call", [(1, 0), (2, 0), (0, 1)])
+
+
+@episode
+def one_way_partition_of_five(stage: Stage) -> None:
+    """The leader cannot call two followers, and a third cannot call it. Three followers have whole links."""
+    begin_with_no_site_to_spare(stage, 5)
+    cut_links(stage, "a leader with one whole link", [(0, 1), (0, 2), (3, 0), (3, 1)])
 
 
 @episode
