@@ -251,6 +251,14 @@ def one_way_partition_of_five(stage: Stage) -> None:
 
 
 @episode
+def leader_with_a_lone_follower(stage: Stage) -> None:
+    """Two followers of five are cut off from the leader, and a third from all the other followers."""
+    begin_with_no_site_to_spare(stage, 5)
+    links = [(0, 1), (0, 2), (3, 1), (3, 2), (3, 4)]
+    cut_links(stage, "a leader that needs a lone follower", links + [link[::-1] for link in links])
+
+
+@episode
 def wrong_clocks(stage: Stage) -> None:
     """One replica's clock is a day ahead, and later a day behind, while leaders die. It needs libfaketime."""
     [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
