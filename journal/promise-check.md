@@ -1,6 +1,6 @@
-# Six independent checks of the promises, on real processes
+# Seven independent checks of the promises, on real processes
 
-There have been six such checks. [The sixth](#the-sixth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been seven such checks. [The seventh](#the-seventh-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -517,7 +517,7 @@ The check still has no hostile agent, lying coordinator, real trainer or second 
 
 ## The sixth check
 
-The sixth check repeats the fifth on the final code, commit `9dd5e728`, against the same frozen list. It was made by someone who had written none of the system.
+The sixth check repeats the fifth on commit `9dd5e728`, against the same frozen list. It was made by someone who had written none of the system.
 
 **Of the 61 promises, 11 are broken, 42 held, and 8 held as far as a record shows.** They are the same as in the fifth check, but D15 has a new cause.
 On that commit no step was wrong, the worst error being 6.1e-5, and no run lost or changed a saved version unless every copy was destroyed.
@@ -570,3 +570,56 @@ Some earlier fixes were also attacked with real processes, on `597bb0ee`:
 | [Frozen nodes cost sites their round](bug-punctual-site-left-out.md) (P11) | Its two episodes held on all three commits |
 
 The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire. Its updates are all of one ordinary size, so it does not test tiny steps or the clipping of outliers. Its torn writes tear only the first of the log's two files.
+
+## The seventh check
+
+The seventh check repeats the sixth on the final code, commit `cde4e625`, against the same frozen list. It was made by someone who had written none of the system.
+
+**Of the 61 promises, 11 are broken, 42 held, and 8 held as far as a record shows.** They are the same as in the sixth check. The slow proof no longer breaks D15, but a heavy site does, and one stall is newly known.
+No step was wrong, the worst error being 6.1e-5, and no run lost or changed a saved version unless every copy was destroyed.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B13, R3 | [Every disk is lost](bug-every-copy-lost.md), and restoring a backup withdraws what came after it |
+| **Broken** | B15, R1, D16 | [A loss of power with one replica or its disk gone](bug-power-loss-with-one-gone.md) waits for an operator. For D16, so do two lost disks of three, one empty and one old. [Some partial partitions among five replicas](bug-three-late-replicas.md) stop a study until they heal |
+| **Broken** | B8, D32, and B15 and D16 again | [A small study waits for the root's waiver](bug-retry-waits-for-root.md), which exposes the site that it names. No episode exposed a site without one |
+| **Broken** | D15, and R1 again | [A punctual site that outweighs all the others](bug-heavy-site-sits-out.md) was left out of four versions. That is on purpose, since the sum would show its update. No other healthy site was left out in 20,384 cases |
+| **Broken** | D41 | Release 0.3.0 turns away the messages of 0.2.0, [on purpose](cost-of-the-fixes.md#compatibility). It read that release's folders and kits |
+| Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As far as in [the fifth check](#the-verdicts-of-the-fifth-check). For D35, no honest site was convicted or suspended |
+| Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17, D18, D20, D21, D23 to D31, D34, D36, D37 | D34 only in the timetables, with the hospital as the unit |
+
+*Held* means only that no record broke the promise. [The known issues](../README.md#known-issues) break more of them, in ways that the check does not play.
+
+### The runs of the seventh check
+
+Every node was a process of its own, from a release build unless the table says otherwise. The machine had up to eight times more work than cores. No run was repeated to make it pass. The timetables had disk images.
+
+| Commit | Run | Seed | Faults of nodes | Versions | Result |
+|---|---|---|---|---|---|
+| `97c8a4f9` | The 64 episodes of the sixth check | 7001 | 314 kills, 98 freezes, 5 cuts, 68 empty disks and 37 old ones | 1,869 | 54 broke no rule, as before |
+| `97c8a4f9` | Seven new episodes | 7003 and 7005 | 31 kills, 7 partial partitions and 1 empty disk | 131 | Four broke no rule. The others are the heavy site and the two one-way partitions |
+| `97c8a4f9` | Random sets of cut links, each of which left a majority whole | 7004 | 30 sets, and 13 of links that carry only small packets | 399 | Three sets of cuts stalled the study, and the one among three replicas also stalled a study with sites to spare (seed 7006). [That is fixed](bug-leader-nobody-can-call.md) |
+| A debug build with that fix | The same, with the leader outside that majority | 7007 and 7107 | 18 sets among three replicas, and 26 among five | 448 | [One set among five](bug-three-late-replicas.md) stalled the study |
+| **`cde4e625`** | 72 episodes | 7011, and 7012 for the newest | 361 kills, 98 freezes, 6 cuts, 8 partial partitions, 55 empty disks and 34 old ones | 1,968 | 60 broke no rule |
+| `cde4e625` | Timetables with three and five replicas | 7013 and 7015 | 34 each | 379 and 321 | Every rule held |
+
+On the last records, the episodes' 68 rules noticed all 74 spoiled records, and the timetable's rules all 34. The random sets of cuts came from a script that was not kept, and the last three episodes below replay what they found.
+
+### What the seventh check added
+
+There are eight new episodes. The first five were also run on a build from before their fixes, with seed 7002. The last three also stall release 0.2.0.
+
+| Episode | What it plays | Before the fix | On `cde4e625` |
+|---|---|---|---|
+| `slow-proof` | A punctual agent is starved of processor time for 22 s during a spot check, once while the leader dies | [Both such sites were suspended](bug-slow-proof-suspends.md), and missed 32 rounds in all | Held |
+| `heavy-among-light` | One heavy site is left beside a quorum of light ones, and the leader dies | [Four receipts were voided](bug-heavy-site-sits-out.md) | None is voided, but the site is still left out |
+| `lost-snapshots` | Two replicas lose their snapshots, and the third has an earlier or a later one | [Neither case was wholly mended](bug-logs-damaged-in-different-records.md) | Held |
+| `old-file-beside-a-damaged-one` | On two replicas one file of the log is old, and the other has lost a record or its first page | Three versions were lost | Held in all four cases |
+| `partial-partitions` | Five ways to break some links among five replicas, with a quorum that needs every site | Two of them stalled: [late followers](bug-late-nodes-excuse-each-other.md) and [a link for small packets](bug-copies-over-a-bad-link.md) | Held |
+| `one-way-partition-of-three`, `one-way-partition-of-five` | The leader can call a majority, but has whole links with too few | [Both stalled](bug-leader-nobody-can-call.md) | Held |
+| `leader-with-a-lone-follower` | Two followers of five are cut off from the leader, and a third from the other followers. These cuts go both ways | | [It stalls](bug-three-late-replicas.md) |
+
+Two rules became stricter: in a study with light sites, a `left_out` line no longer excuses a voided receipt. None was loosened.
+
+The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire. Its updates are all of one ordinary size, so it does not test tiny steps, tied weights or the clipping of outliers.
+It does not play a sector that cannot be read, or [mending across a forced start](bug-mending-across-a-forced-start.md).
