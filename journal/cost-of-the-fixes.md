@@ -4,15 +4,17 @@ Each bug's entry has its own cost. This page adds them up.
 
 ## Speed
 
-Very short rounds take about half as long again, and longer ones showed no cost beyond the spread between runs. These are three runs of `wardround sim scenarios/NAME.toml --report r.json` for each commit, in turn, with release builds on an otherwise idle machine with 32 cores. The figure is the report's `wall_s`: the median, and then the range.
+Very short rounds take up to half as long again, and longer ones showed no cost beyond the spread between runs. These are three runs of `wardround sim scenarios/NAME.toml --report r.json` for each commit, in turn, with release builds on an otherwise idle machine with 32 cores. The figure is the report's `wall_s`: the median, and then the range.
 
 | Scenario | `e623c12` (0.2.0) | With the fixes | Timed at |
 |---|---|---|---|
 | `small_rounds`: 60 rounds of 24 sites | 7.4 s (7.4 to 7.7) | 11.0 s (8.9 to 11.7) | `26647c3` |
+| The same, on the last code | 8.2 s (8.1 to 9.5) | 9.6 s (7.3 to 12.5) | `cde4e62` |
 | `fanout_tenth`: 3 rounds of 300 sites | 29.5 s (28.6 to 30.2) | 28.5 s (28.5 to 31.5) | `26647c3` |
+| The same, on the last code | 28.1 s (27.9 to 30.2) | 29.1 s (28.8 to 29.2) | `cde4e62` |
 | `flat_out`: 3 rounds with 20 million parameters | 40.0 s (39.6 to 78.3) | 40.5 s (39.4 to 44.3) | `7344d90` |
 
-At `7344d90`, `small_rounds` was still as fast as in 0.2.0. The log's second file and the inquest's tighter proof came after that, and we did not time them apart. The first two scenarios together now take a third more processor time.
+At `7344d90`, `small_rounds` was still as fast as in 0.2.0. The log's second file and the inquest's tighter proof came after that, and we did not time them apart. The first two scenarios together took a third more processor time at `26647c3`, and 18% more at `cde4e62`. The runs of one commit differ by more than that gap.
 
 No run broke a promise. None of them has aggregators, differential privacy or a restart, where the fixes add work. A disk that syncs more slowly than that machine's may also show these costs:
 
@@ -71,6 +73,7 @@ Where going on could lose or reveal something, the system now waits.
 | [One replica of three loses its disk while another loses power](bug-empty-folder-beside-old-disk.md) | The other needs `--trust-disk` |
 | [One replica of four is gone, and a second loses power while a third crashes](bug-unconfirmed-witness.md) | The cluster needs `--trust-disk` |
 | [An upload is whole at a node that hears the leader but cannot commit](bug-upload-sent-again-under-load.md) | It moves on when that node steps aside, after about 3 s, and at the latest after 20 s. It was 2 s |
+| [A leader's calls to most replicas have waited for 5 s](bug-leader-nobody-can-call.md) | It hands over to a prompt peer, even if the cause is only a full link |
 | [The link to one peer carries reports but no transfers](bug-copies-over-a-bad-link.md) | After 3 s, a copy that is under way on it is made a second time, to another peer |
 | [The cluster grows to five replicas](bug-growth-splits-the-log.md) | The other four must be running |
 | [No replica can run its `--validate` command](bug-broken-validation-rejects.md) | The round waits |
