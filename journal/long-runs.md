@@ -13,9 +13,13 @@ These ran on one busy machine of 32 cores, with release builds. A failure was ru
 | `c613cdbf` | 9200000 to 9207999 | 8,000 | none |
 | `64f3fcc7` | 9300000 to 9329999 | 30,000 | 9303351 and 9320208 |
 | `9dd5e728` | 9500000 to 9529999 | 30,000 | [9528729](bug-sick-leader-holds-a-round.md) |
+| `e0ab68b8` | 9610000 to 9619999 | 10,000 | 9612042 |
+| `cde4e625`, the last change to the product | 9700000 to 9729999 | 30,000 | 9715698, [9728115](bug-overtaken-upload-gets-no-refusal.md) and 9728902 |
 
-None lost, miscounted or revealed anything. The last is a round that stood still, and the other three are waits for an operator after a replica has lost its disk.
+None lost, miscounted or revealed anything. Seed 9528729 is a round that stood still, which is mended. In 9728115 one request got no verdict. The others are waits for an operator after a replica has lost its disk.
 In 9105206 and 9303351, [another replica had crashed](bug-crashes-beside-a-lost-disk.md), which is now mended. In 9320208 they had [lost power](bug-power-loss-with-one-gone.md), and the simulated operator vouched for only one of the two that waited.
+In 9612042, 9715698 and 9728902, one replica of three lost its disk and at least one other lost power, just after a replica had been replaced. That is the same open bug. A replica then also waits for a removed node, or for a peer that has not heard of it.
+The simulated operator does not vouch for such a replica, so the wait counts as a stall. We did not play the runbook's steps in those three seeds.
 
 | Commit | `wardround sim --any` | Passed | Did not pass |
 |---|---|---|---|
@@ -37,7 +41,16 @@ At `9dd5e728`, 283 of the 300 worlds from 140000 to 140299 passed.
 - **140184** stalled, with sites that withdrew as `few_values`.
 - **Fourteen stalled,** with rounds aborted as `one_site_outweighs`: 140009, 140014, 140040, 140047, 140053, 140058, 140108, 140136, 140150, 140179, 140181, 140195, 140275 and 140289. We played the first six at `597bb0ee` too, before [the last change to heavy sites](bug-heavy-site-sits-out.md), and they stalled in the same way.
 
-**The scenarios.** At `9dd5e728`, `larkspur.toml` saved its four versions with no abort, and a largest error of 9.3e-5. At `c613cdbf`, `whole_study.toml` saved its 3,000 with no abort, and a largest error of 8.8e-9.
+At `cde4e625`, 284 of the 300 worlds from 150000 to 150299 passed.
+
+- **150065** saved two versions with [a hidden boost](bug-hidden-boost.md), which is an open bug.
+- **Ten stalled on the refusals that protect a site's update.** Rounds were aborted as `one_site_outweighs` in 150142, 150150, 150153, 150237, 150244, 150261, 150266 and 150281, and as `too_few_moved` in 150096. In 150097, sites withdrew as `few_values`.
+- **150292** wipes 40% of the sites just before an inquest into garbage, and [the quorum needs them](bug-suspect-without-state.md). **150296** wipes as many in every attempt, which leaves no quorum.
+- **150209** holds back the upload of a site with 77% of the records. The round waited for it ten times as long as its quorum had taken, as [the rules say](../docs/closing.md), and the world's 150 s ran out first. It does so at `9dd5e728` too.
+- **150234** saved every version, but dated 13 audit lines wrongly. It has two replicas, and moves the leader's clock by 13 hours, so [no majority has the right time](../docs/operations.md#clocks).
+- **150208** saved its version, but one of its events was never played.
+
+**The scenarios.** At `cde4e625`, `larkspur.toml` saved its four versions with no abort, and a largest error of 9.3e-5. `whole_study.toml` saved its 3,000 with no abort, and a largest error of 8.9e-9.
 
 **The sepsis example** ran on the real records. `experiment.py`, which takes the plain mean, scored an AUROC of 0.8478 at `6183c050` and 0.8468 at `50299ff1`. The second run counted 6,113 updates of 6,400 invited, with 385 sites and the leader killed, and no abort.
 `poison.py` clips to the median. At `64f3fcc7` it scored 0.845 with no attacker, and 0.843 to 0.844 under each of its three attacks. At `50299ff1` we repeated only the attack with flipped signs, which gave 0.842.
