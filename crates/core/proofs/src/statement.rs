@@ -1,0 +1,62 @@
+//! What one site must prove. All of it is public.
+
+use crate::layout::Layout;
+
+/// The largest limit, which is the square of a norm of `2^62`.
+pub const MAX_LIMIT: u128 = 1 << 124;
+
+/// One site's limits. A *limit* is the most that the squares of a part's weighted integers may add up to, so it must
+/// include the room for rounding.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Limits {
+    /// For a layout with a size report: the first part's limit under each class, and the limit of each further part.
+    Reported { classes: Vec<u128>, further: Vec<u128> },
+    /// For a layout without a size report: the limit of each part.
+    Public(Vec<u128>),
+    /// For differential privacy, whose layout has one part and no size report.
+    Noised { update: u128, noise: u128 },
+}
+
+/// A layout with one site's limits. The site and the nodes each make it for themselves, from what the round has agreed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Statement {
+    layout: Layout,
+    limits: Limits,
+}
+
+/// Why limits cannot be proven.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LimitsError {
+    #[error("the limits do not match the layout's parts and classes")]
+    Shape,
+    #[error("a norm's bound is above 2^62; choose a coarser unit")]
+    TooLarge,
+}
+
+impl Statement {
+    pub fn new(layout: &Layout, limits: Limits) -> Result<Self, LimitsError> {
+        let (parts, classes, largest) = match &limits {
+            Limits::Reported { classes, .. } if classes.is_empty() => return Err(LimitsError::Shape),
+            Limits::Reported { classes, further } => {
+                (1 + further.len(), classes.len(), classes.iter().chain(further).max())
+            }
+            Limits::Public(parts) => (parts.len(), 0, parts.iter().max()),
+            Limits::Noised { update, noise } => (1, 0, Some(update.max(noise))),
+        };
+        if (parts, classes) != (layout.parts().len(), layout.classes()) {
+            return Err(LimitsError::Shape);
+        }
+        if largest > Some(&MAX_LIMIT) {
+            return Err(LimitsError::TooLarge);
+        }
+        Ok(Self { layout: layout.clone(), limits })
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+}
