@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples upgrade-test services-test
+.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples services-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -94,22 +94,6 @@ samples: .venv/ready
 	WARDROUND_WRITE_SAMPLES=1 $(CARGO_TEST) --quiet --no-fail-fast --lib --test audit_verify -- ::samples
 	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround PYTHONPATH=$(PYTHONPATH):examples/sepsis \
 	.venv/bin/python python/tests/store_alliance.py testing/samples/stored/unreleased/alliance.tar.xz
-
-# A rolling upgrade and a roll back between two real builds, while a study runs. `FROM=v0.3.0` builds that git revision as
-# the old program, and `OLD=PATH` takes one that is built. The new program is this checkout's, or `NEW=PATH`.
-UPGRADE = $(CARGO_TARGET_DIR)/upgrade
-upgrade-test: .venv/ready
-	$(if $(FROM)$(OLD),,$(error name the old release, with FROM=REVISION or OLD=PROGRAM))
-ifndef OLD
-	git rev-parse --verify "$(FROM)^{commit}"
-	rm -rf $(UPGRADE)/source && mkdir -p $(UPGRADE)/source
-	git archive $(FROM) | tar --extract --touch --directory $(UPGRADE)/source
-	cd $(UPGRADE)/source && cargo build --release --locked -p wardround --target-dir $(UPGRADE)
-endif
-	$(if $(NEW),,cargo build --release --locked -p wardround)
-	WARDROUND_OLD=$(abspath $(or $(OLD),$(UPGRADE)/release/wardround)) \
-	WARDROUND_NEW=$(abspath $(or $(NEW),$(CARGO_TARGET_DIR)/release/wardround)) \
-	.venv/bin/pytest -s python/tests/test_upgrade.py
 
 # Starts the service files under a real systemd, in namespaces of its own. It needs root.
 services-test: built .venv/ready

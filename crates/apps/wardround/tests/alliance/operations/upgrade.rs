@@ -43,8 +43,11 @@ async fn another_releases_wire_and_disk_formats_are_turned_away_by_name() {
 
     cluster.stop(1).await;
     let mark = cluster.office.path(&format!("data-1/format-{}", formats().newest));
-    fs::rename(mark, cluster.office.path("data-1/format-999")).unwrap();
+    fs::rename(&mark, cluster.office.path("data-1/format-999")).unwrap();
     cluster.office.fails("node --kit node-1 --data data-1", "is in format 999").await;
+    fs::rename(cluster.office.path("data-1/format-999"), cluster.office.path("data-1/format-7")).unwrap();
+    cluster.office.fails("node --kit node-1 --data data-1", "`wardround migrate`").await;
+    assert!(cluster.office.path("data-1/format-7").exists() && !mark.exists());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
