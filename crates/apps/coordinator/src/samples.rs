@@ -33,6 +33,11 @@ const WITHOUT_SAMPLES: &[&str] = &[
     "model::optimizer::OptimizerSettings",
     "privacy::terms::Request",
     "protocol::study_file::",
+    // The charters that release 0.3.0 signed for the test `old_charters` have this.
+    "protocol::charter::old::OldRisk",
+    "protocol::charter::encoding::FromText",
+    // This is the encoding of a charter, which has samples.
+    "protocol::charter::encoding::FromBinary",
     // These never leave the process.
     "identity::caller::Caller",
     "privacy::accounting::Rho",
@@ -217,11 +222,11 @@ fn documents() -> Samples {
         .json::<Signed<Restoration>>("Restoration")
         // The header of a model's file has these.
         .json::<Statistic>("Statistic")
-        // A charter has these only in its JSON.
         .json::<wardround_protocol::Risk>("Risk")
         // A charter signs the digest of this.
         .binary::<Layout>("Layout");
     signed::<Charter>(&mut samples);
+    samples.binary::<OldCharter>(OldCharter::DOMAIN);
     signed::<Checkpoint>(&mut samples);
     signed::<EnrolmentRequest>(&mut samples);
     signed::<Membership>(&mut samples);

@@ -13,6 +13,7 @@ mod session;
 mod shown_model;
 mod spent_by_the_log;
 mod state_folders;
+mod study_file;
 
 use std::process::ExitCode;
 

@@ -52,19 +52,24 @@ fn accepted_risks_are_signed_and_survive_both_encodings() {
             charter
         );
     }
-    assert!(!serde_json::to_string(&plain).unwrap().contains("accepted_risks"));
 }
 
-/// Both charters have the same bytes, so the root's signature would hold for the one that shows a hospital no risk.
 #[test]
-fn a_charters_text_cannot_hide_an_accepted_risk_in_its_deadline() {
-    let mut hidden = define(SMALLEST, 0.0).unwrap().charter;
-    hidden.answer_deadline_s |= 1 << 63 | 1 << 48;
-    assert_eq!(
-        hidden.digest(),
-        define(&format!("{SMALLEST}accepted_risks = ['same_model']"), 0.0).unwrap().charter.digest()
-    );
-    assert!(serde_json::from_str::<Charter>(&serde_json::to_string(&hidden).unwrap()).is_err());
+fn the_least_cell_is_signed_and_is_5_by_default() {
+    let with = |table: &str| define(&format!("{SMALLEST}[disclosure]\n{table}"), 0.0).map(|it| it.charter);
+    let plain = define(SMALLEST, 0.0).unwrap().charter;
+    assert_eq!((plain.disclosure.least_cell, plain.as_old()), (5, None));
+    assert_eq!(with("").unwrap(), plain);
+    assert_ne!(with("least_cell = 11").unwrap().digest(), plain.digest());
+    for wrong in ["least_cell = 0", "least_cell = -1", "least_cell = 2.5", "least_cells = 5"] {
+        assert!(with(wrong).unwrap_err().to_string().contains("least_cell"), "{wrong}");
+    }
+}
+
+#[test]
+fn a_key_that_is_no_longer_needed_is_accepted_and_not_signed() {
+    let charter = |more: &str| define(&format!("{SMALLEST}{more}"), 0.0).unwrap().charter;
+    assert_eq!(charter("answer_deadline_s = 5"), charter(""));
 }
 
 #[test]

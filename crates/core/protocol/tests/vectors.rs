@@ -58,7 +58,8 @@ fn vectors() -> BTreeMap<&'static str, String> {
             amendable: [("settings.batch".into(), Range::new(64.0, 256.0))].into(),
             ..Hyperparameters::default()
         },
-        answer_deadline_s: 86_400,
+        disclosure: Default::default(),
+        read_from: None,
         accepted_risks: Default::default(),
         members: Default::default(),
         series: None,

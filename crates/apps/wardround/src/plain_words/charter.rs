@@ -28,13 +28,13 @@ pub fn describe(charter: &Charter) -> String {
         max_rounds,
         least_training_ms,
         hyperparameters: Hyperparameters { optimizer, trainer_settings, amendable },
-        // It has had no effect since release 0.3.0.
-        answer_deadline_s: _,
         members,
         series,
         privacy,
         metrics,
+        disclosure: _,
         accepted_risks,
+        read_from: _,
     } = charter;
     let risks = String::from_iter(
         accepted_risks.iter().map(|&risk| format!("\n- ACCEPTED RISK: {}", describe_risk(risk))),

@@ -27,7 +27,7 @@ impl Study {
 
     pub(crate) fn exempt_after_deadline(&mut self, sites: Vec<Name>, shared: &mut Shared) -> Outcome {
         let Shared { roster, audit, .. } = shared;
-        let deadline = Duration::from_secs(self.charter.body.answer_deadline_s);
+        let deadline = Duration::from_secs(self.charter.body.as_old().map_or(0, |old| old.answer_deadline_s));
         if self.waiting_since().is_none_or(|since| audit.at < since + deadline) {
             return Outcome::NoOp;
         }

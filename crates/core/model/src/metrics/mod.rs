@@ -14,5 +14,5 @@ mod words;
 
 pub use evaluation::{Evaluation, EvaluationError, Measurement};
 pub use pooled::{Figure, Metrics, Provenance, short};
-pub use terms::{BadMetric, MetricKind, MetricTerms};
+pub use terms::{BadMetric, Disclosure, MetricKind, MetricTerms};
 pub use words::Reporter;

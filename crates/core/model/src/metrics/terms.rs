@@ -15,6 +15,14 @@ pub struct MetricTerms {
     pub exact: bool,
 }
 
+/// Which pooled figures may be logged and shown. It is the table `[disclosure]` of a study file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Disclosure {
+    /// A count of fewer records than this is hidden. With 1, every count is shown.
+    pub least_cell: u32,
+}
+
 /// How the sites' figures are pooled.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -50,6 +58,8 @@ pub enum BadMetric {
     FeatureInManyRounds(String),
     #[error("[metrics] has over {MOST_METRICS} names or {MOST_CELLS_IN_ALL} histogram cells; ask for fewer")]
     TooMany,
+    #[error("in [disclosure], least_cell is 0; set it to 1 to show every count, or leave it out")]
+    LeastCell,
 }
 
 /// The words before each metric's own. Both are 1 if the site has records for it.
@@ -84,6 +94,18 @@ impl MetricTerms {
             return Err(BadMetric::TooMany);
         }
         Ok(())
+    }
+}
+
+impl Disclosure {
+    pub fn check(self) -> Result<(), BadMetric> {
+        if self.least_cell == 0 { Err(BadMetric::LeastCell) } else { Ok(()) }
+    }
+}
+
+impl Default for Disclosure {
+    fn default() -> Self {
+        Self { least_cell: 5 }
     }
 }
 

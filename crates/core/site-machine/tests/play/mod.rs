@@ -94,7 +94,8 @@ impl Play {
                 amendable: [("settings.steps".into(), Range::new(0.0, 100.0))].into(),
                 ..Hyperparameters::default()
             },
-            answer_deadline_s: 86_400,
+            disclosure: Default::default(),
+            read_from: None,
             accepted_risks: Default::default(),
             members: Default::default(),
             series: None,

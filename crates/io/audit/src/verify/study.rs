@@ -132,7 +132,7 @@ impl Study {
             Event::RetryDeadlineRestarted => self.retries.restart_deadline(deadline_start),
             Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key, has_format_7)?,
             Event::RetryDeadlinePassed { sites } => {
-                let deadline_s = self.charter.answer_deadline_s;
+                let deadline_s = self.charter.as_old().ok_or(Flaw::NoDeadline)?.answer_deadline_s;
                 self.open.as_ref().map_or(Ok(()), |round| Err(Flaw::RoundAbandoned(round.number)))?;
                 self.retries.exempt_overdue(&sites, Duration::from_secs(deadline_s), line.at)?;
                 self.retries.start_deadline(deadline_start);

@@ -152,7 +152,7 @@ fn in_format_7_a_restored_study_must_log_its_gap_and_go_on_above_it() {
 fn the_deadline_exempts_a_site_only_once_it_has_passed_and_only_from_aborted_sums() {
     for (waited_ms, expected) in [(2_000, None), (1_000, Some(Flaw::BeforeDeadline))] {
         let mut story = retry("a b c d e", |_| vec![overdue("d")]);
-        story.start_under(Charter { answer_deadline_s: 2, ..charter() });
+        story.start_under(old_charter(2));
         let exemption = story.line_of("3 invite") - 2;
         assert_eq!(flaw_with_later(&story, |line| line.seq >= exemption, waited_ms), expected);
     }
@@ -172,6 +172,7 @@ fn one_misdated_line_does_not_make_the_deadline_pass() {
     let two_days = 2 * 86_400_000;
     let inquest = Event::InquestOpened { round: 2, cause: InquestCause::Garbage };
     let mut story = retry("a b c d e", |_| vec![inquest.clone(), overdue("d")]);
+    story.start_under(old_charter(86_400));
     for site in ["a", "b", "c", "d", "e"] {
         let mut membership = membership(site);
         membership.not_after.0 += two_days;
@@ -193,7 +194,7 @@ fn one_misdated_line_does_not_make_the_deadline_pass() {
 #[test]
 fn in_format_7_no_deadline_exempts_a_site_and_those_of_format_6_end() {
     let mut story = retry("a b c d e", |_| vec![overdue("d")]);
-    story.start_under(Charter { answer_deadline_s: 0, ..charter() });
+    story.start_under(old_charter(0));
     story.remove("revoke e");
     assert_eq!(flaw(&story), None);
     assert_eq!(flaw(&in_format_7(story.clone())), Some(Flaw::NoDeadline));
@@ -286,4 +287,12 @@ fn flaw_with_later(story: &Story, is_later: impl Fn(&Line) -> bool, by_ms: u64) 
         }
     });
     story.verify(&text(&lines)).err().map(|(_, flaw)| flaw)
+}
+
+/// The story's charter as release 0.2.0 would have written it.
+fn old_charter(answer_deadline_s: u64) -> Charter {
+    let mut json = serde_json::to_value(charter()).unwrap();
+    json.as_object_mut().unwrap().remove("disclosure");
+    json["answer_deadline_s"] = answer_deadline_s.into();
+    serde_json::from_value(json).unwrap()
 }

@@ -18,7 +18,6 @@ use anyhow::{Result, ensure};
 use wardround_client::Client;
 use wardround_identity::{Name, Role, Time};
 use wardround_program::output::Output;
-use wardround_protocol::StudyFile;
 use wardround_protocol::privacy::Unit;
 
 use self::finding::{Finding, Level};
@@ -83,7 +82,8 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         Vec::new()
     });
     if !trainer.is_empty() {
-        let study = args.study_file.map(|path| StudyFile::load(&path)?.define(Time::now())).transpose()?;
+        let study =
+            args.study_file.map(|path| crate::study_file::load(&path)?.define(Time::now())).transpose()?;
         let found = trainer::check(&trainer, args.start_within, study.as_ref()).await?;
         let trains = found.iter().all(|finding| finding.level != Level::Problem);
         report(found);

@@ -31,7 +31,7 @@ impl Run {
     }
 
     pub fn file(self, path: &Path) -> Result<StudyFile> {
-        let file = StudyFile::load(path)?;
+        let file = crate::study_file::load(path)?;
         match (file.runs, self.run) {
             (None, None) => Ok(file),
             (Some(runs), Some(run)) if (1..=runs).contains(&run) => Ok(file.of_run(run)?),

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use wardround_identity::{Name, Root, Time};
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Restoration, RetryWaiver, StudyFile};
+use wardround_protocol::{Restoration, RetryWaiver};
 use wardround_secagg::encoding::ClipNorm;
 
 use super::series::Run;
@@ -68,7 +68,7 @@ pub fn charter(
     typical_site: TypicalSite,
     output: Output,
 ) -> Result<()> {
-    let charter = Root::load(root)?.sign(StudyFile::load(study)?.define(Time::now())?.charter);
+    let charter = Root::load(root)?.sign(crate::study_file::load(study)?.define(Time::now())?.charter);
     files::write_json(out, &charter)?;
     let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
     heaviest.warn_if_it_carries_most();

@@ -1,0 +1,73 @@
+//! Charters that earlier releases signed keep their text, their digests and their signatures.
+//!
+//! Those releases' own programs wrote `old_charters.tsv`, which never changes. Each line has the release, the root's key,
+//! the digest that `approve` stored for each run, and the charter. Together they have every variant of every term.
+
+use serde_json::{Value, json};
+use wardround_identity::{Digest, PublicKey, Signed, codec};
+use wardround_model::Disclosure;
+use wardround_protocol::{Charter, OldCharter, Risk, runs_of};
+
+struct Stored {
+    root: PublicKey,
+    approved: Vec<Digest>,
+    text: &'static str,
+    charter: Signed<Charter>,
+}
+
+fn stored() -> Vec<Stored> {
+    let read = |line: &'static str| {
+        let [_, root, approved, text] = Vec::from_iter(line.split('\t')).try_into().unwrap();
+        let approved = approved.split(' ').map(|digest| digest.parse().unwrap()).collect();
+        Stored { root: root.parse().unwrap(), approved, text, charter: serde_json::from_str(text).unwrap() }
+    };
+    let all = Vec::from_iter(include_str!("old_charters.tsv").lines().map(read));
+    assert_eq!(all.len(), 8);
+    all
+}
+
+#[test]
+fn every_run_verifies_and_has_the_digest_that_hospitals_approved() {
+    for Stored { root, approved, charter, .. } in stored() {
+        let sent = runs_of(&charter)
+            .into_iter()
+            .map(|run| codec::decode::<Signed<Charter>>(&codec::encode(&run)).unwrap());
+        assert_eq!(Vec::from_iter(sent.map(|run| run.verify(&root).unwrap().digest())), approved);
+    }
+}
+
+#[test]
+fn each_keeps_its_text_and_its_bytes_and_gains_the_least_cell() {
+    for Stored { text, charter, .. } in stored() {
+        assert_eq!(serde_json::to_string(&charter).unwrap(), text);
+        let bytes = codec::encode(charter.body.as_old().unwrap());
+        assert_eq!(codec::decode::<OldCharter>(&bytes).unwrap().terms(), charter.body);
+        assert_eq!(charter.body.disclosure.least_cell, 5);
+        assert_eq!(charter.body.accepts(Risk::SameModel), text.contains("same_model"));
+        assert_eq!(charter.body.accepts(Risk::FewValues), text.contains("few_values"));
+    }
+}
+
+#[test]
+fn an_old_signature_covers_no_other_terms() {
+    for Stored { root, approved, charter: Signed { body, signature }, .. } in stored() {
+        for body in [
+            Charter { disclosure: Disclosure { least_cell: 1 }, ..body.clone() },
+            Charter { max_weight: 7, ..body.clone() },
+            Charter { read_from: None, ..body },
+        ] {
+            assert!(body.as_old().is_none() && !approved.contains(&body.digest()));
+            assert!(runs_of(&Signed { body, signature }).iter().all(|run| run.verify(&root).is_err()));
+        }
+    }
+}
+
+#[test]
+fn an_old_text_can_neither_hide_a_risk_nor_show_a_term_that_was_not_signed() {
+    let hidden_risk = json!(86_400_u64 | 1 << 63 | 1 << 48);
+    for (key, value) in [("answer_deadline_s", hidden_risk), ("disclosure", json!({ "least_cell": 50 }))] {
+        let mut text: Value = serde_json::from_str(stored()[0].text).unwrap();
+        text["body"][key] = value;
+        assert!(serde_json::from_value::<Signed<Charter>>(text).is_err(), "{key}");
+    }
+}
