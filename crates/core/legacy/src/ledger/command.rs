@@ -1,0 +1,243 @@
+//! What can be written in the log.
+//!
+//! A proposer that hears nothing proposes again, so every command may be applied twice, or long after it was meant.
+//! A command about a study names it by the digest of its charter, so that it cannot take effect in another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::model::{Metrics, stored_metrics};
+use crate::protocol::{
+    AbortReason, Attestation, Charter, Conviction, InquestCause, Operation, Proof, Refusal, RoundId,
+    Settings, SiteMessage, Upload, Version, WrongSecret,
+};
+use crate::secagg::encoding::{Calibration, RepeatCause, Width};
+use crate::secagg::inquest::{Claim, Projections, Scope, Shape};
+use crate::secagg::{Pass, RingIndex};
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, Time};
+
+use crate::ledger::{BootId, NodeId, ShareCheck};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// When the command was proposed, by the cluster's agreed time as its proposer knew it.
+    pub at: Time,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// A node has started. Whatever it promised to keep in the boot that this `replaces` no longer counts.
+    Join {
+        boot_id: BootId,
+        replaces: Option<BootId>,
+    },
+    /// `storing_nodes` have the first model on disk.
+    StartStudy {
+        by: Membership,
+        charter: Signed<Charter>,
+        settings: Settings,
+        bytes: u64,
+        storing_nodes: Vec<BootId>,
+    },
+    /// The operator's client draws the `id`, and keeps it when it tries another node.
+    Operate {
+        id: u64,
+        by: Membership,
+        operation: Operation,
+    },
+    /// The node draws the `id` for each request, so that a refusal is logged once however often it is proposed.
+    Site {
+        id: u64,
+        sender: Name,
+        message: SiteMessage,
+        shares: ShareCheck,
+        /// See `verified_key`.
+        verified_key: Option<PublicKey>,
+    },
+    Batch(Batch),
+    /// `storing_node` has these batches of the open round on its disk.
+    Stored {
+        study: Digest,
+        storing_node: BootId,
+        batches: Vec<Digest>,
+    },
+    /// See `Examination`.
+    Examined {
+        study: Digest,
+        round: u64,
+        finding: Finding,
+    },
+    /// Records requests that a node turned away by itself.
+    Refuse {
+        id: u64,
+        refusals: Vec<Refused>,
+    },
+    /// A leader's decision. It is void once a leader of a later term has made one.
+    Decide {
+        term: u64,
+        study: Digest,
+        round: u64,
+        decision: Decision,
+    },
+    /// Signs the audit log, unless its last line already does.
+    Checkpoint,
+    /// Names the format and the nodes with which the cluster formed. It comes before all else.
+    Found {
+        format: u32,
+        replicas: BTreeSet<NodeId>,
+        aggregators: BTreeSet<NodeId>,
+    },
+    /// Commits to the change in this revision of the cluster configuration or, if that is done, finishes it.
+    AdvanceChange {
+        revision: u64,
+    },
+    /// The leader has found the node at the address to which it was ordered to move.
+    FinishMove {
+        node: NodeId,
+        url: String,
+    },
+    /// All versions before this one were read back from the archive.
+    Archive {
+        by: Membership,
+        study: Digest,
+        before: u64,
+        location: String,
+    },
+    /// `storing_nodes` have an archived version on disk again, and keep it until that round.
+    Recall {
+        study: Digest,
+        version: u64,
+        storing_nodes: Vec<BootId>,
+        until_round: u64,
+    },
+    /// From format 7 on: an operator's act or a site's withdrawal, with its author's signature. `command` is the encoding
+    /// of that command, so that no entry can nest deeply. See [`Command::opened`].
+    Proved {
+        proof: Proof,
+        command: Vec<u8>,
+    },
+    /// A replica has a `--validate` command. From here on, a leader without one saves no model.
+    RequireValidation,
+}
+
+impl Command {
+    /// The study whose round this command is about, if it can change nothing that another study waits for.
+    pub fn only_study(&self) -> Option<Digest> {
+        match self {
+            Self::Site { message, .. } => Some(message.round_id().study),
+            Self::Batch(Batch { study, .. })
+            | Self::Stored { study, .. }
+            | Self::Examined { study, .. }
+            | Self::Decide { study, .. } => Some(*study),
+            // Saying that a command may concern any study is always safe.
+            _ => None,
+        }
+    }
+}
+
+/// A running sum that `storing_nodes` have on disk: the batch `parent`, which it supersedes, plus `uploads`.
+///
+/// A sum cannot be split, so all the uploads are accepted or none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub study: Digest,
+    pub round: u64,
+    /// Who made it, and how many it had made before. Uploads that are sent again thus make a new batch.
+    pub maker: BootId,
+    pub serial: u64,
+    pub parent: Option<Digest>,
+    pub uploads: Vec<Signed<Upload>>,
+    /// Whether `Ledger::admit` has welcomed each upload at some node, which checked its
+    /// signature. The replicas then do not check it again.
+    pub were_admitted: bool,
+    /// The projections of each upload under `Round::challenge`, in case of an inquest.
+    pub projections: Vec<Projections>,
+    pub storing_nodes: Vec<BootId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refused {
+    pub caller: Option<Name>,
+    /// The round that the request named, if any.
+    pub round: Option<RoundId>,
+    pub reason: Refusal,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Decision {
+    Invite(Vec<Name>),
+    FormCommittee,
+    FormCohort,
+    /// No node has this batch any more.
+    Void(Digest),
+    /// Does without these sites, so that the rest are a set that the retry rule allows.
+    LeaveOut(Vec<Name>),
+    /// Only release 0.2.0 proposed this, once the charter's deadline had passed: the retry rule stops protecting these sites.
+    Exempt(Vec<Name>),
+    /// Between rounds: that deadline began at this time, which the leader's clock has not reached. It starts again.
+    RestartDeadline(Time),
+    /// Takes no more batches. The round is sealed as soon as those that it has are stored on enough disks.
+    Close,
+    /// The size histograms let the round go on, so the holders are asked for the shares that open the sum of the updates.
+    /// The calibration is for any later attempt at this version.
+    Open(Calibration),
+    Save(NewVersion),
+    /// Aborts, has the next round use this calibration, and opens an inquest on the size histograms that called for it.
+    Recalibrate(RepeatCause, Calibration, Inquiry),
+    Abort(AbortReason),
+    /// Aborts for bad shares, and convicts the dealers whose shares do not give the secrets that they committed to.
+    BlameDealers(Vec<WrongSecret>),
+    /// Aborts because the sum is garbage, and opens an inquest.
+    Investigate(Inquiry),
+    /// From format 7 on: aborts because too few sites moved, and opens an inquest on the size histograms that say so.
+    KeepClosed(Inquiry),
+}
+
+/// What a round has made, once `storing_nodes` have it on disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewVersion {
+    pub version: Version,
+    pub optimizer_state: Option<Digest>,
+    /// The hash of the compact step. Unlike the other files it is kept only in memory, since sites can do without it.
+    pub compact_step: Option<Digest>,
+    pub calibration: Calibration,
+    pub clipped_sites: u32,
+    pub clip_norm: Option<f32>,
+    pub width: Width,
+    #[serde(with = "stored_metrics")]
+    pub metrics: Option<Metrics>,
+    pub inquiry: Option<Inquiry>,
+    pub storing_nodes: Vec<BootId>,
+}
+
+/// What the leader works out to open an inquest, while it still has the round's open secrets.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub cause: InquestCause,
+    /// The last pass of shares that the leader had. It must still be the last when the log takes this.
+    pub after: Pass,
+    pub shape: Shape,
+    pub scope: Scope,
+    /// The claim about each counted site, by ring index.
+    pub claims: BTreeMap<RingIndex, Claim>,
+}
+
+/// What a node found on checking an answer or an opening.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Finding {
+    /// The answer of the site at this ring index holds. `edges` are by its neighbours' ring indices.
+    Sound {
+        ring_index: RingIndex,
+        edges: Vec<(RingIndex, Attestation)>,
+    },
+    Guilty(Vec<Conviction>),
+}
+
+impl Batch {
+    /// The uploads' hashes fix the sum, so naming the members names the bytes.
+    pub fn id(&self) -> Digest {
+        Digest::of_value("wardround batch v1", &(self.maker, self.serial, self.parent, &self.uploads))
+    }
+}

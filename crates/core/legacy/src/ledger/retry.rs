@@ -1,0 +1,171 @@
+//! The study's record of opened sums, to which the retry rule applies.
+//!
+//! Sums are filed by *era*: the number of saved rounds between the study's first model and the model that was
+//! trained on. A restored version has the era of the version that it copies. Filing by the model's hash would
+//! not do: after a restore, the same sites make nearly the same models again, under other hashes.
+//!
+//! No sum is forgotten. Every reader can work out a saved sum from the versions. The nodes have seen an aborted one, and
+//! so has an operator's `--validate` command.
+
+use std::collections::BTreeMap;
+
+use crate::secagg::encoding::{Calibration, Clipping};
+use crate::secagg::retry::SiteSet;
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Name, Time};
+
+use crate::ledger::Roster;
+use crate::ledger::format::since_format_7;
+
+/// The retry rule's record of the sums that were opened. It lasts as long as its study, and holds one bit for each
+/// enrolled site and opened sum.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenedSums {
+    /// The era of each of the study's versions, from its first model on.
+    pub lineage: Vec<u32>,
+    pub eras: Vec<Era>,
+    /// When this cluster was restored from a backup, until the root accepts that the record may be incomplete.
+    pub restored_at: Option<Time>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Era {
+    pub opened: Vec<SiteSet>,
+    /// The sites that the root's waivers name, until a version is saved in this era.
+    pub exempt: SiteSet,
+    /// Only in format 6: the sites that the charter's deadline has exempted.
+    pub overdue: SiteSet,
+    /// Only in format 6: when that deadline began to run. `None` once a sum is saved.
+    pub waiting_since: Option<Time>,
+    /// How the last of those sums was clipped. A set may be opened twice only because the two sums are the same.
+    pub clipping: Option<Clipping>,
+    /// How many of the sums had been opened when a version was last saved in this era, or a site's weight last changed.
+    #[serde(with = "since_format_7")]
+    pub outdated: u32,
+    /// The weight of each site in the sums that were opened since then, by its enrolment number.
+    #[serde(with = "since_format_7")]
+    pub weights: BTreeMap<u32, u32>,
+}
+
+impl OpenedSums {
+    pub fn new() -> Self {
+        Self { lineage: vec![0], eras: vec![Era::default()], restored_at: None }
+    }
+
+    pub fn note_opened<'a>(
+        &mut self,
+        sites: impl IntoIterator<Item = &'a Name>,
+        clipping: Clipping,
+        roster: &Roster,
+    ) {
+        let era = self.newest_era();
+        era.clipping = Some(clipping);
+        era.opened.push(numbers(sites, roster).collect());
+    }
+
+    /// Remembers the weights with which the sites are in the sum that was just opened.
+    pub fn note_weights(&mut self, weights: BTreeMap<u32, u32>) {
+        self.newest_era().weights.extend(weights);
+    }
+
+    /// Takes the weights of a new cohort. If a site's has changed, so have its records, and a repeat of an opened sum would
+    /// show that change. The opened sums then count as outdated, like those from before a restore.
+    pub fn compare_weights(&mut self, weights: &BTreeMap<u32, u32>) {
+        let era = self.newest_era();
+        if era.weights.iter().any(|(site, before)| weights.get(site).is_some_and(|now| now != before)) {
+            era.outdate();
+        }
+    }
+
+    /// Takes the calibration that the saved round has learned, and returns the one with which to go on. They differ only
+    /// after a restore, when the next era already has opened sums.
+    pub fn note_saved(&mut self, learned: Calibration, has_format_7: bool) -> Calibration {
+        let era = self.newest_era();
+        if has_format_7 {
+            // A waiver is for one pass through this step. A restore that leads back to it needs another.
+            era.exempt = SiteSet::default();
+            era.outdate();
+        } else if era.waiting_since.take().is_some() {
+            (era.opened, era.overdue) = (Vec::from_iter(era.opened.pop()), SiteSet::default());
+        }
+        let next = self.newest() + 1;
+        self.lineage.push(next as u32);
+        if next == self.eras.len() {
+            self.eras.push(Era::default());
+        }
+        match &self.eras[next].clipping {
+            Some(earlier) if has_format_7 => learned.retracing(earlier),
+            Some(earlier) => learned.retracing_in_format_6(earlier),
+            None => learned,
+        }
+    }
+
+    /// Returns the calibration with which to go on from the version at this index of the study's list.
+    pub fn note_restored(&mut self, index: usize) -> Calibration {
+        self.lineage.push(self.lineage[index]);
+        self.eras[self.newest()].clipping.as_ref().map(Clipping::calibration).unwrap_or_default()
+    }
+
+    /// The newest model has been listed again, under a new number.
+    pub fn note_renumbered(&mut self) {
+        self.lineage.push(self.newest() as u32);
+    }
+
+    /// Later eras have opened sums only after a restore. A site that is gone would block each of them in turn.
+    pub fn exempt(&mut self, sites: &[Name], roster: &Roster) {
+        let newest = self.newest();
+        for era in self.eras[newest..].iter_mut().filter(|it| !it.opened.is_empty()) {
+            era.exempt.extend(numbers(sites, roster));
+        }
+    }
+
+    /// Lets the sets of this era and the later ones be opened again, until a version is saved there once more.
+    pub fn allow_the_same_sites(&mut self) {
+        let newest = self.newest();
+        self.eras[newest..].iter_mut().for_each(|era| era.outdated = 0);
+    }
+
+    /// Whether a sum of updates to the version at this index, or to another of its era, has been opened.
+    pub fn has_opened_on(&self, index: usize) -> bool {
+        !self.era_of(index).opened.is_empty()
+    }
+
+    /// The era of the version at this index of the study's list.
+    pub fn era_of(&self, index: usize) -> &Era {
+        &self.eras[self.lineage[index] as usize]
+    }
+
+    pub fn newest(&self) -> usize {
+        *self.lineage.last().expect("a study starts with its first model") as usize
+    }
+
+    pub fn newest_era(&mut self) -> &mut Era {
+        let newest = self.newest();
+        &mut self.eras[newest]
+    }
+
+    /// Ends the deadlines of format 6, and the exemptions that they gave. The waivers for past steps end too.
+    pub fn begin_format_7(&mut self) {
+        let newest = self.newest();
+        self.eras[..newest].iter_mut().for_each(|era| era.exempt = SiteSet::default());
+        for era in &mut self.eras {
+            let was_saved = era.waiting_since.take().is_none();
+            era.outdated = if was_saved { era.opened.len() as u32 } else { 0 };
+            era.overdue = SiteSet::default();
+        }
+    }
+}
+
+impl Era {
+    fn outdate(&mut self) {
+        self.outdated = self.opened.len() as u32;
+        self.weights.clear();
+    }
+}
+
+pub(crate) fn numbers<'a>(
+    sites: impl IntoIterator<Item = &'a Name>,
+    roster: &Roster,
+) -> impl Iterator<Item = u32> {
+    sites.into_iter().filter_map(|site| Some(roster.get(site)?.number))
+}

@@ -1,0 +1,58 @@
+//! Holders sign the seal. A threshold of signatures shows each of them that no other set can be unmasked.
+//!
+//! Each confirmation comes with the shares of the histogram seeds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::protocol::{Confirm, Endorsement, Event, Refusal};
+use crate::secagg::{HolderIndex, Pass, Secret};
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Membership, Signature, Signed};
+
+use super::{Phase, Releasing, Round, Sealed, require};
+use crate::ledger::audit::Audit;
+use crate::ledger::{Outcome, Roster, ShareCheck};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Confirming {
+    pub sealed: Sealed,
+    /// The holders' signatures so far, by holder index.
+    pub signatures: BTreeMap<HolderIndex, Signature>,
+}
+
+impl Round {
+    pub(super) fn take_confirmation(
+        &mut self,
+        sender: &Signed<Membership>,
+        Confirm { confirmation, histogram_seeds }: Confirm,
+        shares: ShareCheck,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) -> Result<Outcome, Refusal> {
+        require(histogram_seeds.body.secret == Secret::HistogramSeed, Refusal::Malformed)?;
+        let Phase::Confirm(Confirming { sealed, signatures }) = &mut self.phase else {
+            // The seal needs no more signatures, but some of the shares that came with them may have been bad.
+            return self.take_release(sender, histogram_seeds, shares, roster, audit);
+        };
+        let holder_index = sealed.intake.dealt.holders.holder_index_of(&sender.body)?;
+        require(confirmation.body == sealed.confirmation, Refusal::WrongContext)?;
+        confirmation.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
+        if signatures.contains_key(&holder_index) {
+            return Ok(Outcome::Done);
+        }
+        sealed.take_shares(sender, holder_index, histogram_seeds, shares, roster, audit)?;
+        signatures.insert(holder_index, confirmation.signature);
+        if signatures.len() >= sealed.intake.dealt.holders.threshold as usize {
+            audit.record(Event::Confirmed { round: self.number() });
+            self.advance(|phase| match phase {
+                Phase::Confirm(Confirming { sealed, signatures }) => {
+                    let endorsement = Arc::new(Endorsement { signatures: signatures.into_iter().collect() });
+                    Phase::Unmask(Releasing { sealed, endorsement, pass: Pass::Histograms })
+                }
+                other => other,
+            });
+        }
+        Ok(Outcome::Done)
+    }
+}

@@ -1,0 +1,98 @@
+//! Holders release their shares in two passes, each until every secret that it opens has a threshold of good ones.
+//!
+//! The first pass opens the sum of the size histograms. The leader reviews it, and only its decision to go on starts the second,
+//! which opens the sum of the updates. So a round that is repeated for its size histograms leaves nothing for the retry rule.
+
+use std::sync::Arc;
+
+use crate::protocol::{Conviction, Endorsement, Offence, Refusal, Release, WrongSecret};
+use crate::secagg::{HolderIndex, Pass};
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Membership, Name, Signed};
+
+use super::{Phase, Round, Sealed};
+use crate::ledger::audit::Audit;
+use crate::ledger::{Outcome, Roster, ShareCheck};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Releasing {
+    pub sealed: Sealed,
+    pub endorsement: Arc<Endorsement>,
+    /// The pass under way.
+    pub pass: Pass,
+}
+
+impl Round {
+    pub(super) fn take_release(
+        &mut self,
+        sender: &Signed<Membership>,
+        release: Signed<Release>,
+        shares: ShareCheck,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) -> Result<Outcome, Refusal> {
+        let Phase::Unmask(Releasing { sealed, pass, .. }) = &mut self.phase else { return Ok(Outcome::NoOp) };
+        let (holder_index, secret) =
+            (sealed.intake.dealt.holders.holder_index_of(&sender.body)?, release.body.secret);
+        if secret.pass() != *pass || !sealed.wants(holder_index, secret) {
+            return Ok(Outcome::NoOp);
+        }
+        sealed.take_shares(sender, holder_index, release, shares, roster, audit)?;
+        Ok(Outcome::Done)
+    }
+
+    /// Starts the second pass if the first is complete, and returns the sites whose sum is thereby opened.
+    pub(crate) fn open(&mut self) -> Option<Vec<Name>> {
+        let Phase::Unmask(releasing) = &mut self.phase else { return None };
+        if releasing.pass != Pass::Histograms || !releasing.is_complete() {
+            return None;
+        }
+        releasing.pass = Pass::Updates;
+        Some(releasing.sealed.sites())
+    }
+
+    pub(crate) fn convict_wrong_dealers(
+        &self,
+        evidence: Vec<WrongSecret>,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) {
+        for wrong in evidence {
+            let dealer = self.intake().and_then(|intake| intake.dealt.member(&wrong.dealing.body.site));
+            let Some(membership) = dealer.map(|dealer| dealer.membership.clone()) else { continue };
+            let offence = Offence::WrongSecret(wrong.into());
+            roster.convict(Conviction { round: self.number(), membership, offence }, audit);
+        }
+    }
+
+    /// The counted sites, once there are enough shares to remove all masks from their sum.
+    pub(crate) fn unmaskable_sites(&self) -> Option<Vec<Name>> {
+        self.with_shares_of(Pass::Updates).map(Sealed::sites)
+    }
+
+    /// The sealed round, if this pass has had enough shares.
+    pub(crate) fn with_shares_of(&self, pass: Pass) -> Option<&Sealed> {
+        let Phase::Unmask(releasing) = &self.phase else { return None };
+        let is_done = pass < releasing.pass || pass == releasing.pass && releasing.is_complete();
+        is_done.then_some(&releasing.sealed)
+    }
+
+    /// The pass under way, if it has enough shares, so that the next step is the leader's.
+    pub(crate) fn completed_pass(&self) -> Option<Pass> {
+        match &self.phase {
+            Phase::Unmask(releasing) if releasing.is_complete() => Some(releasing.pass),
+            _ => None,
+        }
+    }
+}
+
+impl Releasing {
+    /// Whether the holder has released all that the pass under way asks of it.
+    pub fn has_answered(&self, holder_index: HolderIndex) -> bool {
+        self.sealed.has_answered(holder_index, self.pass)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.pass.secrets().all(|secret| self.sealed.has_enough(secret))
+    }
+}

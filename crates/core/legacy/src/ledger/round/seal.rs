@@ -1,0 +1,113 @@
+//! The counted set is fixed, once and for good.
+//!
+//! A holder confirms only one set in a round, so a sealed round cannot do without any of its batches. The leader
+//! therefore first closes the round, the nodes say which of its batches are on their disks, and only then is it sealed.
+
+mod shares;
+
+use std::sync::Arc;
+
+use crate::protocol::{AbortReason, Confirmation, Event, Seal};
+use crate::secagg::retry::Rule;
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name};
+
+use self::shares::Shares;
+use super::{Intake, Phase, Round};
+use crate::ledger::audit::Audit;
+use crate::ledger::nodes::Nodes;
+use crate::ledger::{BootId, Outcome};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sealed {
+    pub intake: Intake,
+    pub seal: Arc<Seal>,
+    /// What every holder must sign.
+    pub confirmation: Confirmation,
+    pub shares: Shares,
+}
+
+impl Round {
+    /// Whether the uploads accepted so far may be sealed, or else the reason to give if no more come.
+    pub(crate) fn may_seal(&self, rule: &Rule<&Name>) -> Result<(), AbortReason> {
+        let enough = self.intake().filter(|intake| intake.accepted.len() >= self.quorum());
+        let Intake { accepted, .. } = enough.ok_or(AbortReason::TooFewUploads)?;
+        if !self.window_rule_holds(|site| accepted.contains_key(site)) {
+            return Err(AbortReason::WindowRule);
+        }
+        if !rule.allows(accepted.keys()) {
+            return Err(AbortReason::RetryRule);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn window_rule_holds(&self, is_counted: impl Fn(&Name) -> bool) -> bool {
+        self.intake().is_some_and(|Intake { dealt, .. }| {
+            let counted: Vec<_> =
+                dealt.cohort.members.iter().map(|member| is_counted(member.site())).collect();
+            dealt.context.ring.window_rule_holds(&counted, self.colluders())
+        })
+    }
+
+    pub(crate) fn close(&mut self, rule: &Rule<&Name>) -> Outcome {
+        let may_seal = self.may_seal(rule).is_ok();
+        let Some(intake) = self.intake_mut().filter(|intake| may_seal && !intake.closed) else {
+            return Outcome::NoOp;
+        };
+        intake.closed = true;
+        Outcome::Done
+    }
+
+    pub(crate) fn note_stored(&mut self, storing_node: BootId, batches: &[Digest]) -> Outcome {
+        let mut outcome = Outcome::NoOp;
+        for (id, kept) in self.intake_mut().into_iter().flat_map(|intake| &mut intake.batches) {
+            if batches.contains(id) && !kept.stored_by.contains(&storing_node) {
+                kept.stored_by.push(storing_node);
+                outcome = Outcome::Done;
+            }
+        }
+        outcome
+    }
+
+    /// Whether the round is closed, and each of its batches is on more disks than may be lost.
+    pub(crate) fn is_ready_to_seal(&self, nodes: &Nodes, has_format_7: bool) -> bool {
+        self.awaits_seal()
+            && self.batches().all(|(_, kept)| nodes.outlast_minority(&kept.stored_by, has_format_7))
+    }
+
+    /// Seals a round that [is ready](Self::is_ready_to_seal). If a change of the roster has made its set unfit
+    /// meanwhile, it takes uploads again.
+    pub(crate) fn seal(&mut self, rule: &Rule<&Name>, audit: &mut Audit) {
+        let may_seal = self.may_seal(rule).is_ok();
+        self.advance(|phase| match phase {
+            Phase::Upload(intake) if !may_seal => Phase::Upload(intake.reopened()),
+            Phase::Upload(intake) => {
+                let sealed = Sealed::new(intake);
+                audit.record(Event::Sealed { round: sealed.confirmation.round, sites: sealed.sites() });
+                Phase::confirming(sealed)
+            }
+            other => other,
+        });
+    }
+}
+
+impl Sealed {
+    pub fn sites(&self) -> Vec<Name> {
+        self.intake.accepted.keys().cloned().collect()
+    }
+
+    fn new(intake: Intake) -> Self {
+        let Intake { dealt, accepted, .. } = &intake;
+        let seal = Seal {
+            uploads: dealt.cohort.members.iter().map(|member| accepted.get(member.site()).cloned()).collect(),
+        };
+        let confirmation = Confirmation {
+            study: dealt.context.study,
+            round: dealt.context.round,
+            context: dealt.context_digest,
+            seal: seal.digest(),
+        };
+        let shares = Shares::new(dealt, &seal.counted());
+        Self { intake, seal: Arc::new(seal), confirmation, shares }
+    }
+}

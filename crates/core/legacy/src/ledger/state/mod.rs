@@ -1,0 +1,312 @@
+//! The ledger: what all studies share, and the one function that changes anything.
+
+mod backup;
+mod operate;
+mod proofs;
+mod rotation;
+
+use std::mem;
+
+use crate::protocol::release::FORMAT_7;
+use crate::protocol::{AllianceEvent, ClusterConfig, Event, Refusal, RoundId, SiteMessage};
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name, PublicKey, Rotation, Signed, Time, codec};
+use wardround_merkle::Frontier;
+
+pub use self::backup::Backup;
+use self::proofs::Orders;
+use crate::ledger::audit::{Audit, Tail};
+use crate::ledger::format::{in_format, since_format_7};
+use crate::ledger::former_replicas::FormerReplicas;
+use crate::ledger::nodes::Nodes;
+use crate::ledger::once::Once;
+use crate::ledger::study::Shared;
+use crate::ledger::{
+    Authority, Batch, Command, Entry, Outcome, Refused, Rejection, Roster, ShareCheck, Studies, Study,
+    Verdict,
+};
+
+/// The coordinator's replicated state. Its canonical encoding, in its own format, is the snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The format that the cluster uses. This field must stay the first, since it tells every release whether it can
+    /// read the rest of a snapshot.
+    format: Option<u32>,
+    pub roster: Roster,
+    nodes: Nodes,
+    studies: Studies,
+    rotation: Option<Signed<Rotation>>,
+    /// The latest term in which a leader decided anything.
+    term: u64,
+    operations: Once,
+    refusals: Once,
+    pub audit: Tail,
+    #[serde(with = "since_format_7")]
+    orders: Orders,
+    #[serde(with = "since_format_7")]
+    pub requires_validation: bool,
+    /// When this cluster formed, if it was restored from a backup.
+    #[serde(with = "since_format_7")]
+    pub restored_at: Option<Time>,
+}
+
+#[derive(Debug)]
+pub struct Applied {
+    pub outcome: Outcome,
+    /// The lines to append to the audit log before anyone hears the outcome.
+    pub lines: Vec<String>,
+}
+
+impl Ledger {
+    pub fn apply(&mut self, authority: &Authority, entry: Entry) -> Applied {
+        self.audited(entry.at, authority, |ledger, audit| {
+            let (command, proof) = entry.command.opened();
+            let (only_study, convicted) = (command.only_study(), ledger.roster.convicted().len());
+            if let Err(outcome) = ledger.check_proof(&command, proof, &authority.root, audit) {
+                return outcome;
+            }
+            let outcome = ledger.execute(command, authority, audit);
+            audit.proof = None;
+            if ledger.roster.convicted().len() > convicted {
+                // A site that one study has convicted is shut out of all.
+                ledger.follow_roster(authority, audit);
+            }
+            // Usually a node's word that it has stored a batch is the last thing missing, but a change of nodes can be.
+            match only_study {
+                Some(study) => _ = ledger.in_study(study, authority, audit, Study::take_due_steps),
+                None => ledger.in_each_study(authority, audit, Study::take_due_steps),
+            }
+            outcome
+        })
+    }
+
+    /// The format in which the cluster works, or `None` until it has formed. Whatever a release changes in the entries, in
+    /// what they do or in the snapshot must wait until this has reached the format that brings the change.
+    pub fn format(&self) -> Option<u32> {
+        self.format
+    }
+
+    /// Whether the rules of format 7 apply. Until then, each entry does what it did in release 0.2.0.
+    pub fn has_format_7(&self) -> bool {
+        self.format >= Some(FORMAT_7)
+    }
+
+    pub fn to_snapshot(&self) -> Vec<u8> {
+        in_format(self.format, || codec::encode(self))
+    }
+
+    pub fn from_snapshot(snapshot: &[u8]) -> Result<Self, codec::Malformed> {
+        in_format(codec::decode_start(snapshot)?, || codec::decode(snapshot))
+    }
+
+    pub fn studies(&self) -> &Studies {
+        &self.studies
+    }
+
+    pub fn cluster_config(&self) -> &ClusterConfig {
+        &self.nodes.cluster_config
+    }
+
+    pub fn audit_frontier(&self) -> &Frontier {
+        &self.audit.frontier
+    }
+
+    /// How many audit lines there are up to and with the last checkpoint.
+    pub fn signed_audit_size(&self) -> u64 {
+        self.audit.signed_size
+    }
+
+    fn guess_former_replicas(&self) -> FormerReplicas {
+        FormerReplicas::guess(self.cluster_config(), !self.roster.revoked_nodes().is_empty())
+    }
+
+    fn audited(
+        &mut self,
+        at: Time,
+        authority: &Authority,
+        change: impl FnOnce(&mut Self, &mut Audit) -> Outcome,
+    ) -> Applied {
+        let mut audit = Audit::new(mem::take(&mut self.audit), at, authority);
+        let outcome = change(self, &mut audit);
+        let lines;
+        (self.audit, lines) = audit.finish();
+        Applied { outcome, lines }
+    }
+
+    /// Lets one study make a change. Returns `None` if no study has this digest.
+    fn in_study<T>(
+        &mut self,
+        digest: Digest,
+        authority: &Authority,
+        audit: &mut Audit,
+        change: impl FnOnce(&mut Study, &mut Shared) -> T,
+    ) -> Option<T> {
+        let study = self.studies.get_mut(digest)?;
+        let (name, roster, nodes) = (study.name().clone(), &mut self.roster, &self.nodes);
+        Some(audit.about(Some(&name), |audit| change(study, &mut Shared { roster, nodes, authority, audit })))
+    }
+
+    fn in_each_study(
+        &mut self,
+        authority: &Authority,
+        audit: &mut Audit,
+        mut change: impl FnMut(&mut Study, &mut Shared),
+    ) {
+        for digest in Vec::from_iter(self.studies.iter().map(|study| study.digest)) {
+            self.in_study(digest, authority, audit, &mut change);
+        }
+    }
+
+    /// Lets each study's round and inquests do without the sites that the roster has shut out.
+    fn follow_roster(&mut self, authority: &Authority, audit: &mut Audit) {
+        self.in_each_study(authority, audit, |study, shared| {
+            study.drop_shut_out_sites(shared);
+            study.settle_inquests(shared.roster, shared.audit)
+        });
+    }
+
+    fn execute(&mut self, command: Command, authority: &Authority, audit: &mut Audit) -> Outcome {
+        match command {
+            Command::Join { boot_id, replaces } => self.nodes.join(boot_id, replaces),
+            Command::StartStudy { by, charter, settings, bytes, storing_nodes } => {
+                let Some(kept) = self.nodes.on_majority(&storing_nodes) else { return Outcome::NotKept };
+                let study = Study::new(charter, settings, bytes, kept);
+                self.as_operator(&by, audit, |ledger, audit| {
+                    ledger.start_study(&by.name, study, authority, audit)
+                })
+            }
+            Command::Operate { id, by, operation } => self.operations.recall(id).unwrap_or_else(|| {
+                let act = |ledger: &mut Self, audit: &mut Audit| {
+                    ledger.operate(&by.name, operation, authority, audit)
+                };
+                let outcome = self.as_operator(&by, audit, act);
+                self.operations.remember(id, outcome)
+            }),
+            Command::Site { id, sender, message, shares, verified_key } => self
+                .refusals
+                .recall(id)
+                .unwrap_or_else(|| self.hear(id, &sender, message, (shares, verified_key), authority, audit)),
+            Command::Batch(batch) => self.take_batch(batch, authority, audit),
+            Command::Stored { study, storing_node, batches } => self
+                .in_study(study, authority, audit, |study, _| study.note_stored(storing_node, &batches))
+                .unwrap_or(Outcome::NoOp),
+            Command::Examined { study, round, finding } => self
+                .in_study(study, authority, audit, |study, shared| {
+                    study.take_finding(round, finding, shared.roster, shared.audit)
+                })
+                .unwrap_or(Outcome::NoOp),
+            Command::Refuse { id, refusals } => {
+                self.refusals.recall(id).unwrap_or_else(|| self.record_refusals(id, refusals, audit))
+            }
+            Command::Decide { term, .. } if term < self.term => Outcome::NoOp,
+            Command::Decide { term, study, round, decision } => {
+                self.term = term;
+                self.in_study(study, authority, audit, |study, shared| study.decide(round, decision, shared))
+                    .unwrap_or(Outcome::NoOp)
+            }
+            Command::Found { format, replicas, aggregators } => {
+                let outcome = self.nodes.found(replicas, aggregators);
+                if outcome == Outcome::Done {
+                    // A cluster that is restored from a backup keeps the backup's format.
+                    if self.format.is_none() {
+                        self.format = Some(format);
+                        if self.has_format_7() {
+                            audit.record(AllianceEvent::Founded { format });
+                            self.set_origin(audit);
+                        }
+                    } else {
+                        self.note_restored_cluster_formed(audit);
+                    }
+                }
+                outcome
+            }
+            Command::AdvanceChange { revision } => {
+                let old = self.cluster_config().replicas.clone();
+                let outcome = self.nodes.advance_change(revision, &mut self.roster, audit);
+                if self.has_format_7() {
+                    self.nodes.former_replicas.note_change(&old, &self.nodes.cluster_config.replicas);
+                }
+                outcome
+            }
+            Command::FinishMove { node, url } => self.nodes.finish_move(node, url, audit),
+            Command::Archive { by, study, before, location } => {
+                self.as_operator(&by, audit, |ledger, audit| {
+                    let archive = |study: &mut Study, shared: &mut Shared| {
+                        study.archive(before, location, &by.name, shared.audit)
+                    };
+                    ledger.in_study(study, authority, audit, archive).ok_or(Rejection::NoStudy)?
+                })
+            }
+            Command::Recall { study, version, storing_nodes, until_round } => self
+                .in_study(study, authority, audit, |study, shared| {
+                    study.recall(version, &storing_nodes, until_round, shared.nodes)
+                })
+                .unwrap_or(Outcome::NotKept),
+            // It could not be opened.
+            Command::Proved { .. } => Outcome::NoOp,
+            Command::RequireValidation if !self.has_format_7() => Outcome::NoOp,
+            Command::RequireValidation => {
+                self.requires_validation = true;
+                Outcome::Done
+            }
+            Command::Checkpoint => {
+                audit.checkpoint(authority);
+                Outcome::Done
+            }
+        }
+    }
+
+    fn hear(
+        &mut self,
+        id: u64,
+        sender: &Name,
+        message: SiteMessage,
+        checked: (ShareCheck, Option<PublicKey>),
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let round = message.round_id();
+        let heard = self.in_study(round.study, authority, audit, |study, shared| {
+            study.hear(sender, message, checked, shared)
+        });
+        heard.unwrap_or(Err(Refusal::WrongContext)).unwrap_or_else(|reason| {
+            let outcome = self.refuse(sender, Some(round), reason, audit);
+            self.refusals.remember(id, outcome)
+        })
+    }
+
+    fn take_batch(&mut self, batch: Batch, authority: &Authority, audit: &mut Audit) -> Outcome {
+        let uploads = batch.uploads.len();
+        self.in_study(batch.study, authority, audit, |study, shared| study.take_batch(batch, shared))
+            .unwrap_or_else(|| Outcome::Judged(vec![Verdict::Refused(Refusal::WrongContext); uploads]))
+    }
+
+    fn record_refusals(&mut self, id: u64, refusals: Vec<Refused>, audit: &mut Audit) -> Outcome {
+        let first_seq = audit.next_seq();
+        for refused in refusals {
+            self.record_refusal(refused, audit);
+        }
+        self.refusals.remember(id, Outcome::Recorded { first_seq })
+    }
+
+    fn refuse(&self, caller: &Name, round: Option<RoundId>, reason: Refusal, audit: &mut Audit) -> Outcome {
+        let seq =
+            self.record_refusal(Refused { caller: Some(caller.clone()), round, reason, count: 1 }, audit);
+        Outcome::Refused { reason, seq }
+    }
+
+    /// Returns the line's `seq`. A request that names no round is filed under the latest round of the
+    /// one study that is in use, or under no study if several are.
+    fn record_refusal(&self, Refused { caller, round, reason, count }: Refused, audit: &mut Audit) -> u64 {
+        let (study, round) = match round {
+            Some(round) => (self.studies.get(round.study), round.number),
+            None => match Vec::from_iter(self.studies.in_use())[..] {
+                [only] => (Some(only), only.cursor().round),
+                _ => (None, 0),
+            },
+        };
+        audit.about(study.map(Study::name), |audit| {
+            audit.record(Event::Refused { round, site: caller, reason, count })
+        })
+    }
+}

@@ -1,0 +1,139 @@
+//! From format 7 on, the ledger takes an operator's act or a site's withdrawal only with its author's signature.
+
+use std::collections::BTreeSet;
+
+use crate::protocol::{Act, Order, Proof, SiteMessage, Withdrawal};
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time, codec};
+use wardround_merkle::Hash;
+
+use crate::ledger::audit::Audit;
+use crate::ledger::{Command, Ledger, Outcome, Rejection, Study};
+
+/// What keeps an operator's order from being used again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Orders {
+    /// See [`Order::origin`].
+    origin: Option<Hash>,
+    /// The id of every operation since then. Starting a study and archiving need none, since a repeat changes nothing.
+    spent: BTreeSet<u64>,
+}
+
+impl Command {
+    /// The command itself, and the proof that came with it.
+    pub fn opened(self) -> (Self, Option<Proof>) {
+        match self {
+            Self::Proved { proof, command } => match codec::decode(&command) {
+                Ok(command) => (command, Some(proof)),
+                Err(_) => (Self::Proved { proof, command }, None),
+            },
+            plain => (plain, None),
+        }
+    }
+}
+
+impl Ledger {
+    /// What operators' orders must name, or `None` before format 7.
+    pub fn origin(&self) -> Option<Hash> {
+        self.orders.origin
+    }
+
+    /// Voids all earlier orders. Call it right after the line that begins a cluster, or raises its format.
+    pub(super) fn set_origin(&mut self, audit: &Audit) {
+        if self.has_format_7() {
+            self.orders = Orders { origin: Some(audit.root()), spent: BTreeSet::new() };
+        }
+    }
+
+    /// Lets a command go ahead, and has its proof written with the lines that it makes. The error is its outcome otherwise.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub(super) fn check_proof(
+        &mut self,
+        command: &Command,
+        proof: Option<Proof>,
+        root: &PublicKey,
+        audit: &mut Audit,
+    ) -> Result<(), Outcome> {
+        if !self.has_format_7() {
+            return Ok(());
+        }
+        let is = |signed: &Act, act: Act| codec::encode(signed) == codec::encode(&act);
+        match command {
+            Command::Operate { id, .. } if self.operations.recall(*id).is_some() => return Ok(()),
+            Command::Operate { id, by, operation } => {
+                self.check_order(by, &proof, root, |order| {
+                    order.id == *id && is(&order.act, Act::of(operation))
+                })?;
+                if !self.orders.spent.insert(*id) {
+                    return Err(Outcome::Rejected(Rejection::OrderSpent));
+                }
+            }
+            Command::StartStudy { by, charter, settings, .. } => {
+                let act = Act::StartStudy { charter: charter.body.digest(), settings: settings.clone() };
+                self.check_order(by, &proof, root, |order| is(&order.act, act))?;
+            }
+            Command::Archive { by, study, before, .. } => {
+                // An unknown study is rejected as such.
+                let is_named =
+                    |name: &Name| self.studies.get(*study).is_none_or(|study| study.name() == name);
+                self.check_order(by, &proof, root, |order| {
+                    matches!(&order.act, Act::Archive { study, before: limit } if is_named(study) && before <= limit)
+                })?;
+            }
+            Command::Site { sender, message: SiteMessage::Withdraw(withdrawal), .. } => {
+                return self.check_withdrawal(sender, withdrawal, proof, audit.at);
+            }
+            Command::Site { .. }
+            | Command::Join { .. }
+            | Command::RequireValidation
+            | Command::Batch(_)
+            | Command::Stored { .. }
+            | Command::Examined { .. }
+            | Command::Refuse { .. }
+            | Command::Decide { .. }
+            | Command::Checkpoint
+            | Command::Found { .. }
+            | Command::AdvanceChange { .. }
+            | Command::FinishMove { .. }
+            | Command::Recall { .. }
+            | Command::Proved { .. } => return Ok(()),
+        }
+        audit.proof = proof;
+        Ok(())
+    }
+
+    fn check_order(
+        &self,
+        by: &Membership,
+        proof: &Option<Proof>,
+        root: &PublicKey,
+        is_for_this: impl FnOnce(&Order) -> bool,
+    ) -> Result<(), Outcome> {
+        let is_signed = matches!(proof, Some(Proof::Order { operator, order })
+            if by.role == Role::Operator
+                && operator.verify(root) == Ok(by)
+                && order.verify(&by.key).is_ok_and(|order| Some(order.origin) == self.origin() && is_for_this(order)));
+        if is_signed { Ok(()) } else { Err(Outcome::Rejected(Rejection::NotSigned)) }
+    }
+
+    /// An honest node can propose one unsigned just as the format is raised. That is no verdict, so the site sends it again.
+    fn check_withdrawal(
+        &mut self,
+        site: &Name,
+        withdrawal: &Withdrawal,
+        proof: Option<Proof>,
+        now: Time,
+    ) -> Result<(), Outcome> {
+        // A site that is not in good standing is refused as such.
+        let Ok(key) = self.roster.authorize(site, now).map(|enrolled| enrolled.membership.body.key) else {
+            return Ok(());
+        };
+        let Some(Proof::Withdrawal(signature)) = proof else { return Err(Outcome::NotKept) };
+        Signed { body: withdrawal.clone(), signature }.verify(&key).or(Err(Outcome::NotKept))?;
+        let round = self.studies.get_mut(withdrawal.study).and_then(Study::round_mut);
+        if let Some(round) = round.filter(|round| round.number() == withdrawal.round) {
+            round.keep_signature(site, withdrawal.cause, signature);
+        }
+        Ok(())
+    }
+}

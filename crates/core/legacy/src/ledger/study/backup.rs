@@ -1,0 +1,63 @@
+//! What of a study a backup holds, and how the study goes on from that without using a number twice.
+
+use crate::protocol::numbering::{LAST_STEP_AFTER_A_RESTORE, round_after_restore, version_after_restore};
+use crate::protocol::{AbortReason, Event, Return, Version};
+use wardround_identity::Time;
+
+use super::Study;
+use crate::ledger::audit::Audit;
+
+/// How far a restore moves the round number in any format. From format 7 on, it then moves further by the clock.
+const ROUNDS_SKIPPED: u64 = 1_000_000;
+
+impl Study {
+    /// The number of the version with which the study ends.
+    pub fn last_version(&self) -> u64 {
+        self.last_version_after(self.settings.rounds)
+    }
+
+    /// The number of the last version, if the study is to make this many in all.
+    pub(super) fn last_version_after(&self, rounds: u64) -> u64 {
+        match self.newest().number - self.newest().step() {
+            0 => rounds,
+            first => first + rounds.min(LAST_STEP_AFTER_A_RESTORE),
+        }
+    }
+
+    /// Goes on in a new cluster. `open_round` was under way when the backup was made.
+    ///
+    /// Sums may have been opened on the newest model after the backup, and the retry rule cannot know which. So no
+    /// round starts until the root has signed a waiver.
+    pub(crate) fn resume_from_backup(&mut self, open_round: Option<u64>, audit: &mut Audit) {
+        if let Some(round) = open_round {
+            audit.record(Event::Aborted { round, reason: AbortReason::Operator });
+            self.participation.count_uploads_of(round);
+            self.between_rounds(audit);
+        }
+        self.opened_sums.restored_at = Some(audit.at);
+        self.last_round += ROUNDS_SKIPPED;
+    }
+
+    /// Goes on above every round that was played before this time, also in an earlier restore of the same backup.
+    pub(crate) fn skip_lost_rounds(&mut self, restored_at: Time) {
+        if self.has_format_7 {
+            self.last_round = round_after_restore(self.last_round, restored_at);
+        }
+    }
+
+    /// Gives the newest model a number above every version that was saved before this time.
+    ///
+    /// A study of the backup does so only with the root's waiver, so that one which never goes on keeps the number of
+    /// its last version.
+    pub(crate) fn skip_lost_numbers(&mut self, restored_at: Time, audit: &mut Audit) {
+        // The study may have been started, or the format raised, since the cluster formed.
+        self.skip_lost_rounds(restored_at);
+        let newest = self.newest();
+        // A study that has no step left is given no waiver.
+        let Some(number) = version_after_restore(newest.number, restored_at) else { return };
+        audit.record(Event::VersionsLost { after: newest.number, version: number });
+        self.versions.push(Version { number, ..newest });
+        self.returns.push(Return { version: number, from_version: newest.number });
+        self.opened_sums.note_renumbered();
+    }
+}

@@ -1,0 +1,365 @@
+//! All that belongs to one study: its terms, its versions, its rounds and what it has learned about its sites.
+
+mod archive;
+mod backup;
+mod encoding_record;
+mod format_6_deadline;
+mod inquests;
+mod misses;
+mod operate;
+mod rejected_sums;
+mod retry;
+mod rounds;
+mod same_model;
+mod screen;
+mod search;
+mod shut_out;
+mod site_events;
+mod spoiled;
+mod standing;
+mod strict_mode;
+mod target;
+mod uploads;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::model::{Metrics, stored_metrics};
+use crate::protocol::numbering::step_of;
+use crate::protocol::{
+    AbortReason, Charter, Event, Invitation, Mode, PrivacySpent, Return, Settings, Version, WithdrawalCause,
+};
+use crate::secagg::encoding::Calibration;
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name, Signed};
+
+use self::encoding_record::EncodingRecord;
+
+use self::rejected_sums::RejectedSums;
+use self::search::Search;
+use self::spoiled::SpoiledVersions;
+
+use self::strict_mode::StrictMode;
+use crate::ledger::audit::Audit;
+use crate::ledger::format::since_format_7;
+use crate::ledger::inquest::Inquests;
+use crate::ledger::nodes::{Nodes, OnMajority};
+use crate::ledger::participation::ParticipationBySite;
+use crate::ledger::retry::OpenedSums;
+use crate::ledger::{Authority, NewVersion, Roster, Round};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Study {
+    pub charter: Signed<Charter>,
+    pub settings: Settings,
+    /// The digest of the charter, by which sites and log entries name the study.
+    pub digest: Digest,
+    /// The saved versions, oldest first. Version 0 is the charter's first model. A restore from a backup leaves a gap in
+    /// their numbers.
+    pub versions: Vec<Version>,
+    /// Earlier versions are in the archive, and the nodes need not keep them, except for those in `kept_on_nodes`.
+    pub archived_before: u64,
+    /// An archived model that the nodes keep again, so that the study can go on from it.
+    recalled: Option<Digest>,
+    /// Belongs to the newest version.
+    pub optimizer_state: Option<Digest>,
+    /// Leads to the newest version from the one before.
+    pub compact_step: Option<Digest>,
+    pub calibration: Calibration,
+    pub encoding_record: EncodingRecord,
+    /// The evaluation that came with the newest version, which is of the version before it.
+    #[serde(with = "stored_metrics")]
+    pub metrics: Option<Metrics>,
+    pub finished: bool,
+    /// Waiting for the round under way to end.
+    pub amendment: Option<Settings>,
+    pub pause_at_version: Option<u64>,
+    pub(crate) attempts: Attempts,
+    pub opened_sums: OpenedSums,
+    /// How long the last two saved rounds took. The shorter is the usual, since a fault may have stretched the other.
+    pub recent_rounds_ms: [u64; 2],
+    pub(crate) strict_mode: StrictMode,
+    pub rejected_sums: RejectedSums,
+    /// The round under way. It is dropped when it ends, and its shares with it.
+    pub round: Option<Round>,
+    /// The number of the latest round. Each attempt has a number of its own, from 1.
+    pub last_round: u64,
+    pub(crate) inquests: Inquests,
+    pub participation: ParticipationBySite,
+    /// The counted sites' share of the weight in the last saved round's cohort.
+    pub records_counted_thousandths: Option<u32>,
+    #[serde(with = "since_format_7")]
+    has_format_7: bool,
+    #[serde(with = "since_format_7")]
+    search: Search,
+    #[serde(with = "since_format_7")]
+    pub returns: Vec<Return>,
+    /// No round of the study began in format 6, so its optimizer starts from rest as the paper's does.
+    #[serde(with = "since_format_7")]
+    pub began_in_format_7: bool,
+    #[serde(with = "since_format_7")]
+    pub spoiled_versions: SpoiledVersions,
+    /// The version whose figures met the target. The study is paused for as long as this is set, unless it has finished.
+    #[serde(with = "since_format_7")]
+    pub target_reached_by: Option<u64>,
+    /// The versions that an operator has told archiving to pass over.
+    #[serde(with = "since_format_7")]
+    pub kept_on_nodes: BTreeSet<u64>,
+}
+
+/// The parts of the ledger that all studies share, as a study sees them while it applies one entry.
+pub(crate) struct Shared<'a> {
+    pub roster: &'a mut Roster,
+    pub nodes: &'a Nodes,
+    pub authority: &'a Authority,
+    pub audit: &'a mut Audit,
+}
+
+/// The failed rounds on the newest version.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Attempts {
+    pub aborts: u32,
+    /// How many of them lacked uploads that could still have come. Format 6 also counts those that ended at once.
+    pub short_of_uploads: u32,
+    pub last_abort: Option<AbortReason>,
+    /// How many sites withdrew from the last of them, for each cause.
+    pub withdrawals: BTreeMap<WithdrawalCause, u32>,
+    /// For each site, how many rounds failed for want of its keys, its update or its shares.
+    pub misses: BTreeMap<Name, u32>,
+    /// For each site, how many rounds were given up after a long wait for its upload.
+    #[serde(with = "since_format_7")]
+    pub overruns: BTreeMap<Name, u32>,
+    /// For each site, how many of its misses are only for having outweighed the others.
+    #[serde(with = "since_format_7")]
+    pub outweighed: BTreeMap<Name, u32>,
+}
+
+impl Study {
+    pub fn name(&self) -> &Name {
+        &self.charter.body.name
+    }
+
+    /// The same as [`Ledger::has_format_7`](crate::ledger::Ledger::has_format_7), for code that has only the study.
+    pub fn has_format_7(&self) -> bool {
+        self.has_format_7
+    }
+
+    /// `None` if the study adds no noise.
+    pub fn privacy_spent(&self) -> Option<PrivacySpent> {
+        Some(PrivacySpent::after(self.charter.body.privacy?, self.participation.most_uploads()))
+    }
+
+    pub fn newest(&self) -> Version {
+        *self.versions.last().expect("a study starts with version 0")
+    }
+
+    pub fn version(&self, number: u64) -> Option<Version> {
+        Some(self.versions[self.index_of(number)?])
+    }
+
+    /// The hashes of all the files that the replicas must keep, newest first.
+    pub fn files(&self) -> impl Iterator<Item = Digest> {
+        let kept = self.versions.iter().rev().take_while(|version| version.number >= self.archived_before);
+        let passed_over = self.kept_on_nodes.range(..self.archived_before).rev();
+        let kept = kept.copied().chain(passed_over.filter_map(|&number| self.version(number)));
+        self.optimizer_state.into_iter().chain(kept.map(|version| version.hash)).chain(self.recalled)
+    }
+
+    /// Whether its bytes are in the archive alone. A later version may have the same.
+    pub fn is_archived(&self, version: Version) -> bool {
+        self.is_in_archive(version.number) && self.files().all(|hash| hash != version.hash)
+    }
+
+    pub fn paused(&self) -> bool {
+        self.pause_at_version.is_some_and(|version| self.newest().step() >= step_of(version))
+            || (self.target_reached_by.is_some() && !self.finished)
+    }
+
+    pub(crate) fn wants_round(&self) -> bool {
+        let needs_operator = self.opened_sums.restored_at.is_some() || self.rests_on_undecided_version();
+        !(self.finished || self.paused() || needs_operator)
+    }
+
+    /// `bytes` is the size of the charter's first model.
+    pub(crate) fn new(charter: Signed<Charter>, settings: Settings, bytes: u64, _: OnMajority) -> Self {
+        Self {
+            versions: vec![Version { number: 0, hash: charter.body.first_model, bytes }],
+            digest: charter.body.digest(),
+            archived_before: 0,
+            recalled: None,
+            amendment: None,
+            charter,
+            settings,
+            optimizer_state: None,
+            compact_step: None,
+            calibration: Calibration::default(),
+            encoding_record: EncodingRecord::default(),
+            metrics: None,
+            finished: false,
+            pause_at_version: None,
+            attempts: Attempts::default(),
+            opened_sums: OpenedSums::new(),
+            recent_rounds_ms: [0; 2],
+            strict_mode: StrictMode::default(),
+            rejected_sums: RejectedSums::default(),
+            round: None,
+            last_round: 0,
+            inquests: Inquests::default(),
+            participation: ParticipationBySite::default(),
+            records_counted_thousandths: None,
+            has_format_7: false,
+            search: Search::default(),
+            returns: Vec::new(),
+            began_in_format_7: false,
+            spoiled_versions: SpoiledVersions::default(),
+            target_reached_by: None,
+            kept_on_nodes: BTreeSet::new(),
+        }
+    }
+
+    /// Called once: when the study starts in a cluster of format 7, or when the cluster's format is raised to that.
+    pub(crate) fn begin_format_7(&mut self) {
+        self.has_format_7 = true;
+        self.began_in_format_7 = self.last_round == 0;
+        self.opened_sums.begin_format_7();
+    }
+
+    pub(crate) fn round_mut(&mut self) -> Option<&mut Round> {
+        self.round.as_mut()
+    }
+
+    fn index_of(&self, version: u64) -> Option<usize> {
+        self.versions.binary_search_by_key(&version, |it| it.number).ok()
+    }
+
+    fn invitation(&self, round: u64) -> Invitation {
+        Invitation {
+            round,
+            charter: self.charter.clone(),
+            base: self.newest(),
+            quorum: self.settings.quorum,
+            expected_training_ms: self.settings.expected_training_ms,
+            trainer_settings: self.settings.trainer_settings.clone(),
+            returns: self.returns.clone(),
+            has_room_for_scores: self.has_format_7,
+        }
+    }
+
+    fn note_round_length(&mut self, length: Duration) {
+        let length = length.as_millis() as u64;
+        self.recent_rounds_ms = match self.recent_rounds_ms {
+            [_, 0] => [length; 2],
+            [_, last] => [last, length],
+        };
+    }
+
+    fn add_version(
+        &mut self,
+        round: u64,
+        sites: Vec<Name>,
+        new: NewVersion,
+        _: OnMajority,
+        audit: &mut Audit,
+    ) {
+        self.encoding_record.note_saved(&new);
+        let NewVersion {
+            version,
+            optimizer_state,
+            compact_step,
+            calibration,
+            clipped_sites,
+            clip_norm,
+            metrics,
+            ..
+        } = new;
+        let (parent, hash) = (self.newest().hash, version.hash);
+        audit.record(Event::Saved {
+            round,
+            version: version.number,
+            hash,
+            parent,
+            sites,
+            clipped_sites,
+            clip_norm,
+            metrics: metrics.clone(),
+            epsilon_spent: self.privacy_spent().map(|spent| spent.epsilon_spent),
+        });
+        self.versions.push(version);
+        self.strict_mode.note_version(version.step());
+        (self.optimizer_state, self.compact_step) = (optimizer_state, compact_step);
+        if self.has_format_7 && calibration.has_learned_bound() && !self.calibration.has_learned_bound() {
+            self.strict_mode.note_first_bound();
+        }
+        self.calibration = self.opened_sums.note_saved(calibration, self.has_format_7);
+        self.attempts = Attempts::default();
+        self.note_metrics(metrics, audit);
+        self.between_rounds(audit);
+    }
+
+    /// The optimizer starts from rest, and the scales are learned anew.
+    fn go_on_from(&mut self, earlier: Version) {
+        let index = self.index_of(earlier.number).expect("the caller has looked the version up");
+        self.calibration = self.opened_sums.note_restored(index);
+        self.versions.push(Version { number: self.newest().number + 1, ..earlier });
+        if self.has_format_7 {
+            self.returns.push(Return { version: self.newest().number, from_version: earlier.number });
+        }
+        self.recalled = None;
+        (self.optimizer_state, self.compact_step, self.metrics) = Default::default();
+        self.attempts = Attempts::default();
+    }
+
+    /// Lets an amendment take effect, and ends the study if it has its versions.
+    fn between_rounds(&mut self, audit: &mut Audit) {
+        if let Some(settings) = self.amendment.take() {
+            self.settings = settings;
+        }
+        if self.newest().number >= self.last_version() {
+            self.finish(audit);
+        }
+    }
+
+    fn finish(&mut self, audit: &mut Audit) {
+        if !std::mem::replace(&mut self.finished, true) {
+            audit.record(Event::StudyFinished { version: self.newest().number });
+        }
+    }
+
+    /// The calibration for a round that forms its cohort now.
+    pub(crate) fn next_calibration(&self, roster: &Roster) -> Calibration {
+        let mut calibration = self.calibration.clone();
+        if self.round.as_ref().is_some_and(|round| round.invitation().has_room_for_scores) {
+            calibration = calibration.in_format_7();
+        }
+        // Nobody knows which site an opened sum clipped, so wider bounds need a waiver for all of its sites.
+        if self.is_retry_waived_for_all(roster) {
+            calibration.let_bounds_give_way();
+        }
+        match self.mode() {
+            Mode::Normal => calibration,
+            Mode::Strict => calibration.strict(self.charter.body.colluders),
+        }
+    }
+
+    fn note_abort(&mut self, ended: &Round, reason: AbortReason, audit: &mut Audit) {
+        let round = ended.number();
+        audit.record(Event::Aborted { round, reason });
+        self.note_misses(ended, reason);
+        self.attempts.aborts += 1;
+        self.note_wait_in_vain(ended, reason, audit.at.since(ended.began));
+        self.attempts.last_abort = Some(reason);
+        self.attempts.withdrawals = ended.withdrawals.clone();
+        if reason == AbortReason::RejectedByValidation
+            && let Some(sites) = ended.unmaskable_sites()
+        {
+            self.rejected_sums.note(sites, self.newest().step());
+        }
+        if reason == AbortReason::Garbage
+            && ended.follows_failed_inquest
+            && let Some(sites) = ended.unmaskable_sites()
+        {
+            self.search.note(sites, self.newest().step());
+        }
+        self.between_rounds(audit);
+    }
+}

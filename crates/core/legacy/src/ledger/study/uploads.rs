@@ -1,0 +1,68 @@
+//! Which uploads and batches a study accepts.
+
+use std::collections::BTreeSet;
+
+use crate::protocol::{Refusal, Upload};
+use wardround_identity::{Signed, Time};
+
+use super::{Shared, Study};
+use crate::ledger::round::require;
+use crate::ledger::{Admission, Batch, Outcome, Roster, Verdict};
+
+impl Study {
+    /// Nodes ask this before they take the bytes.
+    pub(crate) fn admit(
+        &self,
+        upload: &Signed<Upload>,
+        roster: &Roster,
+        now: Time,
+    ) -> Result<Admission, Refusal> {
+        require(upload.body.study == self.digest, Refusal::WrongContext)?;
+        let key = &roster.authorize(&upload.body.site, now)?.membership.body.key;
+        upload.verify(key).map_err(|_| Refusal::BadSignature)?;
+        self.admit_again(&upload.body, roster, now)
+    }
+
+    /// The same for an upload that has been welcome once, without checking its signature again. Only the key that dealt
+    /// can have an upload welcomed, and a round's dealers never change.
+    pub(crate) fn admit_again(
+        &self,
+        upload: &Upload,
+        roster: &Roster,
+        now: Time,
+    ) -> Result<Admission, Refusal> {
+        let Upload { study, round, site, hash, .. } = upload;
+        require(*study == self.digest, Refusal::WrongContext)?;
+        let key = &roster.authorize(site, now)?.membership.body.key;
+        if let Some(last) = self.participation.of(site).last_acceptance.filter(|last| last.round == *round) {
+            return require(last.hash == *hash, Refusal::Duplicate)
+                .map(|()| Admission::Accepted { seq: last.seq });
+        }
+        self.open_round(site, *round)?.check_upload(upload, key)?;
+        Ok(Admission::Welcome)
+    }
+
+    pub(crate) fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {
+        let (roster, now) = (&*shared.roster, shared.audit.at);
+        let admit = |upload: &Signed<Upload>| match batch.were_admitted {
+            true => self.admit_again(&upload.body, roster, now),
+            false => self.admit(upload, roster, now),
+        };
+        let judge = |upload| match admit(upload) {
+            Ok(Admission::Welcome) => Verdict::Again,
+            Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
+            Err(reason) => Verdict::Refused(reason),
+        };
+        let verdicts: Vec<_> = batch.uploads.iter().map(judge).collect();
+        let sites: BTreeSet<_> = batch.uploads.iter().map(|upload| &upload.body.site).collect();
+        let whole = verdicts.iter().all(|verdict| *verdict == Verdict::Again)
+            && !sites.is_empty()
+            && sites.len() == batch.uploads.len()
+            && sites.len() == batch.projections.len()
+            && shared.nodes.outlast_minority(&batch.storing_nodes, self.has_format_7);
+        let round = self.round.as_mut().filter(|round| round.number() == batch.round);
+        let accepted =
+            round.and_then(|round| round.take_batch(batch, whole, &mut self.participation, shared.audit));
+        Outcome::Judged(accepted.unwrap_or(verdicts))
+    }
+}
