@@ -257,6 +257,10 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [`wardround dev` deleted a file that was written during a run under a name like its own](bug-dev-deletes-look-alikes.md)
 - [`wardround dev` deleted the user's own folders](bug-dev-deletes-files.md)
 
+## Bugs of release 0.3.0 that are fixed
+
+- [A revoked site's overtaken upload was told to try again, and was not refused](bug-overtaken-upload-gets-no-refusal.md)
+
 ## Bugs that are open
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
@@ -286,7 +290,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [A study whose newest version has no sound copy waits, and `status` does not say why](bug-lost-model-unexplained.md)
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
-- [A revoked site's overtaken upload is told to try again, and is not refused](bug-overtaken-upload-gets-no-refusal.md)
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [An honest heavy site can be left out of one version](bug-heavy-site-sits-out.md)

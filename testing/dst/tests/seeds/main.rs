@@ -34,12 +34,9 @@ fn seed_9528729_goes_on_beside_a_leader_that_is_partly_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: overtaken-upload-gets-no-refusal")]
 fn seed_9728115_refuses_an_overtaken_upload_of_a_site_that_was_revoked_meanwhile() {
     let summary = runner(None).sweep(9_728_115..9_728_116, 1);
-    let mut violations = summary.failures.values().flatten();
-    assert!(violations.all(|violation| violation.promise == wardround_dst::Promise::Verdicts), "{summary}");
-    assert!(summary.failures.is_empty(), "known issue: overtaken-upload-gets-no-refusal: {summary}");
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]

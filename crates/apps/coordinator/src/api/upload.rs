@@ -76,7 +76,11 @@ pub async fn receive(
     let verdict = tokio::select! {
         biased;
         verdict = slot.verdict() => verdict,
-        Err(failure) = fill(&call, &intake.staging, &slot, offset, body) => return Err(failure),
+        filled @ (Ok(Filled::Overtaken) | Err(_)) = fill(&call, &intake.staging, &slot, offset, body) => {
+            filled?;
+            // The ledger judges it below, since the site may be owed a refusal by now.
+            Verdict::Again
+        }
         () = call.cut_off() => return Err(Failure::cut_off()),
     };
     let admission = match verdict {
@@ -171,10 +175,16 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
     }
 }
 
-async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<()> {
+enum Filled {
+    Whole,
+    /// Another request of the site has taken the upload over, or has left it at another offset.
+    Overtaken,
+}
+
+async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<Filled> {
     let (turn, mut received) = slot.resume();
     if offset != received as u64 {
-        return Err(offer_again());
+        return Ok(Filled::Overtaken);
     }
     let mut body = call.body_of_length(body, slot.len - received);
     let filled = loop {
@@ -195,9 +205,9 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
     match filled {
         Ok(()) => {
             staging.note_completed(slot.upload.body.study);
-            Ok(())
+            Ok(Filled::Whole)
         }
-        Err(Interrupted::Superseded) => Err(offer_again()),
+        Err(Interrupted::Superseded) => Ok(Filled::Overtaken),
         Err(Interrupted::HashMismatch) => {
             staging.forget(slot);
             Err(call.refuse(Refusal::HashMismatch).await)

@@ -1,14 +1,16 @@
-//! A site that offers two different updates.
+//! A site that offers two different updates, or one update twice.
 
+use std::io;
 use std::time::Duration;
 
+use futures::channel::mpsc;
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use wardround_client::{Error, Node};
 use wardround_fixtures::zeros;
 use wardround_identity::{Digest, Signed};
-use wardround_protocol::{Offer, Poll, Receipt, Refusal, SiteEvent, Upload, UploadQuery};
+use wardround_protocol::{Offer, Operation, Poll, Receipt, Refusal, SiteEvent, Upload, UploadQuery};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::ward::{STALL, Ward};
@@ -35,6 +37,38 @@ impl Trainer for Endless {
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_updates_that_a_site_signs_one_is_never_refused_and_the_other_never_accepted() {
     timeout(STALL, offer_two_updates()).await.expect("the test stalled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overtaken_upload_is_refused_if_its_site_has_been_revoked_meanwhile() {
+    let answer = timeout(STALL, overtake_an_upload_and_revoke_its_site()).await.expect("the test stalled");
+    assert!(matches!(answer, Err(Error::Refused { reason: Refusal::Revoked, .. })), "{answer:?}");
+}
+
+async fn overtake_an_upload_and_revoke_its_site() -> Result<Receipt, Error> {
+    let ward = Ward::open(1, PARAMETERS, 1).await;
+    let _agents = ward.start_agents(|| Endless);
+    let kit = &ward.alliance.sites[0];
+    let node = Node::all(kit).remove(0);
+    let (blank, len) = blank_upload(&ward, &node).await;
+    let upload = kit.key.sign(Upload { hash: Digest::of(&vec![1; len]), ..blank });
+    // A second offer takes the upload over. It must come after the first byte, or the request ends too early.
+    let (request, body) = loop {
+        let Ok(Offer::SendFrom(offset)) = node.offer(&upload).await else { continue };
+        let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
+        let ((body, pieces), sender) = (mpsc::unbounded::<io::Result<Vec<u8>>>(), node.clone());
+        let pieces = wardround_net::reqwest::Body::wrap_stream(pieces);
+        let request = tokio::spawn(async move { sender.upload(query, pieces).await });
+        body.unbounded_send(Ok(vec![1])).unwrap();
+        sleep(20 * PAUSE).await;
+        if matches!(node.offer(&upload).await, Ok(Offer::SendFrom(received)) if received > offset) {
+            break (request, body);
+        }
+    };
+    ward.alliance.client().operate(&Operation::Revoke(kit.name())).await.unwrap();
+    body.unbounded_send(Ok(vec![1])).unwrap();
+    drop(body);
+    request.await.unwrap()
 }
 
 async fn offer_two_updates() {
