@@ -49,3 +49,24 @@ def test_a_study_with_no_site_to_spare_goes_on_after_going_back_without_a_waiver
 
     status = wait_for(outcome, "a version or a wait")
     promise(status["version"] == goal, f"the study waits for the root: {status['retry_wait']}")
+
+
+def test_restore_and_resume_say_that_the_study_goes_on_only_if_it_does(mishaps):
+    def steer(words: str) -> str:
+        return mishaps.attempt(f"study {words} --kit operator --timeout 300s", check=True).stdout
+
+    mishaps.begin()
+    mishaps.advance(2)
+    sign = "charter.json --root root --out"
+    mishaps.run(f"study sign-restore {sign} back.json --from-version 1 --at-version 2")
+    said = steer("restore back.json")
+    assert "no round starts yet" in said and "paused" in said
+    wait_for(lambda: mishaps.status()["sites_online"] == len(SITES), "the sites")
+    for said in steer("resume"), steer("restore back.json"):
+        assert "no round starts yet" in said and "--at-version 3 --same-sites" in said
+        assert "The study goes on." not in said
+
+    mishaps.run(f"study sign-waiver {sign} same.json --at-version 3 --same-sites")
+    assert "no round starts yet" not in steer("allow-retry same.json")
+    assert steer("resume") == "The study goes on.\n"
+    wait_for(lambda: mishaps.status()["version"] > 3, "the next version")

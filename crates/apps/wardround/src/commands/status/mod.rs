@@ -189,9 +189,26 @@ fn describe(status: &Status) -> String {
 /// What the study is doing now.
 pub fn activity(status: &Status) -> String {
     let Status { round, invited, accepted, quorum, .. } = status;
-    let suspects = status.standings.get(&Standing::Suspect).copied().unwrap_or(0);
-    let debtors = suspects + status.standings.get(&Standing::Suspended).copied().unwrap_or(0);
+    let debtors = sites_that_are(Standing::Suspect, status) + sites_that_are(Standing::Suspended, status);
     match status.stage {
+        _ if let Some(standstill) = standstill(status) => standstill,
+        Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
+        Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
+        Stage::Confirm | Stage::Histograms | Stage::Unmask => status
+            .validation_wait()
+            .unwrap_or_else(|| format!("round {round}: unmasking the sum of {accepted} updates")),
+        Stage::Ended if debtors > 0 => format!(
+            "between rounds; {debtors} site(s) owe an inquest a proof. An online one is awaited once, for one time box \
+             or up to 30 s if that is longer, and the study then goes on by itself. `wardround roster list` names them"
+        ),
+        Stage::Ended => "between rounds".into(),
+    }
+}
+
+/// Why the study does not go on until somebody acts or a site comes online, if that is so.
+pub fn standstill(status: &Status) -> Option<String> {
+    let (quorum, suspects) = (status.quorum, sites_that_are(Standing::Suspect, status));
+    Some(match status.stage {
         _ if status.finished => match status.target_reached_by {
             Some(version) => format!("finished; version {version} is the one that reached the target"),
             None => "finished".into(),
@@ -203,11 +220,6 @@ pub fn activity(status: &Status) -> String {
                 .into(),
         },
         _ if let Some(wait) = &status.search_wait => format!("waiting for an operator. {wait}"),
-        Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
-        Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
-        Stage::Confirm | Stage::Histograms | Stage::Unmask => status
-            .validation_wait()
-            .unwrap_or_else(|| format!("round {round}: unmasking the sum of {accepted} updates")),
         Stage::Ended if let Some(wait) = status.spoiled_wait() => format!("waiting for an operator. {wait}"),
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
         Stage::Ended if suspects > 0 && status.sites_online < quorum + suspects => format!(
@@ -215,13 +227,15 @@ pub fn activity(status: &Status) -> String {
              answer to the inquest, or by `wardround roster reinstate` if it has lost its state. `wardround roster list` \
              names them"
         ),
-        Stage::Ended if status.sites_online >= *quorum && debtors > 0 => format!(
-            "between rounds; {debtors} site(s) owe an inquest a proof. An online one is awaited once, for one time box \
-             or up to 30 s if that is longer, and the study then goes on by itself. `wardround roster list` names them"
-        ),
-        Stage::Ended if status.sites_online >= *quorum => "between rounds".into(),
-        Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),
-    }
+        Stage::Ended if status.sites_online < quorum => {
+            format!("between rounds; the next needs {quorum} sites online")
+        }
+        _ => return None,
+    })
+}
+
+fn sites_that_are(standing: Standing, status: &Status) -> u32 {
+    status.standings.get(&standing).copied().unwrap_or(0)
 }
 
 fn privacy(PrivacySpent { terms, most_uploads, epsilon_spent }: &PrivacySpent) -> String {

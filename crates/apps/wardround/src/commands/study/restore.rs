@@ -9,6 +9,7 @@ use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{Restoration, RetryWaiver, Steering};
 
+use super::outlook::Outlook;
 use crate::session::StudySession;
 
 pub async fn run(path: &Path, waivers: &[PathBuf], session: &StudySession, output: Output) -> Result<()> {
@@ -38,9 +39,10 @@ pub async fn run(path: &Path, waivers: &[PathBuf], session: &StudySession, outpu
     for waiver in waivers {
         session.steer(Steering::AllowRetry(waiver)).await?;
     }
-    let text =
-        format!("Version {version} is the model of version {from_version}, and the study goes on from it.");
-    output.print(json!({ "version": version, "from_version": from_version }), text)
+    let outlook = Outlook::ask(session).await?;
+    let next = outlook.obstacle().map_or("and the study goes on from it.".into(), |it| format!("but {it}"));
+    let text = format!("Version {version} is the model of version {from_version}, {next}");
+    output.print(outlook.beside(json!({ "version": version, "from_version": from_version })), text)
 }
 
 /// A restore cannot be undone, so the root must learn beforehand whose protection it costs. The ledger keeps the retry
