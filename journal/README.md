@@ -259,6 +259,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 ## Bugs of release 0.3.0 that are fixed
 
+- [A study with too much optimizer state never saved, and said nothing](bug-files-too-large.md)
 - [A revoked site's overtaken upload was told to try again, and was not refused](bug-overtaken-upload-gets-no-refusal.md)
 
 ## Bugs that are open

@@ -7,6 +7,7 @@ mod disks;
 mod fleet;
 mod frozen_node;
 mod heartbeats;
+mod large_models;
 mod large_packets;
 mod life;
 mod mistakes;

@@ -29,7 +29,7 @@ impl Call {
 
     /// Reads a study to start. Only its model may be long: the lists in its terms grow 24-fold when they are decoded.
     pub async fn read_new_study(&self, body: Body, max_terms_bytes: usize) -> Reply<NewStudy> {
-        let bytes = wardround_net::read_body(body, MAX_MODEL_BYTES, Pace::default()).await;
+        let bytes = wardround_net::read_body(body, MAX_MODEL_BYTES + max_terms_bytes, Pace::default()).await;
         let study = bytes.map_err(Some).and_then(|bytes| {
             let start = &bytes[..bytes.len().min(max_terms_bytes)];
             codec::decode_start::<(Signed<Charter>, Settings)>(start).map_err(|_| None)?;

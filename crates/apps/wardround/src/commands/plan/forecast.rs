@@ -96,6 +96,8 @@ impl<'a> Model<'a> {
     fn new(args: &'a Args) -> Self {
         let (colluders, holders) = (args.colluders(), args.invite.min(MAX_HOLDERS));
         let bytes = 4.0 * args.parameters as f64;
+        let model_bytes = args.model_bytes() as f64;
+        let step_bytes = model_bytes.min(bytes * (1.0 - COMPACT_SAVING));
         let is_packed = args.parameters as usize > SMALL_MODEL
             && matches!(args.clip_norm, ClipNorm::Outliers | ClipNorm::None);
         let ring = Ring::for_cohort(args.invite, args.quorum, colluders);
@@ -105,7 +107,7 @@ impl<'a> Model<'a> {
             holders,
             threshold: threshold(holders, colluders),
             up_bytes: if is_packed { bytes } else { 2.0 * bytes },
-            down_bytes: bytes * (1.0 - COMPACT_SAVING * args.invited_twice_running()),
+            down_bytes: model_bytes - (model_bytes - step_bytes) * args.invited_twice_running(),
         }
     }
 

@@ -8,9 +8,12 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use wardround_model::{Optimizer, OptimizerSettings};
 use wardround_program::output::Output;
 use wardround_protocol::privacy::StudySize;
-use wardround_protocol::{DEFAULT_INCLUSION, MAX_COLLUDERS, MAX_INVITED, read_clip_norm, usual_colluders};
+use wardround_protocol::{
+    DEFAULT_INCLUSION, MAX_COLLUDERS, MAX_INVITED, check_file_sizes, read_clip_norm, usual_colluders,
+};
 use wardround_secagg::encoding::ClipNorm;
 
 use self::forecast::Forecast;
@@ -45,6 +48,12 @@ pub struct Args {
     /// The model's size
     #[arg(long, default_value_t = 20_000_000)]
     parameters: u64,
+    /// The bytes of one parameter in the model's file, such as 2 for bfloat16
+    #[arg(long, default_value_t = 4, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=8))]
+    parameter_bytes: u64,
+    /// The server's optimizer, as in study.toml: FedAvg, FedAvgM, FedAdam or FedYogi
+    #[arg(long, default_value = "FedAvg", value_name = "NAME", value_parser = parse_optimizer)]
+    optimizer: Optimizer,
     /// As in study.toml: outliers, median, none or a number. With median or a number, uploads are taken at twice the size
     #[arg(long, default_value = "outliers", value_parser = parse_clip_norm)]
     clip_norm: ClipNorm,
@@ -121,6 +130,10 @@ impl Args {
         self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum))
     }
 
+    fn model_bytes(&self) -> u64 {
+        self.parameters.saturating_mul(self.parameter_bytes)
+    }
+
     /// The share of a round's invited sites that were invited to the round before, since invitations go by turns.
     fn invited_twice_running(&self) -> f64 {
         let sites_per_place = self.sites.map_or(4.0 / 3.0, |sites| f64::from(sites) / f64::from(self.invite));
@@ -147,7 +160,9 @@ impl Args {
         ensure!((0.0..=1.0).contains(&self.samples_correlation), "--samples-correlation must be from 0 to 1");
         ensure!(self.p99_over_median >= 1.0, "--p99-over-median must be at least 1");
         ensure!(self.nodes > 0 && self.node_cores > 0 && self.node_mbit > 0.0, "nodes need cores and a link");
-        Ok(())
+        check_file_sizes(self.model_bytes(), self.parameters, &self.optimizer).with_context(|| {
+            format!("such a study cannot be signed, with --parameter-bytes {}", self.parameter_bytes)
+        })
     }
 }
 
@@ -165,6 +180,10 @@ impl FromStr for Link {
         };
         link.filter(is_sound).context("give four positive numbers, such as 100:2:10:120")
     }
+}
+
+fn parse_optimizer(name: &str) -> Result<Optimizer> {
+    Ok(OptimizerSettings { name: Some(name.into()), ..OptimizerSettings::default() }.validate()?)
 }
 
 fn parse_clip_norm(text: &str) -> Result<ClipNorm> {

@@ -1,0 +1,38 @@
+//! The studies that are refused because the nodes could never save one of their files.
+
+use wardround_model::Optimizer;
+
+use crate::MAX_MODEL_BYTES;
+
+const MAX_BYTES: u64 = MAX_MODEL_BYTES as u64;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TooLarge {
+    #[error(
+        "the model has {bytes} bytes, and the nodes can save at most {MAX_BYTES} ({} GiB); use a smaller number format, \
+         or give the hospitals the frozen tensors yourself and leave them out of the model",
+        MAX_BYTES >> 30
+    )]
+    Model { bytes: u64 },
+    #[error(
+        "the state of {optimizer} for {parameters} averaged parameters is more than the {} GiB that the nodes can save; \
+         average at most {most} parameters and freeze the others, or use FedAvg, which has no state",
+        MAX_BYTES >> 30
+    )]
+    OptimizerState { optimizer: &'static str, parameters: u64, most: u64 },
+}
+
+pub fn check_model_size(bytes: u64) -> Result<(), TooLarge> {
+    if bytes > MAX_BYTES { Err(TooLarge::Model { bytes }) } else { Ok(()) }
+}
+
+/// Checks both files that make a version. Only the averaged `parameters` have optimizer state.
+pub fn check_file_sizes(model_bytes: u64, parameters: u64, optimizer: &Optimizer) -> Result<(), TooLarge> {
+    check_model_size(model_bytes)?;
+    match MAX_BYTES.checked_div(optimizer.state_size() as u64) {
+        Some(most) if parameters > most => {
+            Err(TooLarge::OptimizerState { optimizer: optimizer.name(), parameters, most })
+        }
+        _ => Ok(()),
+    }
+}
