@@ -1,0 +1,92 @@
+//! What each set of instructions must provide: arithmetic modulo `p = 2^255 - 19`, with one number in each lane.
+
+/// A number in five limbs of 51 bits, the lowest first.
+pub(crate) type Limbs = [u64; 5];
+
+pub(crate) const LOW_51: u64 = (1 << 51) - 1;
+pub(crate) const MOST_LANES: usize = 8;
+
+/// An affine point as `(y + x) / 2`, `(y - x) / 2` and `d x y`, in two cache lines.
+#[derive(Clone, Copy)]
+#[repr(C, align(128))]
+pub(crate) struct Entry(pub [u64; 16]);
+
+/// A vector of numbers, each in one of two forms. A *term* may be added or subtracted, and a *factor* may be
+/// multiplied. What is loaded, and what [`Field::factor`] returns, is both.
+///
+/// The methods run vector instructions unchecked. Each implementation is therefore private to its module, whose only
+/// entry points require those instructions. All generic code must be inlined into these, or it would be very slow.
+pub(crate) trait Field: Copy {
+    const LANES: usize;
+
+    fn load(lanes: &[Limbs; MOST_LANES]) -> Self;
+    /// The limbs of terms, not fully reduced.
+    fn store(&self) -> [Limbs; MOST_LANES];
+    fn load_entries(lanes: &[&Entry; MOST_LANES]) -> [Self; 3];
+    /// Takes factors, and gives a term.
+    fn mul(&self, other: &Self) -> Self;
+    /// The same without inlining, which keeps code small where speed does not matter.
+    fn mul_by_call(&self, other: &Self) -> Self;
+    /// Takes terms, and gives a factor.
+    fn add(&self, other: &Self) -> Self;
+    /// Takes terms, and gives a factor.
+    fn sub(&self, other: &Self) -> Self;
+    /// Takes a term.
+    fn factor(&self) -> Self;
+    /// `other` in the lanes whose bits are set, and `self` in the rest.
+    fn blend(&self, other: &Self, lanes: u8) -> Self;
+
+    #[inline(always)]
+    fn constant(limbs: Limbs) -> Self {
+        Self::load(&[limbs; MOST_LANES])
+    }
+}
+
+/// The least number that is congruent to `limbs`, which must be below 2^63.
+pub(crate) fn canonical(mut limbs: Limbs) -> Limbs {
+    let carry = |limbs: &mut Limbs, first: u64| {
+        limbs.iter_mut().fold(first, |carry, limb| {
+            let sum = *limb + carry;
+            *limb = sum & LOW_51;
+            sum >> 51
+        })
+    };
+    let excess = 19 * carry(&mut limbs, 0);
+    // The number is now below 2p. It is at least p exactly if adding 19 carries out of the top.
+    let is_large = carry(&mut limbs.clone(), excess + 19);
+    carry(&mut limbs, excess + 19 * is_large);
+    limbs
+}
+
+pub(crate) fn from_bytes(bytes: &[u8; 32]) -> Limbs {
+    let halves = bytes.as_chunks().0;
+    let (low, high) = (u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1]));
+    [low, low >> 51, low >> 102 | high << 26, high >> 25, high >> 76].map(|limb| limb as u64 & LOW_51)
+}
+
+pub(crate) fn to_bytes(limbs: Limbs) -> [u8; 32] {
+    let [a, b, c, d, e] = canonical(limbs).map(u128::from);
+    let mut bytes = [0; 32];
+    bytes[..16].copy_from_slice(&(a | b << 51 | c << 102).to_le_bytes());
+    bytes[16..].copy_from_slice(&(c >> 26 | d << 25 | e << 76).to_le_bytes());
+    bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_around_multiples_of_p_are_reduced_fully() {
+        let p = [LOW_51 - 18, LOW_51, LOW_51, LOW_51, LOW_51];
+        for times in [1, 2, 3, 1024, 4095] {
+            for more in -1..40 {
+                let mut limbs = p.map(|limb| limb * times);
+                limbs[0] = limbs[0].strict_add_signed(more);
+                let least =
+                    if more < 0 { [p[0] - 1, p[1], p[2], p[3], p[4]] } else { [more as u64, 0, 0, 0, 0] };
+                assert_eq!(canonical(limbs), least);
+            }
+        }
+    }
+}
