@@ -114,7 +114,7 @@ safeguards: .venv-safeguards/ready
 
 # `test` tries a few thousand inputs on each decoder. This gives each a minute.
 fuzz:
-	WARDROUND_FUZZ_S=60 cargo test --locked -p wardround-fuzz -p wardround-trainer -- --nocapture upsets changed
+	WARDROUND_FUZZ_S=60 cargo test --locked -p wardround-fuzz -p wardround-proofs -p wardround-trainer -- --nocapture upsets changed
 
 # Debian packs it with the server, which installing would start, so it is only unpacked.
 .tools/promtool:

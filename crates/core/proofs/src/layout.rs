@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::hash::Label;
+
 /// Consecutive values that share a word width and a weight. A run begins a new row, so tensors that are alike should
 /// share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +77,7 @@ impl Layout {
     pub fn new(parts: &[Vec<Run>], classes: usize) -> Result<Self, LayoutError> {
         let values = checked_values(parts, classes)?;
         let columns = columns_for(values);
-        let mut hasher = blake3::Hasher::new_derive_key("wardround proofs v1 layout");
+        let mut hasher = Label::Layout.hasher(&[]);
         let mut hash = |number: u64| _ = hasher.update(&number.to_le_bytes());
         hash(classes as u64);
         let (mut runs, mut part_rows) = (Vec::new(), Vec::new());
@@ -136,6 +138,11 @@ impl Layout {
         &self.parts
     }
 
+    /// The part that holds a row. The size report is in none.
+    pub fn part_of(&self, row: usize) -> Option<usize> {
+        Some(self.parts.partition_point(|rows| rows.end <= row)).filter(|&part| part < self.parts.len())
+    }
+
     /// # Panics
     /// If there is no such row.
     pub fn row(&self, index: usize) -> Row {
@@ -163,6 +170,11 @@ impl Row {
     /// The word that stands for `value`: its remainder modulo `2^word_bits`.
     pub fn word(&self, value: i64) -> u64 {
         value.cast_unsigned() & (u64::MAX >> (64 - self.word_bits))
+    }
+
+    /// Whether a word holds every value whose magnitude, times the weight, is at most `weighted_bound`.
+    pub fn holds(&self, weighted_bound: u128) -> bool {
+        weighted_bound / u128::from(self.weight) < 1 << (self.word_bits - 1)
     }
 
     /// The low `word_bits` of `word`, read as a signed integer.

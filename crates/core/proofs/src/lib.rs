@@ -1,9 +1,39 @@
-//! Proven uploads, with no I/O, clock or source of randomness.
+#![doc = include_str!("../README.md")]
 
+mod blame;
+mod commit;
+mod equations;
+mod group;
+mod hash;
 mod layout;
+mod math;
+mod noise;
+mod norm;
+mod prover;
+mod report;
+mod rotation;
 mod rows;
+mod seeds;
 mod statement;
+mod sum;
+#[cfg(test)]
+mod tests;
+mod transcript;
+mod verifier;
 
+pub use blame::{
+    Answer, Case, Edge, Inquest, Judged, MaskWords, NoAnswer, NotEvidence, Offence, OpenedMasks, Question,
+    TrueEdge, Verdict,
+};
+pub use commit::Engine;
+pub use commit::ProveError;
 pub use layout::{Layout, LayoutError, Row, Run};
+pub use noise::{CommittedNoise, Noised, noise_limit};
+pub use prover::{Proven, Prover};
+pub use rotation::Rotation;
 pub use rows::{Rows, Stopped};
+pub use seeds::{Seed, Seeds};
 pub use statement::{Limits, LimitsError, MAX_LIMIT, Statement};
+pub use sum::{AddError, CheckedRange, CheckedRows, CheckedSum, SumError, Total};
+pub use transcript::FalseProof;
+pub use verifier::{NoisePledge, Upload, Verified, verify_batch};

@@ -1,5 +1,9 @@
 //! Where integers come from, a row at a time, so that nobody has to hold them all.
 
+use std::ops::Range;
+
+use rayon::prelude::*;
+
 use crate::layout::Row;
 
 /// A source of rows of integers. It is asked for each row several times, from many threads and in any order, and must
@@ -26,4 +30,36 @@ impl<F: Fn(&Row, &mut [i64]) -> Result<(), Stopped> + Sync> Rows for F {
     fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
         self(row, values)
     }
+}
+
+/// Reads a row into the start of `padded`, and fills the rest with zeros.
+pub(crate) fn read_padded(source: &dyn Rows, row: &Row, padded: &mut [i64]) -> Result<(), Stopped> {
+    let (values, padding) = padded.split_at_mut(row.len);
+    padding.fill(0);
+    source.read(row, values)
+}
+
+/// Waking a thread costs more than a pass over fewer values than this.
+const VALUES_PER_THREAD: usize = 1 << 15;
+
+/// Cuts `0..count` into ranges, works on them side by side, and returns the results in order. Each item stands for
+/// `values_each` values. A small job stays on the calling thread.
+pub(crate) fn in_ranges<T: Send, All: FromIterator<T>>(
+    count: usize,
+    values_each: usize,
+    work: impl Fn(Range<usize>) -> T + Sync,
+) -> All {
+    let worthwhile = (count * values_each / VALUES_PER_THREAD).min(count);
+    if worthwhile <= 1 {
+        return All::from_iter([work(0..count)]);
+    }
+    // Twice as many ranges as threads, so that a thread which shares its core holds up the others less.
+    let ranges = worthwhile.min(2 * rayon::current_num_threads());
+    let range = |index: usize| count * index / ranges..count * (index + 1) / ranges;
+    All::from_iter((0..ranges).into_par_iter().map(|index| work(range(index))).collect::<Vec<_>>())
+}
+
+/// Group number `index`, if `0..count` is cut into groups of `size`.
+pub(crate) fn group(index: usize, size: usize, count: usize) -> Range<usize> {
+    index * size..count.min((index + 1) * size)
 }

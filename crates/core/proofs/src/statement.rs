@@ -1,6 +1,7 @@
 //! What one site must prove. All of it is public.
 
-use crate::layout::Layout;
+use crate::hash::Label;
+use crate::layout::{Layout, Row};
 
 /// The largest limit, which is the square of a norm of `2^62`.
 pub const MAX_LIMIT: u128 = 1 << 124;
@@ -58,5 +59,47 @@ impl Statement {
 
     pub fn limits(&self) -> &Limits {
         &self.limits
+    }
+
+    /// The largest magnitude that the proofs leave to a value of `row`, times the row's weight. A sum cannot wrap in
+    /// that row if its sites' bounds together [fit](Row::holds).
+    pub fn weighted_bound(&self, row: &Row) -> u128 {
+        match self.layout.part_of(row.index) {
+            Some(part) => self.norm_bound(part),
+            None => 1,
+        }
+    }
+
+    /// The largest norm of what is masked in `part`, which includes any noise.
+    pub(crate) fn norm_bound(&self, part: usize) -> u128 {
+        self.largest_limit(part).isqrt() + self.noise_limit().map_or(0, u128::isqrt)
+    }
+
+    /// A part's limit under any class. Whatever others can see is sized by this, and never by the site's own class.
+    pub(crate) fn largest_limit(&self, part: usize) -> u128 {
+        match &self.limits {
+            Limits::Reported { classes, .. } if part == 0 => classes.iter().copied().fold(0, u128::max),
+            Limits::Reported { further, .. } => further[part - 1],
+            Limits::Public(parts) => parts[part],
+            Limits::Noised { update, .. } => *update,
+        }
+    }
+
+    pub(crate) fn class_limits(&self) -> Option<&[u128]> {
+        if let Limits::Reported { classes, .. } = &self.limits { Some(classes) } else { None }
+    }
+
+    pub(crate) fn noise_limit(&self) -> Option<u128> {
+        if let Limits::Noised { noise, .. } = self.limits { Some(noise) } else { None }
+    }
+
+    pub(crate) fn digest(&self) -> [u8; 32] {
+        let (kind, limits) = match &self.limits {
+            Limits::Reported { classes, further } => (0, [&classes[..], further].concat()),
+            Limits::Public(parts) => (1, parts.clone()),
+            Limits::Noised { update, noise } => (2, vec![*update, *noise]),
+        };
+        let limits = Vec::from_iter(limits.into_iter().flat_map(u128::to_le_bytes));
+        Label::Statement.digest(&[self.layout.digest(), &[kind], &limits])
     }
 }

@@ -1,0 +1,228 @@
+//! A site's proof that one row of its masked words holds the integers that it committed to.
+//!
+//! Over the integers, the words less the masks and the values are `2^k` times some small carries. Anyone can form a
+//! commitment `K` to those from the site's edges, and the site proves that their norm is small. Any other difference,
+//! divided by `2^k` in the field, is huge.
+
+use std::collections::BTreeSet;
+
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+use super::edge::{Edge, OpenedMasks};
+use super::{MaskWords, NotEvidence, Question};
+use crate::commit::Engine;
+use crate::equations::Equations;
+use crate::group::{Blinder, ITEM_BYTES, Point, Scalar, decode_points, inverse_power_of_two, public_row};
+use crate::hash::Label;
+use crate::layout::Row;
+use crate::norm::{self, Claim, Shape, Witness};
+use crate::seeds::{Seeds, derived};
+use crate::statement::Statement;
+use crate::transcript::{Reader, Writer};
+
+/// The public facts about one site's row. An answer begins with their digest, so it is evidence about no others.
+#[derive(Clone, Copy, Debug)]
+pub struct Case<'a> {
+    pub statement: &'a Statement,
+    pub ring_index: u32,
+    /// All the commitments of the site's verified upload.
+    pub commitments: &'a [u8],
+    /// The row's masked words. A node must match them against the root that the site's upload signed.
+    pub words: &'a [u64],
+    pub opened: OpenedMasks,
+    /// The site's neighbours that the seal counts. A site must take them from a seal that it has checked.
+    pub counted_neighbours: &'a BTreeSet<u32>,
+}
+
+/// A site's reply. It signs `bytes`, and each edge by itself so that the other end can be shown it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    pub bytes: Vec<u8>,
+    /// One for each counted neighbour, in order. They are also in `bytes`, and need not be sent again.
+    pub edges: Vec<Edge>,
+}
+
+/// Why a site does not answer. A false answer would convict it, while silence only suspends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoAnswer {
+    /// Whether the site could answer would tell whether its values fit those words.
+    #[error("the coordinator asks about a row whose words are too narrow for blame; tell the alliance")]
+    NarrowRow,
+    #[error("the coordinator's account of the opened masks is false; tell the alliance")]
+    FalseOpenedMasks,
+    #[error("the site's seeds, words or commitments are not those of this round")]
+    OtherUpload,
+    #[error("the site's masked words do not hold what it committed to; check this machine's memory and disk")]
+    WordsDiffer,
+}
+
+/// An answer that has been checked, for an [`Inquest`](crate::Inquest) to record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Judged {
+    pub(super) context: [u8; 32],
+    pub(super) row: u32,
+    pub(super) ring_index: u32,
+    edges: Option<Vec<Edge>>,
+}
+
+impl Question {
+    /// For a site, which needs its seeds and its upload but not its update. It checks its own answer before returning it.
+    pub fn answer(
+        &self,
+        case: &Case,
+        seeds: &Seeds,
+        mask_words: MaskWords,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<Answer, NoAnswer> {
+        let answer = self.unchecked_answer(case, seeds, mask_words, rng)?;
+        match self.judge(case, &answer.bytes) {
+            Ok(judged) if judged.edges() == Some(&answer.edges) => Ok(answer),
+            _ => Err(NoAnswer::WordsDiffer),
+        }
+    }
+
+    /// For a node or an auditor, who must have checked that the site signed `answer`.
+    pub fn judge(&self, case: &Case, answer: &[u8]) -> Result<Judged, NotEvidence> {
+        let known = self.known_part(case).ok_or(NotEvidence)?;
+        if !answer.starts_with(&self.digest(case)) {
+            return Err(NotEvidence);
+        }
+        let edges = self.proven_edges(case, known, answer);
+        Ok(Judged { context: self.context, row: self.row.index as u32, ring_index: case.ring_index, edges })
+    }
+
+    /// The exact length of the answer of a site with so many counted neighbours.
+    pub fn answer_bytes(&self, counted_neighbours: usize) -> usize {
+        ITEM_BYTES * (1 + counted_neighbours) + self.shape(counted_neighbours).proof_bytes()
+    }
+
+    /// What every answer about these facts begins with.
+    pub fn digest(&self, case: &Case) -> [u8; 32] {
+        let words = Vec::from_iter(case.words.iter().flat_map(|&word| self.row.signed(word).to_le_bytes()));
+        let neighbours = Vec::from_iter(case.counted_neighbours.iter().flat_map(|other| other.to_le_bytes()));
+        Label::Case.digest(&[
+            &case.statement.digest(),
+            &self.context,
+            &case.ring_index.to_le_bytes(),
+            &(self.row.index as u32).to_le_bytes(),
+            &self.commitments(case),
+            &words,
+            &case.opened.0,
+            &neighbours,
+        ])
+    }
+
+    pub(crate) fn unchecked_answer(
+        &self,
+        case: &Case,
+        seeds: &Seeds,
+        mask_words: MaskWords,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<Answer, NoAnswer> {
+        if !self.fits(case) || seeds.ring_index != case.ring_index {
+            return Err(NoAnswer::OtherUpload);
+        }
+        if !self.row.holds(case.statement.weighted_bound(&self.row)) {
+            return Err(NoAnswer::NarrowRow);
+        }
+        let (engine, neighbours) = (Engine::fastest(), case.counted_neighbours);
+        let opened = seeds.without_pairs(|other| neighbours.contains(other));
+        if self.opened_masks(&opened, mask_words).ok_or(NoAnswer::OtherUpload)? != case.opened {
+            return Err(NoAnswer::FalseOpenedMasks);
+        }
+        let edges = self.edges_with(engine, seeds, neighbours, mask_words).ok_or(NoAnswer::OtherUpload)?;
+
+        let unopened = case.words.iter().zip(self.opened_row(&opened, mask_words));
+        let unopened = unopened.map(|(&word, opened)| i128::from(self.row.signed(word)) - i128::from(opened));
+        let (mut rests, mut blinding) = (Zeroizing::new(Vec::from_iter(unopened)), Scalar::ZERO);
+        for mask in neighbours.iter().filter_map(|&other| seeds.pair(other)) {
+            let edge_blinding = derived(Label::EdgeBlinding, mask.seed, self.row.index);
+            let (sign, edge_blinding) = if mask.is_added { (1, edge_blinding) } else { (-1, -edge_blinding) };
+            let words = self.mask_row(mask.seed, mask_words);
+            rests.iter_mut().zip(words.iter()).for_each(|(rest, &word)| *rest -= sign * i128::from(word));
+            blinding -= edge_blinding;
+        }
+        // The site's value fits its word, so it is what rounding to a multiple of 2^k takes off.
+        let bits = self.row.word_bits;
+        let carries = Zeroizing::new(Vec::from_iter(
+            rests.iter().map(|rest| ((rest + (1 << (bits - 1))) >> bits) as i64),
+        ));
+        let squares: u128 = carries.iter().map(|carry| u128::from(carry.unsigned_abs()).pow(2)).sum();
+        let witness = Witness {
+            rows: &[Row { first_value: 0, weight: 1, ..self.row }],
+            values: &*carries,
+            blindings: &[blinding * inverse_power_of_two(bits)],
+            unused: self.limit(neighbours.len()) - squares,
+            limit_blinding: Scalar::ZERO,
+        };
+
+        let mut bytes =
+            Vec::from_iter(self.digest(case).into_iter().chain(edges.iter().flat_map(|edge| edge.point)));
+        let mut writer = Writer::new(Label::CarryProof.hasher(&[&bytes]));
+        let prepared = norm::Prepared::new(engine, self.shape(neighbours.len()), rng);
+        prepared.prove(&mut writer, &witness, rng).expect("a vector never stops");
+        bytes.extend(writer.finish());
+        Ok(Answer { bytes, edges })
+    }
+
+    /// The answer's edges, if its proof holds.
+    fn proven_edges(&self, case: &Case, known: Point, answer: &[u8]) -> Option<Vec<Edge>> {
+        let (own, neighbours) = (case.ring_index, case.counted_neighbours);
+        let (head, proof) = answer.split_at_checked(ITEM_BYTES * (1 + neighbours.len()))?;
+        let encoded = &head[ITEM_BYTES..];
+        let signed = |(&other, edge): (&u32, Point)| if own < other { edge } else { -edge };
+        let hidden: Point = neighbours.iter().zip(decode_points(encoded)?).map(signed).sum();
+        let claim = Claim {
+            rows: &[(known - hidden) * inverse_power_of_two(self.row.word_bits)],
+            weights: &[1],
+            limit: Point::mul_base(&self.limit(neighbours.len()).into()),
+        };
+        let (mut reader, mut equations) =
+            (Reader::new(Label::CarryProof.hasher(&[head]), proof), Equations::new(&[answer]));
+        norm::verify(&self.shape(neighbours.len()), &claim, &mut reader, &mut equations).ok()?;
+        reader.finish().ok()?;
+        let edge = |(&other, &point): (&u32, &[u8; 32])| self.encoded_edge([own, other], point);
+        Equations::all_hold([&equations])
+            .then(|| neighbours.iter().zip(encoded.as_chunks().0).map(edge).collect())
+    }
+
+    /// `<q, G> - O - C_r`.
+    fn known_part(&self, case: &Case) -> Option<Point> {
+        if !self.fits(case) {
+            return None;
+        }
+        let taken: Point =
+            decode_points(&[&self.commitments(case), &case.opened.0[..]].concat())?.iter().sum();
+        Some(public_row(&Vec::from_iter(case.words.iter().map(|&word| self.row.signed(word)))) - taken)
+    }
+
+    fn fits(&self, case: &Case) -> bool {
+        *case.statement.layout() == self.layout
+            && case.commitments.len() == case.statement.commitment_bytes()
+            && case.words.len() == self.row.len
+            && !case.counted_neighbours.contains(&case.ring_index)
+    }
+
+    /// The row's commitment, and that of its noise if there is any.
+    fn commitments(&self, case: &Case) -> Vec<u8> {
+        let all = case.commitments.chunks(ITEM_BYTES);
+        all.skip(self.row.index).step_by(self.layout.row_count()).flatten().copied().collect()
+    }
+
+    fn limit(&self, neighbours: usize) -> u128 {
+        self.row.len as u128 * (neighbours as u128 + 2).pow(2)
+    }
+
+    /// The blinding base is `J`, so a false row blinding, which leaves a multiple of `H` in `K`, cannot be hidden.
+    fn shape(&self, neighbours: usize) -> Shape {
+        Shape::new(Blinder::J, self.layout.columns(), 1, self.limit(neighbours))
+    }
+}
+
+impl Judged {
+    /// The edges of a true answer, one for each counted neighbour. A false answer has none, and convicts its signer.
+    pub fn edges(&self) -> Option<&[Edge]> {
+        self.edges.as_deref()
+    }
+}

@@ -1,0 +1,48 @@
+//! Blame, which examines one row of a spoiled sum and names the site or the node at fault.
+
+mod answer;
+mod edge;
+mod inquest;
+
+pub use answer::{Answer, Case, Judged, NoAnswer};
+pub use edge::{Edge, OpenedMasks, TrueEdge};
+pub use inquest::{Inquest, Offence, Verdict};
+
+use zeroize::Zeroizing;
+
+use crate::layout::{Layout, Row};
+use crate::seeds::Seed;
+
+/// The one row of a round that every counted site is asked about. A site must answer about one row in a round at most.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Question {
+    layout: Layout,
+    context: [u8; 32],
+    row: Row,
+}
+
+/// Writes the words that a seed's mask has in one row, before any sign. Only the low `word_bits` of each count.
+pub type MaskWords<'a> = &'a (dyn Fn(&Seed, &Row, &mut [u64]) + Sync);
+
+/// A reply that is about another question, or other facts. It says nothing for or against its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the reply is not about this inquest's round, row, sites and facts")]
+pub struct NotEvidence;
+
+impl Question {
+    /// There is none if the layout has no such row.
+    pub fn new(layout: &Layout, context: [u8; 32], row: usize) -> Option<Self> {
+        (row < layout.row_count()).then(|| Self { layout: layout.clone(), context, row: layout.row(row) })
+    }
+
+    pub fn row(&self) -> &Row {
+        &self.row
+    }
+
+    /// A mask's row `μ` as signed integers, padded with zeros.
+    fn mask_row(&self, seed: &Seed, mask_words: MaskWords) -> Zeroizing<Vec<i64>> {
+        let mut words = Zeroizing::new(vec![0; self.layout.columns()]);
+        mask_words(seed, &self.row, &mut words[..self.row.len]);
+        Vec::from_iter(words.iter().map(|&word| self.row.signed(word))).into()
+    }
+}

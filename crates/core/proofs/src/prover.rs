@@ -1,0 +1,207 @@
+//! A site's side of an upload: commit to the integers, and prove their norm and the size report.
+
+use std::{fmt, slice};
+
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+use crate::commit::{self, Committed, Engine, ProveError};
+use crate::group::Scalar;
+use crate::noise::{Noised, ProvenNoise};
+use crate::norm::{self, Witness};
+use crate::report;
+use crate::rows::{Rows, Stopped};
+use crate::seeds::Seeds;
+use crate::statement::Statement;
+use crate::transcript::Writer;
+use crate::verifier::Upload;
+
+/// All the randomness of one upload's proof, which a site can make while it trains. It depends on the statement alone.
+///
+/// Two proofs from the same randomness would reveal the update. So this cannot be stored, proving consumes it, and it
+/// cannot be cloned:
+///
+/// ```compile_fail,E0277
+/// fn twice(prover: &wardround_proofs::Prover) -> wardround_proofs::Prover {
+///     Clone::clone(prover)
+/// }
+/// ```
+pub struct Prover {
+    statement: Statement,
+    commit: commit::Prepared,
+    proofs: Proofs,
+}
+
+/// What a site sends with its masked words. Its signature must cover both fields.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proven {
+    /// Nodes keep these until the round's sum is checked, and the site keeps them for blame.
+    pub commitments: Vec<u8>,
+    pub proof: Vec<u8>,
+}
+
+impl Prover {
+    pub fn prepare(statement: &Statement, rng: &mut dyn CryptoRng) -> Self {
+        Self::prepare_with(Engine::fastest(), statement, rng)
+    }
+
+    pub fn prepare_with(engine: Engine, statement: &Statement, rng: &mut dyn CryptoRng) -> Self {
+        let commit = commit::Prepared::new(engine, statement.layout(), largest_limits(statement), rng);
+        Self { statement: statement.clone(), commit, proofs: Proofs::new(engine, statement, rng) }
+    }
+
+    /// Commits to `values`, which are the site's true integers before any modulus or mask, and proves the statement.
+    /// `class` is the one that the site's size report names, if the layout has one. `seeds` are all of the site's.
+    ///
+    /// It reads the value rows three times, or four above 130 million values, on the current `rayon` pool. It verifies its
+    /// own result, so a fault on the site's machine gives an error and not evidence against the site.
+    pub fn prove(
+        self,
+        seeds: &Seeds,
+        class: Option<usize>,
+        values: &dyn Rows,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<Proven, ProveError> {
+        self.run(seeds, class, values, None, rng)
+    }
+
+    /// The same for a statement with [noise](crate::Limits::Noised).
+    pub fn prove_noised(
+        self,
+        seeds: &Seeds,
+        noised: &Noised<impl Rows, impl Rows>,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<Proven, ProveError> {
+        self.run(seeds, None, &noised.update, Some(&noised.proven), rng)
+    }
+
+    fn run(
+        self,
+        seeds: &Seeds,
+        class: Option<usize>,
+        values: &dyn Rows,
+        noise: Option<&ProvenNoise>,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<Proven, ProveError> {
+        let (statement, layout) = (&self.statement, self.statement.layout());
+        let limits = own_limits(statement, class).ok_or(ProveError::OtherStatement)?;
+        let blindings = blindings(statement, seeds, noise)?;
+        let Committed { bytes: mut commitments, squares } = self.commit.commit(values, &blindings)?;
+        let unused: Option<Vec<_>> =
+            limits.iter().zip(squares).map(|(limit, squares)| limit.checked_sub(squares)).collect();
+        let unused = unused.ok_or(ProveError::OverLimit)?;
+        let report = class
+            .zip(layout.report_row())
+            .map(|(class, row)| report::commit(layout.classes(), class, &blindings[row]));
+        commitments.extend(report.iter().flat_map(|report| report.1));
+        commitments.extend(noise.iter().flat_map(|noise| &noise.commitments));
+
+        let upload = Upload {
+            statement,
+            context: seeds.context,
+            ring_index: seeds.ring_index,
+            pledge: noise.map(|noise| noise.pledge),
+            commitments: &commitments,
+            proof: &[],
+        };
+        let report = report.map(|report| report.0).unwrap_or_default();
+        let secrets = Secrets { values, report: &report, blindings: &blindings, unused: &unused };
+        let mut proof = noise.map(|noise| noise.proof.clone()).unwrap_or_default();
+        proof.extend(self.proofs.write(&upload, &secrets, rng)?);
+        Upload { proof: &proof, ..upload }.verify().map_err(|_| ProveError::Faulty)?;
+        Ok(Proven { commitments, proof })
+    }
+}
+
+impl fmt::Debug for Prover {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Prover(redacted)")
+    }
+}
+
+/// The randomness of the report's proof, and of each part's.
+pub(crate) struct Proofs {
+    report: Option<report::Prepared>,
+    parts: Vec<norm::Prepared>,
+}
+
+/// What opens an upload's commitments.
+pub(crate) struct Secrets<'a> {
+    pub values: &'a dyn Rows,
+    pub report: &'a [Scalar],
+    pub blindings: &'a [Scalar],
+    /// For each part, its limit less the sum of its weighted squares.
+    pub unused: &'a [u128],
+}
+
+impl Proofs {
+    pub fn new(engine: Engine, statement: &Statement, rng: &mut dyn CryptoRng) -> Self {
+        let report = statement.class_limits().map(|limits| report::Prepared::new(engine, limits.len(), rng));
+        let shapes = largest_limits(statement)
+            .into_iter()
+            .enumerate()
+            .map(|(part, limit)| statement.shape(part, limit));
+        Self { report, parts: shapes.map(|shape| norm::Prepared::new(engine, shape, rng)).collect() }
+    }
+
+    pub fn write(
+        self,
+        upload: &Upload,
+        secrets: &Secrets,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<Vec<u8>, Stopped> {
+        let (layout, mut writer) = (upload.statement.layout(), Writer::new(upload.hasher()));
+        let mut report = self.report.zip(upload.statement.class_limits()).zip(layout.report_row());
+        for ((prepared, rows), &unused) in self.parts.into_iter().zip(layout.parts()).zip(secrets.unused) {
+            // Only the first part has a report.
+            let limit_blinding = match report.take() {
+                Some(((report, limits), row)) => {
+                    report.prove(&mut writer, limits, secrets.report, &secrets.blindings[row])
+                }
+                None => Scalar::ZERO,
+            };
+            let blindings = &secrets.blindings[rows.clone()];
+            let rows = &Vec::from_iter(rows.clone().map(|row| layout.row(row)));
+            prepared.prove(
+                &mut writer,
+                &Witness { rows, values: secrets.values, blindings, unused, limit_blinding },
+                rng,
+            )?;
+        }
+        Ok(writer.finish())
+    }
+}
+
+fn largest_limits(statement: &Statement) -> Vec<u128> {
+    (0..statement.layout().parts().len()).map(|part| statement.largest_limit(part)).collect()
+}
+
+/// Each part's limit under the site's class, if the statement has such a class.
+fn own_limits(statement: &Statement, class: Option<usize>) -> Option<Vec<u128>> {
+    let mut limits = largest_limits(statement);
+    if class.is_some() || statement.class_limits().is_some() {
+        limits[0] = *statement.class_limits()?.get(class?)?;
+    }
+    Some(limits)
+}
+
+/// The blindings of the update's rows. Together with the noise's, they are those of the masks.
+fn blindings(
+    statement: &Statement,
+    seeds: &Seeds,
+    noise: Option<&ProvenNoise>,
+) -> Result<Zeroizing<Vec<Scalar>>, ProveError> {
+    let (layout, rows) = (statement.layout(), 0..statement.layout().row_count());
+    if noise.map(|noise| &noise.statement) != statement.noise_limit().map(|_| statement) {
+        return Err(ProveError::OtherStatement);
+    }
+    // Unmasking opens the other seeds, so only those with neighbours keep a commitment hidden.
+    if !seeds.cover(layout, &rows) || !seeds.has_neighbours() {
+        return Err(ProveError::MissingSeeds);
+    }
+    let mut blindings = Seeds::blindings(slice::from_ref(seeds), layout, rows);
+    if let Some(noise) = noise {
+        blindings.iter_mut().zip(noise.blindings.iter()).for_each(|(blinding, noise)| *blinding -= noise);
+    }
+    Ok(blindings)
+}

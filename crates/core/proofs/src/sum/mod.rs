@@ -1,0 +1,208 @@
+//! The check that an unmasked sum opens the counted sites' commitments, and the witnesses that it makes.
+
+mod search;
+mod source;
+mod wraps;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+
+use rand::CryptoRng;
+
+use crate::group::Point;
+use crate::hash::Label;
+use crate::layout::{Layout, Row};
+use crate::rows::{Rows, Stopped};
+use crate::seeds::Seeds;
+use crate::verifier::Verified;
+
+/// The sum of the counted sites' commitments.
+#[derive(Clone)]
+pub struct Total {
+    layout: Layout,
+    context: [u8; 32],
+    /// The digest of each site's verified upload.
+    sites: BTreeMap<u32, [u8; 32]>,
+    rows: Vec<Point>,
+    /// For each part, the sum of the sites' proven bounds on its norm.
+    bounds: Vec<u128>,
+}
+
+/// Why an upload cannot be added. Each is the caller's mistake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AddError {
+    #[error("the upload was verified for another round or layout")]
+    OtherRound,
+    #[error("the site at ring index {0} is in the total already")]
+    Twice(u32),
+}
+
+/// Why a sum must not be saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SumError {
+    /// The proven bounds let this row overflow its words, so nobody need be at fault.
+    #[error(
+        "row {row} of the sum does not open its commitments, and may have wrapped; repeat the round in wider words"
+    )]
+    MayHaveWrapped { row: usize },
+    /// No wrap can explain it, so a site or a node is at fault.
+    #[error("row {row} of the sum does not open its commitments; hold an inquest on that row")]
+    Spoiled { row: usize },
+    #[error("row {row} of the sum changed between two readings; check this node's memory and disk")]
+    Changed { row: usize },
+    #[error("the seeds are not those that this round's unmasking opened; pass one set for each counted site")]
+    WrongSeeds,
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
+/// Rows of a sum that open their commitments. As [`Rows`], it gives the exact sums of the sites' integers, with any wraps
+/// repaired. It stops at a row outside its range, or one that is no longer what was checked.
+pub struct CheckedRows<R> {
+    words: R,
+    hashes: source::Hashes,
+    range: CheckedRange,
+    repairs: wraps::Repairs,
+}
+
+/// The fact that some rows of one total were checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckedRange {
+    total: [u8; 32],
+    rows: Range<usize>,
+}
+
+/// The fact that every row of a sum opens its commitments. Saving a version should take this.
+#[derive(Debug, PartialEq, Eq)]
+pub struct CheckedSum {
+    context: [u8; 32],
+    counted: BTreeSet<u32>,
+}
+
+impl Total {
+    /// The total of no sites.
+    pub fn new(layout: &Layout, context: [u8; 32]) -> Self {
+        let (rows, bounds) = (vec![Point::default(); layout.row_count()], vec![0; layout.parts().len()]);
+        Self { layout: layout.clone(), context, sites: BTreeMap::new(), rows, bounds }
+    }
+
+    pub fn add(&mut self, upload: &Verified) -> Result<(), AddError> {
+        if (upload.context, upload.statement.layout()) != (self.context, &self.layout) {
+            return Err(AddError::OtherRound);
+        }
+        if self.sites.contains_key(&upload.ring_index) {
+            return Err(AddError::Twice(upload.ring_index));
+        }
+        self.sites.insert(upload.ring_index, upload.digest);
+        self.rows.iter_mut().zip(&upload.rows).for_each(|(sum, row)| *sum += row);
+        self.bounds.iter_mut().enumerate().for_each(|(part, sum)| *sum += upload.statement.norm_bound(part));
+        Ok(())
+    }
+
+    /// Names the uploads that were added, in whatever order. Replicas can compare it.
+    pub fn digest(&self) -> [u8; 32] {
+        let sites = Vec::from_iter(self.sites.values().copied());
+        Label::Total.digest(&[self.layout.digest(), &self.context, sites.as_flattened()])
+    }
+
+    /// Whether sites that all keep within their proven bounds can overflow this row's words.
+    pub fn can_wrap(&self, row: &Row) -> bool {
+        !row.holds(self.layout.part_of(row.index).map_or(self.sites.len() as u128, |part| self.bounds[part]))
+    }
+
+    /// Checks some rows of the unmasked sum. Only the low `word_bits` of what `words` gives count. `opened` has, for each
+    /// counted site, the seeds that unmasking has opened. The size report can be checked alone, after the first pass.
+    ///
+    /// A call costs about as much as verifying an upload, however few its rows. It repairs up to 16 rows, if each has two
+    /// values that wrapped once, or one that wrapped up to 64 times. It names a spoiled row before one that may have wrapped.
+    ///
+    /// # Panics
+    /// If the layout has no such rows.
+    pub fn check<R: Rows>(
+        &self,
+        rows: Range<usize>,
+        words: R,
+        opened: &[Seeds],
+        rng: &mut dyn CryptoRng,
+    ) -> Result<CheckedRows<R>, SumError> {
+        assert!(
+            rows.start <= rows.end && rows.end <= self.layout.row_count(),
+            "the layout has no rows {rows:?}"
+        );
+        let mut sites = Vec::from_iter(opened.iter().map(|seeds| seeds.ring_index));
+        sites.sort_unstable();
+        let fits = |seeds: &Seeds| seeds.context == self.context && seeds.cover(&self.layout, &rows);
+        if !sites.iter().eq(self.sites.keys()) || !opened.iter().all(fits) {
+            return Err(SumError::WrongSeeds);
+        }
+        let (hashes, repairs) = search::check(self, rows.clone(), &words, opened, rng)?;
+        let range = CheckedRange { total: self.digest(), rows };
+        Ok(CheckedRows { words, hashes, range, repairs })
+    }
+
+    /// The witness for the whole sum, if `ranges` of this total cover every row, the size report included.
+    pub fn checked_sum<'a>(&self, ranges: impl IntoIterator<Item = &'a CheckedRange>) -> Option<CheckedSum> {
+        let (digest, mut is_checked) = (self.digest(), vec![false; self.layout.row_count()]);
+        for range in ranges.into_iter().filter(|range| range.total == digest) {
+            is_checked.get_mut(range.rows.clone())?.fill(true);
+        }
+        let counted = self.sites.keys().copied().collect();
+        (!is_checked.contains(&false)).then_some(CheckedSum { context: self.context, counted })
+    }
+}
+
+impl<R> CheckedRows<R> {
+    pub fn range(&self) -> &CheckedRange {
+        &self.range
+    }
+
+    /// The rows in which wraps were repaired, which shows that their words are becoming too narrow.
+    pub fn repaired_rows(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.repairs.keys().copied()
+    }
+}
+
+impl<R: Rows> Rows for CheckedRows<R> {
+    fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
+        source::read_again(&self.words, &self.hashes, row, values).map_err(|_| Stopped)?;
+        for &(column, value) in self.repairs.get(&row.index).into_iter().flatten() {
+            values[column] = value;
+        }
+        Ok(())
+    }
+}
+
+impl CheckedRange {
+    /// Takes another replica's word that it checked these rows of the total with this [digest](Total::digest).
+    pub fn checked_elsewhere(total: [u8; 32], rows: Range<usize>) -> Self {
+        Self { total, rows }
+    }
+
+    pub fn rows(&self) -> Range<usize> {
+        self.rows.clone()
+    }
+}
+
+impl CheckedSum {
+    pub fn context(&self) -> &[u8; 32] {
+        &self.context
+    }
+
+    /// The ring indices of the sites in the sum. They must be those of the seal.
+    pub fn counted(&self) -> &BTreeSet<u32> {
+        &self.counted
+    }
+}
+
+impl fmt::Debug for Total {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Total({} sites, {} rows)", self.sites.len(), self.rows.len())
+    }
+}
+
+impl<R> fmt::Debug for CheckedRows<R> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "CheckedRows({:?}, redacted)", self.range.rows)
+    }
+}

@@ -1,0 +1,194 @@
+//! A node's check of an upload, which an auditor can repeat. It uses no randomness, and never runs the vector kernel.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::equations::Equations;
+use crate::group::{Blinder, ITEM_BYTES, Point, decode_points};
+use crate::hash::Label;
+use crate::norm::{self, Claim, Shape};
+use crate::report;
+use crate::statement::Statement;
+use crate::transcript::{FalseProof, Reader};
+
+/// What a node must check of one site's upload. The masked words are not needed.
+#[derive(Clone, Copy, Debug)]
+pub struct Upload<'a> {
+    pub statement: &'a Statement,
+    /// The digest to which the round's masks are bound.
+    pub context: [u8; 32],
+    pub ring_index: u32,
+    /// With differential privacy, what the site's dealing signed. It must never be taken from the upload itself.
+    pub pledge: Option<NoisePledge>,
+    pub commitments: &'a [u8],
+    pub proof: &'a [u8],
+}
+
+/// The digest of a site's commitments to its noise. The site signs it before the round's rotation is drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoisePledge(#[serde(with = "hex")] [u8; 32]);
+
+/// The commitments of an upload whose proof holds. Nothing else can be added to a [`Total`](crate::Total).
+#[derive(Clone)]
+pub struct Verified {
+    pub(crate) statement: Statement,
+    pub(crate) context: [u8; 32],
+    pub(crate) ring_index: u32,
+    /// A hash of all these fields.
+    pub(crate) digest: [u8; 32],
+    /// For each row, the commitment to what was masked, which includes any noise.
+    pub(crate) rows: Vec<Point>,
+}
+
+/// Verifies several uploads for much less than each costs alone. The results are those of [`Upload::verify`], in order.
+pub fn verify_batch(uploads: &[Upload]) -> Vec<Result<Verified, FalseProof>> {
+    let digests = Vec::from_iter(
+        uploads.iter().map(|upload| *upload.hasher().update(upload.proof).finalize().as_bytes()),
+    );
+    let read = |(index, upload): (u64, &Upload)| {
+        let mut equations = Equations::new(&[digests.as_flattened(), &index.to_le_bytes()]);
+        upload.read(&mut equations).map(|verified| (verified, equations))
+    };
+    let all = Vec::from_iter((0..).zip(uploads).map(read));
+    let all_hold =
+        all.iter().flatten().count() > 1 && Equations::all_hold(all.iter().flatten().map(|read| &read.1));
+    let settle = |(verified, equations): (Verified, Equations)| {
+        if all_hold || Equations::all_hold([&equations]) {
+            Ok(verified)
+        } else {
+            Err(FalseProof::DoesNotHold)
+        }
+    };
+    all.into_iter().map(|read| read.and_then(settle)).collect()
+}
+
+impl Upload<'_> {
+    pub fn verify(&self) -> Result<Verified, FalseProof> {
+        verify_batch(&[*self]).remove(0)
+    }
+
+    /// Takes the commitments **without** looking at the proof or the pledge. This is only for an upload that the log
+    /// records as verified, after a restart or on another replica. The caller must match them against the logged hash.
+    pub fn verified_earlier(&self) -> Result<Verified, FalseProof> {
+        self.points().map(|points| self.witness(points))
+    }
+
+    /// The hash of all that the update's proof is about.
+    pub(crate) fn hasher(&self) -> blake3::Hasher {
+        Label::UploadProof.hasher(&[
+            &self.statement.digest(),
+            &self.context,
+            &self.ring_index.to_le_bytes(),
+            self.commitments,
+        ])
+    }
+
+    /// What it returns counts only if the equations hold.
+    fn read(&self, equations: &mut Equations) -> Result<Verified, FalseProof> {
+        let (statement, layout) = (self.statement, self.statement.layout());
+        if self.proof.len() != statement.proof_bytes() {
+            return Err(FalseProof::Malformed);
+        }
+        let points = self.points()?;
+        let (rows, noise_rows) = points.split_at(layout.row_count());
+        let weights = Vec::from_iter(layout.rows().map(|row| row.weight));
+        let public = |limit: u128| Point::mul_base(&limit.into());
+
+        let pledge = statement
+            .noise_limit()
+            .map(|_| NoisePledge::of(statement, &self.commitments[ITEM_BYTES * rows.len()..]));
+        if pledge != self.pledge {
+            return Err(FalseProof::OtherNoise);
+        }
+        let (noise_proof, proof) = self.proof.split_at(statement.noise_proof_bytes());
+        if let Some((pledge, limit)) = pledge.zip(statement.noise_limit()) {
+            let mut reader = Reader::new(pledge.hasher(), noise_proof);
+            let claim = Claim { rows: noise_rows, weights: &weights, limit: public(limit) };
+            norm::verify(&statement.shape(0, limit), &claim, &mut reader, equations)?;
+            reader.finish()?;
+        }
+
+        let mut reader = Reader::new(self.hasher(), proof);
+        for (part, range) in layout.parts().iter().enumerate() {
+            let largest = statement.largest_limit(part);
+            let limit = match statement.class_limits().zip(layout.report_row()) {
+                Some((limits, row)) if part == 0 => {
+                    report::verify(limits, rows[row], &mut reader, equations)?
+                }
+                _ => public(largest),
+            };
+            let claim = Claim { rows: &rows[range.clone()], weights: &weights[range.clone()], limit };
+            norm::verify(&statement.shape(part, largest), &claim, &mut reader, equations)?;
+        }
+        reader.finish()?;
+        Ok(self.witness(points))
+    }
+
+    fn points(&self) -> Result<Vec<Point>, FalseProof> {
+        if self.commitments.len() != self.statement.commitment_bytes() {
+            return Err(FalseProof::Malformed);
+        }
+        decode_points(self.commitments).ok_or(FalseProof::Malformed)
+    }
+
+    /// The update's commitments never leave here apart from the noise's, so no sum without noise can be tested.
+    fn witness(&self, mut rows: Vec<Point>) -> Verified {
+        let noise = rows.split_off(self.statement.layout().row_count());
+        rows.iter_mut().zip(noise).for_each(|(row, noise)| *row += noise);
+        let digest = self.hasher().finalize().into();
+        Verified {
+            statement: self.statement.clone(),
+            context: self.context,
+            ring_index: self.ring_index,
+            digest,
+            rows,
+        }
+    }
+}
+
+impl Statement {
+    /// The exact length of an upload's commitments.
+    pub fn commitment_bytes(&self) -> usize {
+        ITEM_BYTES * self.layout().row_count() * if self.noise_limit().is_some() { 2 } else { 1 }
+    }
+
+    /// The exact length of an upload's proof.
+    pub fn proof_bytes(&self) -> usize {
+        let parts = (0..self.layout().parts().len())
+            .map(|part| self.shape(part, self.largest_limit(part)).proof_bytes());
+        let report = self.class_limits().map_or(0, |limits| report::proof_bytes(limits.len()));
+        self.noise_proof_bytes() + report + parts.sum::<usize>()
+    }
+
+    pub(crate) fn shape(&self, part: usize, largest_limit: u128) -> Shape {
+        Shape::new(Blinder::H, self.layout().columns(), self.layout().parts()[part].len(), largest_limit)
+    }
+
+    fn noise_proof_bytes(&self) -> usize {
+        self.noise_limit().map_or(0, |limit| self.shape(0, limit).proof_bytes())
+    }
+}
+
+impl NoisePledge {
+    pub(crate) fn of(statement: &Statement, commitments: &[u8]) -> Self {
+        Self(Label::NoisePledge.digest(&[&statement.digest(), commitments]))
+    }
+
+    /// The hash of all that the noise's proof is about.
+    pub(crate) fn hasher(&self) -> blake3::Hasher {
+        Label::NoiseProof.hasher(&[&self.0])
+    }
+}
+
+impl Verified {
+    pub fn ring_index(&self) -> u32 {
+        self.ring_index
+    }
+}
+
+impl fmt::Debug for Verified {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Verified(ring index {}, {} rows)", self.ring_index, self.rows.len())
+    }
+}
