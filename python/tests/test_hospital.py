@@ -35,6 +35,7 @@ def test_a_hospital_approves_only_what_its_policy_allows(alliance):
     for terms, policy, why in [
         ({}, "least_quorum = 4", "sums over only 3 hospitals, and least_quorum is 4"),
         ({}, "least_colluders = 2", "only 1 colluding hospital(s), and least_colluders is 2"),
+        ({}, "least_cell = 11", "counts of only 5 record(s), and least_cell is 11"),
         ({}, "require_privacy = true", "it has no differential privacy"),
         ({"privacy": PRIVACY}, 'privacy_unit = "hospital"', "its noise hides single patients"),
         ({}, "least_qorum = 4", "unknown field `least_qorum`"),
@@ -49,6 +50,50 @@ def test_a_hospital_approves_only_what_its_policy_allows(alliance):
     assert "least_quorum is 4" in alliance.attempt("approve charter.json --kit a --show", check=True).stdout
     set_policy(alliance, "a", "least_quorum = 3\nleast_colluders = 1")
     assert alliance.run("approve charter.json --kit a")["approved"]
+
+
+def test_rules_under_another_name_stop_the_approval_and_the_agent(alliance):
+    alliance.admit("a")
+    alliance.write_study()
+    alliance.run("study sign study.toml --root root --out charter.json")
+    kit, approve = alliance.folder / "a", "approve charter.json --kit a"
+    for name, encoding in [
+        ("policy.toml.txt", "utf-16"),
+        ("Policy.toml", "utf-8"),
+        ("policy (1).toml", "utf-8"),
+        ("policy.toml ", "utf-8"),
+        ("policy.toml~", "utf-8"),
+        ("polcy.toml", "utf-8-sig"),
+        ("rules", "utf-8"),
+    ]:
+        (kit / name).write_text("require_privacy = true\n", encoding)
+        assert f"{name}: rules count only in" in complaint(alliance, approve)
+        assert not list(kit.glob("approved-*"))
+        (kit / name).unlink()
+
+    set_policy(alliance, "a", "least_quorum = 3")
+    for backup in ("policy.toml~", "policy.toml.bak", ".policy.toml.swp"):
+        (kit / backup).write_text("least_quorum = 2")
+    assert alliance.run(approve)["approved"]
+    # An editor has saved the stricter rules beside the old ones.
+    (kit / "policy.toml.txt").write_text("least_quorum = 4")
+    for line in (approve, AGENT, "report --kit a --offline", "doctor --kit a"):
+        run = alliance.attempt(line)
+        assert run.returncode == 1 and "policy.toml.txt" in run.stdout + run.stderr
+
+
+def test_approve_and_report_state_each_rule_of_the_policy(alliance):
+    alliance.admit("a")
+    alliance.write_study(disclosure={"least_cell": 11})
+    alliance.run("study sign study.toml --root root --out charter.json")
+    for policy, words in [
+        ("", "no rules of its own"),
+        ("least_cell = 11", "no counts of fewer than 11 records"),
+        ('[trainer]\nhide = ["/etc/secrets"]', "the trainer may not see /etc/secrets"),
+    ]:
+        set_policy(alliance, "a", policy)
+        for line in ("approve charter.json --kit a", "report --kit a --offline"):
+            assert words in alliance.attempt(line, check=True).stdout
 
 
 def test_an_agent_refuses_an_approved_study_that_a_later_policy_forbids_and_sends_nothing(alliance):

@@ -1,5 +1,7 @@
 //! A hospital's own rules, from `policy.toml` in its kit. They hold whatever the alliance signs or the operator asks.
 
+mod misnamed;
+
 use std::fmt;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -17,6 +19,8 @@ pub struct Policy {
     pub least_quorum: u32,
     /// The charter must withstand at least this many hospitals that side with the coordinator.
     pub least_colluders: u32,
+    /// The charter must hide every pooled count of fewer records than this.
+    pub least_cell: u32,
     /// The study must have differential privacy.
     pub require_privacy: bool,
     /// The study must have differential privacy that hides this unit. One that hides the hospital hides its patients.
@@ -74,8 +78,18 @@ pub struct AgainstPolicy(Vec<String>);
 impl Policy {
     pub const FILE: &str = "policy.toml";
 
-    /// A kit without the file has no rules of its own.
+    /// A kit without the file has no rules of its own. One with rules in another file is an error.
     pub fn in_kit(kit: &Path) -> Result<Self, UnreadablePolicy> {
+        let misnamed = misnamed::find(kit);
+        if let Some(file) =
+            misnamed.map_err(|error| UnreadablePolicy { file: kit.into(), why: error.to_string() })?
+        {
+            let why = format!(
+                "rules count only in a file that is named exactly {}. Rename this one, or move it out of the kit",
+                Self::FILE
+            );
+            return Err(UnreadablePolicy { file, why });
+        }
         let file = kit.join(Self::FILE);
         let policy = match std::fs::read_to_string(&file) {
             Ok(text) => toml::from_str(&text).map_err(|error| error.to_string()),
@@ -99,6 +113,13 @@ impl Policy {
             broken.push(format!(
                 "it withstands only {} colluding hospital(s), and least_colluders is {}",
                 charter.colluders, self.least_colluders
+            ));
+        }
+        // A study with differential privacy sends no metrics.
+        if charter.disclosure.least_cell < self.least_cell && charter.privacy.is_none() {
+            broken.push(format!(
+                "it shows counts of only {} record(s), and least_cell is {}",
+                charter.disclosure.least_cell, self.least_cell
             ));
         }
         match (charter.privacy.map(|terms| terms.unit), self.privacy_unit) {
@@ -126,19 +147,31 @@ impl Policy {
 
 impl fmt::Display for Policy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { least_quorum, least_colluders, require_privacy, privacy_unit, hours: _, trainer } = self;
+        let Self {
+            least_quorum,
+            least_colluders,
+            least_cell,
+            require_privacy,
+            privacy_unit,
+            hours: _,
+            trainer,
+        } = self;
+        // Listing every field makes the compiler ask for the words of any new rule.
+        let &TrainerRules { network, local_services, confinement, ref hide } = trainer;
+        let hidden = Vec::from_iter(hide.iter().map(|folder| folder.display().to_string())).join(" and ");
         let rules = [
             (*least_quorum > 0).then(|| format!("sums over at least {least_quorum} hospitals")),
             (*least_colluders > 0).then(|| format!("safe against {least_colluders} colluder(s)")),
+            (*least_cell > 0).then(|| format!("no counts of fewer than {least_cell} records")),
             privacy_unit
                 .map(|unit| format!("differential privacy for the {unit}"))
                 .or(require_privacy.then(|| "differential privacy".into())),
             self.hours_in_words().map(|hours| format!("rounds only in {hours}")),
-            (!trainer.network).then(|| "no network for the trainer".into()),
-            (!trainer.network && trainer.local_services).then(|| "the trainer may use local services".into()),
-            (trainer.confinement == Demand::IfPossible)
-                .then(|| "the trainer is confined only if possible".into()),
-            (trainer.confinement == Demand::Off).then(|| "the trainer is not confined".into()),
+            (!network).then(|| "no network for the trainer".into()),
+            (!network && local_services).then(|| "the trainer may use local services".into()),
+            (confinement == Demand::IfPossible).then(|| "the trainer is confined only if possible".into()),
+            (confinement == Demand::Off).then(|| "the trainer is not confined".into()),
+            (!hide.is_empty()).then(|| format!("the trainer may not see {hidden}")),
         ];
         match Vec::from_iter(rules.into_iter().flatten()).join("; ") {
             none if none.is_empty() => f.write_str("this hospital has set no rules of its own"),

@@ -48,7 +48,8 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output:
     let (study, digest) = (&charter.name, charter.digest());
     // An unreadable approval counts as none, so that approving again mends it.
     let before = approvals.get(study).ok().flatten().map(|approval| approval.charter);
-    let verdict = Policy::in_kit(&kit_dir)?.check(charter);
+    let policy = Policy::in_kit(&kit_dir)?;
+    let verdict = policy.check(charter);
     let outcome = if show {
         match before {
             _ if let Err(refusal) = &verdict => format!("Nothing was approved, and {refusal}."),
@@ -84,7 +85,11 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output:
     let approved = !show || before == Some(digest);
     output.print(
         json!({ "study": study, "digest": digest, "approved": approved, "terms": charter }),
-        format!("{}\n\n{outcome}", plain_words::charter::describe(charter)),
+        format!(
+            "{}\n\nYour policy ({}): {policy}.\n\n{outcome}",
+            plain_words::charter::describe(charter),
+            kit_dir.join(Policy::FILE).display()
+        ),
     )
 }
 
