@@ -58,6 +58,7 @@ impl Session {
     /// that this kit has been given. A read-only kit has no record of those, so it takes only current answers.
     pub fn client(&self) -> Result<Client> {
         let (kit, seen) = (self.kit()?, self.seen()?);
+        wardround_net::check_proxy(&kit)?;
         let can_remember = *self.can_remember.get_or_init(|| self.can_write(&seen));
         let client = Client::new(&kit).with_timeout(self.timeout).having_seen(seen);
         Ok(if can_remember { client } else { client.through_a_majority() })

@@ -13,7 +13,7 @@ use wardround_identity::{Certificate, Kit};
 use wardround_protocol::release;
 
 use crate::lanes::{LANES, Lane, MOST_MISSES};
-use crate::proxy::{environment, proxy};
+use crate::proxy::Setting;
 use crate::threads::{BETWEEN_NODES, run_on};
 use crate::tls::{self, Target};
 
@@ -22,8 +22,10 @@ pub const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("wardround-proto
 
 /// A client that talks only to nodes of the kit's alliance, and with `expect_node` only to that one.
 ///
-/// It goes through `HTTPS_PROXY`, except to loopback and the hosts in `NO_PROXY`; or through `WARDROUND_PROXY` without
-/// exception. Requests have no time limit unless the caller sets one, since long polls and uploads take minutes.
+/// It goes through `WARDROUND_PROXY` without exception. Otherwise, unless it is a node's, it goes through `HTTPS_PROXY`,
+/// except to loopback and the hosts in `NO_PROXY`.
+///
+/// Requests have no time limit unless the caller sets one, since long polls and uploads take minutes.
 pub fn client(kit: &Kit, expect_node: Option<u64>) -> Client {
     Client::new(kit, expect_node.map_or(Target::AnyNode, Target::Node))
 }
@@ -78,13 +80,22 @@ impl Client {
 
     /// Sends a request that this client made. Nodes and agents must send this way, or the simulation cannot run them.
     pub async fn send(&self, request: RequestBuilder) -> io::Result<Response> {
-        match SIMULATED_NETWORK.get() {
-            Some(network) => network(self, request.build().map_err(io::Error::other)?).await,
-            None if self.is_urgent => run_on(&BETWEEN_NODES.handle(), async { request.send().await })
-                .await
-                .map_err(io::Error::other),
-            None => self.send_over_tls(request).await.map_err(io::Error::other),
+        let (http, request) = request.build_split();
+        let request = request.map_err(io::Error::other)?;
+        if let Some(network) = SIMULATED_NETWORK.get() {
+            return network(self, request).await;
         }
+        if let Some(proxy) = &self.shared.proxy {
+            proxy.check(request.url().as_str()).map_err(io::Error::other)?;
+        }
+        let response = match &self.shared.target {
+            _ if self.is_urgent => {
+                run_on(&BETWEEN_NODES.handle(), async move { http.execute(request).await }).await
+            }
+            Target::Lane(lane) => self.send_in_lane(lane, request).await,
+            _ => http.execute(request).await,
+        };
+        response.map_err(io::Error::other)
     }
 
     pub fn kit(&self) -> &Kit {
@@ -99,9 +110,7 @@ impl Client {
     }
 
     /// A lane dials again when it has reached the wrong node, unless the body is a stream. Nothing was sent by then.
-    async fn send_over_tls(&self, request: RequestBuilder) -> reqwest::Result<Response> {
-        let Target::Lane(lane) = &self.shared.target else { return request.send().await };
-        let request = request.build()?;
+    async fn send_in_lane(&self, lane: &Lane, request: Request) -> reqwest::Result<Response> {
         // As long as it takes to give up on its own node, and then on finding a free one.
         for _ in 0..2 * (MOST_MISSES + 1) {
             let Some(copy) = request.try_clone() else { break };
@@ -126,12 +135,13 @@ impl Client {
 
     fn new(kit: &Kit, target: Target) -> Self {
         let connections = Mutex::new(Connections { idle_limit: LONGEST_IDLE, open: None });
-        Self { shared: Arc::new(Shared { kit: kit.clone(), target, connections }), is_urgent: false }
+        let shared = Shared { kit: kit.clone(), target, proxy: Setting::of(kit), connections };
+        Self { shared: Arc::new(shared), is_urgent: false }
     }
 
     fn http(&self) -> reqwest::Client {
         let Connections { idle_limit, open } = &mut *self.connections();
-        let Shared { kit, target, .. } = &*self.shared;
+        let Shared { kit, target, proxy, .. } = &*self.shared;
         let (certificate, epoch) = (kit.certificate(), target.epoch());
         let key_epoch = kit.epoch();
         open.take_if(|open| {
@@ -140,7 +150,7 @@ impl Client {
         let open = open.get_or_insert_with(|| {
             let http = build(
                 tls::client_config(kit, &certificate, target.clone(), epoch),
-                proxy(environment),
+                proxy.as_ref().and_then(Setting::proxy),
                 *idle_limit,
             );
             Open { certificate, epoch, key_epoch, http }
@@ -161,6 +171,7 @@ const LONGEST_IDLE: Duration = Duration::from_secs(45);
 struct Shared {
     kit: Kit,
     target: Target,
+    proxy: Option<Setting>,
     connections: Mutex<Connections>,
 }
 
@@ -199,7 +210,7 @@ fn build(tls: rustls::ClientConfig, proxy: Option<Proxy>, idle_limit: Duration) 
 #[cfg(test)]
 mod tests {
     use tokio::net::TcpListener;
-    use wardround_identity::{Root, Terms};
+    use wardround_identity::{Role, Root, Terms};
 
     use super::*;
 
@@ -213,7 +224,7 @@ mod tests {
         let kit = Root::generate(vec![]).node_kit(1, &Terms::default());
         let http = build(
             tls::client_config(&kit, &kit.certificate(), Target::AnyNode, 0),
-            proxy(variable),
+            Setting::read(Role::Site, variable).and_then(|setting| setting.proxy()),
             LONGEST_IDLE,
         );
         tokio::select! {

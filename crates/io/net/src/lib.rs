@@ -26,7 +26,7 @@ pub use client::{Client, PROTOCOL_HEADER, SimulatedNetwork, client, lanes, simul
 pub use limits::{Limits, raise_open_file_limit};
 pub use low_water::LongBody;
 pub use plain::serve_plain;
-pub use proxy::proxy_answer;
+pub use proxy::{BadProxy, check_proxy, proxy_answer};
 pub use reqwest;
 pub use server::{keep_renewed, listen, serve};
 pub use stall::{StallTimer, with_watched_body};

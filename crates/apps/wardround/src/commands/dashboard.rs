@@ -20,6 +20,7 @@ pub struct Args {
 
 pub async fn run(Args { kit, port }: Args, output: Output) -> Result<()> {
     let kit = Kit::load(kit)?;
+    wardround_net::check_proxy(&kit)?;
     let role = kit.role();
     ensure!(
         matches!(role, Role::Operator | Role::Auditor),

@@ -65,6 +65,7 @@ pub async fn run(args: Args) -> Result<()> {
     } = args;
     wardround_program::log_queue::start();
     let kit = Kit::load(kit)?;
+    wardround_net::check_proxy(&kit)?;
     let url = own_url(&kit)?;
     let listen =
         listen.or_else(|| default_listen(url)).with_context(|| format!("no port in {url}; give --listen"))?;

@@ -13,6 +13,7 @@ mod life;
 mod mistakes;
 mod office;
 mod operations;
+mod proxies;
 mod retries;
 mod roles;
 mod sites;

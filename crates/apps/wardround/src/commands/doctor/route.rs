@@ -64,12 +64,16 @@ const CAUSES: [(&str, &str, &str); 11] = [
 
 /// Checks the way to each node. It returns the findings, and the cluster's status if a node gave one.
 pub async fn check(kit: &Kit, timeout: Duration) -> (Vec<Finding>, Option<Status>) {
+    if let Err(bad) = wardround_net::check_proxy(kit) {
+        let fix = "Correct that variable, or unset it. Nothing is sent until then.";
+        return (vec![Finding::problem("route_proxy_address", bad, fix)], None);
+    }
     let http = &wardround_net::client(kit, None);
     let visits = kit.nodes.iter().map(async |node| {
         let answer = http.get(format!("{}{}", node.url, route::STATUS)).timeout(timeout).send().await;
         match answer {
             Ok(response) => (Finding::ok("route_ok", format!("{} answers", node.url)), skew(&response)),
-            Err(error) => (diagnose(&node.url, &error, timeout).await, None),
+            Err(error) => (diagnose(kit, &node.url, &error, timeout).await, None),
         }
     });
     let (mut findings, skews): (Vec<_>, Vec<_>) = join_all(visits).await.into_iter().unzip();
@@ -88,12 +92,12 @@ pub async fn check(kit: &Kit, timeout: Duration) -> (Vec<Finding>, Option<Status
     (findings, status)
 }
 
-async fn diagnose(url: &str, error: &reqwest::Error, timeout: Duration) -> Finding {
+async fn diagnose(kit: &Kit, url: &str, error: &reqwest::Error, timeout: Duration) -> Finding {
     let causes: Vec<_> =
         iter::successors(error.source(), |&cause| cause.source()).map(ToString::to_string).collect();
     let mut last_cause = causes.last().cloned().unwrap_or(error.to_string());
     if last_cause == "tunnel error: unsuccessful"
-        && let Ok(Ok(status)) = tokio::time::timeout(timeout, wardround_net::proxy_answer(url)).await
+        && let Ok(Ok(status)) = tokio::time::timeout(timeout, wardround_net::proxy_answer(kit, url)).await
     {
         last_cause = format!("the proxy answered {status}");
     }

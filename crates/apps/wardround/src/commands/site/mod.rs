@@ -48,6 +48,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Arg
     }
     wardround_program::log_queue::start_for_childrens_output();
     let kit = Kit::load(&kit_dir)?;
+    wardround_net::check_proxy(&kit)?;
     ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
     let approvals = Approvals::in_kit(&kit_dir);
     let work_for = async |study: Option<&Name>, folder: &Path| -> Result<()> {
