@@ -1,7 +1,7 @@
 //! All that a node sends, receives and stores, for comparison with the samples of each release.
 
 use serde::de::DeserializeOwned;
-use wardround_identity::{EnrolmentRequest, Membership, Name, Rotation, Signed, Statement};
+use wardround_identity::{EnrolmentRequest, Membership, Name, RequestFile, Rotation, Signed, Statement};
 use wardround_ledger::{BootId, Decision, Entry, Ledger, Outcome, Rejection, in_format};
 use wardround_merkle::Hash;
 use wardround_model::{Layout, Statistic};
@@ -219,6 +219,7 @@ fn documents() -> Samples {
         .json_from("audit event", about_the_alliance)
         .json::<Receipt>("Receipt")
         .json::<Signed<EnrolmentRequest>>("EnrolmentRequest")
+        .json::<RequestFile>("RequestFile")
         .json::<Signed<Restoration>>("Restoration")
         // The header of a model's file has these.
         .json::<Statistic>("Statistic")

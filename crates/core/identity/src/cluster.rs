@@ -135,4 +135,4 @@ impl ClusterFile {
 const KEY: &str = "cluster.key";
 const MEMBERSHIP: &str = "cluster-membership.json";
 const NEWEST: &str = "newest-cluster-key.json";
-const CLUSTER_FILE: &str = "cluster.toml";
+pub(crate) const CLUSTER_FILE: &str = "cluster.toml";

@@ -5,11 +5,12 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::{CLUSTER_FILE, ClusterFile};
 use crate::files::Folder;
-use crate::kit::IDENTITY_KEY;
+use crate::kit::{IDENTITY_KEY, ROOT};
 use crate::{
-    BadSignature, Certificate, Kit, KitError, Name, NodeAddress, PublicKey, Role, Root, RoundTrip, Signed,
-    SigningKey, Statement, Terms, Time,
+    BadSignature, Certificate, Kit, KitError, Membership, Name, NodeAddress, PublicKey, Role, Root,
+    RoundTrip, Signed, SigningKey, Statement, Terms, Time,
 };
 
 /// Signed by the key that it names, so that nobody enrols another's key.
@@ -17,6 +18,16 @@ use crate::{
 pub struct EnrolmentRequest {
     pub name: Name,
     pub key: PublicKey,
+}
+
+/// What `enrol request` writes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RequestFile {
+    #[serde(flatten)]
+    pub request: Signed<EnrolmentRequest>,
+    /// The membership that is to be renewed, if the kit has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub renews: Option<Signed<Membership>>,
 }
 
 /// All that a kit needs but the private key.
@@ -58,11 +69,23 @@ impl Admission {
     }
 
     /// Completes the kit in the folder where the request was made.
+    ///
+    /// A renewal leaves the kit's `cluster.toml` as it is, since the hospital or the cluster knows its addresses better
+    /// than the offline root. Only a kit that is not pinned takes a load balancer's address in place of the nodes'.
     pub fn accept(self, kit_dir: &Path) -> Result<Kit, KitError> {
-        let key = Folder::at(kit_dir).read_key(IDENTITY_KEY)?;
-        let mut kit = Kit::new(self.root, key, self.certificate, self.nodes)?;
+        let folder = Folder::at(kit_dir);
+        let mut kit = Kit::new(self.root, folder.read_key(IDENTITY_KEY)?, self.certificate, self.nodes)?;
         kit.round_trip = self.round_trip;
-        kit.save(kit_dir)?;
+        let is_renewal = folder.has(CLUSTER_FILE) && folder.read(ROOT, str::parse).ok() == Some(kit.root);
+        if is_renewal {
+            kit.write_credentials(folder)?;
+            let renewed = Kit::load(kit_dir)?;
+            if kit.is_pinned() && !renewed.is_pinned() {
+                ClusterFile::save(&kit.nodes, renewed.round_trip, folder)?;
+            }
+        } else {
+            kit.save(kit_dir)?;
+        }
         Kit::load(kit_dir)
     }
 }

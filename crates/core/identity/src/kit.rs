@@ -233,9 +233,14 @@ impl Kit {
     }
 
     fn write(&self, folder: Folder) -> Result<(), KitError> {
+        self.write_credentials(folder)?;
+        ClusterFile::save(&self.nodes, self.round_trip, folder)
+    }
+
+    /// Writes all but the addresses.
+    pub(crate) fn write_credentials(&self, folder: Folder) -> Result<(), KitError> {
         folder.write_key(IDENTITY_KEY, &self.key)?;
         folder.write(ROOT, &format!("{}\n", self.root))?;
-        ClusterFile::save(&self.nodes, self.round_trip, folder)?;
         if let Some(keyring) = &self.cluster {
             keyring.save(folder)?;
         }
@@ -252,6 +257,6 @@ fn epoch_of(newest_key: &Option<Signed<Membership>>) -> u32 {
 
 pub(crate) const IDENTITY_KEY: &str = "identity.key";
 const CERTIFICATE: &str = "certificate.pem";
-const ROOT: &str = "root.pub";
+pub(crate) const ROOT: &str = "root.pub";
 const REMOVED: &str = "removed.txt";
 const MILESTONE: &str = "milestone.json";

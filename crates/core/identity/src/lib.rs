@@ -28,7 +28,7 @@ pub use certificate::{BadCertificate, Certificate};
 pub use clock::Clock;
 pub use cluster::{ClusterKey, NodeAddress};
 pub use digest::Digest;
-pub use enrolment::{Admission, EnrolmentRequest};
+pub use enrolment::{Admission, EnrolmentRequest, RequestFile};
 pub use files::{KitError, open_in_kit};
 pub use fixed_bytes::BadHex;
 pub use kit::Kit;

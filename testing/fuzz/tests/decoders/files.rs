@@ -6,7 +6,7 @@ use std::path::Path;
 use wardround_audit::Evidence;
 use wardround_fuzz::{Shape, fuzz};
 use wardround_identity::{
-    Admission, Caller, EnrolmentRequest, Kit, NodeAddress, Role, Root, Signed, Terms, Time,
+    Admission, Caller, EnrolmentRequest, Kit, NodeAddress, RequestFile, Role, Root, Signed, Terms, Time,
 };
 use wardround_model::Model;
 use wardround_protocol::{Line, StudyFile};
@@ -45,7 +45,7 @@ fn no_enrolment_request_or_admission_upsets_its_reader() {
     let (root, folder) = (root(), tempfile::tempdir().unwrap());
     let request = EnrolmentRequest::create(folder.path(), "site".parse().unwrap()).unwrap();
     fuzz("enrolment request", Shape::Text, &[serde_json::to_vec_pretty(&request).unwrap()], |text| {
-        let request = serde_json::from_slice::<Signed<EnrolmentRequest>>(text);
+        let request = serde_json::from_slice::<RequestFile>(text).map(|file| file.request);
         request.is_ok_and(|request| request.verify(&request.body.key).is_ok())
     });
     let certificate = root.node_kit(1, &Terms::default()).certificate();

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use wardround_coordinator::backup;
 use wardround_identity::{
-    Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, RoundTrip, Signed,
-    Terms, Time,
+    Admission, EnrolmentRequest, Kit, Membership, Name, NodeAddress, PublicKey, RequestFile, Role, Root,
+    Rotation, RoundTrip, Signed, Terms, Time,
 };
 use wardround_program::files;
 use wardround_program::output::Output;
@@ -133,14 +133,19 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             rotate_key(&root, nodes, &checkpoint, &out, output)
         }
         Command::Admit { request, expect_key, region, grant, out } => {
-            let request: Signed<EnrolmentRequest> =
+            let RequestFile { request, renews } =
                 files::read_json(&request, "a request from `wardround enrol request`")?;
             let key = request.body.key;
             ensure!(
                 expect_key.is_none_or(|expected| expected == key),
                 "the request is for another key, {key}; do not admit it"
             );
-            admit(&request, &grant.root()?, &Terms { region, ..grant.terms() }, &out, output)
+            let (root, name) = (grant.root()?, &request.body.name);
+            let record = grant.root.join(format!("admitted-{name}.json"));
+            let earlier =
+                if record.exists() { Some(files::read_json(&record, "a membership")?) } else { renews };
+            let region = region.or_else(|| region_of(name, &earlier?, &root));
+            admit(&request, &root, &Terms { region, ..grant.terms() }, &out, &record, output)
         }
     }
 }
@@ -251,19 +256,31 @@ fn last_checkpoint(export: &Path, root: &PublicKey) -> Result<(Checkpoint, Time)
     Ok((*Checkpoint::verify(&checkpoint, &signer, root)?, at))
 }
 
+/// The region that this root gave the site in an earlier membership.
+fn region_of(site: &Name, earlier: &Signed<Membership>, root: &Root) -> Option<Name> {
+    earlier.verify(&root.public()).ok().filter(|member| member.name == *site)?.region.clone()
+}
+
+/// `record` is the file in the root's folder that keeps the site's membership for its next renewal.
 fn admit(
     request: &Signed<EnrolmentRequest>,
     root: &Root,
     terms: &Terms,
     out: &Path,
+    record: &Path,
     output: Output,
 ) -> Result<()> {
     let admission = Admission::grant(root, request, terms)
         .context("the request was altered; ask the hospital to send it again")?;
     files::write_json(out, &admission)?;
+    // The root's folder may be on a read-only medium.
+    if let Err(error) = files::write_json(record, admission.certificate.membership()) {
+        tracing::warn!("{error:#}; to renew this site from the same request, give --region again");
+    }
+    let region = terms.region.as_ref().map_or("no region".into(), |region| format!("the region {region}"));
     let (EnrolmentRequest { name, key }, end, out) = (&request.body, terms.not_after, out.display());
     let text = format!(
-        "Admitted {name}, with the key {key}, until {end}.\n\
+        "Admitted {name}, with the key {key}, in {region}, until {end}.\n\
          Give {out} to the hospital for `enrol accept`, and to the operator for `roster add`."
     );
     output.print(json!({ "membership": admission.certificate.membership().body }), text)

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use wardround_disk::Disk;
-use wardround_identity::{Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey};
+use wardround_identity::{Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, RequestFile};
 use wardround_program::files;
 use wardround_program::output::Output;
 
@@ -72,7 +72,8 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::AcceptRotation { rotation, kit } => accept_rotation(&rotation, &kit, output),
         Command::Request { kit, name, out } => {
             let request = EnrolmentRequest::create(&kit, name)?;
-            files::write_json(&out, &request)?;
+            let renews = Kit::load(&kit).ok().map(|kit| kit.membership());
+            files::write_json(&out, &RequestFile { request: request.clone(), renews })?;
             let (key, send, keep) = (request.body.key, out.display(), kit.display());
             let text =
                 format!("This hospital's key is {key}.\nSend {send} to the alliance, and keep {keep} here.");
@@ -106,6 +107,8 @@ fn accept(admission: Admission, dir: &Path, expect_root: Option<PublicKey>, outp
     );
     NodeAddress::check_all(&admission.nodes)
         .map_err(|problem| anyhow!("{problem}; ask for a new admission"))?;
+    let urls = |nodes: &[NodeAddress]| Vec::from_iter(nodes.iter().map(|node| node.url.as_str())).join(", ");
+    let offered = urls(&admission.nodes);
     let kit = admission.accept(dir)?;
     let member = kit.membership().body;
     let mut text =
@@ -113,6 +116,14 @@ fn accept(admission: Admission, dir: &Path, expect_root: Option<PublicKey>, outp
     if expect_root.is_none() {
         text +=
             "\nCheck that key with the alliance before you train: all that this hospital trusts rests on it.";
+    }
+    let (kept, file) = (urls(&kit.nodes), dir.join("cluster.toml"));
+    if kept != offered {
+        text += &format!(
+            "\nThe kit still calls {kept}, where the admission has {offered}. To use the admission's addresses, \
+             delete {} and run this command again.",
+            file.display()
+        );
     }
     output.print(json!({ "membership": member, "root": root }), text)
 }

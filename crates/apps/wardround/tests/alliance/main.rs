@@ -14,6 +14,7 @@ mod mistakes;
 mod office;
 mod operations;
 mod proxies;
+mod renewals;
 mod retries;
 mod roles;
 mod sites;
