@@ -12,6 +12,7 @@ use wardround_identity::{Kit, NodeAddress, Terms};
 use crate::control::Role;
 use crate::folder::RunFolder;
 use crate::scenario::FaultAction;
+use crate::tally::Tally;
 use crate::{clock, site};
 
 /// Parsed from the last argument of the [`Launcher`](crate::Launcher)'s command line.
@@ -30,8 +31,14 @@ impl Child {
         wardround_net::raise_open_file_limit();
         exit_on_panic();
         match self.0 {
-            Role::Node { folder, id, listen, peers } => node(&folder, id, listen, peers).await,
-            Role::Sites { folder } => site::host(folder, tokio::io::stdin(), std::io::stdout()).await,
+            Role::Node { folder, id, listen, peers } => tokio::select! {
+                ended = node(&folder, id, listen, peers) => ended,
+                failed = Tally::BytesBetweenNodes.keep(&folder) => Ok(failed?),
+            },
+            Role::Sites { folder } => tokio::select! {
+                ended = site::host(folder.clone(), tokio::io::stdin(), std::io::stdout()) => ended,
+                failed = Tally::ProvingMicroseconds.keep(&folder) => Ok(failed?),
+            },
         }
     }
 }

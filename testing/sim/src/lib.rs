@@ -16,6 +16,7 @@ pub mod record;
 mod runner;
 pub mod scenario;
 mod site;
+mod tally;
 mod verdict;
 pub mod world;
 

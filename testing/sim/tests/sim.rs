@@ -44,6 +44,23 @@ fn four_studies_at_once_each_keep_every_promise_through_faults_and_a_saboteur() 
 }
 
 #[test]
+fn every_optimizer_takes_its_true_steps_and_the_report_says_where_the_time_went() {
+    let report = pass("optimizers.toml");
+    let number = |value: &Value| value.as_f64().unwrap();
+    for version in report["versions"].as_array().unwrap() {
+        assert!(
+            (number(&version["seconds"]) - number(&version["overhead_s"]) - 0.2).abs() < 1e-3,
+            "{version}"
+        );
+    }
+    let (trains, idles) = (&report["by_study"][0], &report["by_study"][1]);
+    assert!((number(&trains["wall_s"]) / number(&trains["stretch"]) - 0.8).abs() < 4e-3, "{trains}");
+    assert!(idles["stretch"].is_null());
+    // Each of four versions of 160 kB has been stored on a second replica.
+    assert!(number(&report["coordinator"]["between_nodes_mb"]) > 0.64, "{report:#}");
+}
+
+#[test]
 fn running_out_of_open_files_is_the_simulators_failure_and_breaks_no_promise() {
     let folder = tempfile::tempdir().unwrap();
     let mut command = Command::new("sh");

@@ -93,9 +93,10 @@ impl Server {
             Role::Node { .. } => (self.limits.per_node, self.runtimes.nodes.clone()),
             _ => (self.limits.per_member, self.runtimes.members.clone()),
         };
+        let is_node = matches!(member.role, Role::Node { .. });
         let slot = self.members.enter((member.role, member.name), share);
         let converse = async move {
-            match stream.get_mut().0.settle_for_member() {
+            match stream.get_mut().0.settle_for_member(is_node) {
                 Ok(()) => self.converse(stream, &caller).await,
                 Err(error) => tracing::warn!(%error, "cannot serve a member's connection"),
             }

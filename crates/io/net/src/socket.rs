@@ -6,6 +6,7 @@
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
@@ -21,10 +22,19 @@ const READ_BYTES: usize = 128 << 10;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 256 << 10;
 
+/// The bytes that this process has received and sent on connections that nodes opened to it. Over all nodes, they add up
+/// to the traffic between them.
+pub fn bytes_with_calling_nodes() -> u64 {
+    NODES_BYTES.load(Relaxed)
+}
+
+static NODES_BYTES: AtomicU64 = AtomicU64::new(0);
+
 pub struct Socket {
     stream: TcpStream,
     /// Whether the socket has a buffer of its own. Only members are worth the memory.
     is_buffered: bool,
+    is_of_a_node: bool,
     buffer: BytesMut,
     low_water: LowWater,
 }
@@ -34,7 +44,7 @@ impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let (buffer, low_water) = Default::default();
-        Ok(Self { stream: move_here(&stream)?, is_buffered: false, buffer, low_water })
+        Ok(Self { stream: move_here(&stream)?, is_buffered: false, is_of_a_node: false, buffer, low_water })
     }
 
     /// Waits for the caller's first bytes, and says whether it has kept the connection open since.
@@ -47,11 +57,18 @@ impl Socket {
     }
 
     /// Call it on the runtime that will serve the member.
-    pub fn settle_for_member(&mut self) -> io::Result<()> {
+    pub fn settle_for_member(&mut self, is_node: bool) -> io::Result<()> {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&self.stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        (self.stream, self.is_buffered) = (move_here(&self.stream)?, true);
+        (self.stream, self.is_buffered, self.is_of_a_node) = (move_here(&self.stream)?, true, is_node);
         Ok(())
+    }
+
+    fn count(&self, bytes: usize) -> usize {
+        if self.is_of_a_node {
+            NODES_BYTES.fetch_add(bytes as u64, Relaxed);
+        }
+        bytes
     }
 
     fn poll_fill(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
@@ -61,7 +78,7 @@ impl Socket {
         });
         if let Poll::Ready(done @ Poll::Ready(_)) = read {
             self.low_water.note_read();
-            return done;
+            return done.map_ok(|bytes| self.count(bytes));
         }
         self.buffer = BytesMut::new();
         self.low_water.note_waiting(&self.stream, context)?;
@@ -86,7 +103,7 @@ impl AsyncRead for Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        Pin::new(&mut self.stream).poll_write(context, bytes).map_ok(|bytes| self.count(bytes))
     }
 
     fn poll_write_vectored(
@@ -94,7 +111,7 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices).map_ok(|bytes| self.count(bytes))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -141,7 +158,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let mut socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
-        socket.settle_for_member().unwrap();
+        socket.settle_for_member(false).unwrap();
         socket.long_body().note_left(usize::MAX);
         for byte in 0..2 {
             let began = Instant::now();

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use wardround_identity::RoundTrip;
-use wardround_model::UpdateLimits;
+use wardround_model::{DType, Optimizer, OptimizerSettings, UpdateLimits};
 use wardround_protocol::read_clip_norm;
 use wardround_secagg::encoding::ClipNorm;
 
@@ -30,6 +30,7 @@ pub struct Declared {
     pub max_abs_update: f32,
     pub max_samples: u32,
     pub clip_norm: ClipNorm,
+    pub optimizer: Optimizer,
     pub round_trip: RoundTrip,
 }
 
@@ -37,6 +38,7 @@ pub struct Declared {
 pub struct Tensor {
     pub name: String,
     pub shape: Vec<usize>,
+    pub dtype: DType,
     pub dist: Dist,
     pub scale: f32,
 }
@@ -161,7 +163,9 @@ impl Declared {
 
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
         let clip_norm = table.optional("clip_norm")?.as_ref().map(read_clip_norm).transpose();
+        let optimizer = table.or("optimizer", OptimizerSettings::default())?.validate();
         Ok(Self {
+            optimizer: optimizer.map_err(|error| table.bad("optimizer", &error.to_string()))?,
             clip_norm: clip_norm
                 .map_err(|error| table.bad("clip_norm", &error.to_string()))?
                 .unwrap_or_default(),
@@ -179,7 +183,12 @@ impl Tensor {
     }
 
     pub(super) fn parse_all(model: &mut Fields, study: &Study) -> Parsed<Vec<Self>> {
-        let mut tensors = model.tables("tensors", |table| Self::parse(table, study))?;
+        let dtype = match model.or("dtype", "F32".to_owned())?.to_uppercase().as_str() {
+            "F32" => DType::F32,
+            "BF16" => DType::BF16,
+            _ => return Err(model.bad("dtype", r#"must be "F32" or "BF16""#)),
+        };
+        let mut tensors = model.tables("tensors", |table| Self::parse(table, study, dtype))?;
         tensors.sort_by(|a, b| a.name.cmp(&b.name));
         let total: usize = tensors.iter().map(Self::elements).sum();
         if total == 0 {
@@ -191,13 +200,14 @@ impl Tensor {
         Ok(tensors)
     }
 
-    fn parse(table: &mut Fields, study: &Study) -> Parsed<Self> {
+    fn parse(table: &mut Fields, study: &Study, dtype: DType) -> Parsed<Self> {
         let dist = table.required("dist").unwrap_or_else(|unknown| {
             table.set_aside(&unknown);
             Dist::Zero
         });
         let scale = table.amount("scale")?.unwrap_or(1.0) as f32;
-        let tensor = Self { name: table.required("name")?, shape: table.required("shape")?, dist, scale };
+        let tensor =
+            Self { name: table.required("name")?, shape: table.required("shape")?, dtype, dist, scale };
         let elements =
             tensor.shape.iter().try_fold(1u32, |all, side| all.checked_mul((*side).try_into().ok()?));
         if elements.unwrap_or(0) == 0 {

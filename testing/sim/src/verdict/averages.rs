@@ -1,15 +1,18 @@
 //! Checks each saved step against the float64 weighted mean of the updates that the audit log counts, after the
-//! clipping that the charter asks for. An update beyond its bound may be in a step only if the log says so.
+//! clipping that the charter asks for and the server's optimizer.
+//!
+//! An update beyond its bound may be in a step only if the log says so.
 
 use std::fs;
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use wardround_identity::Digest;
-use wardround_model::Model;
+use wardround_model::{DType, Model};
 
 use super::clipping::Clipper;
 use super::contributions::{Contributions, Counted};
+use super::optimizer::{Expected, Moments};
 use super::timeline::Saved;
 use crate::folder::RunFolder;
 use crate::scenario::{Dist, Tensor};
@@ -19,9 +22,11 @@ use crate::world::World;
 pub struct Averages {
     pub max_rel_l2_error: f64,
     pub violations: Vec<String>,
+    /// The true optimizer's state, for each tensor.
+    moments: Vec<Vec<Moments>>,
 }
 
-/// One tensor's step beside the true mean. Errors are what is left after allowing one float32 ulp of the model.
+/// One tensor's step beside the true one. Errors are what is left after allowing for the model's number format.
 #[derive(Clone, Copy, Debug, Default)]
 struct Gap {
     error_squared: f64,
@@ -38,6 +43,8 @@ const WITNESS_TOLERANCE: f64 = 0.06;
 
 pub fn check(world: &World, folder: &RunFolder, contributions: &Contributions, saved: &[Saved]) -> Averages {
     let (mut averages, mut clipper) = (Averages::default(), Clipper::new(world));
+    let at_rest = |tensor: &Tensor| Moments::at_rest(world.scenario.declared.optimizer, tensor.elements());
+    averages.moments = world.scenario.tensors.iter().map(at_rest).collect();
     for saved in saved {
         if let Err(error) = averages.check_version(world, contributions, &mut clipper, folder, saved) {
             averages.violations.push(format!("version {}: {error:#}", saved.version));
@@ -76,7 +83,7 @@ impl Averages {
         clipper.apply(saved, contributions.encoding(saved.round).as_ref(), &mut counted)?;
         for (index, ((_, old), (_, new))) in old.tensors().zip(new.tensors()).enumerate() {
             let tensor = &world.scenario.tensors[index];
-            let gap = Gap::of(&counted, index, old, new);
+            let gap = Gap::of(world, &counted, index, (old, new), &mut self.moments[index]);
             if let Some(problem) = self.judge(world, tensor, gap) {
                 self.violations.push(format!("version {}, tensor {}: {problem}", saved.version, tensor.name));
             }
@@ -105,13 +112,28 @@ impl Averages {
 
 impl Gap {
     /// `old` and `new` are the tensor's bytes.
-    fn of(counted: &[Counted], tensor: usize, old: &[u8], new: &[u8]) -> Self {
-        let stretches = old.par_chunks(4 * STRETCH).zip(new.par_chunks(4 * STRETCH)).enumerate();
-        let gaps = stretches.map(|(index, (old, new))| {
-            let mean = mean(counted, tensor, index * STRETCH, old.len() / 4);
-            let elements = floats(old).zip(floats(new)).zip(mean);
-            elements.map(|((old, new), mean)| Self::at(old, new, mean)).fold(Self::default(), Self::join)
-        });
+    fn of(
+        world: &World,
+        counted: &[Counted],
+        tensor: usize,
+        (old, new): (&[u8], &[u8]),
+        moments: &mut [Moments],
+    ) -> Self {
+        let (dtype, optimizer) = (world.scenario.tensors[tensor].dtype, world.scenario.declared.optimizer);
+        let (bytes, mut moments) = (dtype.size() * STRETCH, moments.chunks_mut(STRETCH));
+        let stretches = old.chunks(bytes).zip(new.chunks(bytes)).map(|(old, new)| (old, new, moments.next()));
+        let gaps =
+            Vec::from_iter(stretches).into_par_iter().enumerate().map(|(index, (old, new, moments))| {
+                let (old, new) = (dtype.values(old), dtype.values(new));
+                let mut step = expected_mean(counted, tensor, index * STRETCH, &old, dtype);
+                for (step, moments) in step.iter_mut().zip(moments.unwrap_or_default()) {
+                    *step = moments.step(optimizer, *step);
+                }
+                let elements = old.into_iter().zip(new).zip(step);
+                elements
+                    .map(|((old, new), step)| Self::at(dtype, old, new, step))
+                    .fold(Self::default(), Self::join)
+            });
         gaps.reduce(Self::default, Self::join)
     }
 
@@ -119,10 +141,9 @@ impl Gap {
         (self.error_squared / self.mean_squared).sqrt()
     }
 
-    fn at(old: f32, new: f32, mean: f64) -> Self {
-        let ulp = f64::from(new.abs().next_up() - new.abs());
-        let off = (f64::from(new) - f64::from(old) - mean).abs();
-        let error = if new.is_finite() { (off - ulp).max(0.0) } else { f64::INFINITY };
+    fn at(dtype: DType, old: f64, new: f64, Expected { value: mean, slack }: Expected) -> Self {
+        let off = (new - old - mean).abs();
+        let error = if new.is_finite() { (off - ulp(dtype, new) - slack).max(0.0) } else { f64::INFINITY };
         Self {
             error_squared: error * error,
             mean_squared: mean * mean,
@@ -150,8 +171,32 @@ pub fn mean(counted: &[Counted], tensor: usize, start: usize, length: usize) -> 
     mean
 }
 
-fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
-    bytes.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes))
+/// The mean from element `start` on. Each site hides its last digits with up to half an ulp of its own new weights. That
+/// is far below the limit in float32, so only a coarser format gets slack for it.
+fn expected_mean(
+    counted: &[Counted],
+    tensor: usize,
+    start: usize,
+    old: &[f64],
+    dtype: DType,
+) -> Vec<Expected> {
+    let mean = mean(counted, tensor, start, old.len()).into_iter();
+    let mut mean = Vec::from_iter(mean.map(|value| Expected { value, slack: 0.0 }));
+    let mut values = vec![0.0; old.len()];
+    for Counted { share, update, .. } in counted.iter().filter(|_| dtype != DType::F32) {
+        update.fill(tensor, start, &mut values);
+        for ((mean, old), &value) in mean.iter_mut().zip(old).zip(&values).filter(|(_, value)| **value != 0.0)
+        {
+            mean.slack += share * ulp(dtype, old + f64::from(value)) / 2.0;
+        }
+    }
+    mean
+}
+
+/// The distance from `value` to the next number of a float32, or of a bfloat16, which lacks its last two bytes.
+fn ulp(dtype: DType, value: f64) -> f64 {
+    let size = value.abs() as f32;
+    f64::from(size.next_up() - size) * f64::from(1 << (8 * (4 - dtype.size())))
 }
 
 #[cfg(test)]
@@ -197,7 +242,8 @@ mod tests {
         counted: usize,
         step: &[f64],
     ) -> Vec<String> {
-        let mut bytes = step.iter().flat_map(|value| (*value as f32).to_le_bytes());
+        let cut = 4 - world.scenario.tensors[0].dtype.size();
+        let mut bytes = step.iter().flat_map(|value| (*value as f32).to_le_bytes().into_iter().skip(cut));
         let tensors = world.layout().tensors().to_vec().into_iter();
         let model = tensors
             .map(|tensor| (tensor.clone(), bytes.by_ref().take(tensor.byte_len()).collect::<Vec<_>>()));
@@ -227,6 +273,27 @@ mod tests {
         assert_eq!(violations(1.0009, 0.0), "");
         assert!(violations(1.0011, 0.0).contains("tensor a: the relative L2 error"));
         assert!(violations(1.0, 1e-12).contains("tensor z: should not have moved"));
+    }
+
+    #[test]
+    fn the_true_step_is_the_optimizers_and_bfloat16_excuses_only_its_own_rounding() {
+        let passes = |words: &str, step: fn(f64) -> f64| {
+            let scenario = format!(
+                "study = {{ enrolled = 3, quorum = 3, rounds = 1 }}
+                 model.tensors = [{{ name = 'a', shape = [900], dist = 'normal', scale = 0.01 }}]
+                 {words}"
+            );
+            let world = World::new(Scenario::parse(&scenario).unwrap());
+            let (timeline, update) = (Timeline::default(), Updates::new(&world).of(&world, 0, 1).whole(0));
+            let step = Vec::from_iter(update.into_iter().map(|mean| step(mean.into())));
+            violations_of(&world, &Contributions::new(&world, &[], &timeline), 1, &step).is_empty()
+        };
+        let adam = "declared.optimizer.name = 'FedAdam'";
+        assert!(passes(adam, |mean| 1e-3 * mean / ((0.99e-6 + 0.01 * mean * mean).sqrt() + 1e-3)));
+        assert!(!passes(adam, |mean| 1e-3 * mean / ((0.01 * mean * mean).sqrt() + 1e-3)));
+        assert!(!passes(adam, |mean| mean));
+        assert!(passes("model.dtype = 'BF16'", |mean| mean));
+        assert!(!passes("model.dtype = 'BF16'", |mean| 1.015 * mean));
     }
 
     /// The violations if some of eight sites are `factor` times as large as the rest, in a study that has learned its bounds,

@@ -8,7 +8,7 @@ use wardround_protocol::Event;
 use super::records::Records;
 use super::report::{FaultReport, SiteReport, VersionReport};
 use super::timeline::{Outage, Saved, Timeline, proposed_us};
-use super::training::Training;
+use super::training::{self, Training};
 use super::waste::{self, Finished};
 use crate::record::{Entry, Exchange, Reply, Request};
 use crate::runner::Usage;
@@ -22,10 +22,14 @@ pub fn versions(
     records: &Records,
 ) -> Vec<VersionReport> {
     let lost = waste::trainings_lost(record, timeline);
+    let longest_s = training::longest_s(record, &timeline.saved);
+    let training_s = |saved: &Saved| longest_s.get(&saved.round).copied().unwrap_or(0.0);
     let previous_us = [0].into_iter().chain(timeline.saved.iter().map(|saved| saved.seen_us));
     let report = |(saved, previous_us): (&Saved, u64)| VersionReport {
         version: saved.version,
         seconds: timeline.charged_s(previous_us, saved.seen_us),
+        training_s: training_s(saved),
+        overhead_s: timeline.charged_s(previous_us, saved.seen_us) - training_s(saved),
         ideal_s: timeline.ideal_s.get(&saved.round).copied().unwrap_or(0.0),
         close_to_saved_s: timeline
             .charged_s(close_us(world, timeline, saved).unwrap_or(saved.seen_us), saved.seen_us),
@@ -36,6 +40,12 @@ pub fn versions(
         records_counted: records.counted_in(saved.version),
     };
     timeline.saved.iter().zip(previous_us).map(report).collect()
+}
+
+/// The wall time over the time that each version's slowest counted site trained, if any did.
+pub fn stretch<'a>(wall_s: f64, versions: impl IntoIterator<Item = &'a VersionReport>) -> Option<f64> {
+    let training_s: f64 = versions.into_iter().map(|version| version.training_s).sum();
+    (training_s > 0.0).then(|| wall_s / training_s)
 }
 
 /// The time from the last saved version until the study broke off, if it did.
@@ -74,7 +84,7 @@ pub fn faults(timeline: &Timeline) -> Vec<FaultReport> {
 
 /// CPU time is for each invitation. Bytes are for each time that a site was counted, and so leave out stragglers'.
 /// What a site fetches while it sits a round out is charged to the next.
-pub fn site(timeline: &Timeline, used: Usage) -> SiteReport {
+pub fn site(timeline: &Timeline, used: Usage, proving_s: Option<f64>) -> SiteReport {
     let mut traffic = BTreeMap::<(u64, &Name), (u64, u64)>::new();
     let began: Vec<_> = invitations(timeline).collect();
     for (at_us, exchange) in &timeline.exchanges {
@@ -93,6 +103,7 @@ pub fn site(timeline: &Timeline, used: Usage) -> SiteReport {
     let invited: usize = began.iter().map(|(.., sites)| sites.len()).sum();
     SiteReport {
         cpu_s_per_round: used.cpu_s / invited.max(1) as f64,
+        prove_cpu_s_per_round: proving_s.map(|seconds| seconds / invited.max(1) as f64),
         peak_rss_mb: used.peak_rss_mb,
         up_mb_per_round: mean_mb(counted.iter().map(|(up, _)| up).sum()),
         down_mb_per_round: mean_mb(counted.iter().map(|(_, down)| down).sum()),

@@ -6,6 +6,7 @@ mod contributions;
 mod elections;
 mod expect;
 mod figures;
+mod optimizer;
 mod records;
 mod replay;
 mod report;
@@ -30,6 +31,7 @@ use crate::record::{self, Entry, Fact};
 use crate::runner::Outcome;
 use crate::scenario::{GarbageKind, Moment};
 use crate::site::drops_uploads;
+use crate::tally::Tally;
 use crate::world::{World, study_name};
 
 pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
@@ -71,8 +73,9 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome) -> anyhow::Result<Report> 
     let records = Records::of(&world, &record, &timeline.saved);
     let versions = figures::versions(&world, &record, &timeline, &training, &records);
     let last_stall_s = figures::last_stall_s(&timeline, outcome.broke_off_us);
+    let wall_s = versions.iter().map(|version| version.seconds).sum::<f64>() + last_stall_s;
     Ok(Report {
-        coordinator: CoordinatorReport::of(outcome),
+        coordinator: CoordinatorReport::of(outcome, Tally::BytesBetweenNodes.millions(folder)),
         violations: [timeline.failures.clone(), unmet, averages.violations].concat(),
         not_run: Vec::new(),
         unconfirmed: Vec::new(),
@@ -89,13 +92,14 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome) -> anyhow::Result<Report> 
         sums_discarded: waste::sums_discarded(&record, &timeline),
         max_rel_l2_error: averages.max_rel_l2_error,
         auroc,
-        wall_s: versions.iter().map(|version| version.seconds).sum::<f64>() + last_stall_s,
+        wall_s,
+        stretch: figures::stretch(wall_s, &versions),
         ideal_s: versions.iter().map(|version| version.ideal_s).sum(),
         versions,
         faults: figures::faults(&timeline),
         stepped_aside: timeline.stepped_aside.clone(),
         elections: elections::unexplained(&world.scenario, &timeline, &record),
-        site: figures::site(&timeline, outcome.sites),
+        site: figures::site(&timeline, outcome.sites, Tally::ProvingMicroseconds.millions(folder)),
         footprints: Vec::new(),
         records_counted: records.counted(),
         heaviest_counted: records.heaviest_counted(),

@@ -33,6 +33,7 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub auroc: Option<Auroc>,
     pub wall_s: f64,
+    pub stretch: Option<f64>,
     pub ideal_s: f64,
     pub by_study: Vec<StudyReport>,
     /// Of the first study. The others' are in `by_study`.
@@ -59,6 +60,7 @@ pub struct StudyReport {
     pub saved_versions: u64,
     pub aborted_rounds: usize,
     pub wall_s: f64,
+    pub stretch: Option<f64>,
     pub ideal_s: f64,
     pub training_kept: Option<f64>,
     pub records_counted: f64,
@@ -70,6 +72,9 @@ pub struct StudyReport {
 pub struct VersionReport {
     pub version: u64,
     pub seconds: f64,
+    /// The longest among its counted sites.
+    pub training_s: f64,
+    pub overhead_s: f64,
     pub ideal_s: f64,
     pub close_to_saved_s: f64,
     pub counted: usize,
@@ -98,11 +103,13 @@ pub struct CoordinatorReport {
     pub peak_rss_mb: f64,
     pub peak_scratch_mb: f64,
     pub disk_written_mb: f64,
+    pub between_nodes_mb: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize)]
 pub struct SiteReport {
     pub cpu_s_per_round: f64,
+    pub prove_cpu_s_per_round: Option<f64>,
     pub peak_rss_mb: f64,
     pub up_mb_per_round: f64,
     pub down_mb_per_round: f64,
@@ -115,8 +122,9 @@ impl Report {
 }
 
 impl CoordinatorReport {
-    pub(super) fn of(outcome: &Outcome) -> Self {
+    pub(super) fn of(outcome: &Outcome, between_nodes_mb: Option<f64>) -> Self {
         Self {
+            between_nodes_mb,
             cpu_s: outcome.coordinator.cpu_s,
             unmask_cpu_s: outcome.unmask_cpu_s,
             peak_rss_mb: outcome.coordinator.peak_rss_mb,

@@ -1,5 +1,6 @@
 //! Makes one report of those of a run's studies.
 
+use super::figures;
 use super::report::{Report, StudyReport};
 use crate::world::study_name;
 
@@ -11,9 +12,13 @@ pub fn in_one(mut reports: Vec<Report>) -> Report {
     let records_counted = mean(reports.iter().map(|report| report.records_counted)).unwrap_or_default();
     // Each study has divided the CPU time of all agents by its own invitations, which must be added up.
     let invitations_per_cpu_s: f64 = reports.iter().map(|report| 1.0 / report.site.cpu_s_per_round).sum();
+    let wall_s = reports.iter().map(|report| report.wall_s).sum();
+    let stretch = figures::stretch(wall_s, reports.iter().flat_map(|report| &report.versions));
 
-    let mut all = Report { by_study, training_kept, records_counted, ..reports.remove(0) };
+    let mut all = Report { by_study, wall_s, stretch, training_kept, records_counted, ..reports.remove(0) };
+    let proving_share = all.site.prove_cpu_s_per_round.map(|seconds| seconds / all.site.cpu_s_per_round);
     all.site.cpu_s_per_round = 1.0 / invitations_per_cpu_s;
+    all.site.prove_cpu_s_per_round = proving_share.map(|share| share * all.site.cpu_s_per_round);
     for (study, report) in (1..).map(study_name).zip(reports) {
         all.violations.extend(report.violations.iter().map(|violation| format!("{violation} (in {study})")));
         let new_notes = Vec::from_iter(report.notes.into_iter().filter(|note| !all.notes.contains(note)));
@@ -28,7 +33,6 @@ pub fn in_one(mut reports: Vec<Report>) -> Report {
         }
         all.sums_discarded += report.sums_discarded;
         all.max_rel_l2_error = all.max_rel_l2_error.max(report.max_rel_l2_error);
-        all.wall_s += report.wall_s;
         all.ideal_s += report.ideal_s;
         all.convicted.extend(report.convicted);
         all.honest_sites_convicted += report.honest_sites_convicted;
@@ -46,6 +50,7 @@ fn summary(study: usize, report: &Report) -> StudyReport {
         saved_versions,
         aborted_rounds,
         wall_s,
+        stretch: report.stretch,
         ideal_s,
         training_kept,
         records_counted,

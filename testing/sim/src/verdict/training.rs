@@ -83,6 +83,19 @@ impl Sum for Seconds {
     }
 }
 
+/// By saved round, the longest training among its counted sites. A sleep that ends late has trained no longer than drawn.
+pub fn longest_s(record: &[Entry], saved: &[Saved]) -> BTreeMap<u64, f64> {
+    let trained_s = trained_s(record);
+    let counted = BTreeMap::from_iter(saved.iter().map(|saved| (saved.round, &saved.sites)));
+    let longest = |entry: &Entry| {
+        let Fact::Attempt { round, training_s, .. } = &entry.fact else { return None };
+        let drawn_s = BTreeMap::from_iter(training_s.iter().map(|(site, seconds)| (site, *seconds)));
+        let seconds = |site| Some(trained_s.get(&(*round, site))?.min(*drawn_s.get(site)?));
+        Some((*round, counted.get(round)?.iter().filter_map(seconds).fold(0.0, f64::max)))
+    };
+    record.iter().filter_map(longest).collect()
+}
+
 /// By round and site, how long its last finished training took. A reboot can make a site train twice in a round.
 fn trained_s(record: &[Entry]) -> BTreeMap<(u64, &Name), f64> {
     let (mut began_us, mut trained_s) = (BTreeMap::new(), BTreeMap::new());

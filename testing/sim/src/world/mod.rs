@@ -17,7 +17,7 @@ pub use draws::Draws;
 pub use task::{Course, Network};
 pub use updates::{Update, Updates};
 use wardround_identity::Name;
-use wardround_model::{DType, Layout, Model, ModelError, Tensor};
+use wardround_model::{Layout, Model, ModelError, Tensor};
 
 use crate::scenario::{Among, Region, Scenario};
 
@@ -60,7 +60,7 @@ impl World {
     pub fn layout(&self) -> Layout {
         let tensors = self.scenario.tensors.iter();
         Layout::new(
-            tensors.map(|tensor| Tensor::new(&tensor.name, tensor.shape.clone(), DType::F32)).collect(),
+            tensors.map(|tensor| Tensor::new(&tensor.name, tensor.shape.clone(), tensor.dtype)).collect(),
         )
     }
 
@@ -69,7 +69,11 @@ impl World {
         let network = Course::of(self).map(|course| course.first_network());
         let bytes = |tensor: &Tensor| match network.as_ref().and_then(|network| network.tensor(&tensor.name))
         {
-            Some(weights) => weights.iter().flat_map(|weight| weight.to_le_bytes()).collect(),
+            // A bfloat16 is the high half of a float32.
+            Some(weights) => weights
+                .iter()
+                .flat_map(|weight| weight.to_le_bytes().into_iter().skip(4 - tensor.dtype.size()))
+                .collect(),
             None => vec![0; tensor.byte_len()],
         };
         Model::from_tensors(self.layout().tensors().iter().map(|tensor| (tensor.clone(), bytes(tensor))))
@@ -78,8 +82,8 @@ impl World {
     /// The part of a model that the `[task]` trains, if there is one.
     pub fn network_in(&self, model: &Model) -> Option<Network> {
         let weights = |name: &str| {
-            let bytes = model.tensor(name).map_or(&[][..], |(_, bytes)| bytes);
-            bytes.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes)).collect()
+            let values = model.tensor(name).map(|(tensor, bytes)| tensor.dtype.values(bytes));
+            values.into_iter().flatten().map(|value| value as f32).collect()
         };
         self.scenario.task.as_ref().map(|_| Network::from_tensors(weights))
     }
@@ -121,7 +125,8 @@ impl World {
 
     /// The time that the site's link needs to fetch the model and to send an update of the same size.
     pub fn transfers_s(&self, site: usize) -> f64 {
-        let bytes = 4 * self.scenario.parameters() as u64;
+        let bytes =
+            self.scenario.tensors.iter().map(|tensor| (tensor.elements() * tensor.dtype.size()) as u64).sum();
         link_s(bytes, self.region(site).and_then(|region| region.down_mbit)) + self.upload_s(site, bytes)
     }
 }

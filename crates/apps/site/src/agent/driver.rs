@@ -426,7 +426,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let (nodes, round) = (self.nodes.clone(), job.round());
         info!(round, "answering an inquest");
         self.spawn_until(self.study_over.clone(), async move {
-            match blocking(|| job.run(&mut rand::rng())).await.map(SiteMessage::Prove) {
+            let prove = || crate::proving_time::count_as_proving(|| job.run(&mut rand::rng()));
+            match blocking(prove).await.map(SiteMessage::Prove) {
                 Ok(message) => {
                     let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
                     verdict.unwrap_or_else(|reason| warn!(round, "the inquest refused the answer: {reason}"));

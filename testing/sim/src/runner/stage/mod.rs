@@ -12,6 +12,7 @@ use anyhow::Context;
 use rayon::prelude::*;
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
+use wardround_model::Optimizer;
 use wardround_protocol::{Definition, NewStudy, Operation, Steering, StudyFile};
 use wardround_secagg::encoding::ClipNorm;
 
@@ -191,6 +192,13 @@ fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyho
     };
     // A study always withstands one colluder, which covers a world with none.
     file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.max(1).into())));
+    if declared.optimizer != Optimizer::default() {
+        let mut optimizer = toml::toml! { name = (declared.optimizer.name()) };
+        optimizer.extend(
+            declared.optimizer.settings().into_iter().map(|(key, value)| (key.into(), value.0.into())),
+        );
+        file.extend(toml::toml! { optimizer = optimizer running_variances = [] });
+    }
     file.extend(settings);
     let path = folder.study_folder().join("study.toml");
     fs::write(&path, file.to_string())?;
