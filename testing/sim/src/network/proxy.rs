@@ -209,12 +209,12 @@ async fn connection(mut caller: TcpStream, to: SocketAddr, path: Arc<Path>) {
 }
 
 async fn relay(caller: &mut TcpStream, to: SocketAddr, path: &Path) -> io::Result<()> {
-    // TCP's own handshake takes a round trip, and needs both directions.
-    wait_until(Instant::now() + path.outbound.delay() + path.inbound.delay()).await;
-    path.until_firewall(|firewall| firewall == Firewall::Open).await;
-    path.outbound.uncut().await;
-    path.inbound.uncut().await;
     let connecting = async {
+        // TCP's own handshake takes a round trip, and needs both directions.
+        wait_until(Instant::now() + path.outbound.delay() + path.inbound.delay()).await;
+        path.until_firewall(|firewall| firewall == Firewall::Open).await;
+        path.outbound.uncut().await;
+        path.inbound.uncut().await;
         let socket = socket()?;
         if path.has_own_address && to.ip().is_loopback() {
             // The site's own link chooses the address, and a relay behind it keeps that.
@@ -242,7 +242,8 @@ async fn relay(caller: &mut TcpStream, to: SocketAddr, path: &Path) -> io::Resul
 }
 
 /// A caller that gives up on a node with a full queue must not be heard there later. Otherwise the node would spend its
-/// time on handshakes with callers that are gone, and never catch up.
+/// time on handshakes with callers that are gone, and never catch up. And through a long cut, every abandoned call would
+/// keep a file open.
 async fn given_up(caller: &TcpStream) {
     loop {
         sleep(Duration::from_millis(500)).await;
@@ -283,6 +284,19 @@ mod tests {
         assert!(tokio::time::timeout(Duration::from_millis(200), caller.read_u8()).await.is_err());
         cut.send_replace(false);
         assert_eq!(caller.read_u8().await.unwrap(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_call_that_is_abandoned_during_a_cut_keeps_no_file_open() {
+        let (_cut, is_cut) = watch::channel(true);
+        let inbound = Direction { cut: Some(is_cut), ..Direction::default() };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy =
+            Proxy::start(listener.local_addr().unwrap(), Path { inbound, ..Path::default() }).unwrap();
+        let mut caller = TcpStream::connect(proxy.address).await.unwrap();
+        caller.shutdown().await.unwrap();
+        let closed = tokio::time::timeout(Duration::from_secs(30), caller.read_u8()).await;
+        assert!(closed.expect("the proxy holds on to the socket").is_err());
     }
 
     #[tokio::test]
