@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples services-test
+.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples services-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -17,6 +17,11 @@ bench:
 	cargo build --release --locked -p wardround -p wardround-sim -p wardround-yardstick
 	$(PYTHON) bench/run.py $(CARGO_TARGET_DIR)/release $(BENCH)
 	$(if $(BENCH),,cargo run --release --locked -p wardround-secagg --example costs)
+
+# The same rounds here and in NVIDIA FLARE, in turn. `BENCH=--help` lists the options.
+bench-flare: .venv-frameworks/ready
+	cargo build --release --locked -p wardround
+	.venv-frameworks/bin/python bench/flare/compare.py $(CARGO_TARGET_DIR)/release/wardround $(BENCH)
 
 # Installing overlaps the build. The suites mostly wait for processes, so a large machine runs several at once.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 4) / 5 )))

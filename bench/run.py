@@ -32,6 +32,9 @@ def main() -> None:
     for target in targets:
         if target.is_measured_by(new):
             print(describe(target, new, old))
+    for name, reports in new.items():
+        for note in dict.fromkeys(note for report in reports for note in report["notes"]):
+            print(f"{name}: {note}")
 
 
 def parse_options() -> argparse.Namespace:

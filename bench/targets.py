@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from operator import itemgetter
-from statistics import mean
+from statistics import mean, median
 
 UPDATE_GB = 0.08
 # Flower 1.42 on one core, for a round like flat_out's. `flower_secagg.py` measures it on this machine.
@@ -51,6 +51,8 @@ def fixed_targets() -> list[Target]:
         Target("fanout: node CPU / a tenth's", ("fanout", "fanout_tenth"), cpu_ratio, 15, "10 if linear"),
         Target("small_rounds: versions a second", ("small_rounds",), versions_per_s, 10, at_least=True),
         *slow_hospitals(),
+        *consortium(),
+        *slow_links(),
     ]
 
 
@@ -78,6 +80,32 @@ def slow_hospitals() -> list[Target]:
         Target("time_boxed: pace / long_tail's", boxed + whole, pace_ratio, 1.8, at_least=True),
         Target("time_boxed: sites never counted", boxed, never_counted, 0),
         Target("time_boxed: rural share / city's", boxed, rural_over_city, 0.9, at_least=True),
+    ]
+
+
+def consortium() -> list[Target]:
+    """Versions 3 and 5 have neither the wide words of the first rounds nor the leader's death."""
+
+    def steady(key: str) -> Callable[[dict], float]:
+        return lambda report: max(report["versions"][version - 1][key] for version in (3, 5))
+
+    run = ("consortium",)
+    return [
+        Target("consortium: a version, s", run, steady("seconds"), 33, "10 s of training"),
+        Target("consortium: last upload to saved, s", run, steady("close_to_saved_s"), 2.5),
+        Target("consortium: node resident, MB", run, lambda r: r["coordinator"]["peak_rss_mb"], 1500),
+        Target("consortium: site upload, MB", run, lambda r: r["site"]["up_mb_per_round"]),
+    ]
+
+
+def slow_links() -> list[Target]:
+    wall_s, kept, aborted = map(itemgetter, ("wall_s", "training_kept", "aborted_rounds"))
+    return [
+        Target("far_rounds: median round, s", ("far_rounds",), median_round_s, 0.55, "floor 0.47 s"),
+        Target("slow_transfers: training kept", ("slow_transfers",), kept, 0.8, at_least=True),
+        Target("slow_transfers: wall, s", ("slow_transfers",), wall_s, 80),
+        Target("larkspur_links: wall, s", ("larkspur_links",), wall_s),
+        Target("larkspur_links: aborted rounds", ("larkspur_links",), aborted, 0),
     ]
 
 
@@ -127,6 +155,10 @@ def cpu_ratio(large: dict, small: dict) -> float:
 
 def close_to_saved_s(report: dict) -> float:
     return mean(version["close_to_saved_s"] for version in report["versions"])
+
+
+def median_round_s(report: dict) -> float:
+    return median(version["seconds"] for version in report["versions"])
 
 
 def over_ideal(report: dict) -> float:
