@@ -121,6 +121,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [What the fixes of release 0.3.0 cost](cost-of-the-fixes.md)
 - [Rerunning the cases that lost data](reruns-of-lost-data.md)
 - [Tests that had been loosened, and failures that had no cause](loosened-and-unexplained.md)
+- [Who used up the open files in a long partition](open-files.md)
 
 ## Bugs of release 0.2.0 that are fixed
 
@@ -261,6 +262,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 - [A study with too much optimizer state never saved, and said nothing](bug-files-too-large.md)
 - [A revoked site's overtaken upload was told to try again, and was not refused](bug-overtaken-upload-gets-no-refusal.md)
+- [A proxy that could not be read was bypassed](bug-proxy-bypassed.md)
+- [Renewing a membership reset the hospital's network settings](bug-renewal-resets-settings.md)
 
 ## Bugs that are open
 
