@@ -219,7 +219,13 @@ fn documents() -> Samples {
         .json_from("audit event", about_the_alliance)
         .json::<Receipt>("Receipt")
         .json::<Signed<EnrolmentRequest>>("EnrolmentRequest")
-        .json::<RequestFile>("RequestFile")
+        .json_from(
+            "RequestFile",
+            [|maker: &mut wardround_samples::Maker| RequestFile {
+                request: maker.make(),
+                renews: maker.make(),
+            }],
+        )
         .json::<Signed<Restoration>>("Restoration")
         // The header of a model's file has these.
         .json::<Statistic>("Statistic")

@@ -6,7 +6,7 @@ use std::path::Path;
 use wardround_audit::Evidence;
 use wardround_fuzz::{Shape, fuzz};
 use wardround_identity::{
-    Admission, Caller, EnrolmentRequest, Kit, NodeAddress, RequestFile, Role, Root, Signed, Terms, Time,
+    Admission, Caller, EnrolmentRequest, Kit, NodeAddress, RequestFile, Role, Root, Terms, Time,
 };
 use wardround_model::Model;
 use wardround_protocol::{Line, StudyFile};
