@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::classes::{Class, Classes, TOP_CLASS};
+pub(super) use wardround_plan::Median;
+
+use super::classes::{Class, TOP_CLASS};
 use crate::inquest::Shape;
 
 /// What earlier rounds showed about the updates. The default has learned nothing.
@@ -96,14 +98,6 @@ pub(super) struct Trust {
     pub size: Class,
     /// Falls are measured from this one, which was the median site's class at the last inquest.
     pub median: Class,
-}
-
-/// The median norm of the sites' whole updates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Median {
-    pub class: Class,
-    /// How far the median lies from that class's lower edge to its upper one, in 255ths.
-    pub position: u8,
 }
 
 /// In format 6, runs whose medians are further apart than this, which is about twofold, count as unlike.
@@ -225,14 +219,6 @@ impl Packing {
 impl Precision {
     pub fn limbs(&self, tensor: usize) -> u8 {
         1 + self.more_limbs.get(tensor).map_or(0, |&more| more.min(Shape::MOST_LIMBS - 1))
-    }
-}
-
-impl Median {
-    pub fn norm(self, classes: Classes) -> f64 {
-        let class = self.class.clamp(1, TOP_CLASS);
-        let (lower, upper) = (classes.edge(class - 1), classes.edge(class));
-        lower + (upper - lower) * f64::from(self.position.max(1)) / 255.0
     }
 }
 

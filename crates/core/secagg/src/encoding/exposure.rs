@@ -1,7 +1,7 @@
 //! Finds the sums that would be little more than one site's update, although they count a quorum of sites.
 
-use super::UploadFormat;
 use super::histograms::{self, WHOLE_ROW};
+use super::{UploadFormat, is_lopsided};
 use crate::histogram_rows::CELLS;
 use crate::inquest::{HistogramRow, HistogramRows};
 
@@ -32,18 +32,5 @@ impl UploadFormat {
         let at_worst = weights[..movers - 1].iter().chain(weights.last()).copied();
         let rows = HistogramRows::first_of([HistogramRow::new(WHOLE_ROW, 0..CELLS)]);
         is_lopsided(at_worst).then_some(Exposure::TooFewMoved(rows))
-    }
-}
-
-/// Whether a sum with these weights would be nearly the heaviest site's update, to one of its sites or to everyone.
-///
-/// Each site can take its own part off the sum, and the second heaviest gains the most by that. The sum is lopsided if
-/// the heaviest has nine tenths of what is then left, as it always has among one or two sites.
-pub fn is_lopsided(weights: impl IntoIterator<Item = u32>) -> bool {
-    let mut weights = Vec::from_iter(weights.into_iter().map(u64::from));
-    weights.sort_unstable();
-    match &weights[..] {
-        [others @ .., _second, heaviest] => *heaviest >= 9 * others.iter().sum::<u64>(),
-        _ => true,
     }
 }

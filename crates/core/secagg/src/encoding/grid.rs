@@ -7,10 +7,10 @@
 
 use std::ops::Range;
 
+use super::Weights;
 use super::calibration::{Calibration, Packing};
 use super::classes::{Class, Classes, TOP_CLASS, half_octaves, root};
 use super::terms::{Extent, Terms};
-use super::weights::Weights;
 
 /// A tensor's *size* is its L2 norm, or more if its largest element is over this many times its root mean square.
 /// So one bound limits both, and a packed tensor's scale need not allow for its whole norm falling on one element.
@@ -248,7 +248,7 @@ impl Grid {
             self.largest_element(self.classes().edge(bound)).min(scales.norm * self.unit).min(limit);
         let finest = RANGE / element;
         let Some(fineness) = fineness else { return Some(finest.max(self.scale)) };
-        let needed = half_octaves(fineness.into()) / (limit * scales.cohort.dependable_share());
+        let needed = half_octaves(fineness.into()) / (limit * dependable_share(scales.cohort));
         (finest >= LEAST_ROOM_TO_FALL * needed).then(|| (ROOM_TO_FALL * needed).min(finest).max(self.scale))
     }
 }
@@ -260,4 +260,11 @@ fn steps_per_word(limb_bits: u32, depth: u8) -> f64 {
 
 pub(super) fn signed(word: u32) -> f64 {
     word.cast_signed().into()
+}
+
+/// The share of the weight that is likely to be counted even if the heaviest sites are not. Scales are fixed
+/// before anyone drops out, and a sum that lacks most of the weight is that much coarser.
+pub(super) fn dependable_share(cohort: Weights) -> f64 {
+    let rest = 1.0 - cohort.heaviest_share();
+    (rest * rest * rest).max(1.0 / 64.0)
 }

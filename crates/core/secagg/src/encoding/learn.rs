@@ -2,7 +2,7 @@
 
 use super::calibration::{Calibration, Median, Packing, Trust};
 use super::classes::{Class, TOP_CLASS, half_octaves};
-use super::grid::Grid;
+use super::grid::{Grid, dependable_share};
 use super::histograms::{self, Histogram, WHOLE_ROW, rows_around};
 use super::{ClipNorm, Encoding, Weights};
 use crate::inquest::HistogramRows;
@@ -240,7 +240,7 @@ impl TensorReports<'_> {
     /// The least fineness at which a round like this one would be accurate.
     fn fineness(&self, signal: f64) -> u8 {
         // The next grid allows for its own cohort's heaviest site, so leave out what this one's would explain.
-        let share = (self.cohort.share(self.counted.total) / self.cohort.dependable_share()).min(1.0);
+        let share = (self.cohort.share(self.counted.total) / dependable_share(self.cohort)).min(1.0);
         let tolerated = TOLERATED_ERROR * share * self.expected_mean(signal);
         let steps = self.grid.error_in_steps(self.sizes.above(0)) * self.grid.extent.limit / tolerated;
         (0..u8::MAX).find(|&fineness| half_octaves(fineness.into()) >= steps).unwrap_or(u8::MAX)

@@ -18,12 +18,10 @@
 //! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
 
 mod calibration;
-mod classes;
 mod decode;
 mod encode;
 mod error;
 mod exposure;
-mod few_values;
 mod format;
 mod grid;
 mod histograms;
@@ -34,7 +32,6 @@ mod precision;
 mod review;
 mod stored;
 mod terms;
-mod weights;
 mod width;
 
 use std::ops::Range;
@@ -43,14 +40,15 @@ pub use calibration::{Calibration, Clipping, RepeatCause};
 pub use decode::{Mean, Packed, Verdict};
 pub use encode::{Clipped, Encoded, Rounding};
 pub use error::EncodeError;
-pub use exposure::{Exposure, is_lopsided};
+pub use exposure::Exposure;
 pub use format::UploadFormat;
 pub use learn::TOLERATED_ERROR;
 pub use noise::{BaseModel, ZeroModel};
 pub use noised::NoisedEncoding;
 pub use review::{Repeat, Review};
 pub use terms::{ClipNorm, Extent, Format, LIMIT_TOLERANCE, SMALL_MODEL, Terms};
-pub use weights::Weights;
+use wardround_plan::classes;
+pub use wardround_plan::{Weights, is_lopsided};
 pub use width::{Doubled, Width};
 
 use crate::checks::{self, CHECK_WORDS};
@@ -99,7 +97,7 @@ pub enum EncodingError {
 
 impl Encoding {
     /// The most sites whose reports the 16 bits of a histogram's cell can tell from negative ones.
-    pub const MAX_SITES: u32 = 32_767;
+    pub const MAX_SITES: u32 = wardround_plan::MAX_SITES;
 
     /// Sets up a round's encoding. Any `calibration` is safe to pass.
     pub fn new(terms: &Terms, calibration: &Calibration, cohort: Weights) -> Result<Self, EncodingError> {

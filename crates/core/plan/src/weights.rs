@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Encoding;
+/// The most sites in a cohort.
+pub const MAX_SITES: u32 = 32_767;
 
 /// A set of sites, as far as the encoding cares.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,25 +23,31 @@ impl Weights {
         })
     }
 
-    pub(super) fn is_possible(self) -> bool {
+    pub fn is_possible(self) -> bool {
         let heaviest = u64::from(self.heaviest);
-        self.sites <= Encoding::MAX_SITES
+        self.sites <= MAX_SITES
             && heaviest > 0
             && (heaviest..=heaviest * u64::from(self.sites)).contains(&self.total)
     }
 
-    /// The share of the weight that is likely to be counted even if the heaviest sites are not. Scales are fixed
-    /// before anyone drops out, and a sum that lacks most of the weight is that much coarser.
-    pub(super) fn dependable_share(self) -> f64 {
-        let rest = 1.0 - self.heaviest_share();
-        (rest * rest * rest).max(1.0 / 64.0)
-    }
-
-    pub(super) fn heaviest_share(self) -> f64 {
+    pub fn heaviest_share(self) -> f64 {
         self.share(self.heaviest.into())
     }
 
-    pub(super) fn share(self, weight: u64) -> f64 {
+    pub fn share(self, weight: u64) -> f64 {
         weight as f64 / self.total as f64
+    }
+}
+
+/// Whether a sum with these weights would be nearly the heaviest site's update, to one of its sites or to everyone.
+///
+/// Each site can take its own part off the sum, and the second heaviest gains the most by that. The sum is lopsided if
+/// the heaviest has nine tenths of what is then left, as it always has among one or two sites.
+pub fn is_lopsided(weights: impl IntoIterator<Item = u32>) -> bool {
+    let mut weights = Vec::from_iter(weights.into_iter().map(u64::from));
+    weights.sort_unstable();
+    match &weights[..] {
+        [others @ .., _second, heaviest] => *heaviest >= 9 * others.iter().sum::<u64>(),
+        _ => true,
     }
 }

@@ -1,0 +1,40 @@
+//! Turns real-valued updates into rows of integers, and their sum back into the weighted mean. The crate's README is the
+//! specification. There is no I/O, clock or source of randomness here.
+//!
+//! Everyone derives a round's [`Encoding`] from the charter's terms, the plan and the cohort.
+//!
+//! - A site calls [`Encoding::encode`]. The [`Upload`] gives its true integers to the prover and to [`words_of`].
+//! - A node checks each site's proof against [`Encoding::statement`].
+//! - The leader calls [`Encoding::review`] on the sum of the size reports. If that gives an [`Opening`], the sum is unmasked
+//!   and checked against its commitments. If it may have wrapped, call [`Opening::wrapped`]. Otherwise each row goes to
+//!   [`Opening::decode`], and [`Opening::judge`] says whether the mean may be saved.
+//! - [`compact`] rounds the optimizer's step for the download.
+//!
+//! A study with differential privacy has a [`NoisedEncoding`] in place of all that.
+//!
+//! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
+
+mod budget;
+pub mod compact;
+mod encoding;
+mod error;
+mod few_values;
+mod floats;
+mod grid;
+pub mod noise;
+mod noised;
+mod opening;
+mod placement;
+mod room;
+mod rounding;
+mod scan;
+mod upload;
+
+pub use encoding::Encoding;
+pub use error::{EncodingError, UpdateError};
+pub use few_values::few_valued_tensors;
+pub use noised::NoisedEncoding;
+pub use opening::{Accepted, Array, Decoded, Exposure, Opening, Repeat, Review};
+pub use placement::{bytes_of, width_of, words_of};
+pub use scan::Trained;
+pub use upload::{Clipped, Contribution, MARK_WIDTH, Upload};

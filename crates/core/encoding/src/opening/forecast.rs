@@ -1,0 +1,197 @@
+//! Forecasts the next plan from the last saved sums, and backs off after plans that did not fit.
+//!
+//! Within one version a plan only becomes more cautious. So a version has at most one jump, one wrap and three coarse sums.
+//! `journal/forecast.md` has the measurements behind the constants.
+
+use wardround_plan::{
+    Backoff, ClipNorm, Clipping, Forecast, LIFT, Misfits, Plan, Reported, Size, Span, Tensors, power_of_two,
+};
+
+use super::Opening;
+use crate::budget;
+use crate::grid::Role;
+
+/// How many saved sums a tensor's history holds.
+const WINDOW: usize = 8;
+
+/// By how many times a tensor's norm may fall below the least in its history, and its peak rise above the largest.
+const HEADROOM: f64 = 11.0;
+
+/// Both are this many times more where that costs next to nothing.
+const CHEAP_HEADROOM: f64 = 16.0;
+
+/// The unit's is this many times more while the history has one sum, since a first step is often the largest.
+const SECOND_ROUND_HEADROOM: f64 = 4.0;
+
+/// The level falls after this many versions without a misfit or a hold.
+const CLEAN_VERSIONS: u32 = 16;
+
+/// From this level on, a coarse sum has every tensor held at its floor. A hostile site could otherwise pick another idle
+/// tensor for each version.
+const LEVEL_OF_FINE_HOLDS: u8 = 2;
+
+/// A report places a norm within this factor.
+const CLASS_WIDTH: f64 = std::f64::consts::SQRT_2;
+
+impl Opening<'_> {
+    /// `needed` is what each tensor that moved needed in this sum.
+    pub(super) fn after_saving(&self, needed: &[Option<Span>], base: &dyn Tensors) -> Forecast {
+        let backoff = backoff_after(self.forecast.backoff, self.forecast.misfits);
+        let mut history = self.forecast.history.clone();
+        history.resize(needed.len(), Vec::new());
+        for (past, needed) in history.iter_mut().zip(needed) {
+            past.extend(needed);
+            past.drain(..past.len().saturating_sub(WINDOW));
+        }
+        let span = |(tensor, past): (usize, &Vec<Span>)| {
+            let mut span = past.iter().copied().reduce(covering);
+            if past.len() == 1 {
+                span = span.map(|span| finer(span, SECOND_ROUND_HEADROOM));
+            }
+            if backoff.fine_versions > 0 {
+                span = covering_both(span, self.floor(tensor, base));
+            }
+            span.map(|span| self.with_headroom(tensor, span, backoff.level))
+        };
+        let plan = Plan {
+            clipping: self.next_clipping(),
+            tensors: history.iter().enumerate().map(span).collect(),
+            has_safe_widths: backoff.safe_versions > 0 || backoff.fine_versions > 0,
+        };
+        let reported = self.reported().or(self.forecast.reported);
+        Forecast { plan, history, reported, misfits: Misfits::default(), backoff }
+    }
+
+    /// The first time, each tensor gets what this sum needed. A hostile site could pick another tensor for each attempt, so
+    /// the second time all go to their floors. The third time they get the finest unit that a site accepts.
+    pub(super) fn after_coarse_sum(&self, needed: &[Option<Span>], base: &dyn Tensors) -> Forecast {
+        let mut next = self.forecast.clone();
+        next.plan.tensors.resize(needed.len(), None);
+        for (tensor, span) in next.plan.tensors.iter_mut().enumerate() {
+            let needed = match next.misfits.coarse_sums {
+                0 => needed[tensor],
+                1 => self.floor(tensor, base),
+                _ => Some(Span { error: Size::ZERO, peak: Size::ZERO }),
+            };
+            *span = covering_both(*span, needed.map(|it| self.with_headroom(tensor, it, next.backoff.level)));
+        }
+        next.plan.has_safe_widths |= next.misfits.coarse_sums > 0;
+        next.misfits.coarse_sums = next.misfits.coarse_sums.saturating_add(1);
+        next
+    }
+
+    /// The forecast for another attempt, if the size reports show so general a change that most of the model cannot fit.
+    /// That costs the same training as finding out afterwards, but opens no sum. So it errs towards opening.
+    pub(super) fn after_jump(&self) -> Option<Forecast> {
+        let (now, then) =
+            self.reported().zip(self.forecast.reported).filter(|_| !self.forecast.misfits.has_jumped)?;
+        let ratio = |size: fn(Reported) -> Size| size(now).lifted() / size(then).lifted();
+        let (of_median, of_largest) = (ratio(|it| it.median), ratio(|it| it.largest));
+        let (least, most) =
+            (of_median.min(of_largest) / CLASS_WIDTH, of_median.max(of_largest) * CLASS_WIDTH);
+
+        let mut next = self.forecast.clone();
+        let overflows = |tensor: usize, last: Span| {
+            let grid = &self.encoding.grids.arrays[tensor];
+            let range = power_of_two(grid.width.bits() as i32 - 1) * grid.unit * LIFT;
+            grid.can_wrap && least * last.peak.lifted() * self.share() > range
+        };
+        let is_too_coarse = |tensor: usize, last: Span| {
+            self.rounding_error(tensor) > most * last.error.lifted() / then.share.lifted()
+        };
+        if self.holds_for_most_values(overflows) {
+            next.plan.has_safe_widths = true;
+        } else if self.holds_for_most_values(is_too_coarse) {
+            let fall = (1.0 / (least * ratio(|it| it.share))).max(1.0);
+            next.plan.tensors.iter_mut().flatten().for_each(|span| *span = finer(*span, fall));
+        } else {
+            return None;
+        }
+        next.misfits.has_jumped = true;
+        Some(next)
+    }
+
+    /// Whether `test` holds, given their last saved sums, for forecast tensors that have most of the values of those.
+    fn holds_for_most_values(&self, test: impl Fn(usize, Span) -> bool) -> bool {
+        let (mut holding, mut all) = (0, 0);
+        for (tensor, (grid, past)) in
+            self.encoding.grids.arrays.iter().zip(&self.forecast.history).enumerate()
+        {
+            if let Some(&last) = past.last().filter(|_| grid.role.is_forecast()) {
+                all += grid.len;
+                holding += if test(tensor, last) { grid.len } else { 0 };
+            }
+        }
+        2 * holding > all
+    }
+
+    fn reported(&self) -> Option<Reported> {
+        let size = |class| Size::at_most(self.encoding.clipped_edge(class) * LIFT);
+        (self.histogram.above(0) > 0).then(|| Reported {
+            median: size(self.histogram.median_of_movers()),
+            largest: size(self.histogram.largest_without(0)),
+            share: Size::at_most(self.share()),
+        })
+    }
+
+    fn next_clipping(&self) -> Clipping {
+        let (old, clip_norm) = (self.forecast.plan.clipping, self.encoding.terms.clip_norm);
+        // A median of zero would clip the next step to nothing, as after a warm-up that began at a learning rate of zero.
+        let has_no_floor = matches!(clip_norm, ClipNorm::Median { floor: 0.0, .. });
+        Clipping {
+            bound: if clip_norm == ClipNorm::Outliers { self.histogram.next_bound(old) } else { None },
+            median: Some(self.histogram.median()).filter(|median| median.class > 0 || !has_no_floor),
+            is_fixed: false,
+        }
+    }
+
+    /// What suits any step of a floating-point tensor, at the safe width.
+    fn floor(&self, tensor: usize, base: &dyn Tensors) -> Option<Span> {
+        let extent = &self.encoding.terms.tensors[tensor];
+        let error = || Size::at_most(budget::floor(extent, base, tensor) * self.share());
+        self.encoding.grids.arrays[tensor].role.is_real().then(|| Span { error: error(), peak: Size::ZERO })
+    }
+
+    fn with_headroom(&self, tensor: usize, span: Span, level: u8) -> Span {
+        let is_cheap = self.encoding.grids.arrays[tensor].role != Role::Major;
+        let headroom = if is_cheap { HEADROOM * CHEAP_HEADROOM } else { HEADROOM };
+        let peak = Size::at_least(span.peak.lifted() * headroom);
+        Span { peak, ..finer(span, headroom * power_of_two(level.into())) }
+    }
+}
+
+fn backoff_after(old: Backoff, misfits: Misfits) -> Backoff {
+    let mut new = Backoff {
+        clean_versions: old
+            .clean_versions
+            .saturating_add(u32::from(old.safe_versions == 0 && old.fine_versions == 0)),
+        safe_versions: old.safe_versions.saturating_sub(1),
+        fine_versions: old.fine_versions.saturating_sub(1),
+        ..old
+    };
+    let hold = 2u32.saturating_pow(old.level.into());
+    if misfits.has_wrapped {
+        new.safe_versions = hold;
+    }
+    if misfits.coarse_sums > 0 && old.level >= LEVEL_OF_FINE_HOLDS {
+        new.fine_versions = hold;
+    }
+    if misfits != Misfits::default() {
+        (new.level, new.clean_versions) = (old.level.saturating_add(1), 0);
+    } else if new.clean_versions >= CLEAN_VERSIONS {
+        (new.level, new.clean_versions) = (old.level.saturating_sub(1), 0);
+    }
+    new
+}
+
+fn finer(span: Span, times: f64) -> Span {
+    Span { error: Size::at_most(span.error.lifted() / times), ..span }
+}
+
+fn covering(a: Span, b: Span) -> Span {
+    Span { error: a.error.min(b.error), peak: a.peak.max(b.peak) }
+}
+
+fn covering_both(a: Option<Span>, b: Option<Span>) -> Option<Span> {
+    a.into_iter().chain(b).reduce(covering)
+}

@@ -1,0 +1,134 @@
+//! The coordinator's side. It decides from the size reports alone whether a sum may be opened, and then decodes and judges it.
+
+mod decode;
+mod forecast;
+mod histogram;
+mod verdict;
+
+pub use decode::{Array, Decoded};
+pub use verdict::Accepted;
+use wardround_plan::{Forecast, RepeatCause, Weights, is_lopsided};
+
+use crate::encoding::Encoding;
+use histogram::Histogram;
+
+/// What the sum of a round's size reports amounts to.
+#[derive(Debug)]
+pub enum Review<'a> {
+    /// Unmask the updates.
+    Open(Opening<'a>),
+    Repeat(Repeat),
+    KeepClosed(Exposure),
+    /// These are not one report from each counted site. A row that opens its commitments is never so.
+    Malformed,
+}
+
+/// The plan did not suit the updates. Abort the round, and have the sites train again.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Repeat {
+    pub cause: RepeatCause,
+    pub next: Forecast,
+}
+
+/// Why a sum would be little more than one site's update, although it counts a quorum of sites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exposure {
+    /// Too few sites changed the model to hide the heaviest one's update.
+    TooFewMoved,
+    /// The weights [are lopsided](is_lopsided), however many sites moved.
+    OneSiteOutweighs,
+}
+
+/// A sum that the size reports allow to be opened. Only [`Encoding::review`] makes one.
+#[derive(Debug)]
+pub struct Opening<'a> {
+    encoding: &'a Encoding,
+    forecast: Forecast,
+    histogram: Histogram,
+    counted: Weights,
+}
+
+impl Encoding {
+    /// Judges `reports`, the sum of the last row, from the counted sites that have these `weights`. Asking again with
+    /// [`Opening::forecast`] gives the same opening.
+    ///
+    /// # Panics
+    /// If this encoding was not made from the forecast's plan.
+    pub fn review(
+        &self,
+        forecast: &Forecast,
+        reports: &[i64],
+        weights: &[u32],
+        colluders: u32,
+    ) -> Review<'_> {
+        assert_eq!(forecast.plan.tensors, self.plan.tensors, "the forecast is not that of this round");
+        let tolerated = self.terms.clip_norm.outliers(colluders);
+        let Some(histogram) = Histogram::read(reports, weights.len(), tolerated) else {
+            return Review::Malformed;
+        };
+        let counted = Weights::of(weights.iter().copied());
+        let mut opening = Opening { encoding: self, forecast: forecast.clone(), histogram, counted };
+        if let Some(repeat) = opening.repeat_for_clipping() {
+            Review::Repeat(repeat)
+        } else if let Some(exposure) = exposure(weights, opening.histogram.above(0) as usize) {
+            Review::KeepClosed(exposure)
+        } else if let Some(next) = opening.after_jump() {
+            Review::Repeat(Repeat { cause: RepeatCause::SizeJumped, next })
+        } else {
+            opening.forecast.plan.clipping.is_fixed |= opening.outliers() > 0;
+            Review::Open(opening)
+        }
+    }
+}
+
+impl Opening<'_> {
+    /// The forecast to commit with the decision to open. Any later attempt on this model then clips as this one did.
+    pub fn forecast(&self) -> &Forecast {
+        &self.forecast
+    }
+
+    /// How many sites were clipped as outliers.
+    pub fn outliers(&self) -> u32 {
+        self.histogram.above(self.encoding.outlier_class)
+    }
+
+    /// The counted share of the cohort's weight. A sum of sites with no weight is all zeros, and any share will do for it.
+    fn share(&self) -> f64 {
+        self.encoding.cohort.share(self.counted.total.max(1))
+    }
+
+    /// The bound never narrows within a version, so these repeats come to an end unless it is fixed.
+    fn repeat_for_clipping(&self) -> Option<Repeat> {
+        let has_no_median = self.encoding.clip() == Some(0.0);
+        if !has_no_median && !self.histogram.is_clipped_unfairly(self.encoding.outlier_class) {
+            return None;
+        }
+        let mut next = self.forecast.clone();
+        let cause = if has_no_median {
+            next.plan.clipping.median = Some(self.histogram.median());
+            RepeatCause::NoMedian
+        } else if next.plan.clipping.is_fixed {
+            RepeatCause::BoundsFixed
+        } else {
+            next.plan.clipping.bound = self.histogram.next_bound(next.plan.clipping);
+            next.plan.has_safe_widths = true;
+            RepeatCause::UpdatesGrew
+        };
+        Some(Repeat { cause, next })
+    }
+}
+
+/// A sum of zeros shows nothing.
+fn exposure(weights: &[u32], movers: usize) -> Option<Exposure> {
+    if movers == 0 {
+        return None;
+    }
+    if is_lopsided(weights.iter().copied()) {
+        return Some(Exposure::OneSiteOutweighs);
+    }
+    // Nobody knows which sites moved. At worst they are the heaviest one and the lightest ones.
+    let mut weights = weights.to_vec();
+    weights.sort_unstable();
+    let at_worst = weights[..movers - 1].iter().chain(weights.last()).copied();
+    is_lopsided(at_worst).then_some(Exposure::TooFewMoved)
+}

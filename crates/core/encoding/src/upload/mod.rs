@@ -1,0 +1,243 @@
+//! A site's side: check an update, choose its noise, clip it and report its size. Its rows are then made on demand.
+
+mod rows;
+
+use std::fmt;
+
+use multiversion::multiversion;
+use wardround_plan::classes::Class;
+use wardround_plan::{Format, LIMIT_TOLERANCE};
+use wardround_words::{Stream, Width, Words};
+use zeroize::Zeroizing;
+
+use crate::encoding::Encoding;
+use crate::error::UpdateError;
+use crate::floats::{peak, squares};
+use crate::noise::{self, Noise};
+use crate::rounding::{Random, stream_of};
+use crate::scan::{Chunk, Trained};
+
+/// The width of a [move mark](Upload::marks).
+pub const MARK_WIDTH: Width = Width::new(32).unwrap();
+
+/// What one site brings to a round.
+#[derive(Clone, Copy)]
+pub struct Contribution<'a> {
+    pub trained: Trained<'a>,
+    /// The values of each named sum.
+    pub sums: &'a [Vec<f64>],
+    pub weight: u32,
+    /// It need not be secret, but it must differ between the sites of a round, or the rounding errors of equal updates would
+    /// add up instead of cancelling.
+    pub seed: u32,
+}
+
+/// One site's integers, as [`Rows`](wardround_proofs::Rows). It holds a few numbers for each tensor, and works out a row
+/// whenever it is asked. The same contribution and encoding always give the same integers.
+pub struct Upload<'a> {
+    encoding: &'a Encoding,
+    contribution: Contribution<'a>,
+    tensors: Vec<Prepared>,
+    /// The words of the format noise, with a row for each tensor.
+    noise_words: Stream,
+    /// The words of the rounding, with a row for each tensor and named sum.
+    rounding_words: Stream,
+    class: Class,
+    clipped: Clipped,
+}
+
+/// How an update was clipped. The site should tell its own staff, since the coordinator learns only totals.
+///
+/// This is no reason to withdraw. If the charter does not allow it, the size reports have the round repeated.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Clipped {
+    /// What the floating-point tensors were multiplied by. It is 1 if the update was within the round's bound, and 0 in an
+    /// attempt that only measures the median.
+    pub factor: f64,
+    /// The update exceeded the learned bound, and not a norm that the charter sets for all sites.
+    pub is_outlier: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Prepared {
+    noise: Noise,
+    /// The units in 1 of the update, after weighting and clipping. It is 0 if the tensor did not move.
+    scale: f64,
+    /// The element that is rounded away from zero, so that not all are rounded to it.
+    forced: Option<usize>,
+}
+
+impl Encoding {
+    /// Prepares a site's upload. It reads the update twice, on all cores if it is large.
+    pub fn encode<'a>(&'a self, contribution: Contribution<'a>) -> Result<Upload<'a>, UpdateError> {
+        let Contribution { trained, weight, .. } = contribution;
+        let (extents, heaviest) = (&self.terms.tensors, self.cohort.heaviest);
+        if weight > heaviest {
+            return Err(UpdateError::Weight { weight, heaviest });
+        }
+        let mut hasher = self.check_and_hash_update(contribution)?;
+        let noise_words = stream_of(&hasher);
+        self.check_and_hash_sums(contribution.sums, &mut hasher)?;
+        self.hash_units(weight, &mut hasher);
+        let is_fine = |tensor: usize| noise::is_finer_than_float32(trained, tensor, extents[tensor].len);
+        let noises = noise::for_update(extents, trained, is_fine);
+        noise::check(extents, &noises, trained)?;
+
+        let measure = |(tensor, &noise): (usize, &Noise)| {
+            let chunks = trained.scan(tensor, extents[tensor].len, |chunk| {
+                let random = noise_words.words(tensor, chunk.first, chunk.old.len(), &mut chunk.rooms[0]);
+                measure_with_noise(&mut chunk.update, &chunk.old, random, noise)
+            });
+            chunks.into_iter().fold(Measure::default(), Measure::and)
+        };
+        let measures = Vec::from_iter(noises.iter().enumerate().map(measure));
+        let (class, clipped) = self.clip_and_report(&measures);
+        let prepare = |(tensor, noise): (usize, Noise)| {
+            let factor = if extents[tensor].is_real() { clipped.factor } else { 1.0 };
+            let scale = factor * self.cohort.share(weight.into()) / self.grids.arrays[tensor].unit;
+            Prepared { noise, scale: if measures[tensor].peak > 0.0 { scale } else { 0.0 }, forced: None }
+        };
+        let (tensors, rounding_words) =
+            (noises.into_iter().enumerate().map(prepare).collect(), stream_of(&hasher));
+        let mut upload =
+            Upload { encoding: self, contribution, tensors, noise_words, rounding_words, class, clipped };
+        for (tensor, measure) in measures.iter().enumerate() {
+            upload.tensors[tensor].forced = upload.element_to_force(tensor, measure.peak);
+        }
+        Ok(upload)
+    }
+
+    /// The noise and the rounding must be secret, or a coordinator could take them off again. So their keys are hashes of
+    /// the update, and as secret as it is. The noise goes by nothing else, so no plan draws a second sample of it.
+    fn check_and_hash_update(
+        &self,
+        contribution: Contribution,
+    ) -> Result<Zeroizing<blake3::Hasher>, UpdateError> {
+        let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("wardround encoding v1 dither"));
+        hasher.update(&contribution.seed.to_le_bytes());
+        let without_base = Trained { base: &|_, _, _: &mut [f64]| (), ..contribution.trained };
+        for (tensor, extent) in self.terms.tensors.iter().enumerate() {
+            let chunks = without_base.scan(tensor, extent.len, |chunk| peak_and_hash(chunk, extent.format));
+            let (peaks, hashes): (Vec<f64>, Vec<[u8; 32]>) = chunks.into_iter().unzip();
+            hasher.update(Zeroizing::new(hashes).as_flattened());
+            let largest = peak(&peaks);
+            if !largest.is_finite() {
+                return Err(UpdateError::NotFinite { tensor });
+            } else if largest > extent.limit * f64::from(LIMIT_TOLERANCE) {
+                return Err(UpdateError::BeyondLimit { tensor, largest });
+            }
+        }
+        Ok(hasher)
+    }
+
+    fn check_and_hash_sums(&self, sums: &[Vec<f64>], hasher: &mut blake3::Hasher) -> Result<(), UpdateError> {
+        if !sums.iter().map(Vec::len).eq(self.terms.sums.iter().map(|sum| sum.len)) {
+            return Err(UpdateError::SumShapes);
+        }
+        for (sum, values) in sums.iter().enumerate() {
+            let largest = peak(values);
+            if largest.is_nan() || largest > self.terms.sums[sum].limit {
+                return Err(UpdateError::SumBeyondLimit { sum, largest });
+            }
+            values.iter().for_each(|value| _ = hasher.update(&value.to_le_bytes()));
+        }
+        Ok(())
+    }
+
+    /// The rounding also goes by all that scales the update. With the same offsets under many units, the points at which a
+    /// sum jumps would show one site's values.
+    fn hash_units(&self, weight: u32, hasher: &mut blake3::Hasher) {
+        hasher.update(self.layout().digest());
+        let units = self.grids.arrays.iter().map(|grid| grid.finest_unit());
+        for number in units.chain([self.bound, self.cohort.share(weight.into())]) {
+            hasher.update(&number.to_le_bytes());
+        }
+    }
+
+    fn clip_and_report(&self, measures: &[Measure]) -> (Class, Clipped) {
+        let real = || self.terms.tensors.iter().zip(measures).filter(|(extent, _)| extent.is_real());
+        let norms = real().map(|(extent, it)| it.squares.sqrt() * self.terms.default_limit / extent.limit);
+        // No element is beyond its limit, so only the rounding of this sum could take it past the top class.
+        let norm = norms.map(|norm| norm * norm).sum::<f64>().sqrt().min(self.classes.top);
+        // The squares of a tiny float64 step are zero, but class 0 says that nothing moved.
+        let class = self.classes.of(norm).max(real().any(|(_, it)| it.peak > 0.0).into());
+        let factor = match self.bound {
+            0.0 => 0.0,
+            bound => (bound / norm.abs()).min(1.0),
+        };
+        (class, Clipped { factor, is_outlier: class > self.outlier_class })
+    }
+}
+
+impl Upload<'_> {
+    pub fn clipped(&self) -> Clipped {
+        self.clipped
+    }
+
+    /// The size class of the whole update before clipping, which the last row reports. It is as secret as the update.
+    pub fn class(&self) -> Class {
+        self.class
+    }
+
+    /// The *move marks*: for each tensor a random word if the site moved it, and otherwise 0. They are masked and summed
+    /// beside the rows, and are not committed to. `key` is secret, and new in each round.
+    ///
+    /// A sum of zeros may be a tensor that nobody moved, or a step that was rounded away. The marks tell those apart, and
+    /// nobody can cancel a word that they do not know. A false mark does no more than a tiny step would.
+    pub fn marks(&self, key: &[u8; 32]) -> Words {
+        let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("wardround encoding v1 move marks"));
+        let mut room = Zeroizing::new(Vec::new());
+        let random = stream_of(hasher.update(key)).words(0, 0, self.tensors.len(), &mut room);
+        let mark = |(tensor, &word): (&Prepared, &Random)| {
+            if tensor.scale > 0.0 { i64::from(u32::from_le_bytes(word)) } else { 0 }
+        };
+        Words::from_signed(MARK_WIDTH, &Vec::from_iter(self.tensors.iter().zip(random).map(mark)))
+    }
+}
+
+impl fmt::Debug for Upload<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Upload(redacted)")
+    }
+}
+
+/// The sum of the squares and the largest magnitude of a tensor with its noise. In a slow half-precision trainer the noise is
+/// a good part of both, so they are what the clipping must go by.
+#[derive(Clone, Copy, Default)]
+struct Measure {
+    squares: f64,
+    peak: f64,
+}
+
+impl Measure {
+    fn and(self, other: Self) -> Self {
+        Self { squares: self.squares + other.squares, peak: self.peak.max(other.peak) }
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn measure_with_noise(update: &mut [f64], old: &[f64], random: &[Random], noise: Noise) -> Measure {
+    for (value, (&old, &random)) in update.iter_mut().zip(old.iter().zip(random)) {
+        *value = noise.add(*value, old, u32::from_le_bytes(random));
+    }
+    Measure { squares: squares(update, 1.0), peak: peak(update) }
+}
+
+/// Only a float64 tensor is hashed in float64, since hashing is most of this pass.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn peak_and_hash(chunk: &mut Chunk, format: Format) -> (f64, [u8; 32]) {
+    let (update, bytes) = (&chunk.update, &mut chunk.rooms[0]);
+    if format == Format::Float64 {
+        bytes.resize(8 * update.len(), 0);
+        bytes.as_chunks_mut().0.iter_mut().zip(update).for_each(|(it, value)| *it = value.to_le_bytes());
+    } else {
+        bytes.resize(4 * update.len(), 0);
+        bytes
+            .as_chunks_mut()
+            .0
+            .iter_mut()
+            .zip(update)
+            .for_each(|(it, &value)| *it = (value as f32).to_le_bytes());
+    }
+    (peak(update), blake3::hash(bytes).into())
+}

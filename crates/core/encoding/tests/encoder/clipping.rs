@@ -1,0 +1,113 @@
+//! Who is clipped, and when the size reports keep a sum closed.
+
+use wardround_encoding::{Exposure, Review, bytes_of};
+use wardround_plan::RepeatCause::{BoundsFixed, NoMedian, UpdatesGrew};
+use wardround_plan::{ClipNorm, Forecast};
+
+use crate::alliance::{Alliance, LENGTHS, Saved, Task, UNEVEN};
+
+fn settled() -> Alliance {
+    let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
+    alliance.run(3, |_, _| 1e-4);
+    alliance
+}
+
+fn with_outlier(task: Task, _: usize) -> f64 {
+    if task.site == 3 { 0.1 } else { 1e-4 }
+}
+
+fn clipped_sites(saved: &Saved) -> Vec<usize> {
+    (0..saved.clipped.len()).filter(|&site| saved.clipped[site].factor < 1.0).collect()
+}
+
+#[test]
+fn only_a_site_that_is_far_beyond_the_rest_is_clipped() {
+    let mut alliance = settled();
+    assert!(clipped_sites(&alliance.run(1, |task, _| if task.site == 3 { 4e-3 } else { 1e-4 })).is_empty());
+    let saved = alliance.run(3, with_outlier);
+    assert_eq!(clipped_sites(&saved), [3]);
+    assert!(saved.clipped[3].is_outlier && (0.045..0.07).contains(&saved.clipped[3].factor));
+    alliance.assert_accurate(0);
+}
+
+#[test]
+fn no_more_sites_are_clipped_than_may_collude_and_none_that_is_near_the_rest() {
+    for (size, others) in [(0.1, 0.1), (0.008, 0.004)] {
+        let mut alliance = settled();
+        let saved = alliance.run(1, |task, _| [1e-4, 1e-4, others, size, 1e-4, 1e-4][task.site]);
+        assert!(clipped_sites(&saved).is_empty());
+        assert_eq!(alliance.repeats, [(4, UpdatesGrew)]);
+    }
+}
+
+#[test]
+fn once_an_opened_sum_has_clipped_a_site_the_bound_stays_until_the_root_lets_it_go() {
+    let mut alliance = settled();
+    alliance.forecast = alliance.run(1, with_outlier).if_lost;
+    let (held, all_grow) = (alliance.forecast.clone(), alliance.trainers(|_, _| 0.1));
+    for attempt in 0..3 {
+        assert_eq!(alliance.attempt(attempt, &all_grow, &|_, _, _| ()).err(), Some(BoundsFixed));
+        assert_eq!(alliance.forecast, held);
+    }
+    alliance.forecast.plan.clipping.is_fixed = false;
+    assert!(clipped_sites(&alliance.save(&all_grow)).is_empty());
+}
+
+#[test]
+fn a_misfit_keeps_the_bound_that_its_sum_clipped_at_and_a_saved_version_frees_it() {
+    for size in [1e-9, 3e-3] {
+        let mut alliance = settled();
+        let bound = alliance.encoding().bound();
+        let trainers =
+            alliance.trainers(|task, tensor| if tensor == 1 { size } else { with_outlier(task, tensor) });
+        alliance.forecast.reported = None;
+        assert!(alliance.attempt(0, &trainers, &|_, _, _| ()).is_err());
+        assert!(alliance.forecast.plan.clipping.is_fixed && alliance.encoding().bound() == bound);
+        alliance.save(&trainers);
+        assert!(!alliance.forecast.plan.clipping.is_fixed);
+    }
+}
+
+#[test]
+fn a_study_that_retraces_its_steps_clips_them_alike() {
+    for (then, clipped) in [(0.1, vec![3]), (4e-3, vec![])] {
+        let size = |task: Task, _| if task.site == 3 { then } else { 1e-4 };
+        let first = settled().run(1, size);
+        let mut again = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
+        again.run(3, |_, _| 2e-5);
+        again.forecast =
+            Forecast::with_clipping(again.forecast.plan.clipping.retracing(first.if_lost.plan.clipping));
+        assert_eq!(again.run(1, size).clipped, first.clipped);
+        assert_eq!(clipped_sites(&first), clipped);
+    }
+}
+
+#[test]
+fn the_median_is_measured_first_and_held_within_its_signed_range() {
+    let size = |task: Task, _| 1e-4 * f64::from(1 << task.site);
+    for (ceiling, clipped) in [(f32::MAX, 3), (1e-3, 6)] {
+        let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
+        alliance.terms.clip_norm = ClipNorm::Median { floor: 0.0, ceiling };
+        assert!(bytes_of(alliance.encoding().layout()) < 4000);
+        assert_eq!(clipped_sites(&alliance.run(3, size)).len(), clipped);
+        assert_eq!(alliance.repeats, [(1, NoMedian)]);
+        alliance.assert_accurate(1);
+    }
+}
+
+#[test]
+fn a_sum_that_would_be_one_sites_update_stays_closed() {
+    let alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
+    let encoding = alliance.encoding();
+    let review = |idle: i64, moved: i64, weights: &[u32]| {
+        let mut reports = [0; 96];
+        (reports[0], reports[70]) = (idle, moved);
+        encoding.review(&alliance.forecast, &reports, weights, 1)
+    };
+    assert!(matches!(review(3, 3, &UNEVEN), Review::KeepClosed(Exposure::TooFewMoved)));
+    assert!(matches!(review(0, 3, &[5000, 3000, 40]), Review::KeepClosed(Exposure::OneSiteOutweighs)));
+    assert!(matches!([review(1, 5, &UNEVEN), review(6, 0, &UNEVEN)], [Review::Open(_), Review::Open(_)]));
+    for (idle, moved) in [(0, 5), (-1, 7), (i64::MAX, i64::MAX)] {
+        assert!(matches!(review(idle, moved, &UNEVEN), Review::Malformed));
+    }
+}

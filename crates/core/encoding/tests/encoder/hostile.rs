@@ -1,0 +1,141 @@
+//! A site that sends anything that it can prove gets no wrong step saved, and cannot stop a study.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use wardround_encoding::Encoding;
+use wardround_plan::{ClipNorm, RepeatCause};
+use wardround_proofs::Limits;
+
+use crate::accuracy::random_alliance;
+use crate::alliance::{Alliance, LENGTHS, Sent, UNEVEN, encode, is_provable, normal};
+
+/// Reports the top class, and puts the whole bound of every part in the one value that `pick` chooses.
+fn spike(encoding: &Encoding, weight: u32, sent: &mut Sent, pick: u64) {
+    let (layout, statement) = (encoding.layout(), encoding.statement(weight));
+    let Limits::Reported { classes, further } = statement.limits() else { panic!() };
+    sent.integers.fill(0);
+    *sent.integers.last_mut().unwrap() = 1;
+    for (rows, limit) in layout.parts().iter().zip(classes.last().into_iter().chain(further)) {
+        let row = layout.row(rows.start + pick as usize % rows.len());
+        sent.integers[row.first_value as usize] = (limit.isqrt() / u128::from(row.weight)) as i64;
+    }
+}
+
+#[test]
+fn any_provable_upload_leaves_the_step_accurate_and_the_repeats_few() {
+    for seed in 0..100 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut alliance = random_alliance(rng);
+        let mut sizes = Vec::from_iter(
+            alliance.terms.tensors.iter().map(|it| it.limit * [0.0, 1e-4][rng.random_range(0..2)]),
+        );
+        *sizes.last_mut().unwrap() = 1e-4 * alliance.terms.tensors.last().unwrap().limit;
+        let (trainers, weight) = (alliance.trainers(|_, tensor| sizes[tensor]), alliance.weights[0]);
+        for _ in 0..6 {
+            alliance.repeats.clear();
+            alliance.save_with(&trainers, |task, encoding, sent| {
+                let rng = &mut StdRng::seed_from_u64(seed << 32 | task.version << 8 | task.attempt);
+                match rng.random_range(0..3) {
+                    0 => spike(encoding, weight, sent, rng.random()),
+                    1 => sent.marks[rng.random_range(0..sizes.len())] = rng.random(),
+                    _ => sent.marks.fill(0),
+                }
+            });
+            assert!(alliance.repeats.len() <= 4, "seed {seed}: {:?}", alliance.repeats);
+        }
+        assert!(alliance.error <= alliance.terms.precision, "seed {seed}: {:e}", alliance.error);
+    }
+}
+
+#[test]
+fn a_site_that_wraps_a_sum_whenever_it_can_buys_ever_fewer_repeats() {
+    let mut alliance = Alliance::new(&UNEVEN, &[1100, 1200], 1.0);
+    let trainers = alliance.trainers(|_, _| 1e-4);
+    for _ in 0..200 {
+        let is_safe = alliance.forecast.plan.has_safe_widths;
+        alliance.save_with(&trainers, |task, encoding, sent| {
+            if !is_safe && task.attempt == 0 {
+                spike(encoding, UNEVEN[0], sent, task.version);
+            }
+        });
+    }
+    assert!(alliance.repeats.len() > 3 && alliance.repeats.iter().all(|it| it.1 == RepeatCause::Wrapped));
+    alliance.assert_accurate(8);
+}
+
+#[test]
+fn false_marks_on_one_idle_tensor_after_another_buy_ever_fewer_repeats() {
+    for (small_model, attempts) in [(0, 1), (0, 9), (100_000, 9)] {
+        let mut alliance = Alliance::new(&[100; 3], &[[1100; 2].as_slice(), &[10; 28]].concat(), 1.0);
+        alliance.terms.small_model = small_model;
+        // It inflates all idle tensors but one, so that the history forgets how fine they had to be.
+        let target = |task: crate::alliance::Task| {
+            1 + (7 * task.version + task.attempt.min(attempts - 1)) as usize % 29
+        };
+        let trainers = alliance.trainers(|task, tensor| {
+            1e-3 * f64::from(tensor == 0 || task.site == 0 && tensor != target(task))
+        });
+        for _ in 0..200 {
+            alliance.save_with(&trainers, |task, _, sent| sent.marks[target(task)] = 1);
+        }
+        assert!(alliance.repeats.len() > 3);
+        alliance.assert_accurate(if attempts == 1 { 9 } else { 18 });
+    }
+}
+
+#[test]
+fn a_site_cannot_cancel_the_marks_of_others_and_a_false_one_costs_one_repeat() {
+    for (step, forged) in [(1e-28, -5), (0.0, 1)] {
+        let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
+        let trainers = alliance
+            .trainers(|task, tensor| if tensor == 0 { 1e-3 } else { step * f64::from(task.site != 0) });
+        for _ in 0..20 {
+            alliance.save_with(&trainers, |_, _, sent| sent.marks[1..].fill(forged));
+        }
+        alliance.assert_accurate(1);
+    }
+}
+
+#[test]
+fn after_a_wrap_the_whole_cohorts_bounds_fit_every_row() {
+    for seed in 0..50 {
+        let mut alliance = random_alliance(&mut StdRng::seed_from_u64(seed));
+        let limits = alliance.terms.tensors.clone();
+        alliance.run(3, |_, tensor| 1e-4 * limits[tensor].limit);
+        alliance.forecast.plan.has_safe_widths = true;
+        assert_safe(&alliance.encoding(), &alliance.weights);
+    }
+}
+
+/// No row wraps even if every site puts its whole bound in the same value.
+pub fn assert_safe(encoding: &Encoding, weights: &[u32]) {
+    let mut norms = vec![0; encoding.layout().parts().len()];
+    for alike in weights.chunk_by(|a, b| a == b) {
+        let statement = encoding.statement(alike[0]);
+        let Limits::Reported { classes, further } = statement.limits() else { panic!() };
+        let limits = classes.last().into_iter().chain(further);
+        norms.iter_mut().zip(limits).for_each(|(sum, limit)| *sum += alike.len() as u128 * limit.isqrt());
+    }
+    for (rows, norm) in encoding.layout().parts().iter().zip(norms) {
+        for row in rows.clone().map(|row| encoding.layout().row(row)) {
+            assert!(norm / u128::from(row.weight) < 1 << (row.word_bits - 1), "{row:?}");
+        }
+    }
+}
+
+#[test]
+fn a_site_at_its_bound_can_prove_that_and_one_a_hundredth_beyond_it_cannot() {
+    for clip_norm in [ClipNorm::Outliers, ClipNorm::MEDIAN, ClipNorm::Fixed(0.01)] {
+        let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
+        alliance.terms.clip_norm = clip_norm;
+        alliance.run(3, |_, _| 1e-4);
+        let (encoding, update) =
+            (alliance.encoding(), LENGTHS.map(|len| normal(1, len).iter().map(|it| it / 9.0).collect()));
+        for weight in [5000, 700, 40] {
+            let mut integers = encode(&encoding, &update.to_vec(), weight, 0);
+            assert!(is_provable(&encoding, weight, &integers));
+            integers.iter_mut().for_each(|it| *it = (1.01 * *it as f64).round() as i64);
+            assert!(!is_provable(&encoding, weight, &integers), "{clip_norm:?} at {weight}");
+        }
+    }
+}

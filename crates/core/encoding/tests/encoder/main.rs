@@ -1,0 +1,12 @@
+//! Studies played with real integers. Except in `proven`, masks are left out, and the true integers stand in for commitments.
+
+mod accuracy;
+mod alliance;
+mod clipping;
+mod compact;
+mod hostile;
+mod plans;
+mod proven;
+mod secrecy;
+mod sums;
+mod tiny_steps;

@@ -1,0 +1,154 @@
+//! A site takes any plan within public limits, and refuses only for causes that do not depend on both plan and update.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use wardround_encoding::{Contribution, Encoding, EncodingError, Trained, UpdateError};
+use wardround_plan::{
+    ClipNorm, Clipping, Extent, Format, MAX_SITES, Median, NamedSum, Plan, Size, Span, Terms, Weights,
+};
+use wardround_proofs::Layout;
+
+use crate::accuracy::random_alliance;
+use crate::alliance::{Alliance, Task, ZEROS, encode, is_provable};
+use crate::hostile::assert_safe;
+
+#[test]
+fn no_plan_has_an_honest_site_withdraw_fail_its_proof_or_round_a_tensor_to_zeros() {
+    for seed in 0..1000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut alliance = random_alliance(rng);
+        if rng.random_bool(0.2) {
+            alliance.weights =
+                [vec![u32::MAX], vec![rng.random_range(1..1000); MAX_SITES as usize - 1]].concat();
+        }
+        let size = |rng: &mut StdRng| {
+            Size([0, u16::MAX, rng.random(), rng.random_range(47_000..50_000)][rng.random_range(0..4)])
+        };
+        alliance.forecast.plan = Plan {
+            clipping: Clipping {
+                bound: Some(rng.random_range(0..120)),
+                median: rng
+                    .random_bool(0.9)
+                    .then(|| Median { class: rng.random_range(0..120), position: rng.random() }),
+                is_fixed: rng.random(),
+            },
+            tensors: alliance
+                .base
+                .iter()
+                .map(|_| rng.random_bool(0.9).then(|| Span { error: size(rng), peak: size(rng) }))
+                .collect(),
+            has_safe_widths: rng.random(),
+        };
+        let (encoding, size) = (alliance.encoding(), 10f64.powf(rng.random_range(-25.0..13.0)));
+        let update = alliance.trainers(|_, _| size)(Task { version: seed, attempt: 0, site: 0 });
+        for weight in [alliance.weights[0], *alliance.weights.last().unwrap()] {
+            let integers = encode(&encoding, &update, weight, 0);
+            assert!(is_provable(&encoding, weight, &integers), "seed {seed}");
+            for tensor in
+                encoding.site_update(&integers, weight).unwrap().mean.iter().filter(|it| !it.is_empty())
+            {
+                assert_eq!(tensor.iter().any(|&it| it != 0.0), encoding.bound() > 0.0, "seed {seed}");
+            }
+        }
+        if alliance.forecast.plan.has_safe_widths {
+            assert_safe(&encoding, &alliance.weights);
+        }
+    }
+}
+
+#[test]
+fn the_most_sites_at_their_limits_do_not_wrap_a_first_round() {
+    for (weights, len) in [(vec![u32::MAX; MAX_SITES as usize], 1), (vec![7; 3], 2000)] {
+        for (limit, default_limit) in [(9e29, 1e-30), (1e-30, 1e30)] {
+            let mut alliance = Alliance::new(&weights, &[len], default_limit);
+            alliance.terms.tensors[0].limit = limit;
+            alliance.save(|_| vec![vec![-limit * 1.000_09; len]]);
+            alliance.assert_accurate(0);
+        }
+    }
+}
+
+#[test]
+fn the_finest_plan_for_a_huge_model_still_fits_a_proof_and_its_tensors_share_rows() {
+    let terms = Terms::uniform((0..37_000).map(|tensor| [68_000, 2000 + tensor % 700][tensor % 2]), 1.0);
+    let plan = |error: fn(usize) -> u16| {
+        let span =
+            |tensor| Some(Span { error: Size(error(tensor)), peak: Size(48_900 + tensor as u16 % 97) });
+        let plan = Plan { tensors: (0..37_000).map(span).collect(), ..Plan::default() };
+        Encoding::new(&terms, &plan, Weights::of([100; 10])).unwrap().layout().clone()
+    };
+    let usual = plan(|tensor| 48_400 + tensor as u16 % 193);
+    assert!(usual.values() > 1_300_000_000);
+    assert!((usual.row_count() as f64) < 1.02 * usual.values() as f64 / usual.columns() as f64);
+    assert!((2 * usual.values()..=Layout::MAX_VALUES).contains(&plan(|_| 0).values()));
+}
+
+#[test]
+fn bad_terms_cohorts_and_plans_are_refused() {
+    let (terms, cohort) = (Terms::uniform([3], 1.0), Weights::of([1; 3]));
+    let refusal = |terms: Terms| Encoding::new(&terms, &Plan::default(), cohort).unwrap_err();
+    assert_eq!(refusal(Terms::uniform([3], 0.0)), EncodingError::Limit(0.0));
+    assert_eq!(refusal(Terms { precision: 0.31, ..terms.clone() }), EncodingError::Precision(0.31));
+    assert_eq!(
+        refusal(Terms { clip_norm: ClipNorm::Fixed(f32::NAN), ..terms.clone() }),
+        EncodingError::ClipNorm
+    );
+    assert!(matches!(refusal(Terms::uniform([1 << 33], 1.0)), EncodingError::Layout(_)));
+    assert!(matches!(
+        Encoding::new(&terms, &Plan::default(), Weights::of([0; 3])),
+        Err(EncodingError::Cohort(_))
+    ));
+    let plan = Plan { tensors: vec![None; 2], ..Plan::default() };
+    assert_eq!(
+        Encoding::new(&terms, &plan, cohort).unwrap_err(),
+        EncodingError::Plan { planned: 2, found: 1 }
+    );
+}
+
+#[test]
+fn bad_updates_and_sums_are_refused() {
+    let mut terms = Terms { sums: vec![NamedSum { len: 1, limit: 10.0 }], ..Terms::uniform([1], 1.0) };
+    terms.tensors.push(Extent { len: 1, limit: 0.0, format: Format::Integer });
+    let encoding = Encoding::new(&terms, &Plan::default(), Weights::of([5; 3])).unwrap();
+    let refusal = |values: [f64; 2], sum: &[f64], weight| {
+        let trained = Trained { update: &Vec::from(values.map(|it| vec![it])), base: ZEROS };
+        encoding.encode(Contribution { trained, sums: &[sum.to_vec()], weight, seed: 0 }).err()
+    };
+    assert_eq!(refusal([1.0, 0.0], &[-10.0], 5), None);
+    assert_eq!(refusal([1.0, 0.0], &[1.0], 6), Some(UpdateError::Weight { weight: 6, heaviest: 5 }));
+    assert_eq!(refusal([f64::NAN, 0.0], &[1.0], 5), Some(UpdateError::NotFinite { tensor: 0 }));
+    assert_eq!(refusal([-1.1, 0.0], &[1.0], 5), Some(UpdateError::BeyondLimit { tensor: 0, largest: 1.1 }));
+    assert_eq!(refusal([0.0, 1.0], &[1.0], 5), Some(UpdateError::BeyondLimit { tensor: 1, largest: 1.0 }));
+    assert_eq!(refusal([1.0, 0.0], &[], 5), Some(UpdateError::SumShapes));
+    assert_eq!(refusal([1.0, 0.0], &[-11.0], 5), Some(UpdateError::SumBeyondLimit { sum: 0, largest: 11.0 }));
+    assert!(matches!(refusal([1.0, 0.0], &[f64::NAN], 5), Some(UpdateError::SumBeyondLimit { .. })));
+}
+
+/// Sites and nodes on any machine must agree on the layout and the limits. A change here changes the protocol.
+#[test]
+fn the_same_inputs_give_the_same_bits_on_any_machine_and_any_number_of_threads() {
+    let digest = || {
+        let mut alliance = Alliance::new(&[300, 200, 100], &[270_000, 5], 1.0);
+        let trainers = |task: Task| {
+            let value = |index: usize| f64::from((index * (7919 + task.site) % 10_007) as f32 - 5000.1);
+            vec![
+                (0..270_000).map(|it| value(it) / 8_388_608.0).collect(),
+                (0..5).map(|it| value(it) * 1e-30).collect(),
+            ]
+        };
+        (0..2).for_each(|_| _ = alliance.save(trainers));
+        let (encoding, update) = (alliance.encoding(), trainers(Task { version: 0, attempt: 0, site: 0 }));
+        let parts = (
+            encoding.layout().digest(),
+            encoding.statement(300).limits().clone(),
+            encode(&encoding, &update, 300, 0),
+        );
+        blake3::hash(format!("{parts:?}").as_bytes()).to_hex()[..16].to_owned()
+    };
+    for threads in [1, 3] {
+        assert_eq!(
+            rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(digest),
+            "d2f69d16315f0321"
+        );
+    }
+}

@@ -1,0 +1,136 @@
+//! The digits of a sum do not show one site's update, whatever plan a lying coordinator sends.
+
+use wardround_encoding::{Contribution, Encoding, Trained, UpdateError, few_valued_tensors};
+use wardround_plan::{Format, LIFT, Plan, Size, Span, Terms, Weights};
+
+use crate::alliance::{ZEROS, cosine, encode, encode_on, norm, normal};
+
+const LEN: usize = 4000;
+
+/// An encoding of one tensor whose unit is about this.
+fn with_unit(unit: f64, format: Format, weights: &[u32]) -> Encoding {
+    let mut terms = Terms { small_model: 0, precision: 0.3, ..Terms::uniform([LEN], 1.0) };
+    terms.tensors[0].format = format;
+    let span = Span { error: Size::at_most(64.0 * unit * LIFT), peak: Size::at_most(LIFT) };
+    let plan = Plan { tensors: vec![Some(span)], ..Plan::default() };
+    Encoding::new(&terms, &plan, Weights::of(weights.iter().copied())).unwrap()
+}
+
+fn draws(seed: u64, size: f64) -> Vec<f64> {
+    normal(seed, LEN).into_iter().map(|it| f64::from((size * it) as f32)).collect()
+}
+
+/// What encoding added to each value.
+fn errors(encoding: &Encoding, update: &[f64], old: f64, seed: u32) -> Vec<f64> {
+    let trained = Trained { update: &vec![update.to_vec()], base: &vec![vec![old; LEN]] };
+    let found = encoding.site_update(&encode_on(encoding, trained, 1, seed), 1).unwrap().mean;
+    found[0].iter().zip(update).map(|(found, value)| found - value).collect()
+}
+
+/// All sites but one weigh 1000, so without noise the sum modulo 1000 steps would be that one's steps times its weight.
+#[test]
+fn the_format_noise_hides_a_lighter_sites_steps_in_the_files_format_or_a_coarser_one() {
+    let weights = [1000, 1000, 1000, 37];
+    let formats = [Format::Bfloat16, Format::Float16, Format::Float32, Format::Float32, Format::Float64];
+    for (format, bits) in formats.into_iter().zip([7, 10, 23, 7, 23]) {
+        let (encoding, step) = (with_unit(1e-16, format, &weights), 0.5f64.powi(bits));
+        let steps = |site: u32| normal(site.into(), LEN).into_iter().map(|it| (6.0 * it).round());
+        let mut sum = vec![0.0; LEN];
+        for (site, weight) in (0..).zip(weights) {
+            let update = vec![Vec::from_iter(steps(site).map(|it| it * step))];
+            let integers =
+                encode_on(&encoding, Trained { update: &update, base: &vec![vec![1.5; LEN]] }, weight, site);
+            let found = encoding.site_update(&integers, weight).unwrap().mean;
+            sum.iter_mut().zip(&found[0]).for_each(|(sum, value)| *sum += f64::from(weight) * value / step);
+        }
+        let phase = |(sum, own): (&f64, f64)| ((sum - 37.0 * own) / 1000.0 * std::f64::consts::TAU).cos();
+        let fit = sum.iter().zip(steps(3)).map(phase).sum::<f64>() / LEN as f64;
+        assert!(fit.abs() < 0.05, "{format:?} with {bits} bits: {fit}");
+    }
+}
+
+/// The larger site's values have no digits as fine as the smaller site's.
+#[test]
+fn the_last_digits_of_a_sum_do_not_show_the_site_whose_values_are_smallest() {
+    for (unit, old, size) in [(1e-16, 1e6, 1e-13), (0.0, 1e6, 1e-13), (0.0, 0.0, 1e-22), (0.0, 0.0, 1e-35)] {
+        let encoding = with_unit(unit, Format::Float32, &[1, 1]);
+        let trained = Trained { update: &vec![draws(1, 0.1)], base: &vec![vec![old; LEN]] };
+        let large = encode_on(&encoding, trained, 1, 0);
+        let small = encode(&encoding, &vec![draws(2, size)], 1, 1);
+        // Only the bits that the smaller site's leading digits take are read.
+        let depth = encoding.layout().values() as usize / LEN - 1;
+        let digit =
+            |index: usize| (0..LEN).map(move |it| if index == 0 { it } else { LEN + it * depth + index - 1 });
+        let leading = (0..=depth)
+            .find(|&index| digit(index).filter(|&it| small[it].abs() > 3).count() > LEN / 2)
+            .unwrap();
+        let mut sizes = Vec::from_iter(digit(leading).map(|it| small[it].abs()));
+        sizes.sort_unstable();
+        let spare = sizes[LEN * 9 / 10].leading_zeros() - 2;
+        let seen =
+            Vec::from_iter(digit(leading).map(|it| (((large[it] + small[it]) << spare) >> spare) as f64));
+        assert!(cosine(&seen, &draws(2, size)).abs() < 0.1, "{size:e}");
+    }
+}
+
+#[test]
+fn first_digits_are_split_off_at_random_so_they_are_not_the_heaviest_sites_alone() {
+    let encoding = with_unit(0.0, Format::Float32, &[1]);
+    let integers = encode(&encoding, &vec![vec![0.25 * encoding.unit_and_width(0).0; LEN]], 1, 0);
+    assert!((900..1100).contains(&integers[..LEN].iter().sum::<i64>()));
+}
+
+#[test]
+fn rounding_is_unbiased_and_changes_with_the_plan_the_seed_and_any_value() {
+    let (encoding, update) = (with_unit(1e-3, Format::Float32, &[1]), vec![2.5e-4; LEN]);
+    let first = errors(&encoding, &update, 0.0, 0);
+    assert!(first.iter().sum::<f64>().abs() < 4.0 * norm(first.iter().copied()));
+    assert_eq!(first, errors(&encoding, &update, 0.0, 0));
+    let others = [
+        errors(&with_unit(1.05e-3, Format::Float32, &[1]), &update, 0.0, 0),
+        errors(&encoding, &update, 0.0, 1),
+        errors(&encoding, &[&update[1..], &[-2.5e-4]].concat(), 0.0, 0),
+    ];
+    assert!(others.iter().all(|other| cosine(&first, other).abs() < 0.06));
+}
+
+#[test]
+fn no_plan_draws_a_second_sample_of_the_format_noise() {
+    let noise = |unit| errors(&with_unit(unit, Format::Float32, &[1]), &draws(1, 1e-3), 1.5, 0);
+    assert!(cosine(&noise(1e-12), &noise(0.0)) > 0.999);
+}
+
+#[test]
+fn a_tensor_that_would_round_to_zeros_has_one_value_and_seldom_at_its_largest() {
+    let encoding = with_unit(1e-3, Format::Float32, &[1]);
+    let is_at_largest = |&seed: &u64| {
+        let update = draws(seed, 1e-12);
+        let integers = encode(&encoding, &vec![update.clone()], 1, 0);
+        let [index] = Vec::from_iter((0..LEN).filter(|&it| integers[it] != 0))[..] else {
+            panic!("seed {seed}")
+        };
+        assert_eq!(integers[index] as f64, update[index].signum());
+        update.iter().all(|it| it.abs() <= update[index].abs())
+    };
+    assert!((0..100).filter(is_at_largest).count() < 3);
+}
+
+#[test]
+fn updates_that_the_noise_would_drown_are_refused_and_those_that_it_cannot_hide_are_found() {
+    let refusal = |format, update: Vec<f64>, old: f64| {
+        let mut terms = Terms::uniform([LEN], 1000.0);
+        terms.tensors[0].format = format;
+        let encoding = Encoding::new(&terms, &Plan::default(), Weights::of([1])).unwrap();
+        let trained = Trained { update: &vec![update], base: &vec![vec![old; LEN]] };
+        encoding.encode(Contribution { trained, sums: &[], weight: 1, seed: 0 }).err()
+    };
+    assert_eq!(refusal(Format::Bfloat16, draws(1, 1e-5), 1.0), Some(UpdateError::FinerThanFile));
+    let counts = (0..LEN).map(|it| (it % 250) as f64).collect();
+    assert_eq!(refusal(Format::Float32, counts, 0.0), Some(UpdateError::WholeNumbers { tensor: 0 }));
+
+    let update = vec![draws(1, 1e-3), draws(2, 1.0).iter().map(|it| 1e-3 * it.signum()).collect()];
+    assert_eq!(
+        few_valued_tensors(&Terms::uniform([LEN; 2], 1.0).tensors, Trained { update: &update, base: ZEROS }),
+        [1]
+    );
+}

@@ -1,0 +1,54 @@
+//! What a study has learned about the size of whole updates, and so how it clips them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::classes::{Class, Classes, TOP_CLASS};
+
+/// With the charter, this alone decides how an update is clipped. The cohort has no part in that, so two attempts with one
+/// `Clipping` clip the same update alike. It is small enough to keep for every version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clipping {
+    /// A site whose whole update is in a higher class is an *outlier*. `None` until some sites have moved.
+    pub bound: Option<Class>,
+    pub median: Option<Median>,
+    /// A sum that clipped an outlier has been opened on this model. Two sums that differ only in how one site was clipped
+    /// would reveal its update, so `bound` stays until the next version. Only the alliance's root may have this cleared.
+    pub is_fixed: bool,
+}
+
+/// The median norm of the sites' whole updates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Median {
+    pub class: Class,
+    /// How far the median lies from that class's lower edge to its upper one, in 255ths.
+    pub position: u8,
+}
+
+impl Clipping {
+    /// The bound as a valid class, whatever the coordinator sent.
+    pub fn bound(self) -> Class {
+        self.bound.unwrap_or(TOP_CLASS).clamp(1, TOP_CLASS)
+    }
+
+    /// The clipping for a version that follows a restore, and that an earlier run has reached too. `earlier` is how that
+    /// run's sum was clipped. The two sums must be clipped alike, or their difference could be one site's update.
+    pub fn retracing(self, earlier: Self) -> Self {
+        if earlier.is_fixed {
+            return earlier;
+        }
+        // That sum clipped nobody, so this one must not either.
+        Self {
+            bound: self.bound.zip(earlier.bound).map(|(now, then)| now.max(then)),
+            median: earlier.median,
+            ..self
+        }
+    }
+}
+
+impl Median {
+    pub fn norm(self, classes: Classes) -> f64 {
+        let class = self.class.clamp(1, TOP_CLASS);
+        let (lower, upper) = (classes.edge(class - 1), classes.edge(class));
+        lower + (upper - lower) * f64::from(self.position.max(1)) / 255.0
+    }
+}

@@ -1,0 +1,22 @@
+//! The plain data of the encoding: a study's [`Terms`], a round's [`Plan`], and the [`Forecast`] that the ledger keeps.
+//!
+//! Messages and models depend on this crate. The rules that use the data are in `wardround-encoding`, so a change to
+//! those rebuilds only the programs that encode or decode.
+
+pub mod classes;
+mod clipping;
+mod forecast;
+mod size;
+mod tensors;
+mod terms;
+mod weights;
+
+pub use clipping::{Clipping, Median};
+pub use forecast::{Backoff, Forecast, Misfits, Plan, RepeatCause, Reported, Span};
+pub use size::{LIFT, PieceSize, Size, power_of_two};
+pub use tensors::Tensors;
+pub use terms::{
+    ClipNorm, DEFAULT_PRECISION, Extent, Format, LIMIT_TOLERANCE, NamedSum, NoiseScale, OptimizerKind,
+    PRECISIONS, Terms,
+};
+pub use weights::{MAX_SITES, Weights, is_lopsided};

@@ -1,0 +1,154 @@
+//! The encoding's inputs that stay fixed for a whole study. They follow from the charter and the model's layout.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+/// The `precision` of a study that signs none.
+pub const DEFAULT_PRECISION: f64 = 0.001;
+
+/// The values of `precision` that a study may sign. Below these, the rounding of an update to float32 would matter.
+pub const PRECISIONS: RangeInclusive<f64> = 1e-5..=0.3;
+
+/// A trainer that keeps to the limit can still pass it by the rounding of `new - old`, so this much is allowed.
+pub const LIMIT_TOLERANCE: f32 = 1.0001;
+
+/// What a study's charter and model say about its updates.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Terms {
+    pub tensors: Vec<Extent>,
+    pub sums: Vec<NamedSum>,
+    /// The limit of a tensor that the charter does not name. In the norm of a whole update, a tensor with ten times this
+    /// limit counts a tenth, so that statistics in large units do not drown out the weights.
+    pub default_limit: f64,
+    pub clip_norm: ClipNorm,
+    /// The relative L2 error that each tensor's step may have.
+    pub precision: f64,
+    pub optimizer: OptimizerKind,
+    /// The indices, in order, of the tensors in which every element matters, such as running variances. They have 64 bits
+    /// whatever their size, and their steps are not rounded.
+    pub exact_tensors: Vec<usize>,
+    /// The most values of a model in which all tensors have 64 bits. Tests lower it, to plan a model that is quick to encode.
+    pub small_model: usize,
+}
+
+/// An array that is summed as it is, with no weights, clipping or noise.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct NamedSum {
+    pub len: usize,
+    /// The signed limit on each value at one site.
+    pub limit: f64,
+}
+
+/// The fixed unit of a study with differential privacy, as its charter signs it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct NoiseScale {
+    /// The L2 norm to which a site's update is clipped.
+    pub clip: f64,
+    /// The units in that norm.
+    pub update_units: u64,
+    /// The deviation of one site's noise in each value, in units.
+    pub noise_units: u32,
+    /// The most sites in a sum.
+    pub most_sites: u32,
+}
+
+/// What the server's optimizer does to the rounding errors in a mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OptimizerKind {
+    /// FedAvg scales them with the step.
+    Plain,
+    /// FedAvgM carries them into later steps.
+    Momentum,
+    /// FedAdam and FedYogi also magnify those of the small elements.
+    Adaptive,
+}
+
+/// All that the encoding needs to know about a tensor.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Extent {
+    pub len: usize,
+    /// The study's signed limit on each element of an update. No plan loosens it. An integer tensor that must
+    /// stay fixed has 0.
+    pub limit: f64,
+    pub format: Format,
+}
+
+/// The number format of a tensor in the model's file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Bfloat16,
+    Float16,
+    Float32,
+    Float64,
+    /// Counters and flags. They have no part in the norm of a whole update, and are never clipped.
+    Integer,
+}
+
+/// Which updates are scaled down before they are averaged. The alliance's root signs this, because it changes the result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClipNorm {
+    /// Clips only updates that are far larger than the rest, and at most as many as there may be colluders.
+    #[default]
+    Outliers,
+    /// Clips each whole update, to the median L2 norm of those that the last version counted, which is kept from
+    /// `floor` to `ceiling`.
+    Median { floor: f32, ceiling: f32 },
+    /// Clips each whole update, to this L2 norm.
+    Fixed(f32),
+    /// Clips no update, so the step is the plain weighted mean.
+    None,
+}
+
+impl Terms {
+    /// The terms for tensors of these lengths in float32, with one limit and all the defaults.
+    pub fn uniform(lengths: impl IntoIterator<Item = usize>, limit: f64) -> Self {
+        Self {
+            tensors: lengths.into_iter().map(|len| Extent { len, limit, format: Format::Float32 }).collect(),
+            sums: Vec::new(),
+            default_limit: limit,
+            clip_norm: ClipNorm::default(),
+            precision: DEFAULT_PRECISION,
+            optimizer: OptimizerKind::Plain,
+            exact_tensors: Vec::new(),
+            small_model: 100_000,
+        }
+    }
+}
+
+impl Extent {
+    pub fn is_real(&self) -> bool {
+        self.format != Format::Integer
+    }
+
+    pub fn is_fixed(&self) -> bool {
+        !self.is_real() && self.limit == 0.0
+    }
+
+    /// The largest magnitude of an element once its noise is added. An integer keeps all its noise even at the limit,
+    /// because a flag that changes is always at its limit.
+    pub fn reach(&self) -> f64 {
+        if self.is_real() { self.limit } else { self.limit + 0.5 }
+    }
+}
+
+impl ClipNorm {
+    /// The median, with no floor and no ceiling.
+    pub const MEDIAN: Self = Self::Median { floor: 0.0, ceiling: f32::MAX };
+
+    /// Whether its numbers are finite, are in order, and leave a norm above zero.
+    pub fn is_valid(self) -> bool {
+        let is_norm = |norm: f32| norm.is_normal() && norm > 0.0;
+        match self {
+            Self::Median { floor, ceiling } => is_norm(ceiling) && (0.0..=ceiling).contains(&floor),
+            Self::Fixed(norm) => is_norm(norm),
+            Self::Outliers | Self::None => true,
+        }
+    }
+
+    /// How many sites may be far larger than the rest without moving the learned bound.
+    pub fn outliers(self, colluders: u32) -> u32 {
+        if self == Self::None { 0 } else { colluders }
+    }
+}

@@ -1,0 +1,102 @@
+//! Packed arithmetic against plain integers, at every width.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use wardround_words::{Malformed, Sign, Stream, Width, Words};
+
+fn widths() -> impl Iterator<Item = Width> {
+    (0..=u8::MAX).filter_map(Width::new)
+}
+
+fn reduced(width: Width, value: i64) -> i64 {
+    let spare = 64 - width.bits();
+    (value << spare) >> spare
+}
+
+/// Many are all ones or near zero, since those make the longest carries.
+fn values(len: usize, rng: &mut StdRng) -> Vec<i64> {
+    (0..len).map(|_| if rng.random() { rng.random() } else { rng.random_range(-2..=2) }).collect()
+}
+
+#[test]
+fn a_width_is_from_1_to_64_bits_and_holds_both_signs() {
+    assert!(widths().map(Width::bits).eq(1..=64));
+    let bits = [0, 1, 127, 128, u64::MAX].map(|magnitude| Width::holding(magnitude).bits());
+    assert_eq!(bits, [1, 2, 8, 9, 64]);
+}
+
+#[test]
+fn words_are_packed_from_the_least_bit_of_the_first_byte() {
+    let words = Words::from_signed(Width::new(3).unwrap(), &[1, -1, 10]);
+    assert_eq!(words.as_bytes(), [0b10_111_001, 0]);
+    assert_eq!(words.to_signed(), [1, -1, 2]);
+}
+
+#[test]
+fn sums_and_differences_are_those_of_the_integers_modulo_the_width() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    for width in widths() {
+        for len in [0, 1, 63, 64, 65, 70_000 / width.bits()] {
+            let (a, b) = (values(len, rng), values(len, rng));
+            let expected = |rule: fn(i64, i64) -> i64| {
+                Vec::from_iter(a.iter().zip(&b).map(|(&a, &b)| reduced(width, rule(a, b))))
+            };
+            let (mut sum, other) = (Words::from_signed(width, &a), Words::from_signed(width, &b));
+            let mut difference = sum.clone();
+            sum.add(&other);
+            difference.subtract(&other);
+            assert_eq!(sum.to_signed(), expected(i64::wrapping_add), "{width:?}");
+            assert_eq!(difference.to_signed(), expected(i64::wrapping_sub), "{width:?}");
+            let first = rng.random_range(0..=len);
+            let mut part = vec![0; rng.random_range(0..=(len - first).min(20))];
+            sum.read_signed(first, &mut part);
+            assert_eq!(part, sum.to_signed()[first..][..part.len()]);
+            assert_eq!(Words::from_bytes(width, len, difference.as_bytes()), Ok(difference));
+        }
+    }
+}
+
+#[test]
+fn a_mask_at_any_offset_adds_the_streams_own_bits() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let masks =
+        [(1, Sign::Plus), (2, Sign::Minus), (3, Sign::Plus)].map(|(it, sign)| (Stream::new(&[it; 16]), sign));
+    for width in widths() {
+        for first in [0, 128, rng.random_range(1..1000)] {
+            let (row, mut expected) = (rng.random_range(0..100_000), values(70_001 / width.bits(), rng));
+            let mut words = Words::from_signed(width, &expected);
+            words.mask(&masks, row, first);
+            for (stream, sign) in &masks {
+                let mut room = Vec::new();
+                let bytes = stream.words(row, 0, 5000, &mut room).as_flattened();
+                let bit = |at: usize| i64::from(bytes[at / 8] >> (at % 8) & 1);
+                for (index, value) in (first..).zip(&mut expected) {
+                    let word =
+                        (0..width.bits()).fold(0, |word, it| word | bit(index * width.bits() + it) << it);
+                    *value =
+                        if *sign == Sign::Plus { value.wrapping_add(word) } else { value.wrapping_sub(word) };
+                }
+            }
+            assert_eq!(words, Words::from_signed(width, &expected), "from word {first}");
+        }
+    }
+}
+
+#[test]
+fn a_stream_is_aes_of_the_block_and_the_row() {
+    let stream = Stream::new(&[0; 16]);
+    let read = |row, first, len| hex::encode(stream.words(row, first, len, &mut Vec::new()).as_flattened());
+    // These are from `openssl enc -aes-128-ecb`.
+    assert_eq!(read(0, 0, 4), "66e94bd4ef8a2c3b884cfa59ca342b2e");
+    assert_eq!(read(2, 4, 4), "5d918f9b5f5cb585e4ebda6517a838b2");
+    assert_eq!(read(2, 5, 9), read(2, 0, 14)[40..]);
+}
+
+#[test]
+fn bytes_of_the_wrong_length_or_with_bits_after_the_last_word_are_refused() {
+    let width = Width::new(3).unwrap();
+    assert_eq!(Words::from_bytes(width, 3, &[0]), Err(Malformed::Length { expected: 2, found: 1 }));
+    assert!(Words::from_bytes(width, usize::MAX, &[0]).is_err());
+    assert_eq!(Words::from_bytes(width, 3, &[0, 2]), Err(Malformed::Padding));
+    assert_eq!(Words::from_bytes(width, 3, &[0, 1]).unwrap().to_signed(), [0, 0, -4]);
+}
