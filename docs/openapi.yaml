@@ -312,7 +312,7 @@ paths:
       x-roles: [operator]
       responses:
         "200":
-          description: A root hash of the audit log, or null while the cluster is in format 6 and takes acts unsigned.
+          description: A root hash of the audit log, or null until the cluster has formed.
           content: {application/json: {schema: {type: [string, "null"]}}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -888,10 +888,10 @@ components:
         loss_millionths: {$ref: "#/components/schemas/MaybeCount"}
         auroc_millionths: {$ref: "#/components/schemas/MaybeCount"}
         auprc_millionths: {$ref: "#/components/schemas/MaybeCount"}
-        loss: {description: The loss with all its digits. It is absent if it is withheld and in format 6., type: number}
+        loss: {description: The loss with all its digits. It is null or absent if it is withheld or was saved in format 6., type: [number, "null"]}
         provenance:
-          description: The version that was evaluated, each figure's number of sites, and the most by which each area can be off. It is absent in format 6.
-          type: object
+          description: The version that was evaluated, each figure's number of sites, and the most by which each area can be off. It is null or absent for a version that was saved in format 6.
+          type: [object, "null"]
           properties:
             evaluated_version: {$ref: "#/components/schemas/Count"}
             counted_sites: {$ref: "#/components/schemas/Count"}

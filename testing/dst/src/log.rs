@@ -92,7 +92,7 @@ impl Env {
 
     /// Ends the simulation's copy of the audit log with a checkpoint, so that it can be verified.
     pub fn sign_audit_log(&mut self) {
-        self.commit(Entry { at: self.true_time(), command: Command::Checkpoint });
+        self.commit(Entry::new(self.true_time(), Command::Checkpoint));
     }
 
     /// Returns the digest that it had before, in this boot.
@@ -103,7 +103,7 @@ impl Env {
     }
 
     fn commit(&mut self, entry: Entry) -> Applied {
-        let (command, _) = entry.command.clone().opened();
+        let command = entry.command.clone();
         let path = self.path_if_done(&command);
         let applied = self.log.ledger.apply(&self.cast.authority, entry);
         self.log.aggregators.extend(&self.log.ledger.cluster_config().aggregators);

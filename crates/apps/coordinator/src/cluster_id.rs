@@ -28,9 +28,8 @@ const RUNNING: &str = " running";
 /// The mark is an empty file's name, so it has no bytes to rot. The id follows this prefix.
 /// The folder `log` has a mark too, since it may be a volume of its own.
 const MARK: &str = "cluster-";
-/// Takes the id's place in the mark until there is one. It tells a new folder from one of release 0.2.0.
+/// Takes the id's place in the mark until there is one. It tells a new folder from one that lost its marks.
 const UNDECIDED: &str = "undecided";
-const PAGE_BYTES: usize = 1 << 20;
 
 /// This node's cluster id, and what it has heard of its peers'. The default has no id, and is for tests.
 #[derive(Default)]
@@ -105,7 +104,13 @@ impl ClusterId {
             None if audit.is_empty() && (!has_log || !outer.is_empty()) => {
                 return Ok(Self::new(kit, State::default()));
             }
-            None => id_from(kit, &origin(audit)?),
+            None => {
+                return Err(io::Error::other(format!(
+                    "{} holds data but no empty file `{MARK}ID` that names their cluster, and is left as it is; put \
+                     that file back, or start this node with an empty folder",
+                    disk.path().display()
+                )));
+            }
         };
         let hold = if outer.contains(&id) && inner.contains(&id) { Hold::Marked } else { Hold::Unmarked };
         let own = Some(Claim { id, is_running: false });
@@ -233,29 +238,9 @@ fn complaint(own: &Claim, hold: Hold, peer: NodeId, theirs: &Claim) -> String {
     )
 }
 
-/// What stands in for the draw in a folder of release 0.2.0: the first audit line, and the lines of each restore. They
-/// have the times of those events, so they are the same in all folders of one cluster, and differ between clusters.
-fn origin(audit: &Store) -> io::Result<Vec<u8>> {
-    let (mut origin, mut seq) = (Vec::new(), 0);
-    while seq < audit.len() {
-        for line in String::from_utf8_lossy(&audit.lines(seq, u64::MAX, PAGE_BYTES)?).lines() {
-            let restores = [r#""kind":"cluster_restored""#, r#""kind":"restored_cluster_formed""#];
-            if seq == 0 || restores.iter().any(|kind| line.contains(kind)) {
-                origin.extend(line.bytes());
-            }
-            seq += 1;
-        }
-    }
-    Ok(origin)
-}
-
-fn draw(kit: &Kit) -> String {
-    id_from(kit, &rand::random::<[u8; 32]>())
-}
-
 /// An id begins with the alliance's, so that a node knows another alliance's folder without asking anyone.
-fn id_from(kit: &Kit, origin: &[u8]) -> String {
-    format!("{}-{}", alliance(kit), &Digest::of(origin).to_string()[..24])
+fn draw(kit: &Kit) -> String {
+    format!("{}-{}", alliance(kit), &Digest::of(&rand::random::<[u8; 32]>()).to_string()[..24])
 }
 
 fn alliance(kit: &Kit) -> String {

@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 use wardround_identity::{EnrolmentRequest, Membership, Name, RequestFile, Rotation, Signed, Statement};
-use wardround_ledger::{BootId, Decision, Entry, Ledger, Outcome, Rejection, in_format};
+use wardround_ledger::{BootId, Decision, Entry, Ledger, Outcome, Rejection};
 use wardround_merkle::Hash;
 use wardround_model::{Layout, Statistic};
 use wardround_protocol::release::{formats, protocols};
@@ -136,8 +136,8 @@ fn log_and_snapshot() -> Samples {
         .binary::<Decision>("Decision")
         .binary::<Entry>("Entry")
         .json::<Milestone>("Milestone")
-        .binary_by_version::<Ledger>("Ledger", |format, read| in_format(Some(format), read))
-        .binary_by_version::<Snapshot>("backup", |format, read| in_format(Some(format), read));
+        .binary::<Ledger>("Ledger")
+        .binary::<Snapshot>("backup");
     samples
 }
 
@@ -215,6 +215,7 @@ fn documents() -> Samples {
         }
     };
     samples
+        .frozen_before(8, &["audit line", "audit event"])
         .json_from("audit line", about_a_study.map(as_a_line))
         .json_from("audit event", about_the_alliance)
         .json::<Receipt>("Receipt")

@@ -7,10 +7,10 @@
 use wardround_identity::{Name, PublicKey, Signed};
 use wardround_protocol::{Proof, SiteMessage};
 
-use crate::{Command, NodeId, ShareCheck, verified_key};
+use crate::{Command, Entry, NodeId, ShareCheck, verified_key};
 
-impl Command {
-    /// This command as the leader logs it if the aggregator `node` proposes it, or `None` if it must not be logged.
+impl Entry {
+    /// This entry as the leader logs it if the aggregator `node` proposes it, or `None` if it must not be logged.
     /// `key_of` gives a site's present key.
     ///
     /// The caller must still compare a deal with its file of shares, and a holder's message with the shares that were dealt.
@@ -20,36 +20,33 @@ impl Command {
         node: NodeId,
         key_of: impl Fn(&Name) -> Option<PublicKey>,
     ) -> Option<Self> {
-        let is_allowed = match &mut self {
-            Self::Join { boot_id, .. } => boot_id.node == node,
-            Self::Site { sender, message, shares, verified_key, .. } => {
+        let is_allowed = match &mut self.command {
+            Command::Join { boot_id, .. } => boot_id.node == node,
+            Command::Site { sender, message: SiteMessage::Withdraw(withdrawal), .. } => {
+                let Some(Proof::Withdrawal(signature)) = self.proof else { return None };
+                Signed { body: withdrawal.clone(), signature }.verify(&key_of(sender)?).is_ok()
+            }
+            // Nothing else that an aggregator may propose has a proof, so one could only pad the log.
+            _ if self.proof.is_some() => false,
+            Command::Site { sender, message, shares, verified_key, .. } => {
                 let key = key_of(sender)?;
                 *verified_key = verified_key.filter(|&claimed| claimed == key);
                 may_pass_through_aggregator(message, shares, key)
             }
-            Self::Proved { .. } => {
-                let (Self::Site { sender, message, .. }, Some(Proof::Withdrawal(signature))) =
-                    self.clone().opened()
-                else {
-                    return None;
-                };
-                let SiteMessage::Withdraw(body) = message else { return None };
-                Signed { body, signature }.verify(&key_of(&sender)?).is_ok()
-            }
-            Self::Checkpoint => true,
-            Self::StartStudy { .. }
-            | Self::Operate { .. }
-            | Self::Examined { .. }
-            | Self::Batch(_)
-            | Self::Stored { .. }
-            | Self::Refuse { .. }
-            | Self::Decide { .. }
-            | Self::Found { .. }
-            | Self::AdvanceChange { .. }
-            | Self::FinishMove { .. }
-            | Self::Archive { .. }
-            | Self::RequireValidation
-            | Self::Recall { .. } => false,
+            Command::Checkpoint => true,
+            Command::StartStudy { .. }
+            | Command::Operate { .. }
+            | Command::Examined { .. }
+            | Command::Batch(_)
+            | Command::Stored { .. }
+            | Command::Refuse { .. }
+            | Command::Decide { .. }
+            | Command::Found { .. }
+            | Command::AdvanceChange { .. }
+            | Command::FinishMove { .. }
+            | Command::Archive { .. }
+            | Command::RequireValidation
+            | Command::Recall { .. } => false,
         };
         is_allowed.then_some(self)
     }
@@ -68,7 +65,7 @@ pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, k
         }
         SiteMessage::Release(release) => release.verify(&key).is_ok(),
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
-        // A withdrawal passes only with a proof around it.
+        // A withdrawal passes only with a proof beside it.
         SiteMessage::Withdraw(_) | SiteMessage::Prove(_) => false,
     }
 }

@@ -60,12 +60,6 @@ impl Audit {
         self.tail.frontier.root()
     }
 
-    /// When a deadline begins that the next line starts: at that line's time or at that of the line above, whichever
-    /// is later. So one backdated line cannot shorten it.
-    pub fn deadline_start(&self) -> Time {
-        self.at.max(self.tail.last_at)
-    }
-
     pub fn record(&mut self, event: impl Into<Event>) -> u64 {
         let event = event.into();
         if is_planted(Bug::LostAuditLine) && matches!(event, Event::Saved { .. }) {

@@ -23,20 +23,6 @@ pub(crate) struct FormerReplicas(BTreeSet<Replicas>);
 const ALL_ARE_HEARD: usize = 3;
 
 impl FormerReplicas {
-    /// Format 6 keeps no record, so this takes every set of three that the cluster may have had. Only a revocation leaves two.
-    pub fn guess(cluster_config: &ClusterConfig, has_revoked_a_node: bool) -> Self {
-        let ClusterConfig { replicas, removed, .. } = cluster_config;
-        let mut guess = Self::default();
-        for &first in replicas {
-            for &second in replicas.range(..first) {
-                guess.0.extend(replicas.union(removed).map(|&third| [first, second, third].into()));
-            }
-        }
-        guess.0.retain(|former| former.len() == ALL_ARE_HEARD || has_revoked_a_node);
-        guess.forget_harmless(replicas);
-        guess
-    }
-
     pub fn note_change(&mut self, old: &Replicas, new: &Replicas) {
         if old != new {
             self.0.insert(old.clone());

@@ -1,8 +1,7 @@
 //! The limits that a command must keep to before it may be proposed.
 //!
 //! A committed entry cannot be skipped. If applying it fails, it stops every node, and again at each restart. These
-//! limits depend on the command alone, so they still hold however the ledger changes before the entry is applied. They are
-//! no part of applying it, so the entries that earlier releases logged keep their effect.
+//! limits depend on the command alone, so they still hold however the ledger changes before the entry is applied.
 
 use std::io::{self, Write};
 
@@ -10,27 +9,26 @@ use wardround_identity::{NodeAddress, codec};
 use wardround_protocol::release::formats;
 use wardround_protocol::{Line, NodeChange, Operation, Steering};
 
-use crate::{Command, Decision, NewVersion, Rejection};
+use crate::{Command, Decision, Entry, NewVersion, Rejection};
 
 /// Every node and site stores each address. This is four times the longest host name.
 const MAX_URL_BYTES: usize = 1024;
 /// An audit line copies parts of its command, and adds far less than this: its number, time, study, salt and some hashes.
 const LINE_FRAME_BYTES: usize = 64 << 10;
 
-impl Command {
-    /// Rejects a command that could stop the nodes which apply it.
+impl Entry {
+    /// Rejects an entry that could stop the nodes which apply it.
     pub fn check_limits(&self) -> Result<(), Rejection> {
-        let room = Line::MAX_BYTES - LINE_FRAME_BYTES;
-        let check = |command: &Self, room| command.check_values().and_then(|()| command.check_length(room));
-        let checked = match self {
-            // The line also holds the proof, in hexadecimal.
-            Self::Proved { proof, command } => match codec::decode(command) {
-                Ok(command) => check(&command, room.saturating_sub(2 * codec::encode(proof).len())),
-                Err(malformed) => Err(malformed.to_string()),
-            },
-            plain => check(plain, room),
-        };
-        checked.map_err(Rejection::BeyondLimits)
+        // The line also holds the proof, in hexadecimal.
+        let proof_bytes = self.proof.as_ref().map_or(0, |proof| 2 * codec::encode(proof).len());
+        self.command.check_limits_beside(proof_bytes)
+    }
+}
+
+impl Command {
+    pub(crate) fn check_limits_beside(&self, proof_bytes: usize) -> Result<(), Rejection> {
+        let room = (Line::MAX_BYTES - LINE_FRAME_BYTES).saturating_sub(proof_bytes);
+        self.check_values().and_then(|()| self.check_length(room)).map_err(Rejection::BeyondLimits)
     }
 
     fn check_values(&self) -> Result<(), String> {
@@ -91,7 +89,6 @@ fn check_operation(operation: &Operation) -> Result<(), String> {
                 "the url of node {id} has over {MAX_URL_BYTES} bytes or a control character; give https://HOST:PORT"
             ))
         }
-        Operation::RaiseFormat(format) => check_format(*format),
         Operation::Steer { act: Steering::Amend(settings), .. } => {
             settings.check_ranges().map_err(|error| error.to_string())
         }

@@ -130,10 +130,6 @@ pub enum Rejection {
          study, or one with accepted_risks = [\"same_model\"]"
     )]
     SameModel(Name),
-    #[error(
-        "a charter with accepted_risks needs the cluster's newest format; run `wardround cluster finish-upgrade`"
-    )]
-    RisksInFormat6,
     #[error("version {0} is in the archive already; give the command without `--except {0}`")]
     InArchive(u64),
 }

@@ -94,13 +94,8 @@ fn records(rng: &mut SmallRng, count: usize, prevalence: f64, score: impl Fn(f64
 
 fn words(site: usize, records: &[Record]) -> Vec<u32> {
     let (terms, secret) = (MetricTerms { exact: true, ..MetricTerms::default() }, [site as u8; 32]);
-    let reporter = Reporter {
-        terms,
-        honest_sites: 2,
-        has_room_for_scores: true,
-        site_secret: secret.into(),
-        round_secret: secret.into(),
-    };
+    let reporter =
+        Reporter { terms, honest_sites: 2, site_secret: secret.into(), round_secret: secret.into() };
     let evaluation = Evaluation::new(records.len() as u64, Some(0.5)).unwrap();
     reporter.words(Some(&evaluation.with_scores(records.iter().copied()).unwrap()))
 }

@@ -223,12 +223,6 @@ impl Privacy {
         2.0 * self.inquest_norm() / self.update_steps()
     }
 
-    /// The same in a cluster of format 6, whose inquests always pass one value of six times the allowed norm. Longer words
-    /// pass at most about once in 30 times.
-    pub fn poison_room_in_format_6(&self) -> f64 {
-        6.0 * self.inquest_norm() / self.update_steps()
-    }
-
     /// How far one unit can move a sum after rounding (Kairouz et al., proposition 22).
     pub fn sensitivity_steps(&self) -> f64 {
         let clip = f64::from(self.clip_steps) + FLOAT_ERROR * self.update_steps();

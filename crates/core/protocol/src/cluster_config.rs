@@ -91,13 +91,7 @@ pub struct ClusterStatus {
     pub archived_before: BTreeMap<Name, u64>,
 }
 
-impl ClusterStatus {
-    /// The newest format that every node can work in, or `None` while one of them does not answer.
-    pub fn newest_common_format(&self) -> Option<u32> {
-        let newest = |id| self.nodes.iter().find(|node| node.id == id).map(|node| node.formats.newest);
-        self.cluster_config.nodes().into_iter().map(newest).min().flatten()
-    }
-}
+impl ClusterStatus {}
 
 impl ClusterConfig {
     pub fn newcomer(&self) -> Option<&NodeAddress> {

@@ -9,7 +9,7 @@ use crate::{Operation, Settings, Withdrawal};
 /// What an operator signs for each act.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Order {
-    /// The audit log's *origin*: its root hash when its cluster was founded, restored or raised to format 7. So the order
+    /// The audit log's *origin*: its root hash when its cluster was founded, restored or migrated. So the order
     /// is void in any other cluster, and after a restore.
     pub origin: Hash,
     /// Drawn at random, and kept when the act is tried again. The log takes each once.
@@ -45,8 +45,7 @@ pub enum Proof {
     Withdrawal(Signature),
 }
 
-/// Goes with an operator's act. The node works out the [`Act`] from the request. A cluster in format 6 has no origin, and
-/// takes acts unsigned.
+/// Goes with an operator's act. The node works out the [`Act`] from the request.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OrderQuery {
     pub id: Option<u64>,

@@ -38,11 +38,7 @@ pub struct Invitation {
     /// A JSON object that the charter's hyperparameters allow. It is handed to the trainer as it is.
     pub trainer_settings: String,
     /// Each time that the study went back, oldest first. A site's local tensors go back with it.
-    #[serde(with = "crate::format::since_format_7")]
     pub returns: Vec<Return>,
-    /// False in a round that began in format 6. Its uploads are as long as those of release 0.2.0.
-    #[serde(with = "crate::format::since_format_7")]
-    pub has_room_for_scores: bool,
 }
 
 /// A version that is a copy of an earlier one. It undoes the training between the two.
@@ -227,23 +223,7 @@ impl WithdrawalCause {
 
 impl Invitation {
     pub fn digest(&self) -> Digest {
-        let Self {
-            round,
-            charter,
-            base,
-            quorum,
-            expected_training_ms,
-            trainer_settings,
-            returns,
-            has_room_for_scores,
-        } = self;
-        let terms = (round, charter, base, quorum, expected_training_ms, trainer_settings);
-        // An invitation that was logged in format 6 lacks the last two fields, and must keep its digest.
-        if returns.is_empty() && !has_room_for_scores {
-            Digest::of_value("wardround invitation v1", &terms)
-        } else {
-            Digest::of_value("wardround invitation v2", &(terms, returns, has_room_for_scores))
-        }
+        Digest::of_value("wardround invitation v3", self)
     }
 }
 
@@ -304,23 +284,7 @@ impl Context {
         Digest::of_value("wardround context v1", self)
     }
 
-    /// How this round's updates become words, which also gives the length of its uploads.
-    pub fn format_under(
-        &self,
-        invitation: &Invitation,
-        layout: &Layout,
-    ) -> Result<UploadFormat, EncodingError> {
-        let charter = &invitation.charter.body;
-        Ok(match self.format(layout, charter)? {
-            UploadFormat::Learned(encoding) if !invitation.has_room_for_scores => {
-                let words = Evaluation::WORDS_IN_FORMAT_6 + charter.metrics.named_words();
-                UploadFormat::Learned(encoding.with_extra_words(words))
-            }
-            format => format,
-        })
-    }
-
-    /// The same for a round that is known to have begun in format 7.
+    /// How this round's uploads are encoded.
     pub fn format(&self, layout: &Layout, charter: &Charter) -> Result<UploadFormat, EncodingError> {
         Ok(match charter.privacy {
             Some(terms) => {

@@ -199,7 +199,7 @@ pub struct SiteStatus {
 /// Which of a study's versions have a site's latest updates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CountedUpdates {
-    /// The last saved version that counts the site. Those that were saved in format 6 are not known here.
+    /// The last saved version that counts the site. Those that a migrated cluster saved in format 6 are not known here.
     pub last_saved: Option<u64>,
     /// The version that the round under way will make, if that round has accepted the site's update.
     pub pending: Option<u64>,

@@ -80,7 +80,6 @@ fn vectors() -> BTreeMap<&'static str, String> {
         expected_training_ms: 600_000,
         trainer_settings: r#"{"steps":20}"#.into(),
         returns: Vec::new(),
-        has_room_for_scores: true,
     };
     let context = Context {
         study,

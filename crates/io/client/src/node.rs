@@ -256,7 +256,7 @@ impl Node {
         2 * self.timing.silence()
     }
 
-    /// Begins the request for an operator's act, with the signature that the cluster needs from format 7 on.
+    /// Begins the request for an operator's act, with the operator's signature.
     async fn ordering(&self, route: &str, id: u64, act: Act) -> Result<RequestBuilder, Error> {
         let origin: Option<Hash> = self.within(self.time_to_act(), self.get(route::ORIGIN, &())).await?;
         let signature = origin.map(|origin| self.key.sign(Order { origin, id, act }).signature);

@@ -122,17 +122,6 @@ fn twice_the_bound_costs_one_round_and_convicts_its_sender() {
     assert_clean(&mut alliance);
 }
 
-#[test]
-fn neighbours_who_pool_their_bounds_get_away_once_and_then_cost_a_round_each() {
-    let mut alliance = small(0..4, Garbage::Noise, Defence::Pool);
-    alliance.lacks_length_rows = true;
-    alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::InquestClosed { .. })) == 1);
-    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![]));
-    alliance.save(2);
-    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (5, vec![0, 1, 2, 3]));
-    assert_clean(&mut alliance);
-}
-
 /// Four of twenty sites collude. One sends random words, and they share the blame out. With three sites
 /// to spare, the search for a spoiler would part them.
 #[test]

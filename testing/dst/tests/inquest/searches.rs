@@ -50,9 +50,8 @@ fn the_log_tells_of_an_understated_sum_even_if_it_is_the_last_version() {
 #[test]
 fn a_site_beyond_its_bound_that_passes_every_inquest_is_found_and_none_of_its_sums_is_saved() {
     for (sites, quorum, liar, garbage) in [
-        (20, 8, 3, Garbage::Oversized),
-        (16, 12, 15, Garbage::Oversized),
-        (12, 8, 0, Garbage::Oversized),
+        (20, 8, 3, Garbage::SlightlyOversized),
+        (16, 12, 15, Garbage::SlightlyOversized),
         (12, 8, 0, Garbage::SlightlyOversized),
     ] {
         let mut alliance = attacked(sites, quorum, [liar], garbage);
@@ -74,69 +73,56 @@ fn a_site_beyond_its_bound_that_passes_every_inquest_is_found_and_none_of_its_su
 /// The noise is drawn afresh, so an inquest may convict the site by chance, and the search may take other turns.
 #[test]
 fn with_noise_a_site_that_spoils_every_sum_is_done_without_or_named_and_none_of_its_sums_is_saved() {
-    for lacks_length_rows in [true, false] {
-        let privacy = "[privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 0.01\nuploads = 40";
-        let study = format!("invite = 12\nquorum = 6\ncolluders = 1\nspot_check_rate = 0\n{privacy}");
-        let mut alliance = Alliance::new(12, &study);
-        alliance.lacks_length_rows = lacks_length_rows;
-        let terms = alliance.ledger.study().unwrap().charter.body.privacy.unwrap();
-        alliance.plot = Plot::new([3], Garbage::Bias(4 * terms.noise_steps), Defence::Bluff);
-        (alliance.plot.trusts_honest_proofs, alliance.counts_all) = (true, true);
-        let liar = alliance.hospitals[3].me.name.clone();
-        alliance.run_until(|alliance| {
-            let is_named = suspects(alliance).is_some_and(|suspects| suspects.contains(&liar));
-            alliance.version() == 3 || is_named || alliance.convicted() == [3]
-        });
-        let has_liar = |event: &Event| matches!(event, Event::Saved { sites, .. } if sites.contains(&liar));
-        assert!(
-            alliance.count(has_liar) == 0 && alliance.rounds_lost() <= 14,
-            "{} lost",
-            alliance.rounds_lost()
-        );
-        alliance.export();
-    }
+    let privacy = "[privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 0.01\nuploads = 40";
+    let study = format!("invite = 12\nquorum = 6\ncolluders = 1\nspot_check_rate = 0\n{privacy}");
+    let mut alliance = Alliance::new(12, &study);
+    let terms = alliance.ledger.study().unwrap().charter.body.privacy.unwrap();
+    alliance.plot = Plot::new([3], Garbage::Bias(4 * terms.noise_steps), Defence::Bluff);
+    (alliance.plot.trusts_honest_proofs, alliance.counts_all) = (true, true);
+    let liar = alliance.hospitals[3].me.name.clone();
+    alliance.run_until(|alliance| {
+        let is_named = suspects(alliance).is_some_and(|suspects| suspects.contains(&liar));
+        alliance.version() == 3 || is_named || alliance.convicted() == [3]
+    });
+    let has_liar = |event: &Event| matches!(event, Event::Saved { sites, .. } if sites.contains(&liar));
+    assert!(alliance.count(has_liar) == 0 && alliance.rounds_lost() <= 14, "{} lost", alliance.rounds_lost());
+    alliance.export();
 }
 
 #[test]
 fn a_study_that_cannot_search_names_the_suspects_and_waits_for_an_operator() {
-    for garbage in [Garbage::Oversized, Garbage::SlightlyOversized] {
-        let mut alliance = attacked(5, 4, [3], garbage);
-        assert_eq!(wait_for_an_operator(&mut alliance).len(), 5);
-        assert_eq!((alliance.version(), alliance.rounds_lost()), (1, 2));
+    let mut alliance = attacked(5, 4, [3], Garbage::SlightlyOversized);
+    assert_eq!(wait_for_an_operator(&mut alliance).len(), 5);
+    assert_eq!((alliance.version(), alliance.rounds_lost()), (1, 2));
 
-        alliance.steer(Steering::Resume);
-        assert_eq!(wait_for_an_operator(&mut alliance).len(), 5);
-        assert_eq!((alliance.version(), alliance.rounds_lost()), (1, 3));
+    alliance.steer(Steering::Resume);
+    assert_eq!(wait_for_an_operator(&mut alliance).len(), 5);
+    assert_eq!((alliance.version(), alliance.rounds_lost()), (1, 3));
 
-        let liar = alliance.hospitals[3].me.name.clone();
-        alliance.operate(Operation::Revoke(liar.clone()));
-        assert_eq!(suspects(&alliance), None);
-        waive(&mut alliance, liar);
-        alliance.save(2);
-        assert_eq!(alliance.rounds_lost(), 3);
-        assert_clean(&mut alliance);
-    }
+    let liar = alliance.hospitals[3].me.name.clone();
+    alliance.operate(Operation::Revoke(liar.clone()));
+    assert_eq!(suspects(&alliance), None);
+    waive(&mut alliance, liar);
+    alliance.save(2);
+    assert_eq!(alliance.rounds_lost(), 3);
+    assert_clean(&mut alliance);
 }
 
 #[test]
 fn a_waiver_for_a_suspect_lets_the_search_go_on_without_it() {
-    for garbage in [Garbage::Oversized, Garbage::SlightlyOversized] {
-        let mut alliance = attacked(5, 4, [3], garbage);
-        let suspects = wait_for_an_operator(&mut alliance);
-        waive(&mut alliance, suspects[3].clone());
-        alliance.save(1);
-        assert_clean(&mut alliance);
-    }
+    let mut alliance = attacked(5, 4, [3], Garbage::SlightlyOversized);
+    let suspects = wait_for_an_operator(&mut alliance);
+    waive(&mut alliance, suspects[3].clone());
+    alliance.save(1);
+    assert_clean(&mut alliance);
 }
 
 #[test]
 fn several_liars_do_not_make_the_search_go_round_for_ever() {
-    for garbage in [Garbage::Oversized, Garbage::SlightlyOversized] {
-        let mut alliance = attacked(12, 8, 0..5, garbage);
-        let suspects = wait_for_an_operator(&mut alliance);
-        assert!(alliance.hospitals[..5].iter().any(|liar| suspects.contains(&liar.me.name)));
-        assert!(alliance.version() == 1 && alliance.rounds_lost() <= 8, "{} lost", alliance.rounds_lost());
-    }
+    let mut alliance = attacked(12, 8, 0..5, Garbage::SlightlyOversized);
+    let suspects = wait_for_an_operator(&mut alliance);
+    assert!(alliance.hospitals[..5].iter().any(|liar| suspects.contains(&liar.me.name)));
+    assert!(alliance.version() == 1 && alliance.rounds_lost() <= 8, "{} lost", alliance.rounds_lost());
 }
 
 /// All sites are counted, one colluder is tolerated, and the first version is saved before anyone attacks.
@@ -152,8 +138,6 @@ fn attacked(
     alliance.save(1);
     alliance.plot = Plot::new(liars, garbage, Defence::Bluff);
     alliance.plot.trusts_honest_proofs = true;
-    // Length rows would convict a site at twice its bound, and there would be nobody to search for.
-    alliance.lacks_length_rows = garbage == Garbage::Oversized;
     alliance
 }
 

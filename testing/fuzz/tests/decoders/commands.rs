@@ -39,7 +39,7 @@ static LEDGERS: LazyLock<Vec<Ledger>> = LazyLock::new(|| {
     let inquiry = Inquiry { after: codec::decode(&[1]).unwrap(), claims, ..made };
     let (study, decision) = (ledger.study().unwrap().digest, Decision::Investigate(inquiry));
     let command = Command::Decide { term: 1, study, round: 1, decision };
-    let lines = ledger.apply(&STORY.authority, Entry { at: NOW, command }).lines;
+    let lines = ledger.apply(&STORY.authority, Entry::new(NOW, command)).lines;
     assert!(lines.iter().any(|line| line.contains("inquest_opened")));
     STORY.ledgers.iter().cloned().chain([ledger]).collect()
 });
@@ -152,12 +152,12 @@ fn proposable(ledger: &Ledger, bytes: &[u8]) -> Option<Command> {
 }
 
 fn may_be_proposed(ledger: &Ledger, command: &Command) -> bool {
-    entry_for(ledger, command.clone()).command.check_limits().is_ok()
+    entry_for(ledger, command.clone()).check_limits().is_ok()
 }
 
 /// With its author's signature, if it needs one.
 fn entry_for(ledger: &Ledger, command: Command) -> Entry {
-    signed(ledger, Entry { at: NOW, command })
+    signed(ledger, Entry::new(NOW, command))
 }
 
 /// Has the real operator ask for it, and the root sign what it must.

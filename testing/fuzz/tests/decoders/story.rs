@@ -189,7 +189,7 @@ impl Story {
     }
 
     fn apply(&mut self, command: Command) {
-        let (entry, mut ledger) = (Entry { at: NOW, command }, self.ledger().clone());
+        let (entry, mut ledger) = (Entry::new(NOW, command), self.ledger().clone());
         let signed = wardround_fixtures::signed(&ledger, entry.clone());
         self.lines.extend(ledger.apply(&self.authority, signed).lines);
         self.entries.push(entry);

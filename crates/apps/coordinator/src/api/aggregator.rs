@@ -54,17 +54,18 @@ pub async fn vet(
     node: NodeId,
     entries: Vec<Entry>,
 ) -> Option<Vec<Entry>> {
-    let mut commands = {
+    let mut entries = {
         let log = log.clone();
         blocking(move || {
             let key_of = |site: &Name| Some(log.ledger().roster().get(site)?.membership.body.key);
-            let vetted = entries.into_iter().map(|entry| entry.command.heard_from_aggregator(node, key_of));
+            let vetted = entries.into_iter().map(|entry| entry.heard_from_aggregator(node, key_of));
             vetted.collect::<Option<Vec<_>>>()
         })
         .await?
     };
-    for command in &mut commands {
-        command.check_limits().ok()?;
+    for entry in &mut entries {
+        entry.check_limits().ok()?;
+        let command = &mut entry.command;
         if would_be_refused(&log.ledger(), command, log.now()) {
             return None;
         }
@@ -78,7 +79,7 @@ pub async fn vet(
         }
     }
     let at = log.now();
-    Some(commands.into_iter().map(|command| Entry { at, command }).collect())
+    Some(entries.into_iter().map(|entry| Entry { at, ..entry }).collect())
 }
 
 /// The aggregator has put this dealer's shares into a file, by which the holders will be judged. So the leader looks there.
@@ -159,7 +160,6 @@ fn would_be_refused(ledger: &Ledger, command: &Command, now: Time) -> bool {
             ledger.roster().authorize(sender, now).is_err()
                 || ledger.screen(sender, message).is_err_and(|reason| !is_excused(reason))
         }
-        Command::Proved { .. } => would_be_refused(ledger, &command.clone().opened().0, now),
         _ => false,
     }
 }

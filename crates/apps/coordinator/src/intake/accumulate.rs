@@ -233,9 +233,6 @@ impl Batcher {
         // Copying waits for the network, so projecting meanwhile delays nothing.
         let (storing_nodes, projections) = tokio::join!(self.keep(label, sum), projecting);
         (batch.storing_nodes, batch.projections) = (storing_nodes, projections?);
-        if !self.log.ledger().has_format_7() {
-            batch.projections.iter_mut().for_each(|projections| projections.put_in_format_6());
-        }
         match self.log.insist(Command::Batch(batch)).await {
             Outcome::Judged(verdicts) => Ok(verdicts),
             other => unreachable!("the ledger judges every batch, but answered {other:?}"),

@@ -39,17 +39,16 @@ impl Log {
         self.propose_with(None, command).await
     }
 
-    /// Proposes an operator's act or a site's withdrawal, which have a proof from format 7 on.
+    /// Proposes an operator's act or a site's withdrawal, with its proof.
     ///
     /// Every command passes here, so this is where one that could stop the nodes is rejected.
     pub async fn propose_with(&self, proof: Option<Proof>, command: Command) -> Result<Outcome, Unavailable> {
         self.machine.before_proposing(&command).await;
-        let command = proof.map(|proof| command.with_proof(proof)).unwrap_or(command);
-        if let Err(rejection) = command.check_limits() {
+        let entry = Entry { at: self.now(), command, proof };
+        if let Err(rejection) = entry.check_limits() {
             return Ok(Outcome::Rejected(rejection));
         }
-        self.through_election(|| self.replica.propose(Entry { at: self.now(), command: command.clone() }))
-            .await
+        self.through_election(|| self.replica.propose(Entry { at: self.now(), ..entry.clone() })).await
     }
 
     /// Proposes until there is an outcome, however long that takes.

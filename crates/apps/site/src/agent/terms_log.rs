@@ -31,7 +31,6 @@ fn settings(invitation: &Invitation) -> [(&'static str, String); 3] {
         charter: _,
         base: _,
         returns: _,
-        has_room_for_scores: _,
         quorum,
         expected_training_ms,
         trainer_settings,

@@ -6,9 +6,6 @@ use wardround_protocol::privacy::{Privacy, Rho, Unit};
 /// Below this many hospitals, noise that hides a whole hospital leaves a poor model.
 pub const LEAST_SITES_FOR_HOSPITAL_UNIT: u32 = 200;
 
-/// When the larger room for poison applies. The commands that print it ask no cluster, so they give both figures.
-pub const IN_FORMAT_6: &str = "until an upgrade from release 0.2.0 is finished";
-
 pub fn describe(charter: &Charter, terms: &Privacy) -> String {
     let Privacy { unit, epsilon, delta, clip, uploads, .. } = *terms;
     let (quorum, colluders) = (charter.least_quorum, charter.colluders);
@@ -44,9 +41,8 @@ pub fn describe(charter: &Charter, terms: &Privacy) -> String {
          it sends zeros. The coordinator still sees that this hospital takes part, and when it is online.\n\
          - The promise fails if more than {colluders} hospital(s) side with the coordinator, since they need add no noise.\n\
          - A hospital that changes its agent can hide poison in its noise, up to about {:.0} times the largest honest \
-         update, and no check finds it. It is {:.0} times {IN_FORMAT_6}. That can spoil the model, but does not weaken privacy.",
+         update, and no check finds it. That can spoil the model, but does not weaken privacy.",
         terms.poison_room(),
-        terms.poison_room_in_format_6(),
     )
 }
 

@@ -56,7 +56,7 @@ impl Examination<'_> {
             Matter::Answer { answer, signer } => judge_answer(answer, *signer)?,
             Matter::Opening { sides, disclosure } => judge_opening(*sides, disclosure)?,
         };
-        finding.check_limits().map_err(|_| Refusal::WrongSize)?;
+        finding.check_limits_beside(0).map_err(|_| Refusal::WrongSize)?;
         Ok(finding)
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Rotation, Signed, Time};
+use wardround_identity::{Digest, Rotation, Signed};
 use wardround_merkle::Frontier;
-use wardround_protocol::{AllianceEvent, Charter};
+use wardround_protocol::AllianceEvent;
 
 use crate::audit::Audit;
 use crate::{Applied, Authority, Ledger, NodeId, Outcome, Studies, Study};
@@ -64,10 +64,6 @@ impl Backup {
             ledger.in_each_study(authority, audit, |study, shared| {
                 study.resume_from_backup(open_rounds.get(&study.digest).copied(), shared.audit);
             });
-            // In format 6, only a study can remember a restore. Without that, a lost study would get its old numbers again.
-            if ledger.studies.iter().next().is_none() {
-                ledger.raise_format(7, &"cluster-restore".parse().expect("the name is valid"), audit);
-            }
             audit.checkpoint(authority);
             Outcome::Done
         });
@@ -76,16 +72,6 @@ impl Backup {
 }
 
 impl Ledger {
-    /// Whether this charter was signed before the last restore, so that its study may be one that the backup lacks.
-    pub fn may_have_lost_the_start_of(&self, charter: &Charter) -> bool {
-        self.last_restore().is_some_and(|at| charter.signed_at < at)
-    }
-
-    /// Format 6 has no field for that time. There, only the studies that wait for their waiver know it.
-    pub(super) fn last_restore(&self) -> Option<Time> {
-        self.restored_at.or_else(|| self.studies.iter().filter_map(|it| it.opened_sums.restored_at).max())
-    }
-
     /// Records when a restored cluster formed. One backup can be restored twice, to the same state, and this time tells
     /// the two apart for the root's waiver.
     pub(super) fn note_restored_cluster_formed(&mut self, audit: &mut Audit) {
@@ -93,13 +79,9 @@ impl Ledger {
             study.opened_sums.restored_at = Some(audit.at);
             study.skip_lost_rounds(audit.at);
         }
-        if self.has_format_7() {
-            self.restored_at = Some(audit.at);
-        }
-        if self.has_format_7() || self.studies.iter().next().is_some() {
-            audit.record(AllianceEvent::RestoredClusterFormed);
-            self.set_origin(audit);
-        }
+        self.restored_at = Some(audit.at);
+        audit.record(AllianceEvent::RestoredClusterFormed);
+        self.set_origin(audit);
     }
 
     /// A study that was signed before the restore may have been started after the backup, and have given out numbers.

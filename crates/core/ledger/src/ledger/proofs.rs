@@ -1,4 +1,4 @@
-//! From format 7 on, the ledger takes an operator's act or a site's withdrawal only with its author's signature.
+//! The ledger takes an operator's act or a site's withdrawal only with its author's signature.
 
 use std::collections::BTreeSet;
 
@@ -19,34 +19,15 @@ pub(super) struct Orders {
     spent: BTreeSet<u64>,
 }
 
-impl Command {
-    pub fn with_proof(&self, proof: Proof) -> Self {
-        Self::Proved { proof, command: codec::encode(self) }
-    }
-
-    /// The command itself, and the proof that came with it.
-    pub fn opened(self) -> (Self, Option<Proof>) {
-        match self {
-            Self::Proved { proof, command } => match codec::decode(&command) {
-                Ok(command) => (command, Some(proof)),
-                Err(_) => (Self::Proved { proof, command }, None),
-            },
-            plain => (plain, None),
-        }
-    }
-}
-
 impl Ledger {
-    /// What operators' orders must name, or `None` before format 7.
+    /// What operators' orders must name, or `None` until the cluster has formed.
     pub fn origin(&self) -> Option<Hash> {
         self.orders.origin
     }
 
-    /// Voids all earlier orders. Call it right after the line that begins a cluster, or raises its format.
+    /// Voids all earlier orders. Call it right after the line that begins a cluster.
     pub(super) fn set_origin(&mut self, audit: &Audit) {
-        if self.has_format_7() {
-            self.orders = Orders { origin: Some(audit.root()), spent: BTreeSet::new() };
-        }
+        self.orders = Orders { origin: Some(audit.root()), spent: BTreeSet::new() };
     }
 
     /// Lets a command go ahead, and has its proof written with the lines that it makes. The error is its outcome otherwise.
@@ -58,9 +39,6 @@ impl Ledger {
         root: &PublicKey,
         audit: &mut Audit,
     ) -> Result<(), Outcome> {
-        if !self.has_format_7() {
-            return Ok(());
-        }
         let is = |signed: &Act, act: Act| codec::encode(signed) == codec::encode(&act);
         match command {
             Command::Operate { id, .. } if self.operations.recall(*id).is_some() => return Ok(()),
@@ -99,8 +77,7 @@ impl Ledger {
             | Command::Found { .. }
             | Command::AdvanceChange { .. }
             | Command::FinishMove { .. }
-            | Command::Recall { .. }
-            | Command::Proved { .. } => return Ok(()),
+            | Command::Recall { .. } => return Ok(()),
         }
         audit.proof = proof;
         Ok(())
@@ -120,7 +97,7 @@ impl Ledger {
         if is_signed { Ok(()) } else { Err(Outcome::Rejected(Rejection::NotSigned)) }
     }
 
-    /// An honest node can propose one unsigned just as the format is raised. That is no verdict, so the site sends it again.
+    /// A bad signature is no verdict, since the site's key may have been replaced after a node checked it.
     fn check_withdrawal(
         &mut self,
         site: &Name,

@@ -72,9 +72,8 @@ impl Round {
     }
 
     /// Whether the round is closed, and each of its batches is on more disks than may be lost.
-    pub(crate) fn is_ready_to_seal(&self, nodes: &Nodes, has_format_7: bool) -> bool {
-        self.awaits_seal()
-            && self.batches().all(|(_, kept)| nodes.outlast_minority(&kept.stored_by, has_format_7))
+    pub(crate) fn is_ready_to_seal(&self, nodes: &Nodes) -> bool {
+        self.awaits_seal() && self.batches().all(|(_, kept)| nodes.outlast_minority(&kept.stored_by))
     }
 
     /// Seals a round that [is ready](Self::is_ready_to_seal). If a change of the roster has made its set unfit

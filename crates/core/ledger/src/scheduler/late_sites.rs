@@ -46,8 +46,7 @@ impl SchedulerContext<'_> {
         let has_node_failed =
             self.liveness.since_node_failure.is_some_and(|since| since < age + self.waits.node_failure);
         let is_first_chance = late.iter().all(|site| self.study.overruns(site) == 0);
-        self.study.has_format_7()
-            && intake.accepted.len() >= round.quorum()
+        intake.accepted.len() >= round.quorum()
             && !has_node_failed
             && self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover)
             && self.alarm.has_reached(self.pace.watched_for(), limit.saturating_add(self.pace.outages()))

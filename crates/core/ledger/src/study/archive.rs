@@ -32,11 +32,6 @@ impl Study {
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
         self.version(version).ok_or(Rejection::NoSuchVersion(version))?;
-        if !self.has_format_7() {
-            return Err(Rejection::BeyondLimits(
-                "that needs format 7; run `wardround cluster finish-upgrade` first".into(),
-            ));
-        }
         if self.is_in_archive(version) {
             return Err(Rejection::InArchive(version));
         }

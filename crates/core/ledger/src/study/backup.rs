@@ -7,7 +7,7 @@ use wardround_protocol::{AbortReason, Event, Return, Version};
 use super::Study;
 use crate::audit::Audit;
 
-/// How far a restore moves the round number in any format. From format 7 on, it then moves further by the clock.
+/// How far a restore moves the round number at once. It then moves further by the clock.
 const ROUNDS_SKIPPED: u64 = 1_000_000;
 
 impl Study {
@@ -52,9 +52,7 @@ impl Study {
 
     /// Goes on above every round that was played before this time, also in an earlier restore of the same backup.
     pub(crate) fn skip_lost_rounds(&mut self, restored_at: Time) {
-        if self.has_format_7 {
-            self.last_round = round_after_restore(self.last_round, restored_at);
-        }
+        self.last_round = round_after_restore(self.last_round, restored_at);
     }
 
     /// Gives the newest model a number above every version that was saved before this time.
@@ -62,7 +60,7 @@ impl Study {
     /// A study of the backup does so only with the root's waiver, so that one which never goes on keeps the number of
     /// its last version.
     pub(crate) fn skip_lost_numbers(&mut self, restored_at: Time, audit: &mut Audit) {
-        // The study may have been started, or the format raised, since the cluster formed.
+        // The study may have been started since the cluster formed.
         self.skip_lost_rounds(restored_at);
         let newest = self.newest();
         // A study that has no step left is given no waiver.

@@ -38,17 +38,15 @@ impl Study {
     }
 
     pub(crate) fn overruns(&self, site: &Name) -> u32 {
-        // Format 6 has no room for the count, and each overrun is a miss too.
-        let counts = if self.has_format_7() { &self.attempts.overruns } else { &self.attempts.misses };
-        counts.get(site).copied().unwrap_or(0)
+        self.attempts.overruns.get(site).copied().unwrap_or(0)
     }
 
     /// Notes an abort that a longer wait might have avoided, since only such a one lengthens the waits of the next attempt.
     pub(super) fn note_wait_in_vain(&mut self, ended: &Round, reason: AbortReason, lasted: Duration) {
         let (accepted, quorum) = ended.count();
         let could_have_finished = accepted + ended.owing().count() >= quorum;
-        let counts = could_have_finished || !self.has_format_7();
-        self.attempts.short_of_uploads += u32::from(reason == AbortReason::TooFewUploads && counts);
+        self.attempts.short_of_uploads +=
+            u32::from(reason == AbortReason::TooFewUploads && could_have_finished);
 
         let lacked_uploads =
             matches!(reason, AbortReason::TooFewUploads | AbortReason::RetryRule | AbortReason::WindowRule);
@@ -56,7 +54,7 @@ impl Study {
             (Duration::from_millis(self.settings.expected_training_ms), LONG_WAIT);
         // A round that has its quorum is given up without the least wait.
         let least = if accepted >= quorum { Duration::ZERO } else { least };
-        if self.has_format_7() && lacked_uploads && lasted >= time_box.saturating_mul(boxes).max(least) {
+        if lacked_uploads && lasted >= time_box.saturating_mul(boxes).max(least) {
             ended.owing().for_each(|site| *self.attempts.overruns.entry(site.clone()).or_default() += 1);
         }
     }
@@ -79,13 +77,7 @@ impl Study {
     /// A round that fails for want of sites must give some site a miss, or its retry could fail in the same way for ever.
     #[deny(clippy::wildcard_enum_match_arm)]
     pub(super) fn note_misses(&mut self, ended: &Round, reason: AbortReason) {
-        let has_format_7 = self.has_format_7();
         let culprits: Vec<_> = match reason {
-            AbortReason::WindowRule | AbortReason::TooFewConfirmations | AbortReason::TooFewShares
-                if !has_format_7 =>
-            {
-                Vec::new()
-            }
             // Such a round is given up at once, before the other sites have had their time.
             AbortReason::RetryRule | AbortReason::WindowRule if !ended.withdrawn.is_empty() => {
                 ended.withdrawn.iter().collect()
@@ -94,7 +86,7 @@ impl Study {
             | AbortReason::TooFewDeals
             | AbortReason::TooFewUploads
             | AbortReason::RetryRule
-            | AbortReason::WindowRule => ended.defaulters(has_format_7).collect(),
+            | AbortReason::WindowRule => ended.defaulters().collect(),
             AbortReason::TooFewConfirmations | AbortReason::TooFewShares => ended.failed_holders(),
             // Any site can claim the greatest weight, so later rounds must be able to do without it.
             AbortReason::OneSiteOutweighs => Vec::from_iter(ended.heaviest_accepted()),
@@ -108,8 +100,7 @@ impl Study {
             | AbortReason::SiteShutOut
             | AbortReason::Operator => Vec::new(),
         };
-        let is_only_for_weight =
-            has_format_7 && reason == AbortReason::OneSiteOutweighs && !self.failed_to_leave_out(ended);
+        let is_only_for_weight = reason == AbortReason::OneSiteOutweighs && !self.failed_to_leave_out(ended);
         for site in culprits {
             *self.attempts.misses.entry(site.clone()).or_default() += 1;
             if is_only_for_weight {

@@ -61,7 +61,7 @@ impl Study {
             // This may be a late copy of an amendment from before a stop, so it must not start the study again.
             return if self.finished { Err(Rejection::Finished) } else { Ok(()) };
         }
-        // A study that was stopped, or that ended at its target in format 6, may go on.
+        // A study that was stopped early may go on.
         if self.finished && self.newest().number >= self.last_version_after(settings.rounds) {
             return Err(Rejection::Finished);
         }
@@ -94,7 +94,7 @@ impl Study {
         if version != self.newest().number + 1 {
             return Err(Rejection::Overtaken { newest: self.newest().number });
         }
-        if self.has_format_7 && self.opened_sums.restored_at.is_some() {
+        if self.opened_sums.restored_at.is_some() {
             return Err(Rejection::WaiverComesFirst);
         }
         if self.is_archived(earlier) {

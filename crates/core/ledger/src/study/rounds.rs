@@ -21,7 +21,7 @@ impl Study {
         shared: &mut Shared,
     ) -> Result<Outcome, Refusal> {
         let site = shared.roster.authorize(sender, shared.audit.at)?.membership.clone();
-        if matches!(&shares, ShareCheck::Stored { storing_nodes, .. } if !shared.nodes.outlast_minority(storing_nodes, self.has_format_7))
+        if matches!(&shares, ShareCheck::Stored { storing_nodes, .. } if !shared.nodes.outlast_minority(storing_nodes))
         {
             return Ok(Outcome::NotKept);
         }
@@ -45,7 +45,7 @@ impl Study {
         {
             self.decide_in_round(self.last_round, step, shared);
         }
-        if self.round.as_ref().is_some_and(|round| round.is_ready_to_seal(shared.nodes, self.has_format_7)) {
+        if self.round.as_ref().is_some_and(|round| round.is_ready_to_seal(shared.nodes)) {
             let rule = self.retry_rule(shared.roster);
             self.round.iter_mut().for_each(|round| round.seal(&rule, shared.audit));
         }
@@ -58,8 +58,6 @@ impl Study {
             Some(round) if round.number() == number => self.decide_in_round(number, decision, shared),
             None if number == self.last_round + 1 => match decision {
                 Decision::Invite(sites) => self.invite(number, sites, shared),
-                Decision::RestartDeadline(start) => self.restart_deadline(start, shared.audit),
-                Decision::Exempt(sites) => self.exempt_after_deadline(sites, shared),
                 Decision::FormCommittee
                 | Decision::FormCohort
                 | Decision::Void(..)
@@ -86,7 +84,7 @@ impl Study {
         let rule = self.retry_rule(shared.roster);
         let Some(round) = &mut self.round else { return Outcome::NoOp };
         match decision {
-            Decision::Invite(_) | Decision::Exempt(..) | Decision::RestartDeadline(..) => Outcome::NoOp,
+            Decision::Invite(_) => Outcome::NoOp,
             Decision::FormCommittee => round.form_committee(),
             Decision::FormCohort => self.form_cohort(shared),
             Decision::Void(batch) if round.is_sealed() && round.batches().any(|(id, _)| *id == batch) => {
@@ -127,7 +125,7 @@ impl Study {
 
     fn invite(&mut self, number: u64, sites: Vec<Name>, shared: &mut Shared) -> Outcome {
         let Shared { roster, audit, .. } = shared;
-        if !self.wants_round() || self.misdated_wait(audit.at).is_some() {
+        if !self.wants_round() {
             return Outcome::NoOp;
         }
         let proposed = BTreeSet::from_iter(sites);
@@ -167,7 +165,7 @@ impl Study {
             .unwrap_or_default();
         let Some(round) = &mut self.round else { return Outcome::NoOp };
         let outcome = round.form_cohort(heavy_sites, graph, calibration, shared.authority, shared.audit);
-        if outcome == Outcome::Done && self.has_format_7 {
+        if outcome == Outcome::Done {
             round.follows_failed_inquest = self.strict_mode.has_failed_inquest();
             self.opened_sums.compare_weights(&round.weights(&round.invited, shared.roster));
         }
@@ -180,9 +178,8 @@ impl Study {
     /// Asks the holders for the shares that open the sum of the updates. From this entry on, it counts as opened.
     fn open(&mut self, held: Calibration, shared: &mut Shared) -> Outcome {
         let Some(sites) = self.round.as_mut().and_then(Round::open) else { return Outcome::NoOp };
-        self.start_deadline(shared.audit);
         self.opened_sums.note_opened(&sites, held.clipping(), shared.roster);
-        if let Some(round) = self.round.as_ref().filter(|_| self.has_format_7) {
+        if let Some(round) = &self.round {
             self.opened_sums.note_weights(round.weights(&sites, shared.roster));
         }
         self.calibration = held;
@@ -197,16 +194,14 @@ impl Study {
         let Some(kept) = shared.nodes.on_majority(&new.storing_nodes) else { return Outcome::NotKept };
         let Some(ended) = self.round.take() else { return Outcome::NoOp };
         self.note_participation(&ended, &sites, shared);
-        if self.has_format_7 {
-            self.participation.note_version(&sites, new.version.number);
-        }
+        self.participation.note_version(&sites, new.version.number);
         self.records_counted_thousandths = ended.records_counted_thousandths();
         let inquiry = new.inquiry.take();
         // The inquest's own line would not do, since none follows the last version.
         if inquiry.as_ref().is_some_and(|inquiry| inquiry.cause == InquestCause::Understated) {
             shared.audit.record(Event::Understated { round: ended.number() });
         }
-        if self.has_format_7 && inquiry.is_some() {
+        if inquiry.is_some() {
             self.spoiled_versions.note_examined(ended.number(), new.version.number);
         }
         self.note_round_length(shared.audit.at.since(ended.began));

@@ -22,7 +22,7 @@ impl Study {
     /// Takes the uploads of such sites out of the round under way. It is called after each change of the roster.
     #[deny(clippy::wildcard_enum_match_arm)]
     pub(crate) fn drop_shut_out_sites(&mut self, shared: &mut Shared) {
-        let Some(round) = self.round.as_mut().filter(|_| self.has_format_7) else { return };
+        let Some(round) = &mut self.round else { return };
         let Some(intake) = round.intake() else { return };
         let sites: Vec<Name> = (intake.dealt.cohort.members.iter())
             .filter(|member| intake.accepted.contains_key(member.site()))

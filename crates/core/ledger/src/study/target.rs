@@ -11,13 +11,6 @@ use crate::audit::Audit;
 impl Study {
     /// Takes the figures of the round that has just saved the newest version. They describe the version before it.
     pub(super) fn note_metrics(&mut self, metrics: Option<Metrics>, audit: &mut Audit) {
-        if !self.has_format_7 {
-            if metrics.as_ref().is_some_and(|it| is_reached_in_format_6(&self.settings.target, it)) {
-                self.finish(audit);
-            }
-            self.metrics = metrics.or(self.metrics.take());
-            return;
-        }
         // An amendment that has waited for this round takes effect now, so its target is the one to meet.
         let target = self.amendment.as_ref().unwrap_or(&self.settings).target;
         if metrics.as_ref().is_some_and(|it| is_reached(&target, it)) {
@@ -42,11 +35,4 @@ fn is_reached(target: &Target, metrics: &Metrics) -> bool {
     at_least("auroc", target.auroc_millionths, metrics.auroc_millionths)
         || at_least("auprc", target.auprc_millionths, metrics.auprc_millionths)
         || (is_loss_low && metrics.has_every_site("loss"))
-}
-
-fn is_reached_in_format_6(target: &Target, metrics: &Metrics) -> bool {
-    let at_least = |goal: Option<u32>, got: Option<u32>| goal.zip(got).is_some_and(|(goal, got)| got >= goal);
-    at_least(target.auroc_millionths, metrics.auroc_millionths)
-        || at_least(target.auprc_millionths, metrics.auprc_millionths)
-        || target.loss_millionths.zip(metrics.loss_millionths).is_some_and(|(goal, got)| got <= goal)
 }

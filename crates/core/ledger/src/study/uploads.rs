@@ -65,7 +65,7 @@ impl Study {
             && !sites.is_empty()
             && sites.len() == batch.uploads.len()
             && sites.len() == batch.projections.len()
-            && shared.nodes.outlast_minority(&batch.storing_nodes, self.has_format_7);
+            && shared.nodes.outlast_minority(&batch.storing_nodes);
         let round = self.round.as_mut().filter(|round| round.number() == batch.round);
         let accepted =
             round.and_then(|round| round.take_batch(batch, whole, &mut self.participation, shared.audit));

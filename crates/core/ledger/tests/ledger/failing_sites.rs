@@ -44,15 +44,14 @@ fn a_site_that_sends_keys_and_never_deals_is_named() {
 
 #[test]
 fn a_holder_that_keeps_its_last_shares_back_is_named() {
-    for (mut rig, named) in [(Rig::sized(3, 3), names(&[2])), (Rig::in_format_6(3, 3), vec![])] {
-        for _ in 0..2 {
-            rig.play_until(Stage::Unmask);
-            let (_, decision) = Leader::new(0..4).next(rig.send_releases(0..2));
-            assert_eq!(decision, Decision::Abort(AbortReason::TooFewShares));
-            rig.order(decision);
-        }
-        assert_eq!(needed_and_failing(&rig, 4), named);
+    let mut rig = Rig::sized(3, 3);
+    for _ in 0..2 {
+        rig.play_until(Stage::Unmask);
+        let (_, decision) = Leader::new(0..4).next(rig.send_releases(0..2));
+        assert_eq!(decision, Decision::Abort(AbortReason::TooFewShares));
+        rig.order(decision);
     }
+    assert_eq!(needed_and_failing(&rig, 4), names(&[2]));
 }
 
 #[test]

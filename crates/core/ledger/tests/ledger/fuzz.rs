@@ -86,7 +86,7 @@ impl Noise {
                 signed_again(codec::decode(&bytes).ok()?)
             }
         };
-        Some(Entry { at: next.at, command })
+        Some(Entry::new(next.at, command))
     }
 }
 

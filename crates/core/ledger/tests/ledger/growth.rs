@@ -7,16 +7,15 @@ use crate::rig::*;
 use crate::upkeep::{address, advance};
 
 #[test]
-fn only_the_fifth_replica_waits_for_all_the_others_in_either_format() {
-    for mut rig in [Rig::new(), Rig::in_format_6(INVITED, QUORUM)] {
-        let waits = [3, 4, 5].map(|id| {
-            assert_eq!(rig.operate(add(id)), Outcome::Done);
-            let waits = rig.ledger.growth_needs_every_replica();
-            finish(&mut rig);
-            waits
-        });
-        assert_eq!(waits, [false, true, false]);
-    }
+fn only_the_fifth_replica_waits_for_all_the_others() {
+    let mut rig = Rig::new();
+    let waits = [3, 4, 5].map(|id| {
+        assert_eq!(rig.operate(add(id)), Outcome::Done);
+        let waits = rig.ledger.growth_needs_every_replica();
+        finish(&mut rig);
+        waits
+    });
+    assert_eq!(waits, [false, true, false]);
 }
 
 #[test]
@@ -63,19 +62,6 @@ fn seven_replicas_cannot_include_three_of_a_former_five() {
     let mut rig = Rig::new();
     carry_out(&mut rig, [add(3), add(4), add(5)]);
     assert!(matches!(rig.operate(add(6)), Outcome::Rejected(Rejection::FormerClusterMayReturn(_))));
-}
-
-#[test]
-fn a_replacement_in_format_6_counts_once_the_format_is_raised() {
-    let mut rig = Rig::in_format_6(INVITED, QUORUM);
-    carry_out(&mut rig, [replace(2, 3), add(4), Operation::RaiseFormat(7)]);
-    assert_eq!(rig.operate(add(5)), Outcome::Rejected(Rejection::RemovedNodeMayReturn(2)));
-    carry_out(&mut rig, [Operation::ConfirmDestroyed(2), add(5)]);
-}
-
-#[test]
-fn in_format_6_an_order_to_grow_keeps_its_effect() {
-    carry_out(&mut Rig::in_format_6(INVITED, QUORUM), [replace(2, 3), add(4), add(5)]);
 }
 
 fn add(id: u64) -> Operation {

@@ -19,8 +19,8 @@ fn an_act_that_its_operator_did_not_sign_changes_nothing() {
         Command::Archive { by: operator(), study: rig.study(), before: 0, location: "nowhere".into() };
     let proof = proof_of(&rig, revoke(1));
     for command in [revoke(0), archive, rig.start_study(&[0, 1])] {
-        assert_eq!(apply_as_it_is(&mut rig, command.with_proof(proof.clone())), NOT_SIGNED);
-        assert_eq!(apply_as_it_is(&mut rig, command), NOT_SIGNED);
+        assert_eq!(apply_as_it_is(&mut rig, command.clone(), Some(proof.clone())), NOT_SIGNED);
+        assert_eq!(apply_as_it_is(&mut rig, command, None), NOT_SIGNED);
     }
     let by = wardround_fixtures::admit("reader", Role::Reader, &key(200)).body;
     assert_eq!(rig.apply(Command::Operate { id: 1 << 40, by, operation: Operation::NoteBackup }), NOT_SIGNED);
@@ -33,14 +33,17 @@ fn an_order_cannot_be_used_again_however_late_or_after_a_restore() {
     let operation =
         Operation::Steer { study: "sepsis".parse().unwrap(), act: Steering::Pause { at_version: 0 } };
     let pause = Command::Operate { id: 1 << 40, by: operator(), operation };
-    let (pause, backup) = (pause.with_proof(proof_of(&rig, pause.clone())), Backup::of(&rig.ledger));
-    assert_eq!(apply_as_it_is(&mut rig, pause.clone()), Outcome::Done);
+    let (proof, backup) = (Some(proof_of(&rig, pause.clone())), Backup::of(&rig.ledger));
+    assert_eq!(apply_as_it_is(&mut rig, pause.clone(), proof.clone()), Outcome::Done);
     // The ledger remembers the outcomes of only the latest acts.
     (0..600).for_each(|_| _ = rig.steer(Steering::Resume));
-    assert_eq!(apply_as_it_is(&mut rig, pause.clone()), Outcome::Rejected(Rejection::OrderSpent));
+    assert_eq!(
+        apply_as_it_is(&mut rig, pause.clone(), proof.clone()),
+        Outcome::Rejected(Rejection::OrderSpent)
+    );
 
     rig.ledger = backup.restore(&rig.authority).0;
-    assert_eq!(apply_as_it_is(&mut rig, pause), NOT_SIGNED);
+    assert_eq!(apply_as_it_is(&mut rig, pause, proof), NOT_SIGNED);
 }
 
 #[test]
@@ -55,26 +58,17 @@ fn a_withdrawal_that_its_site_did_not_sign_changes_nothing() {
         shares: ShareCheck::Unchecked,
         verified_key: None,
     };
-    for forged in [withdraw(0), withdraw(0).with_proof(proof_of(&rig, withdraw(1)))] {
-        assert_eq!(apply_as_it_is(&mut rig, forged), Outcome::NotKept);
+    for forged in [None, Some(proof_of(&rig, withdraw(1)))] {
+        assert_eq!(apply_as_it_is(&mut rig, withdraw(0), forged), Outcome::NotKept);
     }
     assert_eq!(rig.snapshot(), before);
     assert_eq!(rig.apply(withdraw(0)), Outcome::Done);
 }
 
-#[test]
-fn acts_need_no_signature_until_the_format_is_raised() {
-    let mut rig = Rig::in_format_6(INVITED, QUORUM);
-    let act = |id, operation| Command::Operate { id, by: operator(), operation };
-    assert_eq!(apply_as_it_is(&mut rig, act(1 << 40, Operation::RaiseFormat(7))), Outcome::Done);
-    assert_eq!(apply_as_it_is(&mut rig, act(1 << 41, Operation::NoteBackup)), NOT_SIGNED);
-    assert_eq!(rig.operate(Operation::NoteBackup), Outcome::Done);
-}
-
 fn proof_of(rig: &Rig, command: Command) -> Proof {
-    signed(&rig.ledger, Entry { at: rig.now, command }).command.opened().1.unwrap()
+    signed(&rig.ledger, Entry::new(rig.now, command)).proof.unwrap()
 }
 
-fn apply_as_it_is(rig: &mut Rig, command: Command) -> Outcome {
-    rig.ledger.apply(&rig.authority, Entry { at: rig.now, command }).outcome
+fn apply_as_it_is(rig: &mut Rig, command: Command, proof: Option<Proof>) -> Outcome {
+    rig.ledger.apply(&rig.authority, Entry { at: rig.now, command, proof }).outcome
 }

@@ -2,19 +2,18 @@
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::Decision;
-use wardround_protocol::{Operation, RetryWait, Settings, Stage, Steering};
+use wardround_protocol::{RetryWait, Settings, Stage, Steering};
 
 use crate::retries::{names, open_and_abort, restore, save_a_version, seals, wait};
 use crate::rig::*;
 
 #[test]
 fn an_aborted_sum_is_not_forgotten_when_its_retry_is_saved() {
-    for (mut rig, is_allowed) in [(Rig::sized(12, 4), false), (Rig::in_format_6(12, 4), true)] {
-        open_and_abort(&mut rig, 0..8);
-        save_a_version(&mut rig);
-        restore(&mut rig, 0);
-        assert_eq!(seals(&mut rig, 0..9), is_allowed);
-    }
+    let mut rig = Rig::sized(12, 4);
+    open_and_abort(&mut rig, 0..8);
+    save_a_version(&mut rig);
+    restore(&mut rig, 0);
+    assert!(!seals(&mut rig, 0..9));
 }
 
 /// The two sums would differ by just the records that have changed meanwhile.
@@ -23,26 +22,6 @@ fn a_saved_set_is_not_opened_again() {
     for (sites, is_allowed) in [(0..QUORUM, false), (0..QUORUM + 3, true)] {
         assert_eq!(seals(&mut restored(Rig::new()), sites), is_allowed);
     }
-    assert!(seals(&mut restored(Rig::in_format_6(INVITED, QUORUM)), 0..QUORUM));
-}
-
-#[test]
-fn a_set_that_was_saved_in_format_6_is_not_opened_again_once_the_format_is_raised() {
-    let mut rig = restored(Rig::in_format_6(INVITED, QUORUM));
-    rig.operate(Operation::RaiseFormat(7));
-    assert!(!seals(&mut rig, 0..QUORUM));
-}
-
-#[test]
-fn a_waiver_that_was_used_in_format_6_does_not_serve_again_once_the_format_is_raised() {
-    let mut rig = Rig::in_format_6(12, QUORUM);
-    open_and_abort(&mut rig, 0..QUORUM + 1);
-    rig.steer(Steering::AllowRetry(rig.waiver(&[QUORUM])));
-    save_a_version(&mut rig);
-    rig.operate(Operation::RaiseFormat(7));
-    restore(&mut rig, 0);
-    open_and_abort(&mut rig, QUORUM..12);
-    assert!(!seals(&mut rig, QUORUM + 1..12));
 }
 
 #[test]

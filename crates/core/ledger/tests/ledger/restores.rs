@@ -7,7 +7,7 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::codec;
 use wardround_ledger::{Backup, Command, Outcome};
 use wardround_protocol::release::formats;
-use wardround_protocol::{Event, Operation, Stage, Steering, Version};
+use wardround_protocol::{Event, Stage, Steering, Version};
 
 use crate::retries::{save_a_version, waiver_after_backup};
 use crate::rig::*;
@@ -74,30 +74,6 @@ fn a_study_that_the_backup_lacks_uses_new_numbers_when_it_is_started_again() {
     assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
     assert!(rig.round() > lost.0 && rig.version() > lost.1);
     assert_eq!(rig.ledger.study().unwrap().newest().step(), 0);
-}
-
-#[test]
-fn a_backup_of_format_6_gets_new_numbers_only_if_the_format_is_raised_before_the_waiver() {
-    for is_raised in [false, true] {
-        let mut rig = Rig::in_format_6(6, 4);
-        let backup = Backup::of(&rig.ledger);
-        restore(&mut rig, &backup);
-        if is_raised {
-            assert_eq!(rig.operate(Operation::RaiseFormat(7)), Outcome::Done);
-        }
-        waive(&mut rig);
-        assert_eq!((rig.version() > 0, rig.round() > 1_000_000), (is_raised, is_raised));
-    }
-}
-
-#[test]
-fn a_backup_of_format_6_without_any_study_uses_no_number_again() {
-    let mut rig = Rig::founded_in(6, 6, 4);
-    let backup = Backup::of(&rig.ledger);
-    restore(&mut rig, &backup);
-    assert!(rig.ledger.has_format_7());
-    assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
-    assert!(rig.version() > 0);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::{
     Anchor, Digest, Membership, NodeAddress, Role, Root, Rotation, Signed, SigningKey, Time,
 };
-use wardround_ledger::{Command, Decision, Outcome, Rejection, Verdict};
+use wardround_ledger::{Command, Decision, Entry, Outcome, Rejection, Verdict};
 use wardround_protocol::release::formats;
 use wardround_protocol::{
     Complaint, Confirm, Line, MAX_INVITED, NodeChange, Operation, Refusal, SiteMessage, Stage,
@@ -218,12 +218,6 @@ fn a_newcomer_that_may_be_voting_is_moved_like_any_replica() {
     assert_eq!(rig.ledger.cluster_config().newcomer(), Some(&address(3)));
 }
 
-#[test]
-fn a_deadline_that_no_wrong_clock_has_set_is_not_restarted() {
-    let mut rig = Rig::new();
-    assert_eq!(rig.decide(Decision::RestartDeadline(rig.now)), Outcome::NoOp);
-}
-
 #[track_caller]
 fn assert_changes_nothing(rig: &mut Rig, operation: Operation) {
     let before = (rig.events.len(), rig.ledger.cluster_config().clone());
@@ -251,7 +245,7 @@ fn an_inquest_into_the_largest_round_fits_in_the_log_although_no_audit_line_coul
     let decision = Decision::Investigate(inquiry);
     let command = Command::Decide { term: 1, study: Digest::default(), round: 1, decision };
     assert!(serde_json::to_vec(&command).unwrap().len() > Line::MAX_BYTES);
-    assert_eq!(command.check_limits(), Ok(()));
+    assert_eq!(Entry::new(START, command.clone()).check_limits(), Ok(()));
     // The replicated log takes commands of up to 16 MiB.
     assert!(wardround_identity::codec::encode(&command).len() < 14 << 20);
 }

@@ -56,15 +56,6 @@ fn a_restore_does_not_lead_to_a_model_that_another_study_has_taken() {
     assert_eq!(rig.operate(restore(1, 3)), is_used_by("second"));
 }
 
-/// The nodes refuse such a start before they propose it, but an entry that release 0.2.0 logged keeps its effect.
-#[test]
-fn in_format_6_the_ledger_starts_such_a_study_and_takes_no_charter_with_risks() {
-    let mut rig = Rig::in_format_6(INVITED, QUORUM);
-    let model = rig.ledger.study().unwrap().newest().hash;
-    assert_eq!(start(&mut rig, model, &[Risk::SameModel]), Outcome::Rejected(Rejection::RisksInFormat6));
-    assert_eq!(start(&mut rig, model, &[]), Outcome::Done);
-}
-
 /// Starts a study called `second`.
 fn start(rig: &mut Rig, first_model: Digest, risks: &[Risk]) -> Outcome {
     let mut start = rig.start_study(&[0, 1]);

@@ -48,16 +48,6 @@ fn after_the_opening_the_ledger_says_which_version_has_a_revoked_sites_update() 
     assert_eq!(updates_of_site_0(&rig), CountedUpdates { last_saved: Some(1), pending: None });
 }
 
-#[test]
-fn a_revocation_in_format_6_keeps_its_old_effect_until_the_format_is_raised() {
-    let mut rig = Rig::in_format_6(INVITED, QUORUM);
-    rig.play_until(Stage::Confirm);
-    rig.operate(Operation::Revoke(name(0)));
-    assert_eq!((rig.ledger.cursor().stage, updates_of_site_0(&rig).pending), (Stage::Confirm, Some(1)));
-    rig.operate(Operation::RaiseFormat(7));
-    assert!(rig.events.contains(&Event::Aborted { round: 1, reason: AbortReason::SiteShutOut }));
-}
-
 fn updates_of_site_0(rig: &Rig) -> CountedUpdates {
     rig.ledger.study().unwrap().counted_updates(&name(0))
 }

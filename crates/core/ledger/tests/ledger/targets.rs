@@ -55,12 +55,6 @@ fn a_round_without_figures_leaves_none_from_before() {
     assert_eq!(study(&rig).metrics, None);
 }
 
-#[test]
-fn in_format_6_a_target_still_ends_the_study() {
-    let rig = after_a_round(Rig::in_format_6(INVITED, QUORUM), Some(figures(0.0, 0.5).in_format_6()));
-    assert_eq!((study(&rig).target_reached_by, study(&rig).finished), (None, true));
-}
-
 fn study(rig: &Rig) -> &Study {
     rig.ledger.study().unwrap()
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{NodeAddress, codec};
-use wardround_ledger::{Backup, Command, Decision, Ledger, NewVersion, Outcome, Rejection};
+use wardround_ledger::{Backup, Command, Decision, NewVersion, Outcome, Rejection};
 use wardround_protocol::release::formats;
-use wardround_protocol::{AllianceEvent, Event, NodeChange, Operation, RetryWait, Stage, Steering};
+use wardround_protocol::{NodeChange, Operation, RetryWait, Stage, Steering};
 
 use crate::rig::*;
 
@@ -204,31 +204,6 @@ fn a_restored_cluster_still_shuts_out_a_node_that_was_removed_before_the_backup(
         aggregators: [].into(),
     });
     assert!(rig.ledger.cluster_config().removed.contains(&3), "{:?}", rig.ledger.cluster_config());
-}
-
-#[test]
-fn a_study_of_format_6_takes_the_new_rules_only_when_the_format_is_raised() {
-    let mut rig = Rig::in_format_6(6, 4);
-    let has_format_7 = |rig: &Rig| {
-        let restored = Ledger::from_snapshot(&rig.snapshot()).unwrap();
-        restored.studies().get(rig.study()).unwrap().has_format_7()
-    };
-    assert!(!has_format_7(&rig));
-    assert_eq!(rig.operate(Operation::RaiseFormat(7)), Outcome::Done);
-    assert!(has_format_7(&rig) && has_format_7(&Rig::new()));
-}
-
-#[test]
-fn the_format_only_rises_and_a_restored_cluster_keeps_its_backups() {
-    let (mut rig, first) = (Rig::new(), formats().newest);
-    for format in [first + 1, first + 1, first] {
-        assert_eq!(rig.operate(Operation::RaiseFormat(format)), Outcome::Done);
-    }
-    let is_a_raise = |event: &&Event| matches!(event, Event::Alliance(AllianceEvent::FormatRaised { .. }));
-    assert_eq!(rig.events.iter().filter(is_a_raise).count(), 1);
-    rig.ledger = Backup::of(&rig.ledger).restore(&rig.authority).0;
-    rig.apply(Command::Found { format: first + 2, replicas: [0, 1, 2].into(), aggregators: [].into() });
-    assert_eq!(codec::decode_start(&codec::encode(&rig.ledger)), Ok(Some(first + 1)));
 }
 
 pub fn address(id: u64) -> NodeAddress {

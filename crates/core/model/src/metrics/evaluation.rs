@@ -49,9 +49,6 @@ pub enum EvaluationError {
 impl Evaluation {
     /// The words of the loss and the scores, which every upload has. Those of the named metrics follow them.
     pub const WORDS: usize = HEAD_WORDS + COUNT_WORDS + TOTAL_WORDS + Self::SCORE_WORDS;
-    /// The same in a round that began in format 6, whose room for the scores is too small to bound their error.
-    pub const WORDS_IN_FORMAT_6: usize = Self::WORDS - Self::SCORE_WORDS + Self::SCORE_WORDS_IN_FORMAT_6;
-    pub(super) const SCORE_WORDS_IN_FORMAT_6: usize = HEAD_WORDS + 2 * 512;
     pub(super) const SCORE_WORDS: usize = HEAD_WORDS + scores::WORDS;
 
     /// An evaluation on `records` records, with the mean of their losses if it was measured.

@@ -8,7 +8,6 @@ mod evaluation;
 mod limbs;
 mod pooled;
 mod scores;
-pub mod stored;
 mod terms;
 mod words;
 

@@ -11,14 +11,12 @@ use super::terms::HEAD_WORDS;
 use super::{Evaluation, MetricKind, MetricTerms};
 
 /// How the version that a round started from did on the counted sites' records.
-///
-/// These attributes give its form in JSON. Log entries and snapshots use [`stored`](super::stored).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Metrics {
     /// The sites and the records behind the loss or the scores. Both are 0 if there is neither.
     pub sites: u32,
     pub records: u64,
-    /// The loss as format 6 has it. Read [`Self::loss`] instead.
+    /// The loss, rounded, for readers of the JSON. In Rust, read [`Self::loss`] instead.
     pub loss_millionths: Option<u64>,
     /// `None` unless the scores cover both classes, and fix it to within [`Self::MOST_AUROC_ERROR`].
     pub auroc_millionths: Option<u32>,
@@ -27,10 +25,8 @@ pub struct Metrics {
     /// Each metric that the charter names. It is `None` if too few sites reported it.
     #[serde(default)]
     pub named: BTreeMap<String, Option<Figure>>,
-    /// The mean over records. Format 6 has neither this nor the provenance.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// The mean over records. Figures that were migrated from format 6 have neither this nor the provenance.
     pub loss: Option<f64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub provenance: Option<Provenance>,
 }
 
@@ -85,7 +81,6 @@ impl Metrics {
 
     /// Reads the sum of `counted` sites' words about `version`. `None` if there is nothing to show. Metrics never fail a round.
     pub fn from_sum(mut words: &[u32], terms: &MetricTerms, counted: u32, version: u64) -> Option<Self> {
-        let began_in_format_6 = words.len() == Evaluation::WORDS_IN_FORMAT_6 + terms.named_words();
         let mut next = |length: usize| open(words.split_off(..length)?, counted);
         let mut provenance = Provenance {
             evaluated_version: version,
@@ -100,12 +95,8 @@ impl Metrics {
             provenance.sites.insert("loss".into(), sites);
             Some((sites, records, loss))
         });
-        let scores = if began_in_format_6 {
-            next(Evaluation::SCORE_WORDS_IN_FORMAT_6);
-            None
-        } else {
-            next(Evaluation::SCORE_WORDS).and_then(|(sites, words)| Some((sites, Areas::read(words)?)))
-        };
+        let scores =
+            next(Evaluation::SCORE_WORDS).and_then(|(sites, words)| Some((sites, Areas::read(words)?)));
         let (auroc_millionths, auprc_millionths) = scores.as_ref().map_or((None, None), |(sites, areas)| {
             (
                 provenance.area("auroc", *sites, areas.auroc, Self::MOST_AUROC_ERROR),
@@ -136,19 +127,6 @@ impl Metrics {
             loss,
             provenance,
         })
-    }
-
-    /// What a cluster of format 6 can log. It cannot say that a figure lacks some sites, so it withholds that figure.
-    pub fn in_format_6(mut self) -> Self {
-        let whole = |name: &str| self.has_every_site(name);
-        let named = self.named.iter().map(|(name, it)| (name.clone(), it.clone().filter(|_| whole(name))));
-        (self.loss_millionths, self.auroc_millionths, self.auprc_millionths, self.named) = (
-            self.loss_millionths.filter(|_| whole("loss")),
-            self.auroc_millionths.filter(|_| whole("auroc")),
-            self.auprc_millionths.filter(|_| whole("auprc")),
-            named.collect(),
-        );
-        Self { loss: None, provenance: None, ..self }
     }
 
     /// Whether the figure of this name is shown, and is known to cover every counted site.

@@ -100,9 +100,6 @@ pub(super) struct Trust {
     pub median: Class,
 }
 
-/// In format 6, runs whose medians are further apart than this, which is about twofold, count as unlike.
-const SAME_RUN: Class = 2;
-
 impl Calibration {
     /// The calibration for a strict round, which follows a failure that no conviction explained.
     ///
@@ -150,14 +147,6 @@ impl Calibration {
     /// run seems to have been unlike this one, since a single site can move the median by which that would be judged.
     pub fn retracing(self, earlier: &Clipping) -> Self {
         earlier.imposed_on(self)
-    }
-
-    /// The same in a log of format 6, where the earlier run's bounds hold only while the two runs' medians are alike.
-    pub fn retracing_in_format_6(self, earlier: &Clipping) -> Self {
-        match self.median.zip(earlier.median) {
-            Some((now, then)) if now.class.abs_diff(then.class) > SAME_RUN => self,
-            _ => earlier.imposed_on(self),
-        }
     }
 
     pub(super) fn bound(&self) -> Class {
@@ -219,17 +208,6 @@ impl Packing {
 impl Precision {
     pub fn limbs(&self, tensor: usize) -> u8 {
         1 + self.more_limbs.get(tensor).map_or(0, |&more| more.min(Shape::MOST_LIMBS - 1))
-    }
-}
-
-impl RepeatCause {
-    /// The nearest cause that a log in format 6 can hold.
-    pub fn in_format_6(self) -> Self {
-        match self {
-            Self::BoundsFixed => Self::UpdatesGrew,
-            Self::LimitTooWide => Self::TooCoarse,
-            Self::UpdatesGrew | Self::TensorOverflow | Self::TooCoarse | Self::NoMedian => self,
-        }
     }
 }
 

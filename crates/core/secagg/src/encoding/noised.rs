@@ -169,9 +169,7 @@ mod tests {
         for values in [1, 2, 1000] {
             assert_eq!(passes(UpdateCheck::Length, terms.poison_room(), values), 0);
             assert!(passes(UpdateCheck::Length, 0.7 * terms.poison_room(), values) > 50);
-            assert!(passes(UpdateCheck::Ranges, 1.01 * terms.poison_room_in_format_6(), values) < 10);
         }
-        assert_eq!(passes(UpdateCheck::Ranges, terms.poison_room_in_format_6(), 1), 100);
     }
 
     #[test]

@@ -218,12 +218,11 @@ fn a_study_that_retraces_its_steps_clips_each_of_them_alike() {
 }
 
 #[test]
-fn a_run_that_collapsed_clips_the_one_that_replaces_it_except_in_format_6() {
+fn a_run_that_collapsed_clips_the_one_that_replaces_it() {
     let mut alliance = calibrated(8, Small, ClipNorm::MEDIAN);
     let sound: Calibration = alliance.calibration.clone();
     alliance.run(2, honest(|_, _| 1e-4)).open_and_lose(honest(|_, _| 1e-4));
     let collapsed = alliance.calibration.clipping();
-    assert_eq!(sound.clone().retracing_in_format_6(&collapsed), sound);
     alliance.calibration = collapsed.calibration();
     let clip_then = alliance.attempt(honest(|_, _| 1.0)).encoding.clip();
     alliance.calibration = sound.retracing(&collapsed);

@@ -142,7 +142,7 @@ impl Round {
             return Ok(State::Trained(base, trained));
         };
         let format = context
-            .format_under(self.invited.invitation(), base.layout())
+            .format(base.layout(), self.invited.charter())
             .map_err(|_| Misbehaviour::UnusableEncoding)?;
         let (round, secrets) = (context.round, &turn.write_ahead.secrets);
         let masks = ring_index.masks(secrets, context, &format);
@@ -154,7 +154,6 @@ impl Round {
                 let reporter = Reporter {
                     terms: charter.metrics.clone(),
                     honest_sites: charter.least_quorum.saturating_sub(charter.colluders),
-                    has_room_for_scores: self.invited.invitation().has_room_for_scores,
                     site_secret: turn.me.key.derive_secret("wardround metric blur v1"),
                     round_secret: secrets.split_key(),
                 };

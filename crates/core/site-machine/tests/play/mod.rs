@@ -109,7 +109,6 @@ impl Play {
             expected_training_ms: 0,
             trainer_settings,
             returns: Vec::new(),
-            has_room_for_scores: true,
         };
         let approved = invitation.charter.body.digest();
         let sites = kits.iter().map(|kit| boot(kit, approved, Memory::default(), 10)).collect();

@@ -159,7 +159,6 @@ fn encoded(
     let reporter = Reporter {
         terms: play.invitation.charter.body.metrics.clone(),
         honest_sites: 0,
-        has_room_for_scores: true,
         site_secret: play.kits[site].key.derive_secret("wardround metric blur v1"),
         round_secret: reference.split_key().into(),
     };

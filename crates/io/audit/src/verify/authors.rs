@@ -196,14 +196,12 @@ impl Authors {
             AllianceEvent::KeyRotated { rotation, by } => {
                 (by, self.spend_on(by, Operation::RotateKey(rotation.clone())))
             }
-            AllianceEvent::FormatRaised { format, by } => {
-                (by, self.spend_on(by, Operation::RaiseFormat(*format)))
-            }
             AllianceEvent::NodesChanged { .. }
             | AllianceEvent::NodeMoved { .. }
             | AllianceEvent::ClusterRestored
             | AllianceEvent::RestoredClusterFormed
             | AllianceEvent::Founded { .. }
+            | AllianceEvent::FormatRaised { .. }
             | AllianceEvent::Checkpoint { .. } => return None,
         };
         (!is_ordered).then(|| by.to_string())

@@ -61,10 +61,10 @@ fn write_log(story: &mut Story) -> Vec<String> {
     let mut ledger = Ledger::default();
     let mut clocks = [Time(START + 500), Time(START), Time(START + 90)].into_iter().cycle();
     let command = Command::Found { format: formats().newest, replicas: [1].into(), aggregators: [].into() };
-    let mut lines = ledger.apply(&authority, Entry { at: Time(START), command }).lines;
+    let mut lines = ledger.apply(&authority, Entry::new(Time(START), command)).lines;
     for command in two_aborted_rounds(story) {
         for command in [command, Command::Checkpoint] {
-            let entry = Entry { at: clocks.next().unwrap(), command };
+            let entry = Entry::new(clocks.next().unwrap(), command);
             let entry =
                 signed_with(&ledger, entry, |member| story.root.sign(member), |_| Some(key("operator")));
             lines.extend(ledger.apply(&authority, entry).lines);

@@ -1,4 +1,4 @@
-//! Reads the signature that comes with an operator's act or a site's withdrawal. Before format 7 the log takes none.
+//! Reads the signature that comes with an operator's act or a site's withdrawal.
 
 use wardround_identity::Signed;
 use wardround_ledger::Command;
@@ -9,21 +9,20 @@ use crate::api::failure::{Failure, Reply};
 
 impl Call {
     /// The act's id, and the proof that the caller ordered it.
-    pub async fn order(&self, act: Act) -> Reply<(u64, Option<Proof>)> {
+    pub async fn order(&self, act: Act) -> Reply<(u64, Proof)> {
         let OrderQuery { id, origin, signature } = self.query().await?;
         if origin != self.log.ledger().origin() {
             self.log.barrier().await?;
         }
-        // This is no verdict, since the format may have been raised after the caller asked.
-        if origin != self.log.ledger().origin() {
+        // This is no verdict, since the cluster may have been founded or restored after the caller asked.
+        let Some(origin) = origin.filter(|_| origin == self.log.ledger().origin()) else {
             return Err(Failure::unavailable("the act is not signed for this cluster's present origin"));
-        }
-        let id = id.unwrap_or_else(rand::random);
-        let Some(origin) = origin else { return Ok((id, None)) };
+        };
+        let id = id.unwrap_or_default();
         let order = signature.map(|signature| Signed { body: Order { origin, id, act }, signature });
         match (self.signed_membership(), order) {
             (Some(operator), Some(order)) if order.verify(&operator.body.key).is_ok() => {
-                Ok((id, Some(Proof::Order { operator: operator.clone().into(), order: order.into() })))
+                Ok((id, Proof::Order { operator: operator.clone().into(), order: order.into() }))
             }
             _ => Err(self.refuse(Refusal::BadSignature).await),
         }
@@ -31,8 +30,7 @@ impl Call {
 
     /// The proof for this message of the caller's, if it is a withdrawal.
     pub async fn proof_of(&self, message: &SiteMessage) -> Reply<Option<Proof>> {
-        let has_format_7 = self.log.ledger().has_format_7();
-        let (SiteMessage::Withdraw(withdrawal), true) = (message, has_format_7) else { return Ok(None) };
+        let SiteMessage::Withdraw(withdrawal) = message else { return Ok(None) };
         let MessageQuery { signature } = self.query().await?;
         match (self.signed_membership(), signature) {
             (Some(site), Some(signature))
@@ -44,7 +42,7 @@ impl Call {
         }
     }
 
-    pub async fn propose_with(&self, proof: Option<Proof>, command: Command) -> Reply<()> {
-        answer(self.log.propose_with(proof, command).await?)
+    pub async fn propose_with(&self, proof: Proof, command: Command) -> Reply<()> {
+        answer(self.log.propose_with(Some(proof), command).await?)
     }
 }

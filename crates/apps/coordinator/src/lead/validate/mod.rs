@@ -126,10 +126,7 @@ impl Validator {
     async fn require(&self) {
         let mut entries = self.log.changes();
         while !self.log.ledger().requires_validation() {
-            let may_ask = {
-                let ledger = self.log.ledger();
-                ledger.has_format_7() && ledger.cluster_config().replicas.contains(&self.log.boot_id.node)
-            };
+            let may_ask = self.log.ledger().cluster_config().replicas.contains(&self.log.boot_id.node);
             if may_ask {
                 self.log.insist(Command::RequireValidation).await;
             }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use wardround_protocol::privacy::{BadPrivacy, Privacy, Request, Rho, StudySize, Unit};
 
-use crate::plain_words::privacy::{IN_FORMAT_6, LEAST_SITES_FOR_HOSPITAL_UNIT};
+use crate::plain_words::privacy::LEAST_SITES_FOR_HOSPITAL_UNIT;
 
 #[derive(Clone, clap::Args)]
 pub struct NoiseArgs {
@@ -47,7 +47,6 @@ struct Figures {
     signal_in_clips: f64,
     /// See [`Privacy::poison_room`].
     poison_room: f64,
-    poison_room_in_format_6: f64,
 }
 
 /// The patients of a site, if the cap is not given.
@@ -84,7 +83,6 @@ impl Figures {
             noise_in_clips: terms.noise_in_clips(counted),
             signal_in_clips: f64::from(counted) * f64::from(terms.clips_per_site),
             poison_room: terms.poison_room(),
-            poison_room_in_format_6: terms.poison_room_in_format_6(),
             terms,
         }
     }
@@ -129,9 +127,7 @@ impl UnitPlan {
         };
         format!(
             "{label:<12} noise of {noise_in_clips:.2} clips in each value of a sum, whose updates reach {signal_in_clips:.0} clips \
-             in norm{patients}; a patched agent can hide poison {poison_room:.0} times an honest update \
-             ({:.0} times {IN_FORMAT_6})\n",
-            terms.poison_room_in_format_6(),
+             in norm{patients}; a patched agent can hide poison {poison_room:.0} times an honest update\n",
         )
     }
 }

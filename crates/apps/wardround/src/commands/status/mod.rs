@@ -60,12 +60,11 @@ pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
         obvious_study(status)?;
     }
     let cluster = cluster_status(&client, status).await;
-    let upgrade = cluster.as_ref().and_then(cluster::upgrade).map(|text| format!("\nupgrade  {text}"));
     let nodes = cluster.map(|cluster| cluster.nodes).unwrap_or_default();
     let row = |node: &NodeStatus| {
         format!("\n{:<8} release {}, {}", format!("node {}", node.id), node.release, cluster::space(node))
     };
-    let text = look.describe() + &nodes.iter().map(row).chain(upgrade).collect::<String>();
+    let text = look.describe() + &nodes.iter().map(row).collect::<String>();
     output.print(Report { look, nodes }, text)
 }
 

@@ -41,23 +41,20 @@ async fn a_folder_of_another_cluster_under_the_same_root_changes_nothing_and_its
     an_old_folder_stays_out(&mut cluster).await;
 }
 
-/// The folders of release 0.2.0 have no mark.
+/// Such a folder could be any cluster's, so it must not borrow its peers' id.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn folders_without_a_mark_know_each_other_and_keep_out_one_from_before_their_restore() {
+async fn a_folder_that_has_lost_its_marks_is_refused_and_left_as_it_is() {
     let mut cluster = cluster_with_a_backup().await;
-    retire_folders(&mut cluster).await;
-    cluster.office.run("cluster restore backup --kit node-1 --data data-1").await;
-    start_all(&mut cluster).await;
-    kill_all(&mut cluster).await;
-    for folder in ["data-1", "data-2", "data-3", "old-3"] {
-        for path in contents(&cluster.office.path(folder)).into_keys() {
-            if path.file_name().unwrap().to_string_lossy().starts_with("cluster-") {
-                fs::remove_file(path).unwrap();
-            }
+    cluster.audit("--replica 3").await;
+    cluster.stop(3).await;
+    for path in contents(&data(&cluster, 3)).into_keys() {
+        if path.file_name().unwrap().to_string_lossy().starts_with("cluster-") {
+            fs::remove_file(path).unwrap();
         }
     }
-    start_all(&mut cluster).await;
-    an_old_folder_stays_out(&mut cluster).await;
+    let before = contents(&data(&cluster, 3));
+    cluster.office.fails("node --kit node-3 --data data-3", "that names their cluster").await;
+    assert!(contents(&data(&cluster, 3)) == before);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -58,7 +58,7 @@ async fn cannot_harm_the_log(cluster: &Cluster, thief: &Stolen) {
     let (before, first) = (goes_on(cluster).await, saved_hashes(cluster).await.remove(0));
     let refused = Refused { caller: "a".parse().ok(), round: None, reason: Refusal::BadSignature, count: 1 };
     let forgeries = [
-        Command::Operate { id: 1, by: by.clone(), operation: Operation::RaiseFormat(1000) },
+        Command::Operate { id: 1, by: by.clone(), operation: Operation::RevokeNode(1) },
         Command::Archive { by, study, before, location: "nowhere".into() },
         // No leader would ever reach this term, so all later decisions would be void.
         Command::Decide { term: u64::MAX, study, round: 0, decision: Decision::Close },

@@ -74,7 +74,7 @@ impl Stolen {
 
     /// Sends the leader what a follower sends when it passes a command on. It is `None` if the leader denies it.
     pub async fn propose(&self, cluster: &Cluster, command: Command) -> Option<Outcome> {
-        self.propose_bytes(cluster, codec::encode(&Entry { at: Time::now(), command }), &DENIALS).await
+        self.propose_bytes(cluster, codec::encode(&Entry::new(Time::now(), command)), &DENIALS).await
     }
 
     pub async fn propose_bytes(
