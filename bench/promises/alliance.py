@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-from dataclasses import dataclass
 from pathlib import Path
 
 from plan import Plan
@@ -13,21 +12,9 @@ import wardround
 STAFF = [("operator", "operator"), ("auditor", "auditor"), ("reader", "named"), ("reader", "outsider")]
 
 
-@dataclass
-class Programs:
-    current: Path
-    #: A later release, or a build with the `fail-points` feature, which can pretend to be one.
-    next: Path | None
-
-    def command(self, upgraded: bool = False) -> list[str]:
-        if upgraded:
-            return ["env", "WARDROUND_PRETEND_NEXT_RELEASE=1", str(self.next)]
-        return [str(self.current)]
-
-
-def create(folder: Path, plan: Plan, programs: Programs) -> None:
+def create(folder: Path, plan: Plan, program: str) -> None:
     def run(*arguments: object) -> None:
-        subprocess.run([*programs.command(), *map(str, arguments)], check=True, capture_output=True)
+        subprocess.run([program, *map(str, arguments)], check=True, capture_output=True)
 
     folder.mkdir(parents=True)
     plan.save(folder)

@@ -85,8 +85,6 @@ def _check_requests(check: "Check") -> None:
     for row in check.record.rows("warnings"):
         is_warned = row["code"] and not row["has_changed"] and row["named"] == row["needed"]
         check.require("retry.wait_names_the_sites", is_warned, row)
-    for row in check.record.rows("old-commands"):
-        check.require("releases.answer_the_last", not row["code"], row)
     for row in check.record.rows("files"):
         check.require("upkeep.keeps_files", row["before"] and not row["missing"], row)
     for row in check.record.rows("mendings"):

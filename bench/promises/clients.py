@@ -17,15 +17,13 @@ from plan import CHANGES, Plan
 from record import Record, in_background, now, read_rows, sleep_until
 from workload import REVOKED_SITE
 
-from alliance import Programs
-
-#: The run goes on for this long after the timetable, if a change of nodes or the upgrade is not yet done.
+#: The run goes on for this long after the timetable, if a change of nodes is not yet done.
 PATIENCE_S = 60
 
 
 class Clients:
-    def __init__(self, plan: Plan, programs: Programs, record: Record, start: float) -> None:
-        self.plan, self.programs, self.record, self.start = plan, programs, record, start
+    def __init__(self, plan: Plan, program: str, record: Record, start: float) -> None:
+        self.plan, self.program, self.record, self.start = plan, program, record, start
         self.end = start + plan.length_s
         self.agents: dict[tuple[str, int], subprocess.Popen[bytes]] = {}
         self.is_done = threading.Event()
@@ -40,7 +38,7 @@ class Clients:
         watchers = [in_background(self._read, machine) for machine in [*machines, None]]
         watchers += [in_background(self._watch_readiness, machine) for machine in machines]
         watchers.append(in_background(self._audit))
-        actors = [self._strike_agents, self._change_nodes, self._revoke_site, self._finish_upgrade]
+        actors = [self._strike_agents, self._change_nodes, self._revoke_site]
         for actor in [in_background(actor) for actor in actors]:
             actor.join()
         sleep_until(self.end)
@@ -63,15 +61,11 @@ class Clients:
                 os.killpg(agent.pid, signal.SIGKILL)
 
     def _call(self, kit: str | Path, *arguments: object) -> subprocess.CompletedProcess[bytes]:
-        command = [*self._program(), *map(str, arguments), "--kit", str(kit)]
+        command = [self.program, *map(str, arguments), "--kit", str(kit)]
         try:
             return subprocess.run(command, capture_output=True, timeout=120)
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(command, 124, b"", b"no answer in 120 s")
-
-    def _program(self) -> list[str]:
-        """Clients are upgraded in the middle of the run. An agent follows when it is next restarted."""
-        return self.programs.command(self.plan.upgrade and now() > (self.start + self.end) / 2)
 
     def _operate(self, *arguments: object, insist: bool = False) -> bytes:
         """With `insist`, the command is one that the cluster may refuse while a node is down."""
@@ -104,7 +98,7 @@ class Clients:
         self.record.add("start", t=self.start)
 
     def _start_agent(self, study: str, site: int) -> None:
-        command = [*self._program(), "site", "--kit", f"s{site}", "--state", f"state-{study}-{site}"]
+        command = [self.program, "site", "--kit", f"s{site}", "--state", f"state-{study}-{site}"]
         command += ["--study", study, "--", sys.executable, str(Path(__file__).with_name("trainer.py"))]
         command += [str(site), str(self.record.folder)]
         environment = dict(os.environ, WARDROUND_LOG_FORMAT="json", OPENBLAS_NUM_THREADS="1")
@@ -144,11 +138,6 @@ class Clients:
 
     def _revoke_site(self) -> None:
         self._order_at(0.6 * self.plan.length_s, "roster", "revoke", f"s{REVOKED_SITE}")
-
-    def _finish_upgrade(self) -> None:
-        for fault in self.plan.timetable:
-            if fault.finishes_upgrade:
-                self._order_at(fault.at_s - 0.1, "cluster", "finish-upgrade")
 
     def _order_at(self, at_s: float, *order: object) -> None:
         """The order is skipped if it was carried out before this machine lost power."""

@@ -18,7 +18,7 @@ from stage import GaveUp, Stage
 from trials import Trial
 from wire import Courier, sign, sized, varint
 
-CHANGE_NODES, MOVE_NODE, NOTE_BACKUP, RAISE_FORMAT = b"\4", b"\6", b"\7", b"\x0b"
+CHANGE_NODES, MOVE_NODE, NOTE_BACKUP = b"\4", b"\6", b"\7"
 #: A message of Raft begins with its format and the incarnations that the sender knows.
 PROPOSE = b"\1\0\5"
 SITE_ROUTES = ["POST /v1/poll", "POST /v1/message", "POST /v1/offer", "POST /v1/renew", "POST /v1/operate"]
@@ -55,7 +55,6 @@ def hostile_operator(stage: Stage) -> None:
     for what, operation in {
         "a move to a huge address": MOVE_NODE + b"\2" + url,
         "a new node with a huge address": CHANGE_NODES + b"\1\4" + url + b"\0\0",
-        "an unknown format": RAISE_FORMAT + varint(1000),
     }.items():
         for node in (stage.leader(), stage.followers()[0]):
             attack(stage, what, "operator", node, signed_order(stage, operation), operation)

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from blake3 import blake3
-from episodes import ADAM, back_up, episode, storm
+from episodes import ADAM, back_up, episode
 from record import now
 from stage import GaveUp, Stage
 from trials import Trial
@@ -287,47 +287,3 @@ def rolling_restart(stage: Stage) -> None:
         stage.stop(node)
         stage.start(node)
     stage.expect_progress("after the restarts")
-
-
-@episode
-def upgrade(stage: Stage) -> None:
-    """A study begins under release 0.2.0. It is upgraded in mid-round, as `docs/upgrading.md` says."""
-    new_program, stage.program = stage.program, str(stage.old_program)
-    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
-    back_up(stage, "backup")
-    with stage.gate("adam"):
-        stage.kill(*stage.nodes)
-        stage.kill_sites(*range(stage.sites))
-    stage.program = new_program
-    stage.start(*stage.nodes)
-    stage.start_sites(*range(stage.sites))
-    stage.expect_progress("under the new release, in the old format")
-    old_command = [str(stage.old_program), "status", "--kit=operator", "--timeout=2s"]
-    reply = subprocess.run(old_command, capture_output=True, text=True)
-    stage.record.add("old-commands", code=reply.returncode, said=reply.stderr[-300:])
-    storm(stage, 2)
-    stage.settle()
-    stage.operate("cluster", "finish-upgrade", logs={"kind": "format_raised"})
-    stage.expect_progress("in the new format")
-    back_up(stage, "backup")
-    storm(stage, 4)
-
-
-@episode
-def upgrade_undone(stage: Stage) -> None:
-    """A study goes to the new release, back to 0.2.0 in mid-round, and forward again for good."""
-    new_program, old_program = stage.program, str(stage.old_program)
-    stage.program = old_program
-    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
-    for program in (new_program, old_program, new_program):
-        with stage.gate("adam"):
-            stage.kill(*stage.nodes)
-            stage.kill_sites(*range(stage.sites))
-        stage.program = program
-        stage.start(*stage.nodes)
-        stage.start_sites(*range(stage.sites))
-        for _ in range(2):
-            stage.expect_progress("after a change of release")
-    stage.settle()
-    stage.operate("cluster", "finish-upgrade", logs={"kind": "format_raised"})
-    stage.expect_progress("in the new format")

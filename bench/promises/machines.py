@@ -15,19 +15,16 @@ import disks
 from plan import CHANGES, Fault, Plan
 from record import Record, in_background, now, read_rows, sleep_until
 
-from alliance import Programs
-
 BLOCKED_PORTS = {"cut": ["sport", "dport"], "deaf": ["sport"], "mute": ["dport"]}
 
 
 class Machine:
     """One replica's machine. While that replica is being replaced, the machine runs the new node too."""
 
-    def __init__(self, index: int, plan: Plan, programs: Programs, record: Record, start: float) -> None:
-        self.index, self.plan, self.programs, self.record, self.start = index, plan, programs, record, start
+    def __init__(self, index: int, plan: Plan, program: str, record: Record, start: float) -> None:
+        self.index, self.plan, self.program, self.record, self.start = index, plan, program, record, start
         self.disk, self.copy = Path(f"machine-{index}"), Path(f"old-copy-{index}")
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        self.is_upgraded = False
         #: Where the nodes keep their witnesses. A machine of its own has only the usual place.
         self.memory = Path("/dev/shm" if plan.is_separate else tempfile.mkdtemp(dir="/dev/shm"))
         #: Held while a fault has the processes, so that none is restarted meanwhile.
@@ -40,12 +37,10 @@ class Machine:
         if self.plan.disk_images:
             disks.mount_image(self.disk)
         past = [fault for fault in self.plan.timetable if self.start + fault.at_s < now()]
-        self.is_upgraded = bool(past) and self.index in past[-1].upgraded
         self._start_nodes()
         in_background(self._supervise)
         for fault in self.plan.timetable[len(past) :]:
             sleep_until(self.start + fault.at_s - 1.2)
-            self._upgrade(self.index in fault.upgraded)
             self._play(fault)
 
     def shut_down(self) -> None:
@@ -70,7 +65,7 @@ class Machine:
 
     def _start_nodes(self) -> None:
         for node in set(self._nodes()) - set(self.processes):
-            command = [*self.programs.command(self.is_upgraded), "node", "--kit", f"node-{node}"]
+            command = [self.program, "node", "--kit", f"node-{node}"]
             command += ["--data", str(self.disk / str(node))]
             command += ["--monitor", f"0.0.0.0:{self.plan.monitor_port(node)}"]
             with (self.record.folder / f"node-{node}.log").open("a") as log:
@@ -112,17 +107,6 @@ class Machine:
         while True:
             self.alive.write_text(json.dumps(now()))
             time.sleep(0.2)
-
-    def _upgrade(self, is_upgraded: bool) -> None:
-        """The restart comes just before a fault, and does not wait until the other nodes are ready."""
-        if is_upgraded != self.is_upgraded:
-            with self.lock:
-                began, self.is_upgraded = now(), is_upgraded
-                self._kill(signal.SIGTERM)
-                self._start_nodes()
-            self._note(
-                "faults", action="upgrade" if is_upgraded else "go-back", who="one", t0=began, t1=now()
-            )
 
     def _victims(self, fault: Fault) -> tuple[list[int], list[int]]:
         """The machines that the fault strikes, and the minority whose disks it may harm.

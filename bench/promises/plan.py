@@ -6,7 +6,7 @@ Every machine works the timetable out for itself, and strikes its own replica wh
 import json
 import random
 import urllib.request
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass
 from functools import cached_property
 from pathlib import Path
 
@@ -54,9 +54,6 @@ class Fault:
     machine: int = 0
     new_node: int = 0
     delay_s: float = 0
-    #: The machines that run the next release once this fault has begun.
-    upgraded: list[int] = field(default_factory=list)
-    finishes_upgrade: bool = False
 
 
 @dataclass
@@ -72,7 +69,6 @@ class Plan:
     disk_images: bool
     #: Only faults with these actions are drawn, if any are named.
     only: list[str]
-    upgrade: bool
 
     @staticmethod
     def load(folder: Path) -> "Plan":
@@ -105,7 +101,7 @@ class Plan:
         kinds += DISKS * (self.disk_images or self.is_separate)
         kinds = [kind for kind in kinds if not self.only or kind[0] in self.only]
         at_s, deck, faults = 15.0, kinds[:0], []
-        for number in range(self.faults):
+        for _ in range(self.faults):
             deck = deck or draws.sample(kinds, len(kinds))
             action, who, disk = deck.pop()
             lasts_s = draws.choice([0.2, 1, 3, 5])
@@ -118,18 +114,9 @@ class Plan:
                 fault.delay_s, fault.lasts_s = draws.uniform(0.2, 3), min(lasts_s, 1)
                 nodes[fault.machine] = fault.new_node
                 at_s += 10
-            if self.upgrade:
-                fault.upgraded, fault.finishes_upgrade = self._upgrade_step(number)
             faults.append(fault)
             at_s += fault.lasts_s + self.pause_s * draws.uniform(0.6, 1.4)
-        return [*faults, Fault(at_s + 10, "end", "nobody", "own", 0, 0, nodes, upgraded=faults[-1].upgraded)]
-
-    def _upgrade_step(self, number: int) -> tuple[list[int], bool]:
-        """Machines go to the next release one by one, all go back, and all go forward for good."""
-        machines = len(self.hosts)
-        counts = [*range(machines), *range(machines, 0, -1), *range(machines + 1), machines]
-        steps = [min(at * (len(counts) + 2) // self.faults, len(counts) - 1) for at in (number - 1, number)]
-        return list(range(counts[steps[1]])), steps[0] < steps[1] == len(counts) - 1
+        return [*faults, Fault(at_s + 10, "end", "nobody", "own", 0, 0, nodes)]
 
     @cached_property
     def machine_of(self) -> dict[int, int]:

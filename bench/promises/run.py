@@ -21,7 +21,6 @@ from record import Record, in_background, now
 from workload import WORKLOADS
 
 import alliance
-from alliance import Programs
 from clients import Clients
 
 
@@ -42,7 +41,6 @@ def parse_arguments() -> argparse.Namespace:
     command("doctor", "spoil a record in many ways, and see that the check notices each")
     for each in (local, setup, replica, clients):
         each.add_argument("--program", type=os.path.abspath, default="target/release/wardround")
-        each.add_argument("--next-program", type=os.path.abspath, help="upgrade to this during the run")
     for each in (local, setup):
         each.add_argument("--seed", type=int, default=1)
         each.add_argument("--faults", type=int, default=30)
@@ -60,12 +58,12 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def set_up(folder: Path, options: argparse.Namespace, hosts: list[str], programs: Programs) -> None:
+def set_up(folder: Path, options: argparse.Namespace, hosts: list[str], program: str) -> None:
     plan = Plan(
         *(options.seed, options.faults, hosts, options.port, options.workload, options.pause),
-        *(options.disk_images, options.only, programs.next is not None),
+        *(options.disk_images, options.only),
     )
-    alliance.create(folder, plan, programs)
+    alliance.create(folder, plan, program)
     print(f"The timetable lasts {plan.length_s:.0f} s.", flush=True)
 
 
@@ -86,8 +84,8 @@ def enter(kits: Path, record: Record) -> Plan:
     return Plan.load(kits)
 
 
-def run_replica(kits: Path, programs: Programs, record: Record, start: float, index: int) -> None:
-    machine = Machine(index, enter(kits, record), programs, record, start)
+def run_replica(kits: Path, program: str, record: Record, start: float, index: int) -> None:
+    machine = Machine(index, enter(kits, record), program, record, start)
     try:
         in_background(machine.run)
         signal.pause()
@@ -95,17 +93,17 @@ def run_replica(kits: Path, programs: Programs, record: Record, start: float, in
         machine.shut_down()
 
 
-def run_clients(kits: Path, programs: Programs, record: Record, start: float) -> None:
-    clients = Clients(enter(kits, record), programs, record, start)
+def run_clients(kits: Path, program: str, record: Record, start: float) -> None:
+    clients = Clients(enter(kits, record), program, record, start)
     try:
         clients.run()
     finally:
         clients.shut_down()
 
 
-def run_locally(folder: Path, options: argparse.Namespace, programs: Programs) -> bool:
+def run_locally(folder: Path, options: argparse.Namespace, program: str) -> bool:
     kits, record = folder / "kits", Record(folder / "record")
-    set_up(kits, options, ["127.0.0.1"] * options.replicas, programs)
+    set_up(kits, options, ["127.0.0.1"] * options.replicas, program)
     # A disk image must be mounted where no other process can keep it from being unmounted.
     start, command = now(), ["unshare", "--mount"] * options.disk_images
     command += [
@@ -116,10 +114,10 @@ def run_locally(folder: Path, options: argparse.Namespace, programs: Programs) -
         f"--record={record.folder}",
         f"--start={start}",
     ]
-    command += [f"--program={programs.current}", *[f"--next-program={programs.next}"] * bool(programs.next)]
+    command += [f"--program={program}"]
     replicas = [subprocess.Popen([*command, f"--machine={index}"]) for index in range(options.replicas)]
     try:
-        run_clients(kits, programs, record, start)
+        run_clients(kits, program, record, start)
     finally:
         for replica in replicas:
             replica.terminate()
@@ -132,15 +130,15 @@ def main() -> bool:
     folder = options.folder
     if options.command in ("check", "doctor"):
         return (check.report if options.command == "check" else doctor.report)(Record(folder))
-    programs = Programs(options.program, options.next_program)
+    program = options.program
     if options.command == "local":
-        return run_locally(folder, options, programs)
+        return run_locally(folder, options, program)
     if options.command == "setup":
-        set_up(folder, options, options.hosts, programs)
+        set_up(folder, options, options.hosts, program)
     elif options.command == "replica":
-        run_replica(folder, programs, Record(options.record), options.start, options.machine)
+        run_replica(folder, program, Record(options.record), options.start, options.machine)
     else:
-        run_clients(folder, programs, Record(options.record), options.start)
+        run_clients(folder, program, Record(options.record), options.start)
     return True
 
 
