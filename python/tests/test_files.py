@@ -1,5 +1,7 @@
 """Model files, checked against the reference implementation of safetensors."""
 
+from collections.abc import Mapping
+
 import numpy as np
 import pytest
 import safetensors.numpy
@@ -7,6 +9,7 @@ import safetensors.torch
 import torch
 
 import wardround
+from wardround._file import read
 
 TYPES = ["f2", "f4", "f8", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "bool"]
 ARRAYS = {dtype: np.arange(6).reshape(2, 3).astype(dtype) for dtype in TYPES}
@@ -54,3 +57,58 @@ def test_a_damaged_file_and_a_complex_tensor_are_refused_in_plain_words(model):
             wardround.load_model(model)
     with pytest.raises(ValueError, match="`z` has type complex128"):
         wardround.save_model({"z": np.zeros(1, complex)}, model)
+
+
+class OnDemand(Mapping):
+    """Makes each value anew whenever it is asked for, as a reader of a checkpoint does."""
+
+    def __init__(self, values, make):
+        self.source, self.make = values, make
+
+    def __getitem__(self, name):
+        return self.make(self.source[name])
+
+    def __iter__(self):
+        return iter(self.source)
+
+    def __len__(self):
+        return len(self.source)
+
+
+LAYERS = {name: np.random.default_rng(ord(name)).normal(size=(32, 32)).astype("f4") for name in "abcdefgh"}
+
+
+def from_npz(folder):
+    np.savez(folder / "old.npz", **LAYERS)
+    return np.load(folder / "old.npz")
+
+
+@pytest.mark.parametrize(
+    "mapping",
+    [
+        from_npz,
+        lambda _: OnDemand(LAYERS, np.copy),
+        lambda _: OnDemand(LAYERS, torch.tensor),
+        lambda _: OnDemand(LAYERS, lambda array: torch.tensor(array).numpy()),
+    ],
+)
+def test_arrays_that_are_made_on_demand_get_no_false_ties(mapping, tmp_path):
+    wardround.save_model(mapping(tmp_path), tmp_path / "model")
+    saved = read(tmp_path / "model")
+    assert saved.ties == {}
+    np.testing.assert_equal(saved.tensors, LAYERS)
+
+
+@pytest.mark.parametrize("view", [np.ndarray.view, torch.from_numpy])
+def test_views_that_are_made_on_demand_keep_their_true_ties(view, tmp_path):
+    wardround.save_model(OnDemand(LAYERS | {"head": LAYERS["b"]}, view), tmp_path / "model")
+    assert read(tmp_path / "model").ties == {"head": "b"}
+
+
+@pytest.mark.parametrize(
+    ("model", "complaint"),
+    [([LAYERS["a"]], "is a list"), (torch.nn.Linear(2, 2), "is a Linear"), ({"net": LAYERS}, "checkpoint")],
+)
+def test_a_list_a_module_and_a_nested_checkpoint_are_refused_by_name(model, complaint, tmp_path):
+    with pytest.raises((TypeError, ValueError), match=complaint):
+        wardround.save_model(model, tmp_path / "model")

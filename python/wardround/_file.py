@@ -32,6 +32,12 @@ def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None
     Every later version keeps these names, shapes and types, and this order. Names that share their memory,
     as tied weights do, stay equal in every version.
     """
+    if not hasattr(weights, "items"):
+        raise TypeError(
+            f"the model is a {type(weights).__name__}; pass its tensors by name, such as net.state_dict()"
+        )
+    # Each tensor is fetched once, since a mapping may read it from a file.
+    weights = dict(weights.items())
     header: dict[str, Any] = {"__metadata__": {_ORDER: json.dumps(list(weights))}}
     if ties := find_ties(weights):
         header["__metadata__"][_TIES] = json.dumps(ties)
@@ -128,6 +134,10 @@ def _view(entry: Mapping[str, Any], data: memoryview) -> NDArray[Any]:
 
 
 def _store(name: str, value: Any) -> tuple[str, NDArray[Any]]:
+    if isinstance(value, Mapping):
+        raise ValueError(
+            f"`{name}` is a mapping and not a tensor; if this is a checkpoint, pass only its model's tensors"
+        )
     array = to_array(value)
     if is_bfloat16(value):
         return "BF16", np.asarray(array.view(np.uint32) >> 16, "<u2")

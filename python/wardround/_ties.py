@@ -17,8 +17,11 @@ if TYPE_CHECKING:
 
 def find_ties(weights: Mapping[str, Any]) -> dict[str, str]:
     """For each name whose memory an earlier name has too, that earlier name."""
+    # A mapping such as an `.npz` file makes a new array at each access. Addresses can be compared only while
+    # all the arrays are alive, since a new one may otherwise get the memory of one that was freed.
+    alive = list(weights.items())
     first: dict[object, str] = {}
-    places = {name: place for name, value in weights.items() if (place := _place(value))}
+    places = {name: place for name, value in alive if (place := _place(value))}
     sources = {name: first.setdefault(place, name) for name, place in places.items()}
     return {name: source for name, source in sources.items() if name != source}
 
