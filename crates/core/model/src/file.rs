@@ -56,6 +56,11 @@ pub enum ModelError {
          which has the same shape and type and is no copy itself; correct it or remove it"
     )]
     Ties,
+    #[error(
+        "the file's metadata ties `{copy}` to `{original}`, but their values differ, so a study would overwrite the first \
+         with the second; write the model again with this release's `wardround.save_model`"
+    )]
+    FalseTie { copy: String, original: String },
 }
 
 impl Model {
@@ -105,6 +110,19 @@ impl Model {
     pub fn check_finite(&self) -> Result<(), ModelError> {
         match self.tensors().find(|(tensor, data)| !tensor.dtype.all_finite(data)) {
             Some((tensor, _)) => Err(ModelError::NotFinite { name: tensor.name.clone() }),
+            None => Ok(()),
+        }
+    }
+
+    /// Refuses a tie between tensors that differ, as release 0.3.0 could note. Only a new study's first model needs this.
+    pub fn check_ties(&self) -> Result<(), ModelError> {
+        let name = |tensor: usize| self.layout().tensors()[tensor].name.clone();
+        match self
+            .layout()
+            .ties()
+            .find(|&(copy, source)| self.tensor_bytes(copy) != self.tensor_bytes(source))
+        {
+            Some((copy, source)) => Err(ModelError::FalseTie { copy: name(copy), original: name(source) }),
             None => Ok(()),
         }
     }
