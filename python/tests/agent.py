@@ -44,7 +44,7 @@ class Agent:
         assert self.receive()["kind"] == "ready"
         file, text = model.read_bytes(), json.dumps(settings or {})
         task = {"study": "sepsis", "version": 3, "round": 5, "settings": text, "time_left": time_left}
-        self.send("task", file, **task, **more, bytes=len(file))
+        self.send("task", file, **(task | more), bytes=len(file))
 
     def receive(self) -> dict:
         """The next message, with the floats that follow it under "floats"."""

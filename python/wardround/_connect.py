@@ -28,7 +28,7 @@ def connect(*, samples: int) -> Iterator[Task]:
 
     `samples` is this site's weight in the average, usually its number of training records. The
     coordinator sees it, unless the study has differential privacy. Load the records first: the site
-    counts as ready once the loop starts.
+    counts as ready once the loop starts. Only one process may loop, so under `torchrun` leave that to rank 0.
 
     If no agent has started the script, it trains alone for three rounds on `study.toml`, or on the file that
     `WARDROUND_STUDY_FILE` names. That is for debugging, and sends nothing anywhere.
@@ -45,7 +45,7 @@ def _tasks(link: Link, turns: Turns, samples: int) -> Iterator[Task]:
 
 
 def _next_task(link: Link, turns: Turns, samples: int) -> Task | None:
-    with turns.asking(samples) as turn:
+    with turns.asking(samples):
         # A cancellation can cross the answer to its task.
         while (message := link.receive())["kind"] == "cancel":
             pass
@@ -53,6 +53,7 @@ def _next_task(link: Link, turns: Turns, samples: int) -> Task | None:
             return None
         deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
         file = link.read(message["bytes"])
+        turn = turns.begin(message["round"])
     frozen, local = frozenset(message.get("frozen", ())), frozenset(message.get("local", ()))
     needs_noted_ties = message.get("needs_noted_ties", False)
     model = dataclasses.replace(parse(file), frozen=frozen, local=local, needs_noted_ties=needs_noted_ties)

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import json
 import os
 import socket
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any, Protocol
 
 from numpy.typing import NDArray
@@ -28,8 +30,11 @@ class Recipient(Protocol):
 
 
 def has_agent() -> bool:
-    """Whether an agent started this process, or the process that started this one."""
-    return "WARDROUND_TRAINER" in os.environ
+    """Whether an agent started this process, or the process that started this one.
+
+    A launcher may have dropped the agent's variable, and its socket too. The script must not then run alone.
+    """
+    return "WARDROUND_TRAINER" in os.environ or _protocol_of_input() is not None or _has_watchdog()
 
 
 class Link:
@@ -42,9 +47,12 @@ class Link:
     @classmethod
     def inherit(cls) -> Link:
         """Takes over standard input, where the agent put its socket, and hides it from subprocesses."""
-        protocol, os.environ["WARDROUND_TRAINER"] = os.environ["WARDROUND_TRAINER"], _TAKEN
+        protocol = os.environ.get("WARDROUND_TRAINER") or _protocol_of_input()
+        if protocol is None:
+            raise AgentError(_NO_SOCKET)
+        os.environ["WARDROUND_TRAINER"] = _TAKEN
         if protocol == _TAKEN:
-            raise AgentError("the process that started this one has the link to the site agent; loop there")
+            raise AgentError(f"the process that started this one has the link to the site agent; {_ONE_LOOP}")
         if protocol != PROTOCOL:
             raise AgentError(
                 f"the agent speaks protocol {protocol} and this package speaks {PROTOCOL}; "
@@ -53,12 +61,21 @@ class Link:
         try:
             agent = socket.socket(fileno=os.dup(0))
         except OSError as error:
-            raise AgentError(
-                "standard input is not the agent's socket; whatever starts this script must pass its input on"
-            ) from error
+            raise AgentError(_NO_SOCKET) from error
         with open(os.devnull) as nothing:
             os.dup2(nothing.fileno(), 0)
         return cls(agent)
+
+    def claim(self) -> None:
+        """Makes this the only process that may ask for tasks. A launcher may give the socket to several.
+
+        The kernel frees the lock when this process ends, and forks do not inherit it. It is also freed when
+        any copy of the socket is closed, as when a task is handed to a pool, so claim before each request.
+        """
+        try:
+            fcntl.lockf(self._socket, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise AgentError(f"another process has the link to the site agent; {_ONE_LOOP}") from None
 
     def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
         with _agent_present():
@@ -104,6 +121,39 @@ class Link:
 
 
 _GONE = "the site agent has gone; see its log, and start it again"
+_ONE_LOOP = (
+    "loop over wardround.connect() in one process. With several ranks, as under torchrun, only rank 0 may "
+    "do so, and it must broadcast the weights to the others"
+)
+_NO_SOCKET = (
+    "a site agent started this script, but standard input is not the agent's socket; a launcher must hand "
+    "its own standard input to the script, and not a pipe or /dev/null"
+)
+
+
+def _protocol_of_input() -> str | None:
+    """The agent's protocol, if standard input is its socket. The agent puts that into the name of its end."""
+    try:
+        borrowed = socket.socket(fileno=0)
+    except OSError:
+        return None
+    try:
+        name = borrowed.getpeername()
+    except OSError:
+        return None
+    finally:
+        borrowed.detach()
+    is_agent = isinstance(name, bytes) and name.startswith(b"\0wardround-trainer/")
+    return name.split(b"/")[1].decode() if is_agent else None
+
+
+def _has_watchdog() -> bool:
+    """Whether an agent's watchdog leads this process group, or is the first process in this namespace."""
+    for process in os.getpgrp(), 1:
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{process}/comm").read_bytes() == b"wardround-watch\n":
+                return True
+    return False
 
 
 @contextlib.contextmanager

@@ -1,7 +1,8 @@
 """Keeps an answer with its own task, whichever thread or child process of the script sends it.
 
-The agent takes all that follows a `ready` for the answer to the next task. So everyone who has the socket
-shares one record of whose turn it is, and writes only while holding that record's lock.
+Each message names its task's round, and the agent refuses one for another task. Messages must also stay
+whole, and a task must have one answer. So everyone who has a task shares one record of whose turn it is, and
+writes only while holding that record's lock.
 """
 
 from __future__ import annotations
@@ -31,10 +32,12 @@ class Turns:
         self._link = link
         self._record = _Record(_nameless_file())
         self._record.write(0, _Phase.ANSWERED)
+        self._round: int | None = None
 
     @contextlib.contextmanager
-    def asking(self, samples: int) -> Iterator[Turn]:
+    def asking(self, samples: int) -> Iterator[None]:
         """Ends the last task's turn, and asks for another task. Read the agent's reply inside this."""
+        self._link.claim()
         with self._record.locked():
             number, phase = self._record.read()
             if phase is _Phase.ASKING:
@@ -42,16 +45,24 @@ class Turns:
                     "the script asked for a task before its last request was answered; "
                     "loop over wardround.connect() in one place, and do not interrupt its wait"
                 )
-            self._write(number + 1, _Phase.ASKING, "ready", samples=samples)
-        yield Turn(self, number + 1)
+            self._write(number + 1, _Phase.ASKING, "ready", round=self._round, samples=samples)
+        yield
         with self._record.locked():
             if self._record.read()[1] is _Phase.ASKING:
                 self._record.write(number + 1, _Phase.OPEN)
 
+    def begin(self, round: int) -> Turn:
+        """The turn of the task that the agent has just sent. Call this inside `asking`."""
+        self._round = round
+        return Turn(self, self._record.read()[0], round)
+
     def send_exception(self, message: str) -> None:
         """The script is about to exit, so this belongs to whichever task is under way."""
         with self._record.locked():
-            self._write(*self._record.read(), "exception", message=message)
+            number, phase = self._record.read()
+            # If this process has never asked for a task, another may be writing to the same socket.
+            if number > 0:
+                self._write(number, phase, "exception", message=message)
 
     def _write(self, number: int, then: _Phase, kind: str, *payload: Any, **fields: Any) -> None:
         if self._record.read()[1] is _Phase.WRITING:
@@ -72,6 +83,7 @@ class Turn:
 
     turns: Turns
     number: int
+    round: int
 
     def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
         with self.turns._record.locked():
@@ -84,7 +96,7 @@ class Turn:
                 raise RuntimeError("another thread or process has submitted for this task; submit once")
             else:
                 then = _Phase.ANSWERED if kind in ("update", "wrong_shape") else _Phase.OPEN
-                self.turns._write(number, then, kind, *payload, **fields)
+                self.turns._write(number, then, kind, *payload, round=self.round, **fields)
 
     def has_news(self) -> bool:
         # In this order, because the loop reads a cancellation only after it has ended the turn.

@@ -1,10 +1,12 @@
 //! The trainer's processes, tied to the agent's life.
 
 use std::ffi::OsString;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
+use rustix::net::{SocketAddrUnix, bind};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 
@@ -27,6 +29,7 @@ impl Process {
         let watchdog = Watchdog::start()?;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
+        give_name(&ours)?;
         let mut command = Command::new(program);
         command.envs(variables.iter().cloned());
         command.args(args).env("WARDROUND_TRAINER", PROTOCOL.to_string()).stdin(OwnedFd::from(theirs));
@@ -53,6 +56,11 @@ impl Process {
         Err(exit.unwrap_or_else(|_| Failure::Crashed(format!("broke its link to the agent ({trouble})"))))
     }
 
+    /// Whether the trainer has exited with status 0.
+    pub fn has_succeeded(&mut self) -> bool {
+        matches!(self.child.try_wait(), Ok(Some(status)) if status.success())
+    }
+
     /// Waits for the trainer to exit.
     pub async fn exit(&mut self) -> Failure {
         Failure::Crashed(match self.child.wait().await {
@@ -60,6 +68,14 @@ impl Process {
             Err(error) => format!("could not be waited for ({error})"),
         })
     }
+}
+
+/// Names the agent's end of the socket, so that a trainer knows it even if a launcher has dropped `WARDROUND_TRAINER`.
+///
+/// Nothing can connect to that name, since the socket does not listen. Its random part keeps it unique on this machine.
+fn give_name(socket: &std::os::unix::net::UnixStream) -> io::Result<()> {
+    let name = format!("wardround-trainer/{PROTOCOL}/{:016x}", RandomState::new().hash_one(()));
+    Ok(bind(socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?)
 }
 
 /// How far apart a process's exit and the end of its socket may be seen.

@@ -191,7 +191,13 @@ impl Supervisor {
             self.start_limit = limit.saturating_mul(2).min(self.timeout.first_start).max(limit);
         }
         let hung = |_| Err(Failure::Crashed(format!("took more than {limit:?} to start")));
-        let samples = ready.unwrap_or_else(hung).map_err(End::FailedToStart)?;
+        let samples = match ready.unwrap_or_else(hung) {
+            Ok(samples) => samples,
+            Err(_) if process.has_succeeded() => {
+                return Err(End::FailedToStart(Failure::Crashed(NEVER_ASKED.into())));
+            }
+            Err(failure) => return Err(End::FailedToStart(failure)),
+        };
         let took = began.elapsed();
         (self.start_took, self.start_limit) = (Some(took), (took * 10).max(MINUTE));
         Ok(samples)
@@ -212,7 +218,8 @@ impl Supervisor {
         let unit = task.privacy.map(|terms| terms.unit);
         let local = task.local.iter().filter_map(|name| task.model.tensor(name));
         let local_bytes = local.map(|(_, bytes)| bytes.len()).sum();
-        let answer = running.reader.answer(&layout, &metrics, task.spare_words, local_bytes, unit);
+        let answer =
+            running.reader.answer(task.round, &layout, &metrics, task.spare_words, local_bytes, unit);
         let instruct = async {
             // If a write fails, the reading side finds out why.
             let _ = running.writer.task(task, given).await;
@@ -269,5 +276,9 @@ impl Supervisor {
         (Instant::now() + grace).max(self.spared_until)
     }
 }
+
+/// This is all that the agent sees of a script which trained alone, in a job that another daemon started.
+const NEVER_ASKED: &str = "exited with status 0 without asking for a task, so nothing that it trained has reached the \
+    study. A launcher must wait for the script, and hand it its own standard input, which is the agent's socket";
 
 const MINUTE: Duration = Duration::from_secs(60);

@@ -1,5 +1,6 @@
 //! Ties other processes to this one's life.
 
+use std::ffi::CStr;
 use std::io::{self, Read};
 use std::process::Stdio;
 use std::sync::OnceLock;
@@ -7,8 +8,16 @@ use std::sync::OnceLock;
 use rustix::process::{DumpableBehavior, Pid, Signal, getpid, kill_process_group, set_dumpable_behavior};
 use tokio::process::{Child, Command};
 
+/// The process name of a trainer's group leader, and of the first process in its namespace. A script whose launcher has
+/// dropped both the socket and the variables can tell by it that it runs under an agent.
+pub(crate) const PROCESS_NAME: &CStr = c"wardround-watch";
+
 /// A shell needs less memory than this program, and a trial has hundreds of watchdogs.
-const SHELL: &[&str] = &["/bin/sh", "-c", "trap '' HUP INT TERM; read _; kill -s KILL 0"];
+const SHELL: &[&str] = &[
+    "/bin/sh",
+    "-c",
+    "trap '' HUP INT TERM; printf wardround-watch > /proc/self/comm; read _; kill -s KILL 0",
+];
 static SHIELDED: OnceLock<&[&str]> = OnceLock::new();
 
 /// Leads a process group, and kills the group when its input closes. The kernel closes that however this process
@@ -48,6 +57,7 @@ impl Watchdog {
     #[expect(unsafe_code, reason = "rustix has no safe call that ignores a signal")]
     pub fn keep_watch() -> io::Result<()> {
         set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+        rustix::thread::set_name(PROCESS_NAME)?;
         for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGTERM] {
             // SAFETY: no handler is installed.
             unsafe { libc::signal(signal, libc::SIG_IGN) };

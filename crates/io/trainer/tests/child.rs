@@ -86,6 +86,39 @@ async fn a_figure_that_is_sent_twice_is_left_out_and_the_update_still_counts() {
 }
 
 #[tokio::test]
+async fn all_that_names_another_task_is_refused_and_the_trainer_goes_on() {
+    let script = r#"
+        late() {
+            say '{"kind":"evaluation","round":4,"records":1,"loss":1,"positives":1,"negatives":0,"float64":true}\n'$ONE$ONE
+            say '{"kind":"remainders","round":4,"tensor":"w","values":1}\n'$ONE
+            say '{"kind":"local","round":4,"bytes":4}\n'$ONE
+            say '{"kind":"wrong_shape","round":6,"message":"no"}\n'
+            say '{"kind":"update","round":4,"values":1}\n'$TWO
+        }
+        next; late; say '{"kind":"update","round":5,"values":1}\n'$ONE; late
+        next; late
+        next; late; submit $ONE; next"#;
+    let (mut trainer, dir) = start(script, PATIENT);
+    let named = train(&mut trainer).await.unwrap();
+    assert_eq!((named.update, named.evaluation, named.local), (vec![1.0], None, None));
+    assert_eq!(update(&mut trainer).await, Err(Failure::Skipped));
+    assert_eq!(update(&mut trainer).await, Ok(vec![1.0]), "an update that names no task is the latest's");
+    assert_eq!(starts(&dir), 1);
+}
+
+/// A process died while it waited for a task, and its launcher started another, which asks again.
+#[tokio::test]
+async fn a_trainer_that_asked_twice_does_not_stay_a_task_behind() {
+    let script = r#"
+        say '{"kind":"ready","samples":7}\n'
+        next; say '{"kind":"update","round":5,"values":1}\n'$TWO'{"kind":"ready","round":5,"samples":7}\n'
+        while read -r line; do case $line in *'"round":6'*) say '{"kind":"update","round":6,"values":1}\n'$ONE;; esac; done"#;
+    let (mut trainer, _dir) = start(script, PATIENT);
+    assert_eq!(update(&mut trainer).await, Err(Failure::Skipped));
+    assert_eq!(soon(trainer.train(Task { round: 6, ..task() })).await.unwrap().update, [1.0]);
+}
+
+#[tokio::test]
 async fn bad_answers_are_named_and_need_no_restart() {
     let script = r#"
         next; submit $NAN

@@ -12,11 +12,16 @@ use std::process;
 
 use rustix::mount::{MountFlags, mount};
 use rustix::process::{Pid, WaitOptions, setsid, waitpid};
+use rustix::thread::set_name;
+
+use crate::watchdog::PROCESS_NAME;
 
 /// Returns in a new process, which is to become the trainer. The caller must have one thread, and must have made the
 /// namespace and a mount namespace.
 pub fn continue_inside() -> io::Result<()> {
     let (lifeline, held_outside) = io::pipe()?;
+    // The trainer loses this name when it starts its own program.
+    set_name(PROCESS_NAME)?;
     if fork()?.is_none() {
         drop(held_outside);
         keep_namespace_open(lifeline);
