@@ -1,6 +1,7 @@
 """Each thing that `wardround doctor` can find, brought about for real."""
 
 import json
+import re
 import socket
 import subprocess
 import sys
@@ -8,8 +9,10 @@ import tempfile
 import textwrap
 from collections.abc import Iterator
 
+import numpy as np
 import pytest
 
+import wardround
 from alliance import SITES, Alliance, free_port
 from cluster import wait_for
 from middleboxes import OUTSIDE, shifted_clock, start_squid, start_tinyproxy, tool, wait_for_port
@@ -55,6 +58,7 @@ def test_a_healthy_site_passes_every_check(healthy):
         "disk_ok",
         "trainer_ok",
         "trainer_trains",
+        "trainer_format_noise",
     }
     assert healthy.operate("status")["sites_online"] == 0
 
@@ -190,6 +194,29 @@ def test_it_finds_a_trainer_that_fails_steps_too_far_or_is_slow(healthy, work, e
         assert examine(healthy, f"--kit a --study-file study.toml -- {sys.executable} odd.py") == expected
     finally:
         healthy.write_study()
+
+
+@pytest.mark.parametrize(("dtype", "level"), [("bfloat16", "warning"), ("float32", "ok")])
+def test_it_shows_how_much_of_an_update_is_the_noise_of_its_number_format(healthy, dtype, level):
+    script = f"""
+        import sys, torch, wardround
+        for task in wardround.connect(samples=1):
+            old = task.state_dict()["w"]
+            new = (old + torch.linspace(-0.01, 0.02, 1000)).to(torch.{dtype})
+            noise = torch.finfo(new.dtype).eps * (1000 / 12) ** 0.5
+            print(f"expected {{100 * noise / (new - old).norm():f}}", file=sys.stderr)
+            task.submit({{"w": new}})
+    """
+    (healthy.folder / "coarse.py").write_text(textwrap.dedent(script))
+    wardround.save_model({"w": np.linspace(1.1, 1.9, 1000, dtype="f4")}, healthy.folder / "first.safetensors")
+    try:
+        run = healthy.attempt(f"--json doctor --kit a --study-file study.toml -- {sys.executable} coarse.py")
+    finally:
+        healthy.write_study()
+    (finding,) = [it for it in json.loads(run.stdout) if it["code"] == "trainer_format_noise"]
+    shown, expected = re.search(r"([\d.]+)%", finding["found"]), re.search(r"expected (\S+)", run.stderr)
+    assert float(shown[1]) == pytest.approx(float(expected[1]), abs=0.01)
+    assert finding["level"] == level
 
 
 @pytest.mark.parametrize(

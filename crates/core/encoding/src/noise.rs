@@ -117,6 +117,20 @@ pub fn check(extents: &[Extent], noises: &[Noise], trained: Trained) -> Result<(
     }
 }
 
+/// The expected norm of the noise in an update's floating-point tensors, over their own norm. It is `None` if none of them
+/// moved.
+pub fn relative_size(extents: &[Extent], noises: &[Noise], trained: Trained) -> Option<f64> {
+    let mut total = Sizes::default();
+    for (tensor, (extent, noise)) in extents.iter().zip(noises).enumerate() {
+        if extent.is_real() {
+            let sizes = noise.sizes(trained, tensor, extent.len);
+            total.update += sizes.update;
+            total.noise += sizes.noise;
+        }
+    }
+    (total.update > 0.0).then(|| (total.noise / total.update).sqrt())
+}
+
 /// The sums of the squares of one tensor's update and of its likely noise.
 #[derive(Default)]
 struct Sizes {

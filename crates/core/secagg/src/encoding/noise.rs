@@ -48,6 +48,15 @@ impl Terms {
             wardround_encoding::few_valued_tensors(&self.tensors, trained)
         })
     }
+
+    /// See [`noise::relative_size`].
+    pub fn relative_noise(&self, update: &[f32], base: &impl BaseModel) -> Option<f64> {
+        let update = bytemuck::cast_slice(update);
+        let noises = Vec::from_iter(for_update(&self.tensors, update, base).iter().map(|noise| noise.0));
+        as_trained(&self.tensors, update, base, |trained, _| {
+            noise::relative_size(&self.tensors, &noises, trained)
+        })
+    }
 }
 
 /// The noise for each tensor of `update`.

@@ -179,6 +179,21 @@ fn the_noise_in_the_mean_is_far_below_the_rounding_of_the_file() {
     assert!(norm(errors) / total < 0.05 * FLOAT16_STEP * (LEN as f64).sqrt());
 }
 
+#[test]
+fn the_forecast_of_the_noise_is_what_a_site_really_sends() {
+    for (format, file_step, step) in [
+        (Format::Bfloat16, BFLOAT16_STEP, BFLOAT16_STEP),
+        (Format::Float32, FLOAT32_STEP, BFLOAT16_STEP),
+        (Format::Float32, FLOAT32_STEP, FLOAT32_STEP),
+    ] {
+        let round = Round::new(format, file_step, |old, rng| rounded(old + 1e-3 * normal(rng), step));
+        let update = &round.updates[0];
+        let noise = norm(round.sent_by(0).into_iter().zip(values(update)).map(|(sent, own)| sent - own));
+        let forecast = round.terms().relative_noise(update, &round).unwrap() * norm(values(update));
+        assert!((forecast / noise - 1.0).abs() < 0.03, "{forecast} for {noise}");
+    }
+}
+
 /// Otherwise it would swamp a clipping norm, and a server's momentum would walk unused weights away.
 #[test]
 fn the_noise_spares_what_did_not_move() {

@@ -25,7 +25,7 @@ pub async fn check(
     let mut findings = vec![start(&mut trainer, start_within).await];
     if findings[0].level == Level::Ok {
         if let Some(study) = study {
-            findings.push(train(&mut trainer, study).await);
+            findings.extend(train(&mut trainer, study).await);
         }
         trainer.finish().await;
     }
@@ -72,7 +72,7 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
     }
 }
 
-async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Finding {
+async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
     let Definition { charter, settings, first_model } = study;
     let time_left = Some(Duration::from_millis(settings.expected_training_ms)).filter(|time| !time.is_zero());
     let (began, task) = (Instant::now(), first_task(study, time_left));
@@ -81,18 +81,18 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Finding {
     let mut update = match trainer.train(task).await {
         Ok(trained) => trained.update,
         Err(failure) => {
-            return Finding::problem(
+            return vec![Finding::problem(
                 "trainer_fails",
                 failure,
                 "Mend the script; docs/guides/data-scientist.md says what it must do.",
-            );
+            )];
         }
     };
     charter.tensors.take_local(&unfrozen, &mut update);
     let (took, largest) =
         (began.elapsed(), update.iter().fold(0.0, |largest, value| value.abs().max(largest)));
     let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
-    if charter.privacy.is_some() && time_left.is_some_and(|time_box| took > time_box) {
+    let verdict = if charter.privacy.is_some() && time_left.is_some_and(|time_box| took > time_box) {
         let fix = "This site would send zeros in every round. Stop training when `task.should_stop` says so.";
         Finding::problem("trainer_slow", found, fix)
     } else if let (Err(beyond), None) = (charter.limits.check(first_model.layout(), &update), charter.privacy)
@@ -121,5 +121,25 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Finding {
         )
     } else {
         Finding::ok("trainer_trains", found)
+    };
+    let mut findings = vec![verdict];
+    // Differential privacy has noise of its own, in place of this.
+    if charter.privacy.is_none() {
+        findings.extend(first_model.relative_noise(&charter.limits, &update).map(format_noise));
     }
+    findings
+}
+
+/// The share of an update from which its noise gets a warning. Fine-tuning in bfloat16 is above it, and in float32 far below.
+const NOTABLE_NOISE: f64 = 0.05;
+
+fn format_noise(share: f64) -> Finding {
+    let percent = if share < 1e-4 { "under 0.01".into() } else { format!("{:.2}", 100.0 * share) };
+    let found = format!("the noise that hides the weights' last digits is {percent}% of this update");
+    if share < NOTABLE_NOISE {
+        return Finding::ok("trainer_format_noise", found);
+    }
+    let fix = "The number format is coarse for steps of this size, and its own rounding is as large. Keep the weights and \
+        the first model in float32, and get half precision's speed with torch.autocast.";
+    Finding::warning("trainer_format_noise", found, fix)
 }
