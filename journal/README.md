@@ -260,6 +260,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 ## Bugs of release 0.3.0 that are fixed
 
+- [A first model got false ties, and one shard passed for a whole model](bug-false-ties.md)
+- [Under `torchrun` an update was counted in a later version, and under other launchers a script trained alone](bug-launchers.md)
 - [A study with too much optimizer state never saved, and said nothing](bug-files-too-large.md)
 - [A revoked site's overtaken upload was told to try again, and was not refused](bug-overtaken-upload-gets-no-refusal.md)
 - [A proxy that could not be read was bypassed](bug-proxy-bypassed.md)
