@@ -263,6 +263,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A first model got false ties, and one shard passed for a whole model](bug-false-ties.md)
 - [Under `torchrun` an update was counted in a later version, and under other launchers a script trained alone](bug-launchers.md)
 - [A study with too much optimizer state never saved, and said nothing](bug-files-too-large.md)
+- [Logs that were damaged in both their files could not always be mended](bug-logs-damaged-in-different-records.md)
+- [`mend-logs` could take a snapshot from a history that a forced start gave up](bug-mending-across-a-forced-start.md)
 - [A revoked site's overtaken upload was told to try again, and was not refused](bug-overtaken-upload-gets-no-refusal.md)
 - [A proxy that could not be read was bypassed](bug-proxy-bypassed.md)
 - [Renewing a membership reset the hospital's network settings](bug-renewal-resets-settings.md)
@@ -289,8 +291,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
-- [Logs that are damaged in both their files cannot always be mended](bug-logs-damaged-in-different-records.md)
-- [`mend-logs` can take a snapshot from a history that a forced start gave up](bug-mending-across-a-forced-start.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)

@@ -11,6 +11,7 @@ That takes a removed node whose kit has no mark and whose data folder is old or 
 
 In one world, three replicas lose power and start again. In another, they are copied at that moment, the originals are replaced by three new nodes, and later the copies are started while those are out of reach.
 The three hold the same bytes and hear the same messages in both worlds. They must go on in the first, so they do in the second.
+[A history's id](bug-mending-across-a-forced-start.md) does not help, since no start is forced here and the copies hear nobody who knows better.
 
 A cluster [does not grow](bug-growth-splits-the-log.md) while two lost disks and a node that was removed earlier would do. But a founder can be replaced after the growth to five, and no refusal would help then, since its disk is lost already.
 If it is started again while the other two founders go back to the time of three, they wait if [its folder is empty](bug-empty-folder-beside-old-disk.md), or if [its kit has a milestone](bug-replaced-founder-comes-back.md).

@@ -12,6 +12,8 @@ By reading, the same holds for a witness, if the forced start was on another mac
 So only the forced start could prevent it, by waiting for C. But the option exists for the case that C never answers. The one way out is to give up both proofs, and [so stop all studies at any restart with one replica gone](bug-restart-with-one-gone.md).
 We keep them, since this case takes a forced start, an old disk and the loss of a replica, while the third stays cut off and is never rebooted.
 
+[The id that a forced start now gives its history](bug-mending-across-a-forced-start.md) does not help. Only A and B's newer disk ever had it, and both are gone.
+
 **What an operator can do.** After `--trust-disk`, replace the silent replicas, or reboot their machines before they reach the network again. A reboot erases their farewells and their own witnesses. `status` and [the runbook](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator) now say so.
 
 **The test.** `an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start` in [the replica's `open_bugs.rs`](../crates/io/replica/tests/cluster/open_bugs.rs).

@@ -1,6 +1,6 @@
 # Logs that were damaged in different records lost versions, although every record had a good copy
 
-**This bug is open.** It is mended, except for the cases under "What is left", in which most replicas have each lost several parts of their logs.
+**This bug is fixed.** Release 0.3.0 mended most of it, and left three cases. [The last section](#pages-that-say-what-they-are) says how 0.4.0 closed those, and which of the rules below went with them.
 
 **How it showed.** With real processes, one bit was flipped in each replica's log, or one page erased, each time in a different record. The replicas stopped, and only a backup brought the cluster back, without what came after it.
 With two such logs of three, the operator could only choose the third, which may lag. A log whose first page was bad beside a later record passed for a shorter log.
@@ -14,7 +14,7 @@ With two such logs of three, the operator could only choose the third, which may
 2. **The [mark](../crates/io/replica/src/store/mark.rs) says what the log holds.** The mark is a file's first page, and used to say only where the records end. It now also has the vote, the indexes of the entries, a checksum of the entries and one of the snapshot.
    If both files have lost the same record, [`wardround cluster mend-logs`](../docs/runbook.md#when-most-logs-are-damaged) looks for the entries and the snapshot in the files of all the replicas, and [puts the log together again](../crates/io/replica/src/store/mend.rs).
 3. **A log can take another snapshot than its own.** Replicas take snapshots at different entries, so a lost snapshot may have no exact copy, and a peer may have purged a lost entry.
-   The command then [joins the nearest snapshot of the same cluster to the entries after it](../crates/io/replica/src/store/history.rs). For that, each mark has an [*outline*](../crates/io/replica/src/store/outline.rs) beside it, which says how far the snapshot reached, where each term began, and in which pages records begin.
+   The command then [joins the nearest snapshot of the same cluster to the entries after it](../crates/io/replica/src/store/remains.rs). For that, each mark has an *outline* beside it, which says how far the snapshot reached, where each term began, and in which pages records begin.
 
 **Why that is safe.** A log that was put together from its own snapshot counts only if it matches one of its node's marks, and each mark covers every write that was confirmed. So it has that node's vote and all its entries, committed or not, and the node passes [the recovery gate](recovery-gate.md) as after a power cut.
 
@@ -35,7 +35,7 @@ With two such logs of three, the operator could only choose the third, which may
 - A record counts only if it follows the file's first page or another record that counts, or if the file's outline says that one begins there. So a command's bytes never do.
 - A forced start on an old disk keeps the cluster id, but begins another history. The runbook therefore forbids mending with logs from before it. The command notices such a log only if an entry conflicts, and otherwise gives it a snapshot of the other history.
 
-**What is left.** The command leaves a log as it is, and says so, in the cases below. Nothing is lost while a majority of the logs are whole or mended, so each must strike most replicas.
+**What release 0.3.0 left.** The command left a log as it was, and said so, in the cases below. Nothing is lost while a majority of the logs are whole or mended, so each must strike most replicas.
 
 - **Every copy of something is destroyed.** That is an entry which no file has and no snapshot that is left covers, or all four copies of a log's mark, which alone says how its node voted and how far it had come. Then [no fix is possible](bug-every-copy-lost.md).
 - **One file is gone altogether, and the other has lost its first page and a record.** The mark after the last record is still there, but nothing shows that it is one. Release 0.2.0 keeps a single file, and stores any command as it is.
@@ -57,7 +57,6 @@ An independent review made the first version lose a committed enrolment, by havi
 **The tests.** [`test_damaged_logs.py`](../python/tests/test_damaged_logs.py) erases pages under real nodes, in one file and in both: in the first, a middle and the last record, with the mark, and beside a replica that lags.
 [The store's tests](../crates/io/replica/src/store/tests/repair/mod.rs) erase every pair of pages, and every set of pages around a purge. They also forge a record inside a command, and give logs different votes and entries.
 [Others](../crates/io/replica/src/store/tests/repair/other_snapshots.rs) mend from earlier and later snapshots, and refuse those of another cluster, of an earlier loss and of a command. `test_damaged_logs.py` does so under real nodes with an earlier snapshot, a later one and another cluster's id.
-`a_log_that_has_lost_one_file_and_the_first_page_and_a_record_of_the_other_is_mended` is expected to fail.
 
 **The cost.** A write to the log still takes two syncs: one for each file, where the record and its mark had one each. It writes each record twice, with one more page for the mark, and the log takes twice the space. A purge writes two files, and so does a start that finds them different, which therefore needs free space of the log's size. Its time was measured only [together with other fixes](cost-of-the-fixes.md#speed).
 The outline takes no further page or sync. A log that is mended from an earlier snapshot holds purged entries again until its next purge, and one that is mended from a later snapshot starts only once a peer has sent it the audit lines.
@@ -77,6 +76,25 @@ The review also found that a node stopped if reading one file gave an error, as 
 **A third independent review** lost a saved version under real nodes with an old file beside a current one that had a bad sector, since the whole of that file then counted as missing. Now only the pages that cannot be read do, and a file that cannot even be opened stops the node.
 In the store's tests it also found three faults that are mended. An old file passed for the log if a new leader had replaced its entries with fewer. A log that was set aside came back after release 0.2.0 had run on the folder and lost its own log. And `log.wal.successor` alone hid that a log was missing. [The four tests](../crates/io/replica/src/store/tests/repair/old_files.rs) failed before.
 It killed all three nodes 25 times, and no crash passed for damage. It confirmed that `mend-logs` [accepts a folder from before a forced start](bug-mending-across-a-forced-start.md), which only the runbook forbids.
-One more case is left, which the review found by reading: the node crashes while it sets its log aside, release 0.2.0 runs next, and that release's log is then deleted. `mend-logs` would bring the earlier log back.
+One more case was left, which the review found by reading: the node crashes while it sets its log aside, release 0.2.0 runs next, and that release's log is then deleted. `mend-logs` would bring the earlier log back.
 
 **A fourth independent review** killed three real nodes together 44 times, with 53 torn writes and 66 faults of one file (a bad sector, a zeroed, garbled or stale page, or a file that was cut short, old or missing), and no log passed for damaged and no saved version was lost.
+
+## Pages that say what they are
+
+The three cases were a lone file without its first page and a record, a log that came back after a spell on release 0.2.0, and an outline that did not reach back far enough.
+The first two ended with the reading of that release's logs. Only [the migration](../crates/apps/migration/src/old_log/files.rs) reads them now, and it refuses a lone file that has neither its first page nor a mark. A running node counts such a file as damaged too, where 0.3.0 took it for a crash.
+
+For the third, the plan was to take a snapshot before the outline ran out. That adds a rule, and cannot always work: a snapshot covers only committed entries, and fifty leaders in a row can each add one that is not.
+So we asked why there was an outline. Its bitmap told a record from a command's bytes, and its terms told which entry came before which. Both now follow from the file itself.
+
+- [Each page](../crates/io/replica/src/store/pages.rs) has its own checksum, and says whether it is a mark or which part of which record. A command's bytes never begin a page, so nothing can be forged, however much is lost.
+- Each record names the entry that its own follow.
+
+That removed the outline with both its limits, the empty records that moved a forged mark out of place, and the search for the page at which to splice two damaged copies of a record.
+The search could change files only once within a record. A node now repairs any damage that leaves each page whole in one of its files, even every other page in turn. The second file is now called `log.wal.copy`.
+
+A page holds 4,000 bytes of a record, so large records take 2.4% more room, and each byte is hashed once more. A write takes the same syncs as before.
+
+`a_log_that_has_lost_one_file_and_the_first_page_and_a_record_of_the_other_is_mended` was the expected failure, and `test_two_logs_that_have_lost_one_file_and_two_pages_of_the_other_are_mended` shows the same under real nodes. It fails on release 0.3.0.
+`a_log_is_mended_from_another_snapshot_however_many_terms_and_bytes_follow_it` has 120 terms and 80 MiB. What remains is [the loss of every copy](bug-every-copy-lost.md).

@@ -1389,3 +1389,18 @@ These changed with [the later fixes for damaged logs](bug-logs-damaged-in-differ
 | `a_bad_first_page_and_a_later_bad_record_are_not_taken_for_a_crash` | With both first pages lost, it needed a refusal, so that no shorter log could pass. It now needs a mended log with exactly the former contents, which rules that out too. With one file missing it still needs the refusal. |
 | `logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_and_its_entries` | It was an expected failure. It has the same indexes, with each entry in a record of its own, and now also compares the contents of the mended logs. |
 | `a_log_can_be_mended_after_a_power_cut_while_it_was_being_set_aside` | It was an expected failure. It needs a mended log after every call, and adds mere crashes, a second broken start and lost first pages. |
+
+## For the log's pages and histories
+
+These changed with [the log's new pages](bug-logs-damaged-in-different-records.md#pages-that-say-what-they-are) and [the ids of histories](bug-mending-across-a-forced-start.md). Nobody but their author has checked them yet.
+
+| Test | The change |
+|---|---|
+| `a_snapshot_is_not_taken_from_a_history_that_a_forced_start_gave_up` | It was an expected failure that wrote both histories with the same terms, which no forced start does any more. It now takes the term from the gate's own function, and tries 42 pairs of lengths in place of one. New tests make real forced starts. |
+| `test_a_snapshot_is_not_taken_from_a_folder_that_a_forced_start_gave_up` | It is new. Its first form erased only the first copy of the snapshot, so a restarted node's log was rightly mended from its second, and the test failed. It now erases every copy, and also looks for the given-up sites in the log. |
+| `a_bad_first_page_and_a_later_bad_record_are_not_taken_for_a_crash` | With one file missing it needed a refusal, and now needs a mended log with exactly the former contents. |
+| The three tests of a command's bytes that look like a mark or a record | They aligned the bytes with a page, which can no longer be done. Two tests now try all 4,096 places, and need that no mark and no record is found. |
+| `the_largest_mark_and_outline_fit_into_their_page` | There is no outline. The mark must now fit into one sector. |
+| `a_folder_with_the_log_of_an_earlier_release_is_refused` | It uses the stored logs of 0.2.0 and 0.3.0 in place of a file `log.redb`, and tries the mending too. |
+| The two tests and three assertions about files of release 0.2.0 | They are gone with the code. The migration's tests read such files. |
+| The helpers of `test_disks.py` and `bench/promises/disks.py` that find the end of the records | They read the new pages. |

@@ -69,7 +69,7 @@ def damage(data: Path, draws: random.Random) -> None:
         size = path.stat().st_size if path.is_file() else 0
         if path.name == "log.wal":
             at = in_the_log = draws.randrange(PAGE_BYTES, _end_of_records(path.read_bytes()), PAGE_BYTES) + 41
-        elif path.name == "log.wal.fresh" and in_the_log and in_the_log < size:
+        elif path.name == "log.wal.copy" and in_the_log and in_the_log < size:
             at = in_the_log
         elif size > PAGE_BYTES and draws.random() < 0.1:
             at = draws.randrange(size)
@@ -80,10 +80,10 @@ def damage(data: Path, draws: random.Random) -> None:
 
 
 def _end_of_records(log: bytes) -> int:
-    """After the first page, each record has a checksum, a length and a body, and is padded to whole pages."""
+    """Each page has a checksum, a length, a format, and then its kind, which is 1 for a part of a record."""
     end = PAGE_BYTES
     while True:
         length = int.from_bytes(log[end + 32 : end + 40], "little")
-        if blake3(log[end + 40 : end + 40 + length]).digest() != log[end : end + 32]:
+        if blake3(log[end + 40 : end + 40 + length]).digest() != log[end : end + 32] or log[end + 41] != 1:
             return end
-        end += -(-(40 + length) // PAGE_BYTES) * PAGE_BYTES
+        end += PAGE_BYTES

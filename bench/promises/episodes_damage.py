@@ -12,7 +12,7 @@ from record import now
 from stage import Stage
 from trials import Trial
 
-LOG_FILES = ("log.wal", "log.wal.fresh")
+LOG_FILES = ("log.wal", "log.wal.copy")
 #: Changes the contents of a log's file at a place.
 Harm = Callable[[bytearray, int], None]
 

@@ -14,6 +14,7 @@ PAGE_BYTES = 4096
 SITES = ("first-site", "second-site", "third-site")
 NAMES = [f"node-{node}" for node in NODES]
 MEND = "cluster mend-logs data-1 data-2 data-3"
+FORCED_STARTS = ["trusting an old disk", "emptying most folders"]
 
 
 @pytest.mark.parametrize("loses_the_mark_too", [False, True])
@@ -101,6 +102,17 @@ def test_two_logs_that_have_lost_their_first_pages_and_a_record_are_mended_besid
     assert_all_is_back(mishaps)
 
 
+def test_two_logs_that_have_lost_one_file_and_two_pages_of_the_other_are_mended(mishaps):
+    enrol_and_stop(mishaps, lagging=3)
+    for node, site in [(1, SITES[0]), (2, SITES[2])]:
+        damage(mishaps, node, site, erases=True)
+        for path in log_files(mishaps, node):
+            erase_page(path, 0)
+        log_files(mishaps, node)[node - 1].unlink()
+    assert mishaps.run(MEND) == {"logs": ["mended", "mended", "not_needed"]}
+    assert_all_is_back(mishaps)
+
+
 def test_two_logs_that_have_lost_their_snapshots_are_mended_from_an_earlier_one_that_lags(mishaps):
     mishaps.start_nodes()
     mishaps.operate("cluster wait")
@@ -141,6 +153,39 @@ def test_a_log_that_has_lost_its_snapshot_takes_a_later_one_but_only_of_its_own_
     assert_all_is_back(mishaps)
 
 
+@pytest.mark.parametrize("forced_by", FORCED_STARTS)
+def test_a_snapshot_is_not_taken_from_a_folder_that_a_forced_start_gave_up(mishaps, forced_by):
+    give_up_a_study(mishaps, forced_by)
+    mishaps.end(*NAMES)
+    # A start stores the snapshot once more. Every copy names the first site.
+    for path in log_files(mishaps, 1) + log_files(mishaps, 2):
+        while (at := path.read_bytes().find(SITES[0].encode())) > 0:
+            erase_page(path, at)
+
+    mending = mishaps.attempt("cluster mend-logs data-2 given-up")
+    assert not has_stored(mishaps, 2, "given-up-"), "it took the snapshot"
+    assert "data-2 cannot be mended" in mending.stderr
+    assert mishaps.run(f"{MEND} given-up") == {"logs": ["mended", "mended", "not_needed", "not_needed"]}
+    assert_all_is_back(mishaps)
+    assert [line["site"] for line in mishaps.audit("enrolled")] == [*SITES, "one-more"]
+
+
+@pytest.mark.parametrize("forced_by", FORCED_STARTS)
+def test_a_node_stops_on_a_folder_that_a_forced_start_gave_up(mishaps, forced_by):
+    give_up_a_study(mishaps, forced_by)
+    mishaps.lose(1)
+    mishaps.copy("given-up", "data-1")
+    mishaps.start_node(1)
+    outcome = wait_for(lambda: mishaps.has_exited("node-1") or mishaps.ask_afresh(1, "roster list"), "node 1")
+    assert outcome is True, f"it serves {outcome}"
+    assert "holds entries that were given up" in mishaps.log("node-1")
+
+    mishaps.lose(1)
+    mishaps.start_node(1)
+    mishaps.operate("cluster wait")
+    assert [line["site"] for line in mishaps.audit("enrolled")] == list(SITES)
+
+
 def test_a_damaged_log_from_before_the_last_loss_does_not_come_back(mishaps):
     enrol_and_stop(mishaps)
     damage(mishaps, 1, SITES[0])
@@ -178,6 +223,32 @@ def enrol_and_stop(mishaps: Mishaps, lagging: int | None = None) -> None:
         for node in set(NODES) - {lagging}:
             wait_for(lambda node=node, site=site: has_stored(mishaps, node, site), f"node {node}")
     mishaps.end(*NAMES)
+
+
+def give_up_a_study(mishaps: Mishaps, forced_by: str) -> None:
+    """Leaves the cluster running without what nodes 1 and 2 did alone, which is in the folder `given-up`."""
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.enrol_sites(SITES[:1])
+    purge_by_starting_a_study(mishaps, "first", NODES)
+    mishaps.end("node-2", "node-3")
+    for folder in ("data-2", "operator"):
+        mishaps.copy(folder, f"old-{folder}")
+    mishaps.start_node(2)
+    mishaps.enrol_sites([f"given-up-{number}" for number in range(8)])
+    purge_by_starting_a_study(mishaps, "second", [1, 2])
+    mishaps.end(*NAMES)
+    mishaps.copy("data-1", "given-up")
+
+    mishaps.lose(1, 2)
+    mishaps.copy("old-operator", "operator")
+    trusts = forced_by == "trusting an old disk"
+    if trusts:
+        mishaps.copy("old-data-2", "data-2")
+    for node in NODES:
+        mishaps.start_node(node, "--trust-disk" if trusts and node == 2 else "")
+    mishaps.operate("cluster wait")
+    mishaps.enrol_sites(SITES[1:])
 
 
 def purge_by_starting_a_study(mishaps: Mishaps, name: str, nodes) -> None:

@@ -213,13 +213,13 @@ def who_waits(mishaps: Mishaps) -> dict | None:
 
 def log_files(mishaps: Mishaps, node: int) -> list[Path]:
     """A node keeps its log twice."""
-    return [mishaps.folder / f"data-{node}/log" / name for name in ("log.wal", "log.wal.fresh")]
+    return [mishaps.folder / f"data-{node}/log" / name for name in ("log.wal", "log.wal.copy")]
 
 
 def end_of_records(contents: bytes) -> int:
-    """The mark begins at byte 128, with a checksum, a length, a format, and this as a varint."""
+    """The first page has a checksum, a length, a format, its kind, and this as a varint."""
     end = place = 0
-    for byte in contents[128 + 41 :]:
+    for byte in contents[42:]:
         end, place = end | (byte & 0x7F) << place, place + 7
         if byte < 0x80:
             break
@@ -229,9 +229,7 @@ def end_of_records(contents: bytes) -> int:
 def log_if_all_is_marked(path: Path) -> bytes | None:
     """The mark is then both in the first page and in the one after the last record."""
     contents = path.read_bytes()
-    return (
-        contents if contents[end_of_records(contents) :].startswith(bytes(128) + contents[128:4096]) else None
-    )
+    return contents if contents[end_of_records(contents) :].startswith(contents[:4096]) else None
 
 
 def cut_log_short(mishaps: Mishaps, node: int) -> None:

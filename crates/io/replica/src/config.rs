@@ -16,7 +16,7 @@ pub struct Config {
     pub learners: Vec<NodeId>,
     /// The operator's word that this node's disk has lost nothing, so that it may start once it hears a bare
     /// majority. If the word is wrong, committed commands can be lost. Give it for one start only. A node with an empty
-    /// log refuses it.
+    /// log refuses it. It begins a new history of the log, and so causes an election.
     pub trust_disk: bool,
     pub timers: Timers,
 }

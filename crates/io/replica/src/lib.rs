@@ -16,6 +16,7 @@ mod compaction;
 mod config;
 mod elections;
 mod error;
+mod history;
 mod machine;
 mod members;
 mod monitor;

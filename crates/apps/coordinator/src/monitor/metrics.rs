@@ -142,7 +142,11 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
                 .into(),
         ),
         ("node_leads", "1 if the node is the leader", health.leads.into()),
-        ("node_term", "The Raft term, which rises with each election", health.term as f64),
+        (
+            "node_term",
+            "The Raft term, which rises with each election and leaps at a forced start",
+            health.term as f64,
+        ),
         ("node_silent_peers", "Other nodes that do not answer this one", silent as f64),
         ("node_disk_free_bytes", "Room left for the data folder", free),
         ("node_bytes_to_come", "What the studies' remaining versions will take", health.bytes_to_come as f64),

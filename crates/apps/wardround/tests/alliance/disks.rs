@@ -77,7 +77,7 @@ async fn a_damaged_log_is_replaced_and_its_key_shares_are_not_kept() {
     let mut study = Study::at_version(2).await;
     study.cluster.kill(B).await;
     let set_aside = study.disk(B).join("log/log.wal.damaged");
-    for log in ["log/log.wal", "log/log.wal.fresh"].map(|name| study.disk(B).join(name)) {
+    for log in ["log/log.wal", "log/log.wal.copy"].map(|name| study.disk(B).join(name)) {
         fs::write(&log, fs::read(&log).unwrap().iter().map(|byte| byte ^ 1).collect::<Vec<_>>()).unwrap();
     }
     study.cluster.kill(A).await;

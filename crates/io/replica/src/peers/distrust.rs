@@ -8,6 +8,7 @@ use std::io;
 use super::incarnations::{Incarnations, Starts};
 use super::wire::{Reply, Request};
 use crate::NodeId;
+use crate::history::plausible_first_term;
 use crate::types::{NOBODY, Vote, term_of};
 
 /// The most starts of one learner that are kept while it has announced none. They are in every message.
@@ -27,10 +28,12 @@ pub(crate) fn own_starts(learner: NodeId, heard: &Incarnations, known: &Incarnat
 /// The learner's reply as Raft may see it. It fails if no honest node gives that reply to this request.
 ///
 /// An honest learner can be in a later term, if it heard of it from a candidate that then failed. It follows the log
-/// again only after an election. So the leader gives way if it `may_be_unseated`, but only to the very next term, since
-/// a liar could otherwise use up all the terms at once.
+/// again only after an election. So the leader gives way if it `may_be_unseated`, but only to the very next term or to
+/// the first of a plausible history, since a liar could otherwise use up all the terms at once.
 pub(crate) fn plausible(request: &Request, reply: Reply, may_be_unseated: bool) -> io::Result<Reply> {
-    let next_term = |own: &Vote| Vote::new(term_of(own) + 1, NOBODY);
+    let next_term = |own: &Vote, theirs: &Vote| {
+        Vote::new(plausible_first_term(term_of(theirs)).unwrap_or(0).max(term_of(own) + 1), NOBODY)
+    };
     match (request, reply) {
         (Request::Append { append, .. }, Reply::Appended(last))
             if last == append.prev_log_id
@@ -41,14 +44,14 @@ pub(crate) fn plausible(request: &Request, reply: Reply, may_be_unseated: bool) 
         (Request::Append { append, .. }, Reply::Conflict(at)) if Some(at) == append.prev_log_id => {
             Ok(Reply::Conflict(at))
         }
-        (Request::Append { append, .. }, Reply::HigherVote(_)) if may_be_unseated => {
-            Ok(Reply::HigherVote(next_term(&append.vote)))
+        (Request::Append { append, .. }, Reply::HigherVote(theirs)) if may_be_unseated => {
+            Ok(Reply::HigherVote(next_term(&append.vote, &theirs)))
         }
         (Request::Snapshot { vote, .. }, Reply::Installed(theirs)) if theirs == *vote => {
             Ok(Reply::Installed(theirs))
         }
-        (Request::Snapshot { vote, .. }, Reply::Installed(_)) if may_be_unseated => {
-            Ok(Reply::Installed(next_term(vote)))
+        (Request::Snapshot { vote, .. }, Reply::Installed(theirs)) if may_be_unseated => {
+            Ok(Reply::Installed(next_term(vote, &theirs)))
         }
         _ => Err(io::Error::new(
             io::ErrorKind::InvalidData,
@@ -76,6 +79,14 @@ mod tests {
         assert!(plausible(&heartbeat(), last_term(), false).is_err());
         let believed = plausible(&heartbeat(), last_term(), true);
         assert!(matches!(believed, Ok(Reply::HigherVote(vote)) if term_of(&vote) == 8));
+    }
+
+    /// Term by term, the leader would never get there.
+    #[test]
+    fn a_learner_that_alone_has_heard_of_a_forced_start_brings_the_leader_into_its_history() {
+        let term = crate::history::first_term_after(7);
+        let believed = plausible(&heartbeat(), Reply::HigherVote(Vote::new(term + 500, 4)), true);
+        assert!(matches!(believed, Ok(Reply::HigherVote(vote)) if term_of(&vote) == term));
     }
 
     #[test]

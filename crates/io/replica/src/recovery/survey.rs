@@ -73,6 +73,12 @@ impl Survey {
         self.members().make_a_majority(self.me, &self.answers.keys().copied().collect())
     }
 
+    /// Whether this node is one of a majority with empty folders, by which an operator chooses the logs that are left.
+    pub fn follows_survivors(&self) -> bool {
+        let has_lost_most = |voters: &BTreeSet<NodeId>| self.lost_among(voters) > voters.len() / 2;
+        self.own.is_lost() && !self.is_new() && self.members().electorates.iter().any(has_lost_most)
+    }
+
     /// The voters with damaged logs, if this node is one of a majority whose logs are empty or only partly refilled. The
     /// logs that are left may then lag, so only an operator may choose them. Empty folders alone are such a choice, as after a restore.
     pub fn damage_to_a_majority(&self) -> Option<Vec<NodeId>> {
@@ -137,8 +143,11 @@ impl Survey {
     /// The exceptions are a new cluster, and empty folders on a majority, by which an operator chooses the logs that are left.
     fn may_take_the_best_log(&self, voters: &BTreeSet<NodeId>) -> bool {
         let lost = self.lost_among(voters);
-        let is_new = self.last().max(self.own.position.last) <= Some(first_log_id());
-        lost == 0 || lost > voters.len() / 2 || is_new || is_planted(Bug::LostLogCounts)
+        lost == 0 || lost > voters.len() / 2 || self.is_new() || is_planted(Bug::LostLogCounts)
+    }
+
+    fn is_new(&self) -> bool {
+        self.last().max(self.own.position.last) <= Some(first_log_id())
     }
 
     fn lost_among(&self, voters: &BTreeSet<NodeId>) -> usize {

@@ -43,6 +43,8 @@ pub(super) struct Changes {
     pub purges: bool,
     /// `entries` replace all stored entries from this index on.
     pub from: Option<u64>,
+    /// The entry that `entries` follow.
+    pub before: Option<LogId>,
     pub entries: Vec<Entry>,
     pub snapshot: Option<Snapshot>,
     pub position: Position,
@@ -138,15 +140,22 @@ impl Image {
             (self.changed_from, self.snapshot_changed) = (Some(0), true);
         }
         let from = self.changed_from.take();
+        let entries: Vec<_> = from.map_or_else(Vec::new, |from| self.entries(from..).cloned().collect());
         Changes {
             head: self.head,
             purges,
             from,
-            entries: from.map_or_else(Vec::new, |from| self.entries(from..).cloned().collect()),
+            before: entries.first().and_then(|first| self.id_before(first.log_id.index)),
+            entries,
             snapshot: std::mem::take(&mut self.snapshot_changed).then(|| self.snapshot()).flatten(),
             position: self.position(),
             members: self.members(),
         }
+    }
+
+    fn id_before(&self, index: u64) -> Option<LogId> {
+        let logged = self.entries.range(..index).next_back().map(|(_, entry)| entry.log_id);
+        logged.or(self.head.purged)
     }
 
     fn change_from(&mut self, index: u64) {

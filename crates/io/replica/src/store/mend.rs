@@ -2,7 +2,7 @@
 //!
 //! A log's mark holds its node's vote, and the checksums of its entries and of its snapshot. Those are looked for in all
 //! the files, and count only if they have these checksums. Such a log holds exactly what its node had stored,
-//! whatever the other files hold. If that fails, the [`History`] of the node's cluster may have the same state in another
+//! whatever the other files hold. If that fails, the [`Remains`] of the node's cluster may have the same state in another
 //! form.
 
 use std::cmp::Reverse;
@@ -14,12 +14,11 @@ use serde::Serialize;
 use wardround_disk::Disk;
 
 use super::file::{CURRENT, DAMAGED, LogFile, SUCCESSOR, remove_damaged};
-use super::history::History;
 use super::loss;
-use super::mark::{Checksum, Mark, chain, checksum_of};
+use super::mark::{Checksum, Mark, Run, chain, checksum_of};
 use super::record::Record;
-use super::replay::{Pair, WholeLog, from, splice};
-use super::seal::{PAGE_BYTES, unseal};
+use super::remains::Remains;
+use super::replay::{Pair, WholeLog};
 use crate::types::{Entry, LogId, SnapshotMeta};
 
 /// How many entries the search for one log may try. It needs few more than the log has, unless entries are forged.
@@ -49,15 +48,15 @@ pub fn mend_logs(
             }
         }
     }
-    let (mut logs, mut histories) = (Vec::new(), BTreeMap::<String, History>::new());
+    let (mut logs, mut remains) = (Vec::new(), BTreeMap::<String, Remains>::new());
     for disk in disks {
         let (log, cluster) = (Log::read(disk)?, cluster_of(disk)?);
         if let Some(cluster) = &cluster {
-            log.add_to(histories.entry(cluster.clone()).or_default(), &parts)?;
+            log.add_to(remains.entry(cluster.clone()).or_default(), &parts)?;
         }
         logs.push((log, cluster));
     }
-    let mend = |(log, cluster): (Log, Option<String>)| log.mend(&parts, cluster.map(|it| &histories[&it]));
+    let mend = |(log, cluster): (Log, Option<String>)| log.mend(&parts, cluster.map(|it| &remains[&it]));
     logs.into_iter().map(mend).collect()
 }
 
@@ -77,8 +76,7 @@ enum State {
 
 impl<'a> Log<'a> {
     fn read(disk: &'a Disk) -> io::Result<Self> {
-        let read =
-            |names| Ok::<_, io::Error>(Pair::read(disk, names)?.map(|pair| pair.0).unwrap_or_default());
+        let read = |names| Pair::read(disk, names).map(Option::unwrap_or_default);
         let current = Pair::read(disk, CURRENT)?;
         let (state, files) = match current.as_ref().map(Pair::replay).transpose()? {
             // A node that has stored anything since may have made promises on it.
@@ -97,43 +95,34 @@ impl<'a> Log<'a> {
                 (State::SetAside, read(names)?)
             }
             Some(None) => (State::Damaged, read(CURRENT)?),
-            Some(Some(_))
-                if !current.is_some_and(|pair| pair.is_of_earlier_release())
-                    && loss::is_only_the_damaged_file(disk)? =>
-            {
-                (State::SetAside, read(DAMAGED)?)
-            }
+            Some(Some(_)) if loss::is_only_the_damaged_file(disk)? => (State::SetAside, read(DAMAGED)?),
             // A log that was set aside may be from an earlier loss, or from a refill that was not finished. It would then
             // be an old disk.
             _ => (State::Damaged, Default::default()),
         };
-        Ok(Self { disk, state, files: Pair(files) })
+        Ok(Self { disk, state, files })
     }
 
-    fn add_to(&self, history: &mut History, parts: &Parts) -> io::Result<()> {
-        let [first, second] = &self.files.0;
-        for ((file, copy), marked) in [(first, second), (second, first)].into_iter().zip(self.files.marks()) {
-            history.add_records(file, copy, marked.as_ref().and_then(|(_, outline)| outline.as_ref()));
-            if let Some((mark, outline)) = marked {
-                history.add_entries(parts.find_entries(&mark)?.unwrap_or_default());
-                outline.inspect(|outline| history.add_terms(&mark, outline));
-            }
+    fn add_to(&self, remains: &mut Remains, parts: &Parts) -> io::Result<()> {
+        self.files.records()?.into_iter().for_each(|record| remains.add(record));
+        for mark in self.files.marks().into_iter().flatten() {
+            let entries = parts.find_entries(&mark)?.unwrap_or_default();
+            remains.add(Record::whole(mark.head, None, entries));
+            remains.note_entry(mark.last());
         }
         Ok(())
     }
 
-    fn mend(&self, parts: &Parts, history: Option<&History>) -> io::Result<Mending> {
+    fn mend(&self, parts: &Parts, remains: Option<&Remains>) -> io::Result<Mending> {
         if self.state == State::Whole {
             return Ok(Mending::NotNeeded);
         }
         let mut marks = Vec::from_iter(self.files.marks().into_iter().flatten());
-        marks.retain(|(mark, outline)| {
-            !self.files.has_gone_beyond(mark, outline.as_ref().and_then(|it| mark.last(it)))
-        });
-        marks.sort_by_key(|(mark, _)| Reverse((mark.head.purged, mark.end)));
-        for (mark, outline) in marks {
-            if let Some(record) = parts.find(&mark)?.or_else(|| history?.rebuild(&mark, &outline?)) {
-                LogFile::create(self.disk.clone(), WholeLog::of(&record)?)?;
+        marks.retain(|mark| !self.files.has_gone_beyond(mark));
+        marks.sort_by_key(|mark| Reverse((mark.head.purged, mark.end)));
+        for mark in marks {
+            if let Some(record) = parts.find(&mark)?.or_else(|| remains?.rebuild(&mark)) {
+                LogFile::create(self.disk.clone(), WholeLog::of(record)?)?;
                 if self.state == State::SetAside {
                     remove_damaged(self.disk)?;
                     loss::clear(self.disk)?;
@@ -154,19 +143,8 @@ struct Parts {
 }
 
 impl Parts {
-    fn gather(&mut self, Pair([first, second]): &Pair) -> io::Result<()> {
-        let record_in = |bytes: &[u8]| unseal::<Record>(bytes).ok().flatten();
-        let (mut at, mut follows_a_record) = (PAGE_BYTES, true);
-        while at < first.len().max(second.len()) {
-            let found = record_in(from(first, at))
-                .or_else(|| record_in(from(second, at)))
-                .or_else(|| record_in(&follows_a_record.then(|| splice(first, second, at))??));
-            follows_a_record = found.is_some();
-            let Some((record, room)) = found else {
-                at += PAGE_BYTES;
-                continue;
-            };
-            at += room;
+    fn gather(&mut self, files: &Pair) -> io::Result<()> {
+        for record in files.records()? {
             if let Some(snapshot) = record.snapshot {
                 self.snapshots.insert(checksum_of(&snapshot)?, snapshot);
             }
@@ -185,12 +163,14 @@ impl Parts {
             return Ok(None);
         }
         let entries = self.find_entries(mark)?;
-        Ok(entries.map(|entries| Record { head: mark.head, from: Some(0), entries, snapshot }))
+        Ok(entries.map(|entries| Record::whole(mark.head, snapshot, entries)))
     }
 
     /// Tries the runs of entries in which the term never falls, the latest terms first, until one has the mark's checksum.
     fn find_entries(&self, mark: &Mark) -> io::Result<Option<Vec<Entry>>> {
-        let Some((first, last)) = mark.indexes else { return Ok(Some(Vec::new())) };
+        let Some(Run { first_index: first, last, checksum: wanted }) = mark.entries else {
+            return Ok(Some(Vec::new()));
+        };
         let entries_at = |index| self.entries.get(&index).into_iter().flat_map(BTreeMap::values);
         let mut untried = Vec::from_iter(entries_at(first).map(|entry| (None, entry)));
         let mut run = Vec::new();
@@ -199,10 +179,10 @@ impl Parts {
             let (index, checksum) = (entry.log_id.index, Some(chain(before, entry)?));
             run.truncate((index - first) as usize);
             run.push(entry);
-            if index < last {
+            if index < last.index {
                 let next = entries_at(index + 1).filter(|next| next.log_id > entry.log_id);
                 untried.extend(next.map(|next| (checksum, next)));
-            } else if checksum == mark.entries {
+            } else if checksum == Some(wanted) {
                 return Ok(Some(run.into_iter().cloned().collect()));
             }
         }

@@ -5,14 +5,14 @@
 //! the start, when all of it is checked, so bytes that rot later can never be served.
 
 mod file;
-mod history;
 mod image;
 mod log;
 mod loss;
 mod mark;
 mod mend;
-mod outline;
+mod pages;
 mod record;
+mod remains;
 mod replay;
 #[cfg(test)]
 mod samples;

@@ -4,13 +4,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::image::{Changes, Head, Image};
-use crate::types::{Entry, Snapshot, SnapshotMeta};
+use crate::types::{Entry, LogId, Snapshot, SnapshotMeta};
 
 /// One write's [`Changes`], as they are stored.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Record {
     pub head: Head,
     pub from: Option<u64>,
+    /// The entry that `entries` follow. It places them in the log even if all earlier records are lost.
+    pub before: Option<LogId>,
     pub entries: Vec<Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
 }
@@ -18,7 +20,13 @@ pub(super) struct Record {
 impl Record {
     pub fn of(changes: &Changes) -> Self {
         let snapshot = changes.snapshot.clone().map(|Snapshot { meta, snapshot }| (meta, snapshot));
-        Self { head: changes.head, from: changes.from, entries: changes.entries.clone(), snapshot }
+        let Changes { head, from, before, .. } = *changes;
+        Self { head, from, before, entries: changes.entries.clone(), snapshot }
+    }
+
+    /// A record that holds a whole log.
+    pub fn whole(head: Head, snapshot: Option<(SnapshotMeta, Bytes)>, entries: Vec<Entry>) -> Self {
+        Self { head, from: Some(0), before: head.purged, entries, snapshot }
     }
 
     pub fn apply_to(self, image: &mut Image) {

@@ -6,8 +6,7 @@ use wardround_protocol::release::{formats, protocols};
 use wardround_samples::{Samples, assert_every_type_is_sampled};
 
 use super::Note;
-use super::mark::Mark;
-use super::outline::Outline;
+use super::pages::Page;
 use super::record::Record;
 use crate::peers::incarnations::Incarnations;
 use crate::peers::wire::{Reply, Request};
@@ -25,8 +24,7 @@ fn samples() {
         .binary::<Record>("Record")
         .binary::<Incarnations>("Incarnations")
         .binary::<Note>("Note")
-        .binary::<Mark>("Mark")
-        .binary::<Outline>("Outline")
+        .binary::<Page>("Page")
         .check();
     assert_every_type_is_sampled(&[messages, records], &["io/replica"], &[]);
 }

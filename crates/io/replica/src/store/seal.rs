@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::codec::{decode, encode};
 
 pub(super) const PAGE_BYTES: usize = 4096;
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// A checksum, the length of what it covers, the format and the value, and zeros up to the end of a page.
 pub(super) fn seal(value: &impl Serialize) -> io::Result<Vec<u8>> {
@@ -17,23 +17,25 @@ pub(super) fn seal(value: &impl Serialize) -> io::Result<Vec<u8>> {
     Ok(sealed)
 }
 
-/// The value at the start of `bytes` and the room that it takes, or `None` if no whole one is there.
-pub(super) fn unseal<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> io::Result<Option<(T, usize)>> {
+/// The value at the start of `bytes`, or `None` if no whole one is there.
+pub(super) fn unseal<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> io::Result<Option<T>> {
     let checked = || {
         let (checksum, rest) = bytes.split_first_chunk::<{ blake3::OUT_LEN }>()?;
         let (len, rest) = rest.split_first_chunk()?;
-        let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*len).try_into().ok()?)?;
-        let room = (bytes.len() - rest.len()).next_multiple_of(PAGE_BYTES);
-        Some((body.split_first().filter(|_| blake3::hash(body) == *checksum)?, room))
+        let body = rest.get(..u64::from_le_bytes(*len).try_into().ok()?)?;
+        body.split_first().filter(|_| blake3::hash(body) == *checksum)
     };
+    // A good checksum shows that this is no damage, so the file must not be set aside.
     match checked() {
         None => Ok(None),
-        // The checksum shows that this is no damage, so the file must not be set aside.
-        Some(((&FORMAT, value), room)) => decode(value).map(|value| Some((value, room))).map_err(|error| {
-            io::Error::other(format!("a record cannot be read ({error}); run the version that wrote it"))
-        }),
-        Some(((other, _), _)) => {
-            Err(io::Error::other(format!("it has format {other}; run the version that wrote it")))
-        }
+        Some((&FORMAT, value)) => decode(value).map(Some).map_err(undecodable),
+        Some((..FORMAT, _)) => Err(io::Error::other(
+            "an earlier release wrote it; use that release, or convert its node's folder with `wardround migrate`",
+        )),
+        Some(_) => Err(io::Error::other("a later release wrote it; use that release")),
     }
+}
+
+pub(super) fn undecodable(error: io::Error) -> io::Error {
+    io::Error::other(format!("a record cannot be read ({error}); run the version that wrote it"))
 }

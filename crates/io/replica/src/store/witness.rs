@@ -53,7 +53,7 @@ impl Witness {
     pub fn open(folder: Option<Disk>, disk: Fingerprint) -> io::Result<Self> {
         let file = folder.as_ref().map(|folder| folder.open_or_create(FILE)).transpose()?;
         let bytes = folder.map(|folder| folder.read(FILE)).transpose()?.unwrap_or_default();
-        let claim = unseal::<Note>(&bytes).ok().flatten().and_then(|(left, _)| left.claim_for(disk));
+        let claim = unseal::<Note>(&bytes).ok().flatten().and_then(|left| left.claim_for(disk));
         let this = Self { file, note: Mutex::new(Note { disks: [disk; 2], claim }) };
         match this.change(|_| {}) {
             // Only the first write needs room, so the file is then empty, and claims nothing.

@@ -2,6 +2,7 @@
 
 mod elections;
 mod figures;
+mod forced_starts;
 mod members;
 mod open_bugs;
 mod proofs;

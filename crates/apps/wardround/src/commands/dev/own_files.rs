@@ -41,7 +41,7 @@ const IN_A_DATA_FOLDER: [&str; 16] = [
     "log/cluster-undecided",
     "log/incarnations",
     "log/log.wal",
-    "log/log.wal.fresh",
+    "log/log.wal.copy",
     "log/log.wal.unfinished",
     "models/#",
     "shares/#",

@@ -127,8 +127,6 @@ async fn a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_d
     let changed = |old: &[u8], new: &[u8]| {
         Vec::from_iter((0..new.len() / 4096).filter(|&number| page(old, number) != page(new, number)))
     };
-    // Release 0.2.0 moved the mark only once the write was durable, and must find it so after a crash.
-    assert_eq!(seal::unseal(after).unwrap().unwrap(), (mark::Mark::read(before, 0).unwrap().end, 4096));
     let under_way = [&before[..4096], &after[4096..]].concat();
     let garbled = |file: &[u8], pages: &[usize]| {
         let mut bytes = file.to_vec();
@@ -153,8 +151,6 @@ async fn a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_d
         // The second file is written only once the first has all.
         write(path, [after, &garbled(after, &pages)]);
         assert_eq!(&reopened(path).await, later, "{lost:b}");
-        write_as_release_0_2_0(path, &garbled(&as_release_0_2_0(&under_way, after), &pages));
-        assert_eq!(&reopened(path).await, if is_record_whole { later } else { earlier }, "{lost:b}");
         assert!(!remove_damaged(path));
     }
     let in_the_earlier_write =
@@ -164,18 +160,25 @@ async fn a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_d
         write(path, [&garbled(file, &[number]); 2]);
         assert_eq!(reopened(path).await, empty);
         assert!(remove_damaged(path));
-        write_as_release_0_2_0(path, &garbled(&as_release_0_2_0(file, after), &[number]));
-        assert_eq!(reopened(path).await, empty);
-        assert!(remove_damaged(path));
     }
 }
 
 #[tokio::test]
 async fn a_folder_with_the_log_of_an_earlier_release_is_refused() {
-    let root = tempfile::tempdir().unwrap();
-    std::fs::write(root.path().join("log.redb"), "entries").unwrap();
-    let refusal = open(Disk::open(root.path()).unwrap(), 3).await.err();
-    assert!(matches!(refusal, Some(Error::Storage(why)) if why.contains("earlier release")));
+    for release in ["0.2.0", "0.3.0"] {
+        let root = tempfile::tempdir().unwrap();
+        let alliance = format!("../../../testing/samples/stored/{release}/alliance.tar.xz");
+        let tar =
+            std::process::Command::new("tar").args(["-xOf", &alliance, "./data-1/log/log.wal"]).output();
+        let file = tar.unwrap().stdout;
+        std::fs::write(root.path().join(CURRENT[0]), &file).unwrap();
+        let disk = Disk::open(root.path()).unwrap();
+        let refusal = mend_logs(std::slice::from_ref(&disk), |_| Ok(None)).unwrap_err();
+        assert!(refusal.to_string().contains("earlier release"));
+        let refusal = open(disk, 3).await.err();
+        assert!(matches!(refusal, Some(Error::Storage(why)) if why.contains("earlier release")));
+        assert!(read(root.path()) == file);
+    }
 }
 
 #[tokio::test]
@@ -248,18 +251,6 @@ fn write(path: &Path, files: [&Vec<u8>; 2]) {
 /// Says whether a log had been set aside.
 fn remove_damaged(path: &Path) -> bool {
     DAMAGED.map(|name| std::fs::remove_file(path.join(name)).is_ok()).contains(&true)
-}
-
-/// `file` with nothing in its first page but the end, and with zeros for the mark that follows the records of `last`.
-fn as_release_0_2_0(file: &[u8], last: &[u8]) -> Vec<u8> {
-    let end = |file| mark::Mark::read(file, 0).unwrap().end;
-    [&seal::seal(&end(file)).unwrap(), &file[seal::PAGE_BYTES..end(last) as usize], &[0; seal::PAGE_BYTES]]
-        .concat()
-}
-
-fn write_as_release_0_2_0(path: &Path, file: &[u8]) {
-    std::fs::write(path.join(CURRENT[0]), file).unwrap();
-    std::fs::remove_file(path.join(CURRENT[1])).unwrap();
 }
 
 async fn reopened(path: &Path) -> blake3::Hash {

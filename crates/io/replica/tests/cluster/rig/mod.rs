@@ -47,7 +47,7 @@ pub struct Twin {
 /// A copy of a node's log file.
 pub struct Backup(pub [Vec<u8>; 2]);
 
-const LOG_FILES: [&str; 2] = ["log.wal", "log.wal.fresh"];
+const LOG_FILES: [&str; 2] = ["log.wal", "log.wal.copy"];
 
 /// A copy of all that a node has on its machine, both on disk and in memory.
 pub struct Machine {

@@ -2,8 +2,9 @@
 
 use super::*;
 use crate::store::mark::Mark;
+use crate::store::pages::{Pages, page_of, pages_of};
 use crate::store::record::Record;
-use crate::store::seal::{PAGE_BYTES, seal, unseal};
+use crate::store::seal::PAGE_BYTES;
 
 mod old_files;
 mod other_snapshots;
@@ -16,7 +17,8 @@ async fn a_node_repairs_any_page_of_one_file_together_with_any_other_page_of_the
     let log = Log::in_batches(6).await;
     for (one, other) in log.pages().flat_map(|one| log.pages().map(move |other| (one, other))) {
         if one != other {
-            let files = [erased(&log.file, &[one]), erased(&log.file, &[other])];
+            let files =
+                [erased(&log.file, &[one]), erased(&log.file, &[other])].map(|it| Pages::parse(&it).unwrap());
             let replayed = replay::Pair(files).replay().unwrap().expect("each page has a good copy");
             assert!(
                 replayed.records == log.file[PAGE_BYTES..log.file.len() - PAGE_BYTES],
@@ -24,6 +26,15 @@ async fn a_node_repairs_any_page_of_one_file_together_with_any_other_page_of_the
             );
         }
     }
+}
+
+#[tokio::test]
+async fn a_node_repairs_a_log_whose_files_have_lost_every_other_page_in_turn() {
+    let log = Log::in_batches(6).await;
+    let [even, odd] =
+        [0, 1].map(|first| erased(&log.file, &Vec::from_iter(log.pages().skip(first).step_by(2))));
+    write(log.path(), [&even, &odd]);
+    assert_eq!(reopened(log.path()).await, log.contents);
 }
 
 #[tokio::test]
@@ -65,7 +76,7 @@ async fn a_file_that_is_whole_but_old_does_not_replace_the_newer_one() {
     close(writer, folder.path()).await;
     for (count, (new, expected)) in states.iter().enumerate() {
         for (old, _) in &states[..count] {
-            for files in [[old, new], [new, old], [&as_release_0_2_0(new, new), old]] {
+            for files in [[old, new], [new, old]] {
                 write(folder.path(), files);
                 assert_eq!(reopened(folder.path()).await, *expected, "write {count}");
             }
@@ -154,7 +165,8 @@ async fn a_bad_first_page_and_a_later_bad_record_are_not_taken_for_a_crash() {
         assert_eq!(reopened(log.path()).await, log.contents, "page {page}");
         write(log.path(), [&damaged; 2]);
         std::fs::remove_file(log.path().join(CURRENT[1])).unwrap();
-        assert_eq!(mend(&[&log, &peer])[0], Mending::Failed, "page {page}");
+        assert_eq!(mend(&[&log, &peer])[0], Mending::Mended, "page {page}");
+        assert_eq!(reopened(log.path()).await, log.contents, "page {page}");
     }
 }
 
@@ -175,71 +187,53 @@ async fn any_one_of_a_logs_four_marks_is_enough_to_mend_it() {
     assert_eq!(mend(&[&log, &peer])[0], Mending::Failed);
 }
 
-/// The command has the mark of an empty log for each of the next places that its record could be moved to.
-#[tokio::test]
-async fn bytes_of_a_command_that_look_like_the_last_mark_are_not_taken_for_it() {
-    let forged = |page: usize| {
-        let mark = Mark { end: (page * PAGE_BYTES) as u64, ..mark::Tally::default().mark() };
-        let mut bytes = mark.start_of_last_page().unwrap();
-        bytes.resize(PAGE_BYTES, 0);
-        bytes
-    };
-    let forgeries = [2, 4, 6, 8].map(forged).concat();
-    let with_padding = |padding: usize| {
-        let payload =
-            EntryPayload::Normal(Commands(vec![[vec![1; padding], forgeries.clone()].concat().into()]));
-        let head = image::Head { vote: Some(Vote::new(1, 1)), purged: None };
-        Record { head, from: Some(0), entries: vec![Entry { payload, ..entry(1, 0) }], snapshot: None }
-    };
-    let place =
-        |record| seal(&record).unwrap().windows(forgeries.len()).position(|it| it == forgeries).unwrap();
-    let record = with_padding(PAGE_BYTES - place(with_padding(PAGE_BYTES)) % PAGE_BYTES);
-
-    let appended = Log::written_by(async |store| {
-        store.set_vote(Vote::new(1, 1));
-        Store::append(store, record.entries.clone());
-    })
-    .await;
-    let sealed = seal(&record).unwrap();
-    let of_release_0_2_0 = [seal(&((PAGE_BYTES + sealed.len()) as u64)).unwrap(), sealed].concat();
-    write_as_release_0_2_0(appended.path(), &of_release_0_2_0);
-    assert_eq!(reopened(appended.path()).await, appended.contents);
-    let upgraded = read(appended.path());
-    LogFile::create(Disk::open(appended.path()).unwrap(), replay::WholeLog::of(&record).unwrap()).unwrap();
-    let purged = read(appended.path());
-
-    for file in [&appended.file, &upgraded, &purged] {
-        write(appended.path(), [file; 2]);
-        assert_eq!(reopened(appended.path()).await, appended.contents);
-        for pages in 2..file.len() / PAGE_BYTES {
-            write(appended.path(), [&erased(&file[..pages * PAGE_BYTES], &[0, 1]); 2]);
-            assert_eq!(mend(&[&appended]), [Mending::Failed], "{pages} pages");
-        }
-    }
-    // That release has a second file only after a crash in a purge.
-    write(appended.path(), [&erased(&of_release_0_2_0, &[0, 1]), &of_release_0_2_0[..PAGE_BYTES].to_vec()]);
-    assert_eq!(mend(&[&appended]), [Mending::Failed]);
-    write_as_release_0_2_0(appended.path(), &erased(&of_release_0_2_0, &[0, 1]));
-    assert_eq!(mend(&[&appended]), [Mending::Failed]);
+/// The command has the mark of an empty log, in turn at every place in a page.
+#[test]
+fn bytes_of_a_command_that_look_like_the_last_mark_are_not_taken_for_it() {
+    let forged = page_of(Mark { end: 3 * PAGE_BYTES as u64, ..mark::Tally::default().mark() }).unwrap();
+    assert!(Pages::parse(&[&[0; 3 * PAGE_BYTES], &forged[..]].concat()).unwrap().mark().is_some());
+    assert!(files_that_are_left_with(&forged).all(|file| file.mark().is_none()));
 }
 
-/// The mark after the last record is still there, but a file of release 0.2.0 can have the same bytes in a command.
+#[test]
+fn bytes_of_a_command_that_look_like_a_record_are_not_taken_for_one() {
+    let forged = pages_of(&Record::whole(Default::default(), None, vec![entry(1, 0)])).unwrap();
+    let has_a_record = |file: Pages| !file.records(&file).unwrap().is_empty();
+    assert!(has_a_record(Pages::parse(&[&[0; 3 * PAGE_BYTES], &forged[..]].concat()).unwrap()));
+    assert!(!files_that_are_left_with(&forged).any(has_a_record));
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: logs-damaged-in-different-records")]
 async fn a_log_that_has_lost_one_file_and_the_first_page_and_a_record_of_the_other_is_mended() {
     let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
-    write(log.path(), [&erased(&log.file, &[0, 1]); 2]);
-    std::fs::remove_file(log.path().join(CURRENT[1])).unwrap();
-    let outcome = mend(&[&log, &peer])[0];
-    assert_eq!(outcome, Mending::Mended, "known issue: logs-damaged-in-different-records");
+    for (lost, has_started) in CURRENT.into_iter().flat_map(|name| [(name, false), (name, true)]) {
+        write(log.path(), [&erased(&log.file, &[0, 1]); 2]);
+        std::fs::remove_file(log.path().join(lost)).unwrap();
+        if has_started {
+            reopened(log.path()).await;
+        }
+        assert_eq!(mend(&[&log, &peer])[0], Mending::Mended);
+        assert_eq!(reopened(log.path()).await, log.contents);
+    }
 }
 
-/// The start of the first page, which is for release 0.2.0, does not cover the last record.
+/// Its first records are whole, but nothing says that they are all.
+#[tokio::test]
+async fn a_lone_file_without_a_mark_is_not_taken_for_a_shorter_log() {
+    let file = Log::in_batches(3).await.file;
+    for pages in 1..file.len() / PAGE_BYTES {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::write(root.path().join(CURRENT[0]), erased(&file[..pages * PAGE_BYTES], &[0])).unwrap();
+        reopened(root.path()).await;
+        assert!(remove_damaged(root.path()), "{pages} pages");
+    }
+}
+
 #[tokio::test]
 async fn a_wrong_bit_in_the_mark_does_not_hide_the_loss_of_the_last_record() {
     let log = Log::in_batches(1).await;
     let mut damaged = erased(&log.file, &[log.page_of(&entry(4, 51))]);
-    damaged[130] ^= 1;
+    damaged[2] ^= 1;
     write(log.path(), [&damaged; 2]);
     reopened(log.path()).await;
     assert!(log.is_noted_as_lost());
@@ -273,14 +267,6 @@ async fn records_from_before_and_after_a_purge_are_never_mixed() {
             assert!(remove_damaged(folder.path()) || found == before || found == after);
         }
     }
-}
-
-#[tokio::test]
-async fn a_log_of_release_0_2_0_opens_beside_what_a_crash_left_of_a_purge() {
-    let log = Log::in_batches(2).await;
-    let file = as_release_0_2_0(&log.file, &log.file);
-    write(log.path(), [&file, &file[..2 * PAGE_BYTES].to_vec()]);
-    assert_eq!(reopened(log.path()).await, log.contents);
 }
 
 #[tokio::test]
@@ -339,27 +325,6 @@ async fn a_mended_log_keeps_its_own_vote_and_its_own_entries_where_leaders_disag
     write(logs[0].path(), [&logs[0].file[..PAGE_BYTES].to_vec(); 2]);
     assert_eq!(mend(&[&logs[0], &logs[1]]), [Mending::Mended, Mending::NotNeeded]);
     assert_eq!(reopened(logs[0].path()).await, logs[0].contents);
-}
-
-#[tokio::test]
-async fn bytes_of_a_command_that_look_like_a_record_do_not_get_into_a_mended_log() {
-    let forged = Entry { payload: EntryPayload::Blank, ..entry(1, 0) };
-    let record = Record { head: Default::default(), from: Some(0), entries: vec![forged], snapshot: None };
-    let sealed = seal(&record).unwrap();
-    let with_padding = async |padding: usize| {
-        let payload =
-            EntryPayload::Normal(Commands(vec![[vec![1; padding], sealed.clone()].concat().into()]));
-        Log::written_by(async |store| Store::append(store, [Entry { payload, ..entry(1, 0) }])).await
-    };
-    let probe = with_padding(PAGE_BYTES).await;
-    let beyond = probe.file.windows(sealed.len()).position(|bytes| bytes == sealed).unwrap() % PAGE_BYTES;
-    let [log, peer] = [with_padding(PAGE_BYTES - beyond).await, with_padding(PAGE_BYTES - beyond).await];
-    assert!(unseal::<Record>(&log.file[3 * PAGE_BYTES..]).unwrap().is_some());
-
-    write(log.path(), [&erased(&log.file, &[2]); 2]);
-    assert_eq!(mend(&[&log]), [Mending::Failed]);
-    assert_eq!(mend(&[&log, &peer]), [Mending::Mended, Mending::NotNeeded]);
-    assert_eq!(reopened(log.path()).await, log.contents);
 }
 
 #[tokio::test]
@@ -521,9 +486,10 @@ impl Log {
         0..self.file.len() / PAGE_BYTES
     }
 
+    /// The page in which the entry begins.
     fn page_of(&self, entry: &Entry) -> usize {
-        let entry = encode(entry).unwrap();
-        self.file.windows(entry.len()).position(|bytes| bytes == entry).unwrap() / PAGE_BYTES
+        let start = &encode(entry).unwrap()[..12];
+        self.file.windows(start.len()).position(|bytes| bytes == start).unwrap() / PAGE_BYTES
     }
 
     fn is_noted_as_lost(&self) -> bool {
@@ -533,7 +499,7 @@ impl Log {
 
 /// A file without its spare zeros.
 fn used(mut file: Vec<u8>) -> Vec<u8> {
-    file.truncate(Mark::read(&file, 0).unwrap().end as usize + PAGE_BYTES);
+    file.truncate(Pages::parse(&file).unwrap().mark().unwrap().end as usize + PAGE_BYTES);
     file
 }
 
@@ -541,6 +507,16 @@ fn erased(file: &[u8], pages: &[usize]) -> Vec<u8> {
     let mut file = file.to_vec();
     pages.iter().for_each(|page| file[page * PAGE_BYTES..][..PAGE_BYTES].fill(0));
     file
+}
+
+/// Files with a command that holds `forged`, each a byte further on. They have lost their marks and the record's start.
+fn files_that_are_left_with(forged: &[u8]) -> impl Iterator<Item = Pages> {
+    (PAGE_BYTES..2 * PAGE_BYTES).map(move |padding| {
+        let payload = EntryPayload::Normal(Commands(vec![[&vec![1; padding], forged].concat().into()]));
+        let record = Record::whole(Default::default(), None, vec![Entry { payload, ..entry(1, 0) }]);
+        let file = [vec![0; PAGE_BYTES], pages_of(&record).unwrap()].concat();
+        Pages::parse(&erased(&file, &[1])).unwrap()
+    })
 }
 
 /// Starts a node that has other data too, with every call to the disk failing from `call` on. Says whether it got through.

@@ -62,33 +62,6 @@ async fn an_old_file_does_not_stand_in_for_a_later_one_with_a_bad_sector() {
     }
 }
 
-/// That release knows neither the note of a loss nor the successor, so it leaves both while the node votes again.
-#[tokio::test]
-async fn a_log_that_was_set_aside_does_not_come_back_once_release_0_2_0_has_run() {
-    let [log, peer] = [Log::in_batches(2).await, Log::in_batches(3).await];
-    let of_release_0_2_0 = |vote| {
-        let head = image::Head { vote, purged: None };
-        let record = seal(&Record { head, from: None, entries: Vec::new(), snapshot: None }).unwrap();
-        [seal(&((PAGE_BYTES + record.len()) as u64)).unwrap(), record].concat()
-    };
-    let (empty, voted) = (of_release_0_2_0(None), of_release_0_2_0(Some(Vote::new(9, 2))));
-    // That release has lost its own log and begun an empty one, or has not yet found that its log is damaged.
-    for file in [empty, erased(&voted, &[1]), erased(&voted, &[0, 1])] {
-        for has_crashed in [false, true] {
-            let root = tempfile::tempdir().unwrap();
-            write(root.path(), [&erased(&log.file, &[1]); 2]);
-            reopened(root.path()).await;
-            if has_crashed {
-                std::fs::write(root.path().join(SUCCESSOR), []).unwrap();
-            }
-            write_as_release_0_2_0(root.path(), &file);
-            assert_eq!(mend_folders(&[root.path(), peer.path()])[0], Mending::Failed);
-            reopened(root.path()).await;
-            assert_eq!(mend_folders(&[root.path(), peer.path()])[0], Mending::Failed);
-        }
-    }
-}
-
 /// The node crashed before it had noted the damage, and then both files went missing.
 #[test]
 fn a_successor_alone_does_not_hide_that_the_log_is_lost() {

@@ -1,6 +1,7 @@
 //! Logs that are mended from another snapshot than their own.
 
 use super::*;
+use crate::history::first_term_after;
 use crate::types::NOBODY;
 
 /// The third log has an earlier snapshot with all the entries after it, but for the last, which the other two still have.
@@ -118,69 +119,75 @@ async fn a_snapshot_is_not_taken_from_a_log_that_has_another_entry_under_the_sam
     assert_eq!(mend(&[&log, &forked.await])[0], Mending::Failed);
 }
 
-/// The second folder is from before a forced start, after which other entries got the ids of its last ones.
+/// The histories part after 7 entries. The given-up snapshot ends at each entry from there on, and the damaged log has got
+/// no further than the forced start, or to each later entry.
 #[tokio::test]
-#[should_panic(expected = "known issue: mending-across-a-forced-start")]
 async fn a_snapshot_is_not_taken_from_a_history_that_a_forced_start_gave_up() {
-    let ids = run(&[(1, 12)]);
-    let log = node(&ids, 5).await;
-    let given_up = Log::written_by(async |store| {
-        store_all(store, &ids[..8], 8, Vote::new(1, 1)).await;
-        store.keep_snapshot(Snapshot { snapshot: "another history".into(), ..snapshot_at(ids[8]) });
-        store.drop_up_to(ids[8]);
-    });
-    lose_the_snapshot(&log);
-    let outcome = mend(&[&log, &given_up.await])[0];
-    assert_eq!(outcome, Mending::Failed, "known issue: mending-across-a-forced-start");
+    let forced = first_term_after(1);
+    let (given_up, ids) = (run(&[(1, 9), (2, 5)]), run(&[(1, 7), (forced + 1, 5)]));
+    for len in 7..=ids.len() {
+        let log = node_with_vote(&ids[..len], 5, Vote::new(forced + 1, 1)).await;
+        lose_the_snapshot(&log);
+        for covered in 8..=given_up.len() {
+            assert_eq!(
+                mend(&[&log, &node(&given_up, covered).await])[0],
+                Mending::Failed,
+                "{len}, {covered}"
+            );
+        }
+        assert_eq!(mend(&[&log, &node(&given_up, 7).await])[0], Mending::Mended);
+        let expected = node_with_vote(&ids[..len], 7, Vote::new(forced + 1, 1)).await;
+        assert_eq!(reopened(log.path()).await, expected.contents);
+    }
 }
 
-/// The forged record has a snapshot that would do, and an entry in place of the one after its own.
 #[tokio::test]
-async fn bytes_of_a_command_that_look_like_a_record_are_not_joined_to_a_snapshot() {
-    let ids = run(&[(1, 7)]);
-    let Snapshot { meta, .. } = snapshot_at(ids[6]);
-    let entries = vec![Entry { payload: EntryPayload::Blank, ..entry_of(&ids[5]) }];
-    let snapshot = Some((meta, "forged".into()));
-    let forged = seal(&Record { head: Default::default(), from: Some(5), entries, snapshot }).unwrap();
-    let with_padding = async |padding: usize| {
-        let command = [vec![1; padding], forged.clone()].concat();
-        let payload = EntryPayload::Normal(Commands(vec![command.into()]));
+async fn a_log_that_missed_a_forced_start_is_not_moved_ahead_in_either_history() {
+    let (given_up, ids) = (run(&[(1, 12)]), run(&[(1, 7), (first_term_after(1), 5)]));
+    let [log, old, new] = [node(&given_up[..9], 5).await, node(&given_up, 11).await, node(&ids, 11).await];
+    lose_the_snapshot(&log);
+    assert_eq!(mend(&[&log, &old, &new])[0], Mending::Failed);
+}
+
+/// An operator may try `--trust-disk` before the mending.
+#[tokio::test]
+async fn a_forced_start_that_elected_nobody_has_given_nothing_up() {
+    let ids = run(&[(1, 12)]);
+    let (log, peer) =
+        (node(&ids[..6], 3).await, node_with_vote(&ids, 10, Vote::new(first_term_after(1), NOBODY)).await);
+    lose_the_snapshot(&log);
+    assert_eq!(mend(&[&log, &peer])[0], Mending::Mended);
+}
+
+/// Each entry has a term of its own, and the first has more than 75 MiB after it.
+#[tokio::test]
+async fn a_log_is_mended_from_another_snapshot_however_many_terms_and_bytes_follow_it() {
+    let ids = run(&Vec::from_iter((1..=120).map(|term| (term, 1))));
+    let with_snapshot = async |covered| {
         Log::written_by(async |store| {
-            store_all(store, &ids[..4], 2, Vote::new(1, 1)).await;
-            Store::append(store, [Entry { payload, log_id: ids[4] }]);
-            store.flush().await.unwrap();
-            Store::append(store, ids[5..].iter().map(entry_of));
+            store_all(store, &ids, covered, Vote::new(120, 1)).await;
+            let payload = EntryPayload::Normal(Commands(vec![vec![1; 16 << 20].into(); 5]));
+            Store::append(store, [Entry { payload, ..entry(120, 120) }]);
         })
         .await
     };
-    let place = |log: &Log| log.file.windows(forged.len()).position(|bytes| bytes == forged).unwrap();
-    let log = with_padding(PAGE_BYTES - place(&with_padding(PAGE_BYTES).await) % PAGE_BYTES).await;
-    assert_eq!(place(&log) % PAGE_BYTES, 0);
-
-    write(log.path(), [&erased(&log.file, &[place(&log) / PAGE_BYTES - 1]); 2]);
-    assert_eq!(mend(&[&log]), [Mending::Failed]);
-    assert_eq!(mend(&[&log, &node(&ids[..5], 5).await])[0], Mending::Mended);
-    assert_eq!(reopened(log.path()).await, node(&ids, 5).await.contents);
+    let log = with_snapshot(2).await;
+    write(log.path(), [&erased(&log.file, &[1, 2]); 2]);
+    assert_eq!(mend(&[&log, &node(&ids[..3], 3).await])[0], Mending::Mended);
+    assert_eq!(reopened(log.path()).await, with_snapshot(3).await.contents);
 }
 
+/// A disk writes a sector whole or not at all.
 #[test]
-fn the_largest_mark_and_outline_fit_into_their_page() {
-    let id = |back: u64| LogId::new_term_index(u64::MAX - back, u64::MAX - 1 - back);
-    let record = Record {
-        head: image::Head { vote: Some(Vote::new(u64::MAX, NOBODY)), purged: Some(id(100)) },
-        from: None,
-        entries: Vec::from_iter((0..100).rev().map(|back| entry_of(&id(back)))),
-        snapshot: Some((snapshot_at(id(100)).meta, Bytes::new())),
-    };
+fn the_largest_mark_fits_into_a_sector() {
+    let id = LogId::new_term_index(u64::MAX, u64::MAX - 1);
+    let head = image::Head { vote: Some(Vote::new(u64::MAX, NOBODY)), purged: Some(id) };
+    let record = Record::whole(head, Some((snapshot_at(id).meta, Bytes::new())), vec![entry_of(&id)]);
     let mut tally = mark::Tally::default();
-    tally.add(&record, 1 << 36).unwrap();
-    let at = tally.end();
-    tally.add(&Record { entries: Vec::new(), ..record }, 2 * PAGE_BYTES).unwrap();
-    let page = tally.first_page(at).unwrap();
-    assert!(Mark::read(&page, 0) == Some(tally.mark()));
-    let outline = outline::Outline::read(&page, 0).unwrap();
-    let starts = [PAGE_BYTES, at - PAGE_BYTES, at, at + PAGE_BYTES].map(|at| outline.has_record_at(at));
-    assert_eq!(starts, [false, false, true, false]);
+    tally.add(&record, 1 << 62).unwrap();
+    let mut page = page_of(tally.mark()).unwrap();
+    page[512..].fill(0);
+    assert!(Pages::parse(&page).unwrap().mark() == Some(tally.mark()));
 }
 
 /// The ids of a log from its beginning, given each term and how many entries it has.
