@@ -10,6 +10,7 @@ from agent import ROOT
 from alliance import Alliance
 from mishaps import Mishaps
 from scripted import Scripted
+from stored import Stored
 
 # Many trainers share a few cores.
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -27,6 +28,14 @@ def model(tmp_path: Path) -> Path:
 @pytest.fixture
 def alliance(tmp_path: Path) -> Iterator[Alliance]:
     with Alliance(tmp_path) as alliance:
+        yield alliance
+
+
+@pytest.fixture
+def stored(request, tmp_path: Path, monkeypatch) -> Iterator[Stored]:
+    with Stored(getattr(request, "param", "0.3.0"), tmp_path) as alliance:
+        for name, value in (alliance.clock() | {"WARDROUND_ARCHIVE": "archive"}).items():
+            monkeypatch.setenv(name, value)
         yield alliance
 
 

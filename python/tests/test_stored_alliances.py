@@ -1,59 +1,26 @@
 """This release takes over the folders, kits and backups that each release has left in testing/samples/stored.
 
-store_alliance.py says what they hold. Every process has its clock set to two days after they were stored, so
-the certificates have always just expired, the memberships never have, and today's date does not matter.
+store_alliance.py says what they hold, and test_migration.py tries the migration on troubled folders.
 """
 
-import contextlib
-import json
-import re
 import shutil
-import tarfile
-import time
-from pathlib import Path
 
 import pytest
 
 import plain_trainer
 import releases
-from agent import ROOT
-from alliance import NODES, SITES, Alliance, free_port
+from alliance import NODES, SITES
 from cluster import TIMEOUT_S
-from middleboxes import shifted_clock
+from stored import ALLIANCES, OLD, Stored, folders
 
-FOLDERS = sorted((ROOT / "testing/samples/stored").iterdir())
-DAY_S = 24 * 3600
-
-
-class Stored(Alliance):
-    """An alliance that exists already. Its nodes get new ports, as an operator would give them."""
-
-    def __init__(self, folder: Path, old_ports: list[int]) -> None:
-        contextlib.ExitStack.__init__(self)
-        self.folder, self.processes = folder, {}
-        self.ports = {node: free_port() for node in NODES}
-        moves = dict(zip(old_ports, self.ports.values(), strict=True))
-        for path in folder.glob("*/cluster.toml"):
-            path.write_text(
-                re.sub(r"(?<=127.0.0.1:)\d+", lambda port: str(moves[int(port[0])]), path.read_text())
-            )
+each_alliance = pytest.mark.parametrize("stored", ALLIANCES, indirect=True)
 
 
-@pytest.fixture(params=FOLDERS, ids=lambda folder: folder.name)
-def stored(request, tmp_path, monkeypatch):
-    with tarfile.open(request.param / "alliance.tar.xz") as archive:
-        archive.extraction_filter = lambda member, _: member
-        archive.extractall(tmp_path)
-    facts = json.loads((tmp_path / "stored.json").read_text())
-    for name, value in shifted_clock(f"{facts['stored_at'] + 2 * DAY_S - int(time.time()):+}").items():
-        monkeypatch.setenv(name, value)
-    monkeypatch.setenv("WARDROUND_ARCHIVE", "archive")
-    with Stored(tmp_path, facts["ports"]) as alliance:
-        yield alliance
-
-
+@each_alliance
 def test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds(stored):
     folder = stored.folder
+    before = (folder / "data-1/audit/audit.jsonl").read_text()
+    stored.run(f"migrate {folders(*NODES)}")
     stored.start_nodes()
     for study in "sealed", "open":
         for site in SITES:
@@ -65,12 +32,19 @@ def test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds(st
             assert stored.processes[f"{study}-{site}"].wait(TIMEOUT_S) == 0, stored.log(f"{study}-{site}")
 
     assert not list(folder.glob("data-*/log/*.damaged"))
-    # Site c had not masked its update. It masks nothing with secrets from its disk, so its round is repeated.
-    assert [(line["study"], line["site"]) for line in stored.audit("withdrew")] == [("open", "c")]
-    aborted = [line for line in stored.audit("aborted") if line["reason"] != "recalibrate"]
-    assert [(line["study"], line["reason"]) for line in aborted] == [("open", "too_few_uploads")]
+    assert releases.export(stored).startswith(before)
+    aborted = [
+        (line["study"], line["reason"]) for line in stored.audit("aborted") if line["reason"] != "recalibrate"
+    ]
+    withdrew = [(line["study"], line["site"]) for line in stored.audit("withdrew")]
     tasks = (folder / "tasks.log").read_text().splitlines()
-    assert sorted(task.split()[0] for task in tasks if "-2" in task) == [f"open-{site}-2" for site in SITES]
+    if stored.name in OLD:
+        assert (aborted, withdrew) == ([("sealed", "operator"), ("open", "operator")], [])
+    else:
+        # Site c had not masked its update. It masks nothing with secrets from its disk, so it withdraws.
+        assert (aborted, withdrew) == ([("open", "too_few_uploads")], [("open", "c")])
+    repeated = sorted(f"{study}-{site}-2" for study, _ in aborted for site in SITES)
+    assert sorted(task.split()[0] for task in tasks if "-2" in task) == repeated
     assert f"open-a-3 {3 * plain_trainer.LOCAL_STEP}" in tasks, "the site's local tensor was lost"
     assert [line for line in stored.audit("voided") if line["study"] == "sealed"] == []
     releases.check_audit_logs(stored, folder / "export.jsonl")
@@ -92,8 +66,11 @@ def spend_more_of_the_budget(stored: Stored) -> None:
         releases.start_site(stored, "private", site)
     assert stored.processes["private-a"].wait(TIMEOUT_S) == 0, stored.log("private-a")
     assert uploads() > before > 0
+    first, second = (line["epsilon_spent"] for line in stored.audit("saved") if line["study"] == "private")
+    assert second > first
 
 
+@each_alliance
 def test_the_backup_is_restored_and_serves_every_version_also_from_the_archive(stored):
     for node in NODES:
         shutil.rmtree(stored.folder / f"data-{node}")
@@ -109,8 +86,8 @@ def test_the_backup_is_restored_and_serves_every_version_also_from_the_archive(s
     stored.operate("roster add not-on-the-roster.admission")
 
 
-@pytest.mark.parametrize("stored", [ROOT / "testing/samples/stored/0.2.0"], ids=["0.2.0"], indirect=True)
-def test_a_backup_of_format_6_gives_out_no_number_before_the_format_is_raised(stored):
+@pytest.mark.parametrize("stored", OLD, indirect=True)
+def test_an_old_backup_gives_out_no_number_again(stored):
     # The lost cluster may have started this study after the backup.
     stored.write_study(name="later")
     stored.run("study sign study.toml --root root --out later.json")
@@ -122,27 +99,42 @@ def test_a_backup_of_format_6_gives_out_no_number_before_the_format_is_raised(st
     formed = stored.audit("restored_cluster_formed")[-1]["at"]
     terms = f"--at-version {stored.operate('status --study open')['version']} --after-backup {formed}"
     stored.run(f"study sign-waiver open.charter.json {terms} --root root --out after-backup.json")
-    lines = [
-        "study allow-retry after-backup.json --study open",
-        "study start study.toml --charter later.json",
-    ]
-    for line in lines:
-        run = stored.attempt(f"{line} --kit operator --timeout {TIMEOUT_S}s")
-        assert run.returncode != 0 and "finish-upgrade" in run.stderr, line
-
-    stored.operate("cluster finish-upgrade")
-    for line in lines:
-        stored.operate(line)
+    stored.operate("study allow-retry after-backup.json --study open")
+    stored.operate("study start study.toml --charter later.json")
     gaps = {line["study"]: line["version"] // 1_000_000 for line in stored.audit("versions_lost")}
     assert gaps == {"open": formed // 1000, "later": formed // 1000}
     stored.operate("cluster backup second-backup")
     stored.run("audit verify second-backup/audit.jsonl --kit operator")
 
 
+@pytest.mark.parametrize("stored", ["0.3.0-in-format-6"], indirect=True)
+@pytest.mark.parametrize("source", ["folders", "backup"])
+def test_whoever_was_revoked_stays_so(stored, source):
+    if source == "folders":
+        stored.run(f"migrate {folders(*NODES)}")
+    else:
+        for node in NODES:
+            shutil.rmtree(stored.folder / f"data-{node}")
+        stored.run("cluster restore backup --kit node-1 --data data-1")
+    stored.start_nodes()
+    stored.operate("cluster wait")
+    for line in (
+        "status --kit revoked",
+        "status --kit revoked-auditor",
+        "roster add revoked.admission --kit operator",
+    ):
+        run = stored.attempt(line)
+        assert run.returncode != 0 and "was revoked" in run.stderr, line
+
+
+@each_alliance
 def test_the_signed_documents_and_the_audit_export_are_accepted(stored):
     receipts = " ".join(f"--against {path}" for path in stored.folder.glob("*.state/receipts.jsonl"))
     stored.run(f"audit verify export.jsonl --kit operator --against backup/audit.jsonl {receipts}")
     for study in "sealed", "open", "private":
         assert stored.run(f"approve {study}.charter.json --kit a --show")["approved"]
+    stored.run(
+        "alliance rotate-key --root root --nodes 1,2,3 --checkpoint backup/audit.jsonl --out next.json"
+    )
     stored.run("alliance admit applicant.request --root root --out applicant.admission")
     stored.run("enrol accept applicant.admission --kit applicant")

@@ -131,6 +131,11 @@ impl ClusterId {
         mark(disk, &draw(kit))
     }
 
+    /// Gives a folder the id that all folders get whose logs begin with this snapshot.
+    pub fn derive_for(disk: &Disk, kit: &Kit, snapshot: &[u8]) -> io::Result<()> {
+        mark(disk, &id_from(kit, snapshot))
+    }
+
     /// Whether Raft may start, now that the recovery gate has heard enough replicas. It blocks.
     ///
     /// `founds` says that none of them has a log, and that this node is the one to draw a new cluster's id. A node that
@@ -239,8 +244,12 @@ fn complaint(own: &Claim, hold: Hold, peer: NodeId, theirs: &Claim) -> String {
 }
 
 /// An id begins with the alliance's, so that a node knows another alliance's folder without asking anyone.
+fn id_from(kit: &Kit, origin: &[u8]) -> String {
+    format!("{}-{}", alliance(kit), &Digest::of(origin).to_string()[..24])
+}
+
 fn draw(kit: &Kit) -> String {
-    format!("{}-{}", alliance(kit), &Digest::of(&rand::random::<[u8; 32]>()).to_string()[..24])
+    id_from(kit, &rand::random::<[u8; 32]>())
 }
 
 fn alliance(kit: &Kit) -> String {

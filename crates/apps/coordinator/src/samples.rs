@@ -201,6 +201,7 @@ fn documents() -> Samples {
         RestoredClusterFormed {},
         KeyRotated { rotation, by },
         Founded { format },
+        Migrated { from_format, format },
         FormatRaised { format, by },
         Checkpoint { checkpoint, signer }
     );

@@ -25,7 +25,7 @@ use wardround_program::output::Output;
 
 use crate::commands::{
     alliance, approve, audit, budget, cluster, completions, confine, dashboard, dev, doctor, enrol, init,
-    metrics, model, node, plan, report, roster, sim, site, status, study,
+    metrics, migrate, model, node, plan, report, roster, sim, site, status, study,
 };
 
 #[cfg(target_os = "linux")]
@@ -64,6 +64,8 @@ enum Command {
     Doctor(doctor::Args),
     /// Run one node of the coordinator
     Node(node::Args),
+    /// Convert the data folders of stopped nodes of release 0.2.0 or 0.3.0
+    Migrate(migrate::Args),
     /// Show how far the study has got
     Status(status::Args),
     /// Show the pooled metrics of every saved version
@@ -128,6 +130,7 @@ async fn run(command: Command, output: Output) -> Result<()> {
         Command::Confine(args) => confine::run(args),
         Command::Doctor(args) => doctor::run(args, output).await,
         Command::Node(args) => node::run(args).await,
+        Command::Migrate(args) => migrate::run(args, output).await,
         Command::Status(args) => status::run(args, output).await,
         Command::Metrics(args) => metrics::run(args, output).await,
         Command::Dashboard(args) => dashboard::run(args, output).await,

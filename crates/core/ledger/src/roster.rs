@@ -7,6 +7,7 @@ use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
 use wardround_protocol::{AllianceEvent, Conviction, Event, Refusal, Standing};
 
 use crate::audit::Audit;
+use crate::import;
 use crate::{NodeId, Rejection};
 
 /// A site is its name: however many certificates it holds, it is enrolled, invited and counted once.
@@ -194,5 +195,21 @@ impl Roster {
             by: by.clone(),
         });
         self.sites.insert(name, Enrolment { number, membership });
+    }
+}
+
+impl From<import::Roster> for Roster {
+    fn from(old: import::Roster) -> Self {
+        let sites = old.sites.into_iter().zip(0..);
+        Self {
+            sites: sites
+                .map(|(membership, number)| (membership.body.name.clone(), Enrolment { number, membership }))
+                .collect(),
+            revoked: old.revoked_sites,
+            revoked_staff: old.revoked_staff,
+            revoked_nodes: old.revoked_nodes,
+            convicted: old.convicted_sites,
+            keys: old.keys,
+        }
     }
 }

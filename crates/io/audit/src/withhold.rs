@@ -74,6 +74,7 @@ impl SiteView {
             AllianceEvent::Checkpoint { .. }
             | AllianceEvent::KeyRotated { .. }
             | AllianceEvent::Founded { .. }
+            | AllianceEvent::Migrated { .. }
             | AllianceEvent::FormatRaised { .. }
             | AllianceEvent::ClusterRestored
             | AllianceEvent::RestoredClusterFormed => true,

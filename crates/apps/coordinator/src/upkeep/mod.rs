@@ -11,5 +11,6 @@ pub mod readiness;
 pub mod reconfiguration;
 pub mod report;
 pub mod rotation;
+pub mod seed;
 pub mod space;
 pub mod tidy;

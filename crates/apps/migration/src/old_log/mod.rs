@@ -15,7 +15,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use self::pages::{PAGE_BYTES, UnknownFormat};
-pub use self::types::{Entry, LogId, Membership, Payload, Snapshot, Vote};
+pub use self::types::{Entry, LogId, MAX_COMMANDS_PER_ENTRY, Membership, Payload, Snapshot, Vote};
 
 /// Release 0.3.0 kept the log in both. Release 0.2.0 kept it in the first, and built that file's successor in the second.
 const FILES: [&str; 2] = ["log.wal", "log.wal.fresh"];

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-const MAX_COMMANDS_PER_ENTRY: u64 = 64;
+pub const MAX_COMMANDS_PER_ENTRY: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogId {

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
-use wardround_coordinator::backup;
 use wardround_identity::{
     Admission, EnrolmentRequest, Kit, Membership, Name, NodeAddress, PublicKey, RequestFile, Role, Root,
     Rotation, RoundTrip, Signed, Terms, Time,
 };
+use wardround_migration::backup;
 use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line};

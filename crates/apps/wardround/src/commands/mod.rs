@@ -13,6 +13,7 @@ pub mod doctor;
 pub mod enrol;
 pub mod init;
 pub mod metrics;
+pub mod migrate;
 pub mod model;
 pub mod node;
 pub mod plan;

@@ -4,7 +4,7 @@ mod examine;
 mod pending_proofs;
 mod record;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
@@ -22,6 +22,8 @@ pub(crate) struct Inquests {
     pub findings: usize,
     /// Disputes ever raised.
     pub disputes: u64,
+    /// See [`crate::import::Study::suspects`].
+    pub inherited_suspects: BTreeSet<Name>,
 }
 
 impl Inquests {
@@ -34,7 +36,8 @@ impl Inquests {
 
     /// Whether the site was part of any open inquest.
     pub fn excuse(&mut self, site: &Name) -> bool {
-        self.open.values_mut().filter_map(|record| record.excuse(site).then_some(())).count() > 0
+        let inquests = self.open.values_mut().filter_map(|record| record.excuse(site).then_some(())).count();
+        self.inherited_suspects.remove(site) || inquests > 0
     }
 
     /// Excuses the site from the inquests that honest sites can bring about. It stays a respondent in the others, even
@@ -49,7 +52,7 @@ impl Inquests {
     /// The sites that owe an answer to an inquest into sabotage.
     pub fn suspects(&self) -> impl Iterator<Item = &Name> {
         let into_sabotage = self.open.values().filter(|record| !record.cause.may_be_harmless());
-        into_sabotage.flat_map(Record::debtors)
+        into_sabotage.flat_map(Record::debtors).chain(&self.inherited_suspects)
     }
 
     /// The debtors that the next round would be the first to go without.

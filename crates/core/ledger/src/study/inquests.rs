@@ -20,7 +20,11 @@ impl Study {
 
     /// The sites that the next round may not invite, because they owe an answer or an opening.
     pub fn suspended(&self) -> BTreeSet<&Name> {
-        self.inquests.overdue(self.last_round).flat_map(Record::debtors).collect()
+        self.inquests
+            .overdue(self.last_round)
+            .flat_map(Record::debtors)
+            .chain(&self.inquests.inherited_suspects)
+            .collect()
     }
 
     /// For each site, the number of unexplained rounds in which no neighbour has confirmed one of its masks.

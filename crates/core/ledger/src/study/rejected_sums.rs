@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 
 use super::Study;
+use crate::import;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RejectedSums {
@@ -45,5 +46,11 @@ impl RejectedSums {
         }
         self.bench_versions = (2 * self.bench_versions).clamp(FIRST_REST_VERSIONS, LONGEST_REST_VERSIONS);
         self.until_version = version + self.bench_versions;
+    }
+}
+
+impl From<import::Implicated> for RejectedSums {
+    fn from(import::Implicated { sites, bench_versions, until_version }: import::Implicated) -> Self {
+        Self { implicated: sites, bench_versions, until_version }
     }
 }

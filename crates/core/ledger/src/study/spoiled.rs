@@ -12,6 +12,7 @@ use wardround_protocol::{Event, Spoiled};
 
 use super::Study;
 use crate::audit::Audit;
+use crate::import;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SpoiledVersions {
@@ -91,5 +92,12 @@ impl SpoiledVersions {
             mark.is_accepted = false;
             audit.record(Event::Spoiled { round, version, site });
         }
+    }
+}
+
+impl From<BTreeMap<u64, import::Spoiled>> for SpoiledVersions {
+    fn from(old: BTreeMap<u64, import::Spoiled>) -> Self {
+        let mark = |(version, import::Spoiled { sites, is_accepted })| (version, Mark { sites, is_accepted });
+        Self { examined: BTreeMap::new(), marks: old.into_iter().map(mark).collect() }
     }
 }

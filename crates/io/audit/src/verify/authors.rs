@@ -120,6 +120,11 @@ impl Authors {
                 self.restored_at = Some(at);
                 self.origin.is_some()
             }
+            // A migration aborts the open rounds, as a restore does.
+            AllianceEvent::Migrated { .. } => {
+                self.restored_at = Some(at);
+                true
+            }
             AllianceEvent::RestoredClusterFormed => self.origin.is_some(),
             AllianceEvent::Enrolled { site, membership, .. } => {
                 self.site_keys.entry(site.clone()).or_default().insert(membership.body.key);
@@ -201,6 +206,7 @@ impl Authors {
             | AllianceEvent::ClusterRestored
             | AllianceEvent::RestoredClusterFormed
             | AllianceEvent::Founded { .. }
+            | AllianceEvent::Migrated { .. }
             | AllianceEvent::FormatRaised { .. }
             | AllianceEvent::Checkpoint { .. } => return None,
         };

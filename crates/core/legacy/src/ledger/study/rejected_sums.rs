@@ -14,10 +14,10 @@ use super::Study;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RejectedSums {
     /// The sites that were in every rejected sum. A saved version clears nobody, since a site may attack only at times.
-    implicated: BTreeSet<Name>,
-    bench_versions: u64,
+    pub implicated: BTreeSet<Name>,
+    pub bench_versions: u64,
     /// The rest ends once this version is saved.
-    until_version: u64,
+    pub until_version: u64,
 }
 
 /// A rest must outlast the retry and two more rounds, so that each site sits out and comes back within it.

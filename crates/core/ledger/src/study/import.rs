@@ -1,0 +1,42 @@
+//! A study that goes on from an earlier release's.
+
+use wardround_protocol::{AbortReason, Event};
+
+use super::Study;
+use crate::audit::Audit;
+use crate::import;
+
+impl Study {
+    pub(crate) fn import(old: import::Study, audit: &mut Audit) -> Self {
+        let mut study = Self {
+            returns: old.returns,
+            archived_before: old.archived_before,
+            kept_on_nodes: old.kept_on_nodes,
+            optimizer_state: old.optimizer_state,
+            calibration: old.calibration,
+            metrics: old.metrics,
+            records_counted_thousandths: old.records_counted_thousandths,
+            recent_rounds_ms: old.recent_rounds_ms,
+            finished: old.finished,
+            pause_at_version: old.pause_at_version,
+            target_reached_by: old.target_reached_by,
+            last_round: old.last_round,
+            opened_sums: old.opened_sums.into(),
+            participation: old.sites.into(),
+            rejected_sums: old.implicated.into(),
+            spoiled_versions: old.spoiled_versions.into(),
+            ..Self::with_versions(old.charter, old.settings, old.versions)
+        };
+        study.encoding_record.status = old.encoding_status;
+        if old.has_open_round {
+            audit.record(Event::Aborted { round: old.last_round, reason: AbortReason::Operator });
+            study.participation.count_uploads_of(old.last_round);
+            study.between_rounds(audit);
+        }
+        for (site, round) in old.suspects.into_iter().filter(|_| !study.finished) {
+            study.inquests.inherited_suspects.insert(site.clone());
+            audit.record(Event::Suspended { round, site });
+        }
+        study
+    }
+}

@@ -1,0 +1,84 @@
+"""`wardround migrate` as an operator runs it, on the folders that release 0.3.0 stored.
+
+The tests of `crates/apps/migration` cut it off at every write, and try each of its refusals.
+"""
+
+import os
+import shutil
+
+import pytest
+
+import releases
+from alliance import NODES, SITES, command
+from cluster import TIMEOUT_S
+from stored import Stored, folders
+
+
+def test_each_machine_migrates_its_own_folder_from_the_reports(stored):
+    assert "missing: 2,3" in refusal(stored, f"migrate {folders(1)}")
+    assert "wardround migrate" in refusal(stored, f"node {folders(1)}")
+    for node in NODES:
+        stored.run(f"migrate {folders(node)} --out {node}.report")
+    assert (stored.folder / "1.report").stat().st_mode & 0o077 == 0
+    assert "is not finished" in refusal(stored, f"node {folders(1)}")
+    assert "missing: 3" in refusal(stored, f"migrate {folders(1)} --with 2.report")
+
+    for node in NODES:
+        assert stored.run(f"migrate {folders(node)} --with 1.report 2.report 3.report")["migrated"] == [node]
+    assert stored.run(f"migrate {folders(*NODES)}")["migrated"] == []
+    stored.start_nodes()
+    finish_a_study(stored)
+    assert "stop every node" in refusal(stored, f"migrate {folders(*NODES)}")
+
+
+def test_a_lost_replica_and_files_that_only_one_replica_has_cost_nothing(stored):
+    folder = stored.folder
+    models = sorted({*os.listdir(folder / "data-1/models")} & {*os.listdir(folder / "data-2/models")})
+    shutil.rmtree(folder / "data-3")
+    (folder / "data-3").mkdir()
+    for index, name in enumerate(models):
+        (folder / f"data-{1 + index % 2}/models/{name}").unlink()
+    assert "--lost 3" in refusal(stored, f"migrate {folders(*NODES)}")
+
+    stored.run(f"migrate {folders(*NODES)} --lost 3")
+    stored.start_nodes()
+    finish_a_study(stored)
+    releases.check_audit_logs(stored, folder / "export.jsonl")
+
+
+@pytest.mark.parametrize("stored", ["0.2.0"], indirect=True)
+def test_two_replicas_go_on_alone_and_the_third_is_migrated_later(stored):
+    stored.run(f"migrate {folders(1, 2)} --lost 3")
+    stored.run(f"migrate {folders(1)} --out 1.report")
+    for node in 1, 2:
+        stored.start(f"node-{node}", command(f"node {folders(node)} --trust-disk"))
+    finish_a_study(stored)
+
+    stored.run(f"migrate {folders(3)} --with 1.report data-2/migration")
+    stored.start_node(3)
+    stored.operate("cluster wait")
+    releases.check_audit_logs(stored, stored.folder / "export.jsonl")
+
+
+def test_the_folder_of_dev_is_migrated_with_one_option(stored):
+    assert "holds no cluster" in refusal(stored, "migrate --dir .")
+    for node in NODES:
+        (stored.folder / f"data-{node}").rename(stored.folder / f"replica-{node}")
+    assert stored.run("migrate --dir .")["migrated"] == list(NODES)
+
+
+def refusal(stored: Stored, line: str) -> str:
+    run = stored.attempt(line)
+    assert run.returncode == 1, run.stdout
+    return run.stderr
+
+
+def finish_a_study(stored: Stored) -> None:
+    for site in SITES:
+        releases.start_site(stored, "sealed", site)
+    for site in SITES:
+        assert stored.processes[f"sealed-{site}"].wait(TIMEOUT_S) == 0, stored.log(f"sealed-{site}")
+    stored.operate("cluster backup new-backup")
+    log = releases.export(stored)
+    assert log.startswith((stored.folder / "export.jsonl").read_text())
+    assert releases.check_versions(log, "sealed", stored.folder / "new-backup/models") == 4
