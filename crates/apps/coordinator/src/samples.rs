@@ -153,8 +153,6 @@ fn documents() -> Samples {
         Paused { at_version, by },
         Resumed { by },
         RetryAllowed { waiver, by },
-        RetryDeadlinePassed { sites },
-        RetryDeadlineRestarted {},
         Invited { round, base_version, quorum, sites },
         CohortFormed { round, context, sites, holders, threshold, neighbours },
         Withdrew { round, site, cause },
@@ -202,7 +200,6 @@ fn documents() -> Samples {
         KeyRotated { rotation, by },
         Founded { format },
         Migrated { from_format, format },
-        FormatRaised { format, by },
         Checkpoint { checkpoint, signer }
     );
     let as_a_line = |event: fn(&mut Maker) -> Event| {
@@ -216,7 +213,7 @@ fn documents() -> Samples {
         }
     };
     samples
-        .frozen_before(8, &["audit line", "audit event"])
+        .frozen_before(8, &["audit line", "audit event", "wardround upload v1"])
         .json_from("audit line", about_a_study.map(as_a_line))
         .json_from("audit event", about_the_alliance)
         .json::<Receipt>("Receipt")

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
+use wardround_audit::Logged;
 use wardround_identity::{Digest, Name, Time};
 use wardround_protocol::{AbortReason, AllianceEvent, Event, InquestCause, Line, Refusal};
 
@@ -80,7 +81,7 @@ impl Histories {
     pub fn read(&mut self, line: &[u8]) {
         self.lines_read += 1;
         self.last_line = Some(Digest::of(line));
-        if let Ok(Line { at, study, event, .. }) = serde_json::from_slice(line) {
+        if let Some(Line { at, study, event, .. }) = Logged::line(line) {
             if event == Event::Alliance(AllianceEvent::ClusterRestored) {
                 self.by_study.values_mut().for_each(History::note_restore);
             }

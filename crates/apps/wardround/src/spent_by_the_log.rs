@@ -11,6 +11,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 use tokio::time::sleep;
 use tracing::warn;
+use wardround_audit::Logged;
 use wardround_client::Client;
 use wardround_identity::{Digest, Kit, Name, PublicKey, Signed};
 use wardround_protocol::privacy::Privacy;
@@ -48,8 +49,7 @@ async fn read_log(kit_dir: &Path) -> Result<OwnUploads> {
         let kit = Kit::load(kit_dir)?;
         let (client, mut found) = (Client::new(&kit), OwnUploads::of(&kit));
         let read = |line: &[u8]| {
-            // The lines of other sites' studies are withheld, and do not parse.
-            serde_json::from_slice(line).into_iter().for_each(|line| found.note(line));
+            Logged::line(line).into_iter().for_each(|line| found.note(line));
             ControlFlow::<()>::Continue(())
         };
         // The signed log may end at an old checkpoint. A site gets the unsigned one only if a majority finds it current.

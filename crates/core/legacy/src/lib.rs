@@ -6,8 +6,12 @@
 //! **This code is frozen.** Sites hold receipts for those bytes, so even a flaw in it must stay. It has its own copy of
 //! every type, so that the running code is free to change. Only code that reads old data may use it.
 
+pub mod audit;
 pub mod ledger;
 pub mod model;
 pub mod privacy;
 pub mod protocol;
+#[cfg(test)]
+mod samples;
 pub mod secagg;
+pub mod site;

@@ -19,8 +19,6 @@ pub enum InquestCause {
     Garbage,
     /// The size histograms moved a bound far, or had the round repeated. Honest updates can do that, and so can forged size histograms.
     SizeChange,
-    /// What format 6 has in place of [`Self::Understated`]. Release 0.2.0 also scaled such a sum down.
-    Repaired,
     /// The round was saved, and drawn by lot or asked for by an operator.
     SpotCheck,
     /// The round was saved with a sum that is within the sites' bounds, but larger than their size reports allow.

@@ -210,11 +210,6 @@ pub enum WithdrawalCause {
 }
 
 impl WithdrawalCause {
-    /// The cause that a log of format 6 can hold.
-    pub fn in_format_6(self) -> Self {
-        if self > Self::CoordinatorMisbehaved { Self::TrainerFailed } else { self }
-    }
-
     /// Whether the site no longer has the round's secrets, and so cannot answer as a holder either.
     pub fn erases_secrets(self) -> bool {
         matches!(self, Self::KeysLost | Self::CoordinatorMisbehaved)

@@ -1,7 +1,7 @@
 //! The audit log as a site may read it: the lines about its own studies, and only the hashes of the others.
 //!
 //! The hashes are the Merkle tree's leaves, so the site can still check every checkpoint, and so every line it is shown.
-//! Each line's [salt](Line::salt) keeps the site from finding the line by hashing guesses.
+//! Each line's [salt](wardround_protocol::Line::salt) keeps the site from finding the line by hashing guesses.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,7 +9,9 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_merkle::Hash;
-use wardround_protocol::{AllianceEvent, Event, Line, Members};
+use wardround_protocol::Members;
+
+use crate::readers::{Heading, Readers};
 
 /// What one site may see.
 pub struct SiteView {
@@ -39,54 +41,25 @@ impl SiteView {
     pub fn of(&self, page: &[u8]) -> io::Result<Vec<u8>> {
         let mut shown = Vec::with_capacity(page.len());
         for text in page.split(|&byte| byte == b'\n').filter(|text| !text.is_empty()) {
-            let line: Line = serde_json::from_slice(text)?;
-            if self.shows(&line) {
+            let Heading { seq, readers, convicted } = Heading::of(text)?;
+            if self.is_among(&readers) {
                 shown.extend_from_slice(text);
             } else {
-                let convicted =
-                    if let Event::Convicted { site, .. } = line.event { Some(site) } else { None };
                 let convicted = convicted.filter(|site| self.shares_a_study_with(site));
-                serde_json::to_writer(
-                    &mut shown,
-                    &Withheld { seq: line.seq, leaf: Hash::of_leaf(text), convicted },
-                )?;
+                serde_json::to_writer(&mut shown, &Withheld { seq, leaf: Hash::of_leaf(text), convicted })?;
             }
             shown.push(b'\n');
         }
         Ok(shown)
     }
 
-    fn shows(&self, line: &Line) -> bool {
-        match (&line.study, &line.event) {
-            (Some(study), _) => self.studies.contains_key(study),
-            (None, Event::Alliance(event)) => self.needs(event),
-            (None, event) => matches!(event, Event::Refused { site: Some(site), .. } if *site == self.site),
-        }
-    }
-
-    /// Whether it takes this line to verify the site's studies.
-    #[deny(clippy::wildcard_enum_match_arm)]
-    fn needs(&self, event: &AllianceEvent) -> bool {
-        match event {
-            AllianceEvent::Enrolled { site, .. }
-            | AllianceEvent::Revoked { site, .. }
-            | AllianceEvent::Reinstated { site, .. } => self.shares_a_study_with(site),
-            AllianceEvent::Checkpoint { .. }
-            | AllianceEvent::KeyRotated { .. }
-            | AllianceEvent::Founded { .. }
-            | AllianceEvent::Migrated { .. }
-            | AllianceEvent::FormatRaised { .. }
-            | AllianceEvent::ClusterRestored
-            | AllianceEvent::RestoredClusterFormed => true,
-            AllianceEvent::StaffRevoked { .. }
-            | AllianceEvent::NodeRevoked { .. }
-            | AllianceEvent::NodeChangeOrdered { .. }
-            | AllianceEvent::NodeChangeCancelled { .. }
-            | AllianceEvent::NodesChanged { .. }
-            | AllianceEvent::NodeMoveOrdered { .. }
-            | AllianceEvent::NodeMoved { .. }
-            | AllianceEvent::NodeDestroyed { .. }
-            | AllianceEvent::BackedUp { .. } => false,
+    fn is_among(&self, readers: &Readers) -> bool {
+        match readers {
+            Readers::SitesOf(study) => self.studies.contains_key(study),
+            Readers::PeersOf(site) => self.shares_a_study_with(site),
+            Readers::Site(site) => *site == self.site,
+            Readers::EverySite => true,
+            Readers::NoSite => false,
         }
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use tokio::time::sleep;
 use tracing::{info, warn};
+use wardround_audit::Logged;
 use wardround_identity::{Name, Time};
 use wardround_protocol::{Event, Line};
 
@@ -25,7 +26,7 @@ pub async fn follow(log: &LogView, machine: &Machine, lifecycle: &Lifecycle, tal
         let page = if next < until { page.await.unwrap_or_default() } else { Vec::new() };
         for line in page.split_inclusive(|&byte| byte == b'\n') {
             next += 1;
-            if let Ok(line) = serde_json::from_slice(line) {
+            if let Some(line) = Logged::line(line) {
                 tell(line, &mut began, tallies);
             }
         }
@@ -89,14 +90,6 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::Spoiled { round, version, site } => {
             warn!(seq, study, round, version, %site, "a saved version has the update that convicted this site")
         }
-        Event::RetryDeadlinePassed { sites } => {
-            warn!(
-                seq,
-                study,
-                ?sites,
-                "the retry rule no longer protects these sites, since its deadline has passed"
-            )
-        }
         Event::VersionsLost { after, version } => {
             info!(seq, study, after, version, "went on above the versions that the backup lacks")
         }
@@ -125,7 +118,6 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         | Event::InquestClosed { .. }
         | Event::Archived { .. }
         | Event::KeptOnNodes { .. }
-        | Event::RetryDeadlineRestarted
         | Event::Alliance(_) => {}
     }
 }

@@ -17,7 +17,6 @@ use wardround_identity::{Approval, Name, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::release::STATE_FORMATS;
 use wardround_protocol::{
     Cursor, KeepUp, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Withdrawal, WithdrawalCause, Work,
 };
@@ -46,7 +45,6 @@ pub(super) struct Driver<T, L> {
     policy_filter: PolicyFilter,
     terms_log: TermsLog,
     left_out: LeftOut,
-    disk: Disk,
     store: Store,
     kept_upload: KeptUpload,
     receipts: Receipts,
@@ -109,7 +107,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             policy_filter,
             terms_log: TermsLog::default(),
             left_out: LeftOut::default(),
-            disk: disk.clone(),
             store,
             kept_upload,
             receipts,
@@ -173,7 +170,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             let was_masked = matches!(input, Input::Masked(_));
             let effects;
             (site, effects) = self.step(site, input).await;
-            self.raise_format_for(&effects).await?;
             self.keep_upload(&effects).await;
             for effect in effects {
                 match effect {
@@ -380,19 +376,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             update_log::report(&masked, &layout);
             Ok(Some(Input::Masked(masked)))
         });
-    }
-
-    /// Marks the state folder before it takes a cause of withdrawal that release 0.2.0 could not read.
-    async fn raise_format_for(&mut self, effects: &[Effect]) -> Result<(), Stopped> {
-        for effect in effects {
-            if let Effect::Send(SiteMessage::Withdraw(Withdrawal { cause, .. })) = effect
-                && cause.in_format_6() != *cause
-            {
-                let disk = self.disk.clone();
-                blocking(move || disk.raise_format(STATE_FORMATS.newest)).await?;
-            }
-        }
-        Ok(())
     }
 
     /// Puts a new upload on disk before the record that names it. A site that stopped between the two in the other order

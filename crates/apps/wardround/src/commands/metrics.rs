@@ -6,10 +6,11 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::{Value, json};
+use wardround_audit::Logged;
 use wardround_identity::Name;
 use wardround_model::{Figure, Metrics, Provenance, short_figure};
 use wardround_program::output::Output;
-use wardround_protocol::{Event, Line};
+use wardround_protocol::Event;
 
 use crate::commands::audit;
 use crate::session::StudySession;
@@ -27,10 +28,7 @@ pub async fn run(Args { session }: Args, output: Output) -> Result<()> {
     let (study, client) = session.open().await?;
     let (mut started, mut rows) = (None, Vec::new());
     let mut read = |line: &[u8]| {
-        if wardround_audit::is_withheld(line) {
-            return Ok(());
-        }
-        let line: Line = serde_json::from_slice(line)?;
+        let Logged::Line(line) = Logged::read(line)? else { return Ok(()) };
         if line.study.as_ref() == Some(&study) {
             let started = *started.get_or_insert(line.at);
             rows.extend(Row::of(&study, line.at.since(started).as_secs_f64(), &line.event));

@@ -112,9 +112,7 @@ impl Record {
     pub fn due_after(&self) -> u64 {
         self.question.round
             + match self.cause {
-                InquestCause::SpotCheck | InquestCause::Understated | InquestCause::Repaired => {
-                    ROUNDS_OF_GRACE
-                }
+                InquestCause::SpotCheck | InquestCause::Understated => ROUNDS_OF_GRACE,
                 InquestCause::Garbage | InquestCause::SizeChange => 0,
             }
     }

@@ -42,12 +42,6 @@ impl<T: Ord + Copy> Rule<T> {
         Self { opened: whole.iter().map(|set| set - &exempt).collect(), whole, exempt, outdated: 0 }
     }
 
-    /// The rule by which entries of format 6 are applied. It knows nothing of the sets' exempt sites, so it misses that
-    /// exempting all but one or two sites of a set exposes the rest too.
-    pub fn of_format_6(opened: impl IntoIterator<Item = BTreeSet<T>>, exempt: BTreeSet<T>) -> Self {
-        Self { whole: Vec::new(), ..Self::new(opened, exempt) }
-    }
-
     /// The same rule for a step that was saved once the first `outdated` sets had been opened, and is now repeated.
     pub fn after_saving(self, outdated: usize) -> Self {
         Self { outdated, ..self }

@@ -1,12 +1,12 @@
-//! Checks that operators signed the acts in their names, and sites their withdrawals. It applies from format 7 on.
+//! Checks that operators signed the acts in their names, and sites their withdrawals.
 //!
 //! An operator's order is on the first line that its act wrote, and covers the lines of that moment which say what it says.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signed, Statement, Time};
+use wardround_legacy::audit as old;
 use wardround_merkle::Hash;
-use wardround_protocol::release::FORMAT_7;
 use wardround_protocol::{
     AbortReason, Act, AllianceEvent, Event, Line, NodeChange, Operation, Order, Proof, Steering, Withdrawal,
 };
@@ -15,8 +15,8 @@ use super::flaw::{Flaw, ensure};
 
 #[derive(Default)]
 pub(super) struct Authors {
-    /// What orders must name. It is `None` while the log is in format 6.
-    origin: Option<Hash>,
+    /// What orders must name. The first line in this format sets it.
+    origin: Hash,
     spent: BTreeSet<u64>,
     /// The latest order, less what it has been used for.
     open: Option<Open>,
@@ -27,13 +27,11 @@ pub(super) struct Authors {
     revoking: BTreeSet<(u64, Name)>,
     /// The operator whose revocation of a node is on the line above. That can cancel a change of nodes.
     just_revoked_by: Option<Name>,
-    /// The time of the last `cluster_restored` line. A restore aborts the open rounds without an order.
-    restored_at: Option<Time>,
+    /// The time of the last `cluster_restored` or `migrated` line. Both abort the open rounds without an order.
+    rounds_ended_at: Option<Time>,
     /// Every key that each site has had. A withdrawal can take effect after its key was replaced.
     site_keys: BTreeMap<Name, BTreeSet<PublicKey>>,
     digests: BTreeMap<Name, Digest>,
-    /// The studies that have begun a round in format 7. A round from before may have unsigned withdrawals.
-    signing_studies: BTreeSet<Name>,
 }
 
 struct Open {
@@ -64,19 +62,14 @@ impl Authors {
             Event::Alliance(event) => self.unordered_for_all(event, just_revoked_by),
             event => line.study.as_ref().and_then(|study| self.unordered_in(study, event, line.at)),
         };
-        if let Some(by) = unordered.filter(|_| self.origin.is_some() && !self.has_gaps) {
+        if let Some(by) = unordered.filter(|_| !self.has_gaps) {
             return Err(Flaw::UnsignedAct(by));
         }
         match (&line.event, &line.study) {
             (Event::StudyStarted { digest, .. }, Some(study)) => {
                 _ = self.digests.insert(study.clone(), *digest)
             }
-            (Event::Invited { .. }, Some(study)) if self.origin.is_some() => {
-                self.signing_studies.insert(study.clone());
-            }
-            (&Event::Withdrew { round, ref site, cause }, Some(study))
-                if self.signing_studies.contains(study) =>
-            {
+            (&Event::Withdrew { round, ref site, cause }, Some(study)) => {
                 let body =
                     Withdrawal { study: self.digests.get(study).copied().unwrap_or_default(), round, cause };
                 let Some(&Proof::Withdrawal(signature)) = proof else {
@@ -105,7 +98,7 @@ impl Authors {
         ensure(may_act && is_signed, Flaw::UnsignedAct(name.to_string()))?;
         let Order { origin, id, act } = order.body.clone();
         let may_repeat = matches!(act, Act::StartStudy { .. } | Act::Archive { .. });
-        let is_fresh = Some(origin) == self.origin && (may_repeat || self.spent.insert(id));
+        let is_fresh = origin == self.origin && (may_repeat || self.spent.insert(id));
         ensure(is_fresh, Flaw::ReplayedAct(name.clone()))?;
         self.open = Some(Open { at, by: name.clone(), act });
         Ok(())
@@ -113,19 +106,11 @@ impl Authors {
 
     fn note(&mut self, event: &AllianceEvent, at: Time, root_after: impl Fn() -> Hash) {
         let has_new_origin = match event {
-            AllianceEvent::Founded { format } | AllianceEvent::FormatRaised { format, .. } => {
-                *format >= FORMAT_7
-            }
-            AllianceEvent::ClusterRestored => {
-                self.restored_at = Some(at);
-                self.origin.is_some()
-            }
-            // A migration aborts the open rounds, as a restore does.
-            AllianceEvent::Migrated { .. } => {
-                self.restored_at = Some(at);
+            AllianceEvent::Founded { .. } | AllianceEvent::RestoredClusterFormed => true,
+            AllianceEvent::ClusterRestored | AllianceEvent::Migrated { .. } => {
+                self.rounds_ended_at = Some(at);
                 true
             }
-            AllianceEvent::RestoredClusterFormed => self.origin.is_some(),
             AllianceEvent::Enrolled { site, membership, .. } => {
                 self.site_keys.entry(site.clone()).or_default().insert(membership.body.key);
                 false
@@ -137,7 +122,7 @@ impl Authors {
             _ => false,
         };
         if has_new_origin {
-            (self.origin, self.spent, self.open) = (Some(root_after()), BTreeSet::new(), None);
+            (self.origin, self.spent, self.open) = (root_after(), BTreeSet::new(), None);
         }
     }
 
@@ -174,8 +159,7 @@ impl Authors {
                     NodeChange { add: None, remove: Some(node) } => Some(node),
                     _ => None,
                 };
-                let revoked = revoked
-                    .filter(|&node| self.origin.is_none() || self.spend_on(by, Operation::RevokeNode(node)));
+                let revoked = revoked.filter(|&node| self.spend_on(by, Operation::RevokeNode(node)));
                 self.revoking.extend(revoked.map(|node| (node, by.clone())));
                 (by, revoked.is_some() || self.spend_on(by, Operation::ChangeNodes(change.clone())))
             }
@@ -207,7 +191,6 @@ impl Authors {
             | AllianceEvent::RestoredClusterFormed
             | AllianceEvent::Founded { .. }
             | AllianceEvent::Migrated { .. }
-            | AllianceEvent::FormatRaised { .. }
             | AllianceEvent::Checkpoint { .. } => return None,
         };
         (!is_ordered).then(|| by.to_string())
@@ -258,13 +241,11 @@ impl Authors {
                         || *act == Steering::AbortRound { round: *round }
                 };
                 let is_ordered =
-                    self.restored_at == Some(at) || steering.is_some_and(|(_, act)| aborts(&act));
+                    self.rounds_ended_at == Some(at) || steering.is_some_and(|(_, act)| aborts(&act));
                 return (!is_ordered).then(|| "an operator".into());
             }
             Event::Aborted { .. }
             | Event::Convicted { .. }
-            | Event::RetryDeadlinePassed { .. }
-            | Event::RetryDeadlineRestarted
             | Event::Invited { .. }
             | Event::CohortFormed { .. }
             | Event::Withdrew { .. }
@@ -291,5 +272,14 @@ impl Authors {
             | Event::Alliance(_) => return None,
         };
         (!is_ordered).then(|| by.to_string())
+    }
+}
+
+/// The old orders are not kept, since the `migrated` line gives the log a new origin.
+impl From<old::Authors> for Authors {
+    fn from(
+        old::Authors { has_gaps, revoked_operators, revoking, site_keys, digests, .. }: old::Authors,
+    ) -> Self {
+        Self { has_gaps, revoked_operators, revoking, site_keys, digests, ..Self::default() }
     }
 }

@@ -65,6 +65,15 @@ pub enum Flaw {
     )]
     Withheld,
 
+    // The log's format.
+    #[error(
+        "a log is founded only on its first line, and migrated only once, from the old format that it is in"
+    )]
+    MisplacedFormat,
+    /// A line that release 0.2.0 or 0.3.0 wrote breaks the rules of its own format.
+    #[error(transparent)]
+    ByOldRules(wardround_legacy::audit::Flaw),
+
     // Evidence from elsewhere.
     #[error("the line is withheld, although a receipt shows that it accepts the site's own update")]
     ReceiptWithheld,
@@ -174,12 +183,6 @@ pub enum Flaw {
     WaiverMissing,
     #[error("a `versions_lost` line is missing after a restore, is out of place, or has the wrong numbers")]
     WrongGap,
-    #[error("sites lose the retry rule's protection before the charter's deadline for the retry has passed")]
-    BeforeDeadline,
-    #[error(
-        "sites lose the retry rule's protection by a deadline, but none applies: only format 6 had one, for a model on which a sum was aborted and none saved"
-    )]
-    NoDeadline,
 
     // Inquests.
     #[error("round {0} has not just ended with its seal confirmed, so there can be no inquest on it")]

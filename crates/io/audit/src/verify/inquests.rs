@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::Name;
+use wardround_legacy::audit as old;
 use wardround_protocol::InquestCause;
 
 use super::flaw::{Flaw, ensure};
@@ -19,6 +20,8 @@ pub(super) struct Inquests {
     owing: BTreeMap<u64, BTreeMap<Name, bool>>,
     /// The rounds whose inquests suspect sabotage.
     into_sabotage: BTreeSet<u64>,
+    /// The sites that owed such an inquest an answer when the log was migrated. They stay suspended until they are excused.
+    inherited_suspects: BTreeSet<Name>,
 }
 
 impl Inquests {
@@ -45,6 +48,9 @@ impl Inquests {
     }
 
     pub fn suspend(&mut self, round: u64, site: Name) -> Result<(), Flaw> {
+        if self.inherited_suspects.contains(&site) {
+            return Ok(());
+        }
         *self.of(round)?.get_mut(&site).ok_or(Flaw::OwesNothing(site.clone()))? = true;
         Ok(())
     }
@@ -56,22 +62,36 @@ impl Inquests {
 
     /// Drops the proofs owed by a site that was convicted, reinstated, revoked or given a new key.
     pub fn excuse(&mut self, site: &Name) {
+        self.inherited_suspects.remove(site);
         self.owing.values_mut().for_each(|owing| _ = owing.remove(site));
     }
 
     /// Drops the proofs owed by a site that the quorum needs.
     pub fn let_off(&mut self, site: Name) -> Result<(), Flaw> {
         let mut debts = self.owing.iter().filter(|(_, owing)| owing.contains_key(&site));
-        ensure(!debts.any(|(round, _)| self.into_sabotage.contains(round)), Flaw::StillOwes(site.clone()))?;
+        let is_suspect = debts.any(|(round, _)| self.into_sabotage.contains(round));
+        ensure(!is_suspect && !self.inherited_suspects.contains(&site), Flaw::StillOwes(site.clone()))?;
         self.excuse(&site);
         Ok(())
     }
 
     pub fn may_invite(&self, site: &Name) -> Result<(), Flaw> {
-        ensure(self.owing.values().all(|owing| owing.get(site) != Some(&true)), Flaw::StillOwes(site.clone()))
+        let is_suspended = self.owing.values().any(|owing| owing.get(site) == Some(&true));
+        ensure(!is_suspended && !self.inherited_suspects.contains(site), Flaw::StillOwes(site.clone()))
     }
 
     fn of(&mut self, round: u64) -> Result<&mut BTreeMap<Name, bool>, Flaw> {
         self.owing.get_mut(&round).ok_or(Flaw::InquestNotOpen(round))
+    }
+}
+
+/// A migration ends all inquests, since the sites erase the secrets with which they could answer.
+impl From<old::Inquests> for Inquests {
+    fn from(old::Inquests { mut owing, into_sabotage, .. }: old::Inquests) -> Self {
+        owing.retain(|round, _| into_sabotage.contains(round));
+        Self {
+            inherited_suspects: owing.into_values().flat_map(BTreeMap::into_keys).collect(),
+            ..Self::default()
+        }
     }
 }

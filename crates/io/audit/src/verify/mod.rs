@@ -11,6 +11,7 @@ mod inquests;
 mod retries;
 mod roster;
 mod round;
+mod rules;
 mod study;
 
 use std::fmt;
@@ -18,14 +19,13 @@ use std::io::BufRead;
 
 use wardround_identity::{Anchor, FIRST_EPOCH, Membership, PublicKey, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
-use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line};
+use wardround_protocol::Checkpoint;
 
-use self::authors::Authors;
 pub use self::evidence::Evidence;
 use self::evidence::Signer;
 use self::flaw::ensure;
 pub use self::flaw::{Flaw, VerifyError};
-use self::history::History;
+use self::rules::{Frame, Rules};
 pub use self::study::Tally;
 use crate::line::read_line;
 use crate::withhold::{Withheld, is_withheld};
@@ -48,8 +48,7 @@ pub fn verify(
         checkpoints: Vec::new(),
         signer: Signer { epoch: FIRST_EPOCH, anchored: 0 },
         by_retired_keys: 0,
-        history: History::default(),
-        authors: Authors::default(),
+        rules: Rules::default(),
     };
     for_each_line(export, |text| verifier.check(text))?;
     let line = verifier.frontier.size().max(1);
@@ -84,8 +83,12 @@ struct Verifier<'a> {
     checkpoints: Vec<Checkpoint>,
     signer: Signer,
     by_retired_keys: u64,
-    history: History,
-    authors: Authors,
+    rules: Rules,
+}
+
+#[derive(serde::Deserialize)]
+struct Numbered {
+    seq: u64,
 }
 
 impl Verifier<'_> {
@@ -105,33 +108,31 @@ impl Verifier<'_> {
         let expected = self.frontier.size();
         ensure(withheld.seq == expected, Flaw::OutOfSequence { expected, found: withheld.seq })?;
         self.evidence.check_withheld(withheld.seq)?;
-        withheld.convicted.iter().for_each(|site| self.history.excuse_from_inquests(site));
-        self.authors.note_withheld_line();
+        self.rules.note_withheld_line(withheld.convicted.as_ref());
         self.frontier.push_hash(withheld.leaf, |_| {});
         (self.at, self.withheld) = (None, self.withheld + 1);
         Ok(())
     }
 
     fn check_line(&mut self, text: &[u8]) -> Result<(), Flaw> {
-        let line: Line = serde_json::from_slice(text)?;
-        // One spelling for each line, so that no other parser can read something else into it.
-        ensure(line.is_spelled_as(text), Flaw::NotCanonical)?;
         let expected = self.frontier.size();
-        ensure(line.seq == expected, Flaw::OutOfSequence { expected, found: line.seq })?;
-        if let Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) = &line.event {
-            self.check_checkpoint(checkpoint, signer)?;
-            // Nothing signs an export's last line, so neither its spelling nor any of its fields may be free.
-            let is_bare = line.salt.is_none() && line.proof.is_none();
-            ensure(is_bare && line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
-            ensure(self.at.is_none_or(|at| at == line.at), Flaw::CheckpointTime)?;
+        // A filtered export may lack the line that names its format, and then that gap is what to report.
+        let line = self.rules.parse(text).map_err(|flaw| match serde_json::from_slice(text) {
+            Ok(Numbered { seq }) if seq != expected => Flaw::OutOfSequence { expected, found: seq },
+            _ => flaw,
+        })?;
+        let Frame { seq, at, checkpoint, rotation } = line.frame();
+        ensure(seq == expected, Flaw::OutOfSequence { expected, found: seq })?;
+        if let Some((checkpoint, signer)) = checkpoint {
+            self.check_checkpoint(&checkpoint, signer)?;
+            ensure(self.at.is_none_or(|above| above == at), Flaw::CheckpointTime)?;
         }
-        if let Event::Alliance(AllianceEvent::KeyRotated { rotation, .. }) = &line.event {
+        if let Some(rotation) = rotation {
             self.check_rotation(rotation)?;
         }
-        self.at = Some(line.at);
+        self.at = Some(at);
         self.frontier.push(text);
-        let signed = self.authors.check(&line, self.root_key, || self.frontier.root());
-        self.history.record(line, self.root_key).and(signed)
+        self.rules.judge(line, self.root_key, || self.frontier.root())
     }
 
     fn check_checkpoint(
@@ -174,7 +175,7 @@ impl Verifier<'_> {
             withheld: self.withheld,
             epoch: self.signer.epoch,
             by_retired_keys,
-            tally: self.history.into_tally(),
+            tally: self.rules.into_tally(),
         })
     }
 }

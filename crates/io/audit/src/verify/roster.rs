@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
+use wardround_legacy::audit as old;
 use wardround_protocol::Upload;
 
 use super::flaw::{Flaw, ensure};
@@ -60,5 +61,11 @@ impl Roster {
         self.is_innocent(site)?;
         ensure(at <= membership.not_after, Flaw::MembershipEnded(site.clone()))?;
         ensure(upload.verify(&membership.key).is_ok(), Flaw::ForgedUpload(site.clone()))
+    }
+}
+
+impl From<old::Roster> for Roster {
+    fn from(old::Roster { sites, retired, convicted }: old::Roster) -> Self {
+        Self { sites, retired, convicted }
     }
 }

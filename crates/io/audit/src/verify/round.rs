@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name};
+use wardround_legacy::audit as old;
 use wardround_protocol::{AbortReason, Upload};
 
 use super::flaw::{Flaw, ensure};
@@ -31,6 +32,8 @@ enum Phase {
     Confirmed,
     /// The updates may be opened.
     Opened,
+    /// It began in an old format, and can only be aborted.
+    Migrated,
 }
 
 impl Round {
@@ -59,7 +62,7 @@ impl Round {
         self.shut_out.extend(self.standing.get(site).cloned());
     }
 
-    /// From format 7 on, a sum may be neither sealed nor opened with a site that was shut out.
+    /// A sum may be neither sealed nor opened with a site that was shut out.
     pub fn check_none_is_shut_out(&self) -> Result<(), Flaw> {
         self.standing
             .intersection(&self.shut_out)
@@ -173,6 +176,13 @@ impl Round {
             Phase::Sealed => "sealed",
             Phase::Confirmed => "confirmed",
             Phase::Opened => "opened",
+            Phase::Migrated => "from before the migration",
         })
+    }
+}
+
+impl From<old::Round> for Round {
+    fn from(old::Round { number, standing, .. }: old::Round) -> Self {
+        Self { phase: Phase::Migrated, standing, ..Self::new(number, 0, Vec::new()) }
     }
 }

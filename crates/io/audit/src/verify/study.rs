@@ -1,9 +1,9 @@
 //! One study's lines, replayed against the promises.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
+use wardround_identity::{Digest, Name, PublicKey, Signature, Signed};
+use wardround_legacy::audit as old;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
     AbortReason, Charter, Conviction, Event, Line, PrivacySpent, Restoration, RetryWaiver, Settings, Upload,
@@ -56,9 +56,6 @@ pub(super) struct Shared<'a> {
     pub root_key: &'a PublicKey,
     pub roster: &'a mut Roster,
     pub tally: &'a mut Tally,
-    pub has_format_7: bool,
-    /// When a deadline begins that this line starts.
-    pub deadline_start: Time,
 }
 
 impl Study {
@@ -86,8 +83,8 @@ impl Study {
 
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn record(&mut self, line: Line, shared: Shared) -> Result<(), Flaw> {
-        let Shared { root_key, roster, tally, has_format_7, deadline_start } = shared;
-        if has_format_7 && let Event::Sealed { round, .. } | Event::Opened { round } = line.event {
+        let Shared { root_key, roster, tally } = shared;
+        if let Event::Sealed { round, .. } | Event::Opened { round } = line.event {
             self.round(round)?.check_none_is_shut_out()?;
         }
         let due_number = self.due_number.take();
@@ -105,7 +102,6 @@ impl Study {
                 self.restore(version, from_version, hash, signature, root_key)?
             }
             Event::Invited { round, base_version, quorum, sites } => {
-                self.retries.invite(line.at)?;
                 self.invite(round, base_version, quorum, sites, line.seq, roster)?
             }
             Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
@@ -122,21 +118,14 @@ impl Study {
             }
             Event::Sealed { round, sites } => {
                 self.round(round)?.seal(&sites)?;
-                self.retries.seal(round, &sites, &roster.convicted)?;
+                self.retries.seal(round, &sites)?;
             }
             Event::Confirmed { round } => self.round(round)?.confirm()?,
             Event::Opened { round } => {
                 self.round(round)?.open()?;
-                self.retries.open(deadline_start);
+                self.retries.open();
             }
-            Event::RetryDeadlineRestarted => self.retries.restart_deadline(deadline_start),
-            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key, has_format_7)?,
-            Event::RetryDeadlinePassed { sites } => {
-                let deadline_s = self.charter.as_old().ok_or(Flaw::NoDeadline)?.answer_deadline_s;
-                self.open.as_ref().map_or(Ok(()), |round| Err(Flaw::RoundAbandoned(round.number)))?;
-                self.retries.exempt_overdue(&sites, Duration::from_secs(deadline_s), line.at)?;
-                self.retries.start_deadline(deadline_start);
-            }
+            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
             Event::Saved { round, version, hash, parent, sites, epsilon_spent, .. } => {
                 self.round(round)?.save(&sites)?;
                 self.extend_chain(version, hash, parent)?;
@@ -233,12 +222,7 @@ impl Study {
         Ok(())
     }
 
-    fn waive(
-        &mut self,
-        waiver: &Signed<RetryWaiver>,
-        root_key: &PublicKey,
-        has_format_7: bool,
-    ) -> Result<(), Flaw> {
+    fn waive(&mut self, waiver: &Signed<RetryWaiver>, root_key: &PublicKey) -> Result<(), Flaw> {
         let (newest, _) = self.newest();
         let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
         ensure((waiver.study, waiver.version) == (self.digest, newest), Flaw::ForgedWaiver)?;
@@ -247,8 +231,8 @@ impl Study {
             self.retries.allow_the_same_sites();
         }
         if let Some(restored_at) = self.retries.restored_at.filter(|&at| waiver.after_backup == Some(at)) {
-            self.due_number = version_after_restore(newest, restored_at).filter(|_| has_format_7);
-            self.retries.restored_at.take_if(|_| !has_format_7 || self.due_number.is_some());
+            self.due_number = version_after_restore(newest, restored_at);
+            self.retries.restored_at.take_if(|_| self.due_number.is_some());
         }
         Ok(())
     }
@@ -330,5 +314,56 @@ impl Study {
         round.standing().iter().for_each(|site| *self.uploads.entry(site.clone()).or_default() += 1);
         self.inquests.just_ended = round.into_respondents();
         standing
+    }
+}
+
+impl TryFrom<old::Study> for Study {
+    type Error = Flaw;
+
+    fn try_from(old: old::Study) -> Result<Self, Flaw> {
+        let old::Study {
+            charter,
+            digest,
+            first_settings,
+            quorum,
+            models,
+            due_number,
+            rounds,
+            open,
+            uploads,
+            inquests,
+            retries,
+        } = old;
+        Ok(Self {
+            // Today's types read the JSON of both, since it is in the old `study_started` line.
+            charter: serde_json::from_slice(&serde_json::to_vec(&charter)?)?,
+            first_settings: serde_json::from_slice(&serde_json::to_vec(&first_settings)?)?,
+            digest,
+            quorum,
+            models,
+            due_number,
+            rounds,
+            open: open.map(Round::from),
+            uploads,
+            inquests: inquests.into(),
+            retries: retries.into(),
+        })
+    }
+}
+
+impl From<old::Tally> for Tally {
+    fn from(old: old::Tally) -> Self {
+        let old::Tally {
+            saved,
+            aborted,
+            accepted,
+            counted,
+            in_aborted_rounds,
+            voided,
+            pending,
+            refused,
+            newest,
+        } = old;
+        Self { saved, aborted, accepted, counted, in_aborted_rounds, voided, pending, refused, newest }
     }
 }

@@ -251,12 +251,10 @@ fn rounds_run_only_during_the_study() {
     });
 }
 
-/// In format 6, as in the story itself, such a site stayed in the sum.
 #[test]
-fn from_format_7_on_no_sum_is_sealed_or_opened_with_a_revoked_site() {
+fn no_sum_is_sealed_or_opened_with_a_revoked_site() {
     let revoke_before = |label: &str, story: &mut Story| {
         story.remove("revoke e");
-        story.insert_before("enrol a", AllianceEvent::Founded { format: 7 }.into());
         story.insert_before(label, revoked("e"));
     };
     for label in ["3 seal", "3 open"] {

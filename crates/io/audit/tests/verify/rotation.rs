@@ -105,7 +105,7 @@ fn what_the_old_key_signs_for_later_lines_fails_the_check_unless_it_is_waived() 
     }
 }
 
-/// The coordinator moves the rotation to the first line and drops every round. All that it signed before would then
+/// The coordinator moves the rotation to the beginning and drops every round. All that it signed before would then
 /// be the work of a retired key. It also tries the rotation in a new node's kit, which the root signed as well.
 #[test]
 fn a_rotation_does_not_let_the_coordinator_deny_earlier_checkpoints() {
@@ -119,9 +119,9 @@ fn a_rotation_does_not_let_the_coordinator_deny_earlier_checkpoints() {
         story.events.drain(story.position("1 invite")..story.position("4 checkpoint"));
         let forged = signed_from(&story, "new", &key);
         for waived in [false, true] {
-            assert_eq!(against(&story, &forged, &held, waived), Err((1, Flaw::MovedRotation)));
+            assert_eq!(against(&story, &forged, &held, waived), Err((2, Flaw::MovedRotation)));
         }
-        assert_eq!(story.verify(&text(&forged)), Err((1, Flaw::MovedRotation)));
+        assert_eq!(story.verify(&text(&forged)), Err((2, Flaw::MovedRotation)));
     }
 }
 

@@ -42,7 +42,11 @@ fn three_thousand_rounds_are_stored_proved_and_verified() {
 fn write_study(store: &Store, root: &Root) -> Frontier {
     let sites: Vec<_> = (0..SITES).map(|site| format!("site-{site}")).collect();
     let enrol = |site: &String| enrolled(root.sign(membership(site)));
-    let opening = sites.iter().map(enrol).chain([started(root.sign(charter()), 3)]).collect();
+    let opening = [founded()]
+        .into_iter()
+        .chain(sites.iter().map(enrol))
+        .chain([started(root.sign(charter()), 3)])
+        .collect();
     let (mut frontier, mut appending) = (Frontier::default(), std::time::Duration::ZERO);
     let mut record = |frontier: &mut Frontier, event| {
         let line = line(frontier.size(), Time(START), event).to_json();

@@ -10,11 +10,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::time::{Instant, interval, timeout};
+use wardround_audit::Logged;
 use wardround_client::Client;
 use wardround_identity::Name;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{AbortReason, AuditQuery, Event, Line, NewStudy, Operation, Steering, Timing};
+use wardround_protocol::{AbortReason, AuditQuery, Event, NewStudy, Operation, Steering, Timing};
 
 use super::folder::make_room_for_results;
 use super::sites::{Failure, Report, Sites};
@@ -171,13 +172,16 @@ impl Trial {
     async fn new_events(&self, next_line: &mut u64) -> Result<Vec<Event>> {
         let mut lines = Vec::new();
         let read = |line: &[u8]| {
-            lines.push(serde_json::from_slice::<Line>(line));
+            lines.push(Logged::read(line));
             ControlFlow::<()>::Continue(())
         };
         let _ = self.client.each_audit_line(AuditQuery { from: *next_line, unsigned: true }, read).await?;
         *next_line += lines.len() as u64;
         let lines = lines.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let ours = lines.into_iter().filter(|line| line.study.as_ref() == Some(&self.study));
+        let ours = lines
+            .into_iter()
+            .filter_map(Logged::into_line)
+            .filter(|line| line.study.as_ref() == Some(&self.study));
         Ok(ours.map(|line| line.event).collect())
     }
 

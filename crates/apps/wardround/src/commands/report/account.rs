@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use wardround_audit::Evidence;
+use wardround_audit::{Logged, Retired};
 use wardround_identity::{Digest, Kit, Name, Time};
 use wardround_protocol::{Event, Line, Receipt, Refusal, WithdrawalCause};
 use wardround_site::activity::{Act, Activity, Entry};
@@ -103,6 +104,13 @@ impl Study {
         }
     }
 
+    /// Like [`Self::learn`], for a line of a kind that only an earlier release wrote.
+    pub fn learn_retired(&mut self, Retired { at, unprotected, .. }: &Retired, me: &Name) {
+        if unprotected.contains(me) {
+            self.warnings.push(format!("{at}: an aborted round was repeated without this site, which may expose its update to the nodes"));
+        }
+    }
+
     /// Takes a line about this study from an audit log that has been verified.
     pub fn learn(&mut self, Line { at, event, .. }: &Line, me: &Name) {
         let mut warn = |what: &str| self.warnings.push(format!("{at}: {what}"));
@@ -112,11 +120,6 @@ impl Study {
             }
             Event::Convicted { site, .. } if site == me => {
                 warn("the site was convicted of breaking the protocol")
-            }
-            Event::RetryDeadlinePassed { sites } if sites.contains(me) => {
-                warn(
-                    "an aborted round was repeated without this site, which may expose its update to the nodes",
-                );
             }
             Event::RetryAllowed { waiver, .. } if waiver.body.sites.contains(me) => {
                 warn("the root allowed a repeated round that may expose this site's update");
@@ -172,7 +175,7 @@ impl Study {
 
 /// The round and the time at which a receipt says that this site's update was accepted.
 fn acceptance(receipt: &[u8], me: &Name) -> Option<(u64, Time)> {
-    match serde_json::from_str(&serde_json::from_slice::<Receipt>(receipt).ok()?.line).ok()? {
+    match Logged::line(serde_json::from_slice::<Receipt>(receipt).ok()?.line.as_bytes())? {
         Line { at, event: Event::Accepted { round, site, .. }, .. } if site == *me => Some((round, at)),
         _ => None,
     }

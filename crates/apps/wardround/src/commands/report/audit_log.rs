@@ -7,9 +7,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use wardround_audit::{Evidence, verify};
+use wardround_audit::{Evidence, Logged, verify};
 use wardround_identity::{Name, Time};
-use wardround_protocol::{AllianceEvent, Event, Line};
+use wardround_protocol::{AllianceEvent, Event};
 
 use super::account::Study;
 use crate::commands::audit::each_line;
@@ -44,8 +44,16 @@ pub async fn check(
     };
     file.rewind()?;
     for text in BufReader::new(file).lines() {
-        // Only the withheld lines do not parse.
-        let Ok(line) = serde_json::from_str::<Line>(&text?) else { continue };
+        let line = match Logged::read(text?.as_bytes())? {
+            Logged::Line(line) => line,
+            Logged::Retired(line) => {
+                if let Some(study) = line.study.as_ref().and_then(|name| studies.get_mut(name)) {
+                    study.learn_retired(&line, &kit.name());
+                }
+                continue;
+            }
+            Logged::Withheld => continue,
+        };
         if line.event == Event::Alliance(AllianceEvent::ClusterRestored) {
             studies.values_mut().for_each(Study::note_restore);
         } else if let Some(study) = line.study.as_ref().and_then(|name| studies.get_mut(name)) {

@@ -3,6 +3,10 @@
 //! The file holds it twice, and the copies are overwritten one after the other. A power cut can tear only one, a
 //! flipped bit cannot undo a write-ahead record, and old secrets are overwritten where they lie. It is also quicker than renaming
 //! a new file into place, which waits for the file system's journal.
+//!
+//! Each copy says by its hash whether an earlier release wrote it, so converting the file is just another such overwrite.
+
+mod conversion;
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -11,6 +15,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wardround_disk::{Disk, File};
 use wardround_identity::{Digest, Name, PublicKey, codec};
+use wardround_protocol::release::STATE_FORMATS;
 use zeroize::Zeroizing;
 
 use super::stopped::Stopped;
@@ -57,6 +62,8 @@ pub fn memory_on(disk: &Disk) -> Option<Memory> {
 
 impl Store {
     pub fn open(disk: &Disk, me: &Identity, study: Digest) -> Result<(Self, Memory), Stopped> {
+        let format = disk.format(STATE_FORMATS.newest)?;
+        STATE_FORMATS.check(format).map_err(|unknown| Stopped::UnknownFormat(disk.path().into(), unknown))?;
         let owner = Owner { root: me.root, site: me.name.clone(), study };
         let bytes = match disk.read(FILE) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -74,6 +81,8 @@ impl Store {
         let store = Self { file: Arc::new(disk.open_file(FILE)?), owner };
         store.file.sync()?;
         disk.sync_dir()?;
+        // The mark comes first, so that an old agent names the format and does not call the file damaged.
+        disk.raise_format(STATE_FORMATS.newest)?;
         store.mend(&memory)?;
         Ok((store, memory))
     }
@@ -84,10 +93,12 @@ impl Store {
         (0..2).try_for_each(|index| self.write(index, &copy))
     }
 
-    /// Rewrites a copy that is torn or old, and leaves the good one alone meanwhile.
+    /// Rewrites the copies that are torn, old or in an old format. The one from which `memory` came is left until last.
     fn mend(&self, memory: &Memory) -> io::Result<()> {
         let (copy, mut found) = (encode(&self.owner, memory), Zeroizing::new(vec![0; COPY_BYTES]));
-        (0..2).try_for_each(|index| match self.file.read_at(offset(index), &mut found) {
+        let is_first_whole = self.file.read_at(offset(0), &mut found).is_ok() && decode(&found).is_some();
+        let order = if is_first_whole { [1, 0] } else { [0, 1] };
+        order.into_iter().try_for_each(|index| match self.file.read_at(offset(index), &mut found) {
             Ok(()) if found == copy => Ok(()),
             _ => self.write(index, &copy),
         })
@@ -116,12 +127,27 @@ fn encode(owner: &Owner, memory: &Memory) -> Zeroizing<Vec<u8>> {
     let (length, padded) = rest.split_at_mut(size_of::<u16>());
     length.copy_from_slice(&(body.len() as u16).to_le_bytes());
     padded[..body.len()].copy_from_slice(&body);
-    hash.copy_from_slice(Digest::of(rest).as_bytes());
+    hash.copy_from_slice(hash_of(rest).as_bytes());
     copy
 }
 
 fn decode(copy: &[u8]) -> Option<(Owner, Memory)> {
-    let (_, rest) = copy.split_first_chunk().filter(|(hash, rest)| Digest::of(rest).as_bytes() == *hash)?;
+    let (hash, rest) = copy.split_first_chunk()?;
+    if hash == hash_of(rest).as_bytes() {
+        codec::decode(body_of(rest)?).ok()
+    } else if hash == Digest::of(rest).as_bytes() {
+        conversion::decode_old(body_of(rest)?)
+    } else {
+        None
+    }
+}
+
+/// Formats 1 and 2 have the plain hash. Hashing that again makes no copy of the secrets.
+fn hash_of(rest: &[u8]) -> Digest {
+    Digest::of_value("wardround site memory v3", &Digest::of(rest))
+}
+
+fn body_of(rest: &[u8]) -> Option<&[u8]> {
     let (length, padded) = rest.split_first_chunk()?;
-    codec::decode(padded.get(..u16::from_le_bytes(*length).into())?).ok()
+    padded.get(..u16::from_le_bytes(*length).into())
 }

@@ -1,0 +1,178 @@
+//! The open round: each acceptance must reach the seal and the version, once, unless it is voided.
+
+use std::collections::BTreeSet;
+
+use crate::protocol::{AbortReason, Upload};
+use wardround_identity::{Digest, Name};
+
+use super::flaw::{Flaw, ensure};
+
+pub struct Round {
+    pub number: u64,
+    quorum: u32,
+    invited: BTreeSet<Name>,
+    phase: Phase,
+    /// Accepted and not voided.
+    pub standing: BTreeSet<Name>,
+    /// Accepted sites that have lost their keys since, and so can answer no inquest.
+    excused: BTreeSet<Name>,
+    /// Accepted sites that have been revoked, convicted or given a new key since.
+    shut_out: BTreeSet<Name>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Forming,
+    Uploading {
+        context: Digest,
+    },
+    Sealed,
+    /// The size histograms may be opened.
+    Confirmed,
+    /// The updates may be opened.
+    Opened,
+}
+
+impl Round {
+    pub fn new(number: u64, quorum: u32, invited: Vec<Name>) -> Self {
+        let invited = invited.into_iter().collect();
+        Self {
+            number,
+            quorum,
+            invited,
+            phase: Phase::Forming,
+            standing: BTreeSet::new(),
+            excused: BTreeSet::new(),
+            shut_out: BTreeSet::new(),
+        }
+    }
+
+    pub fn standing(&self) -> &BTreeSet<Name> {
+        &self.standing
+    }
+
+    pub fn excuse(&mut self, site: &Name) {
+        self.excused.extend(self.standing.get(site).cloned());
+    }
+
+    pub fn shut_out(&mut self, site: &Name) {
+        self.shut_out.extend(self.standing.get(site).cloned());
+    }
+
+    /// From format 7 on, a sum may be neither sealed nor opened with a site that was shut out.
+    pub fn check_none_is_shut_out(&self) -> Result<(), Flaw> {
+        self.standing
+            .intersection(&self.shut_out)
+            .next()
+            .map_or(Ok(()), |site| Err(Flaw::ShutOut(site.clone())))
+    }
+
+    /// The round's number and counted sites, if its size histograms or its whole sum were opened.
+    pub fn into_respondents(self) -> Option<(u64, BTreeSet<Name>)> {
+        matches!(self.phase, Phase::Confirmed | Phase::Opened)
+            .then(|| (self.number, &self.standing - &self.excused))
+    }
+
+    pub fn form(&mut self, context: Digest) -> Result<(), Flaw> {
+        self.require(Phase::Forming)?;
+        self.phase = Phase::Uploading { context };
+        Ok(())
+    }
+
+    pub fn accept(&mut self, Upload { site, context, .. }: &Upload) -> Result<(), Flaw> {
+        ensure(self.context()? == *context, Flaw::WrongContext(site.clone()))?;
+        ensure(self.invited.contains(site), Flaw::NotInvited(site.clone()))?;
+        ensure(self.standing.insert(site.clone()), Flaw::AcceptedTwice(site.clone()))
+    }
+
+    pub fn void(&mut self, sites: &[Name]) -> Result<(), Flaw> {
+        self.context()?;
+        sites.iter().try_for_each(|site| ensure(self.standing.remove(site), Flaw::NotAccepted(site.clone())))
+    }
+
+    pub fn seal(&mut self, sites: &[Name]) -> Result<(), Flaw> {
+        self.context()?;
+        self.phase = Phase::Sealed;
+        self.check_counted(sites)
+    }
+
+    pub fn confirm(&mut self) -> Result<(), Flaw> {
+        self.require(Phase::Sealed)?;
+        self.phase = Phase::Confirmed;
+        Ok(())
+    }
+
+    pub fn open(&mut self) -> Result<(), Flaw> {
+        self.require(Phase::Confirmed)?;
+        self.phase = Phase::Opened;
+        Ok(())
+    }
+
+    pub fn save(&self, sites: &[Name]) -> Result<(), Flaw> {
+        self.require(Phase::Opened)?;
+        self.check_counted(sites)
+    }
+
+    /// Checks the reason for an abort. Some reasons can be known only from what was opened, so the line that records
+    /// the opening must be there.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
+        match reason {
+            AbortReason::RejectedByValidation => self.require(Phase::Opened),
+            AbortReason::TooFewMoved | AbortReason::OneSiteOutweighs => self.require(Phase::Confirmed),
+            // The size histograms alone can show these.
+            AbortReason::Garbage | AbortReason::Recalibrate => {
+                self.require(Phase::Confirmed).or(self.require(Phase::Opened))
+            }
+            AbortReason::TooFewKeys
+            | AbortReason::TooFewDeals
+            | AbortReason::TooFewUploads
+            | AbortReason::WindowRule
+            | AbortReason::RetryRule
+            | AbortReason::TooFewConfirmations
+            | AbortReason::TooFewShares
+            | AbortReason::BadShares
+            | AbortReason::BatchLost
+            | AbortReason::SharesLost
+            | AbortReason::SiteShutOut
+            | AbortReason::Operator => Ok(()),
+        }
+    }
+
+    fn check_counted(&self, sites: &[Name]) -> Result<(), Flaw> {
+        let mut counted = BTreeSet::new();
+        for site in sites {
+            ensure(self.standing.contains(site), Flaw::NotAccepted(site.clone()))?;
+            ensure(counted.insert(site), Flaw::CountedTwice(site.clone()))?;
+        }
+        if let Some(site) = self.standing.iter().find(|site| !counted.contains(site)) {
+            return Err(Flaw::Dropped(site.clone()));
+        }
+        ensure(
+            sites.len() >= self.quorum as usize,
+            Flaw::BelowQuorum { sites: sites.len(), quorum: self.quorum },
+        )
+    }
+
+    /// The digest of the round's context, which only a round that is taking uploads has.
+    fn context(&self) -> Result<Digest, Flaw> {
+        match self.phase {
+            Phase::Uploading { context } => Ok(context),
+            _ => Err(self.out_of_phase()),
+        }
+    }
+
+    fn require(&self, phase: Phase) -> Result<(), Flaw> {
+        ensure(self.phase == phase, self.out_of_phase())
+    }
+
+    fn out_of_phase(&self) -> Flaw {
+        Flaw::OutOfPhase(match self.phase {
+            Phase::Forming => "forming its cohort",
+            Phase::Uploading { .. } => "taking uploads",
+            Phase::Sealed => "sealed",
+            Phase::Confirmed => "confirmed",
+            Phase::Opened => "opened",
+        })
+    }
+}

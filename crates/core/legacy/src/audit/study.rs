@@ -1,0 +1,334 @@
+//! One study's lines, replayed against the promises.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::protocol::numbering::{step_of, version_after_restore};
+use crate::protocol::{
+    AbortReason, Charter, Conviction, Event, Line, PrivacySpent, Restoration, RetryWaiver, Settings, Upload,
+};
+use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
+
+use super::flaw::{Flaw, ensure};
+use super::inquests::Inquests;
+use super::retries::Retries;
+use super::roster::Roster;
+use super::round::Round;
+
+/// What became of the rounds and the updates of all studies. `accepted` is the sum of the four counts that follow it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub saved: u64,
+    pub aborted: u64,
+    pub accepted: u64,
+    pub counted: u64,
+    pub in_aborted_rounds: u64,
+    pub voided: u64,
+    /// Accepted in a round that was still open at the end of the export.
+    pub pending: u64,
+    pub refused: u64,
+    /// The number and the hash of each study's newest version.
+    pub newest: BTreeMap<Name, (u64, Digest)>,
+}
+
+pub struct Study {
+    pub charter: Charter,
+    pub digest: Digest,
+    /// The settings with which the study began.
+    pub first_settings: Settings,
+    /// Set while the study is running.
+    pub quorum: Option<u32>,
+    /// The versions' hashes, by number.
+    pub models: BTreeMap<u64, Digest>,
+    /// The number that the next line must give to the newest model, because the cluster was restored.
+    pub due_number: Option<u64>,
+    /// For each round, the `seq` of the line that began it.
+    pub rounds: BTreeMap<u64, u64>,
+    pub open: Option<Round>,
+    /// For each site, the rounds that ended with its upload accepted.
+    pub uploads: BTreeMap<Name, u64>,
+    pub inquests: Inquests,
+    pub retries: Retries,
+}
+
+/// What all studies share, as of the line being read.
+pub(super) struct Shared<'a> {
+    pub root_key: &'a PublicKey,
+    pub roster: &'a mut Roster,
+    pub tally: &'a mut Tally,
+    pub has_format_7: bool,
+    /// When a deadline begins that this line starts.
+    pub deadline_start: Time,
+}
+
+impl Study {
+    pub fn new(charter: Charter, settings: &Settings) -> Self {
+        Self {
+            digest: charter.digest(),
+            first_settings: settings.clone(),
+            quorum: Some(settings.quorum),
+            models: [(0, charter.first_model)].into(),
+            due_number: None,
+            charter,
+            rounds: BTreeMap::new(),
+            open: None,
+            uploads: BTreeMap::new(),
+            inquests: Inquests::default(),
+            retries: Retries::new(),
+        }
+    }
+
+    /// The number and the hash of the newest version.
+    pub fn newest(&self) -> (u64, Digest) {
+        let (&number, &hash) = self.models.last_key_value().expect("a study starts with version 0");
+        (number, hash)
+    }
+
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub(super) fn record(&mut self, line: Line, shared: Shared) -> Result<(), Flaw> {
+        let Shared { root_key, roster, tally, has_format_7, deadline_start } = shared;
+        if has_format_7 && let Event::Sealed { round, .. } | Event::Opened { round } = line.event {
+            self.round(round)?.check_none_is_shut_out()?;
+        }
+        let due_number = self.due_number.take();
+        ensure(due_number.is_some() == matches!(line.event, Event::VersionsLost { .. }), Flaw::WrongGap)?;
+        match line.event {
+            Event::VersionsLost { after, version } => {
+                let (newest, hash) = self.newest();
+                ensure((after, Some(version)) == (newest, due_number), Flaw::WrongGap)?;
+                self.models.insert(version, hash);
+                self.retries.restore(version, after);
+            }
+            Event::Convicted { site, conviction } => self.convict(site, &conviction, roster, root_key)?,
+            Event::Amended { settings, .. } => self.amend(&settings)?,
+            Event::Restored { version, from_version, hash, signature, .. } => {
+                self.restore(version, from_version, hash, signature, root_key)?
+            }
+            Event::Invited { round, base_version, quorum, sites } => {
+                self.retries.invite(line.at)?;
+                self.invite(round, base_version, quorum, sites, line.seq, roster)?
+            }
+            Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
+            Event::Accepted { round, site, context, hash, signature, .. } => {
+                let upload =
+                    Signed { body: Upload { study: self.digest, round, site, context, hash }, signature };
+                roster.authorize(&upload, line.at)?;
+                self.round(round)?.accept(&upload.body)?;
+                tally.accepted += 1;
+            }
+            Event::Voided { round, sites } => {
+                self.round(round)?.void(&sites)?;
+                tally.voided += sites.len() as u64;
+            }
+            Event::Sealed { round, sites } => {
+                self.round(round)?.seal(&sites)?;
+                self.retries.seal(round, &sites, &roster.convicted)?;
+            }
+            Event::Confirmed { round } => self.round(round)?.confirm()?,
+            Event::Opened { round } => {
+                self.round(round)?.open()?;
+                self.retries.open(deadline_start);
+            }
+            Event::RetryDeadlineRestarted => self.retries.restart_deadline(deadline_start),
+            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key, has_format_7)?,
+            Event::RetryDeadlinePassed { sites } => {
+                let deadline_s = self.charter.answer_deadline_s;
+                self.open.as_ref().map_or(Ok(()), |round| Err(Flaw::RoundAbandoned(round.number)))?;
+                self.retries.exempt_overdue(&sites, Duration::from_secs(deadline_s), line.at)?;
+                self.retries.start_deadline(deadline_start);
+            }
+            Event::Saved { round, version, hash, parent, sites, epsilon_spent, .. } => {
+                self.round(round)?.save(&sites)?;
+                self.extend_chain(version, hash, parent)?;
+                self.inquests.last_saved = Some((round, version));
+                tally.saved += 1;
+                tally.counted += self.close_round();
+                ensure(epsilon_spent == self.epsilon_spent(), Flaw::WrongEpsilon)?;
+            }
+            Event::Recalibrated { round, .. } => self.round(round)?.abort(AbortReason::Recalibrate)?,
+            Event::Aborted { round, reason } => {
+                self.round(round)?.abort(reason)?;
+                tally.aborted += 1;
+                tally.in_aborted_rounds += self.close_round();
+            }
+            Event::InquestOpened { round, cause } => self.inquests.open(round, cause, &roster.convicted)?,
+            Event::Spoiled { round, version, site } => {
+                let is_true = self.inquests.has_examined(round, version) && roster.convicted.contains(&site);
+                ensure(is_true, Flaw::GroundlessMark(version))?;
+            }
+            Event::Excused { site } => self.inquests.let_off(site)?,
+            Event::Answered { round, site } => self.inquests.answer(round, site)?,
+            Event::Suspended { round, site } => self.inquests.suspend(round, site)?,
+            Event::InquestClosed { round } => self.inquests.close(round)?,
+            Event::TargetReached { version } => _ = self.between_rounds(version.saturating_add(1))?,
+            Event::StudyFinished { version } => {
+                self.between_rounds(version)?;
+                self.quorum = None;
+                self.inquests = Inquests::default();
+            }
+            // These change neither who may be counted nor who was.
+            Event::Paused { .. }
+            | Event::Resumed { .. }
+            | Event::Stopped { .. }
+            | Event::Strict { .. }
+            | Event::Understated { .. }
+            | Event::SpotCheckRequested { .. }
+            | Event::LeftOut { .. }
+            | Event::Withdrew { .. }
+            | Event::Archived { .. }
+            | Event::KeptOnNodes { .. } => {}
+            // `History` takes these itself, so they come here only if they name a study wrongly.
+            Event::StudyStarted { .. } | Event::Refused { .. } | Event::Alliance(_) => {
+                return Err(Flaw::WrongStudy);
+            }
+        }
+        Ok(())
+    }
+
+    fn convict(
+        &mut self,
+        site: Name,
+        conviction: &Conviction,
+        roster: &mut Roster,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
+        let charter = &self.charter;
+        let (accused, round) = (&conviction.membership.body, conviction.round);
+        // Whoever stole a key that the site has given up can sign any offence with it. Such a key answers only for a
+        // round in which it was still in use, and only while that round is being judged.
+        let is_being_judged = self.last_round() == Some(round) || self.inquests.is_open(round);
+        let is_own_key = roster.key_of(&site) == Some(accused.key)
+            || is_being_judged
+                && self
+                    .rounds
+                    .get(&round)
+                    .is_some_and(|&began| roster.was_retired_since(&accused.key, began));
+        let proved = accused.name == site && is_own_key && conviction.is_proved(root_key, charter);
+        ensure(proved, Flaw::Framed(site.clone()))?;
+        roster.convicted.insert(site);
+        Ok(())
+    }
+
+    fn amend(&mut self, settings: &Settings) -> Result<(), Flaw> {
+        settings.check_amendment(&self.first_settings, &self.charter).map_err(Flaw::InvalidStudy)?;
+        self.quorum = Some(settings.quorum);
+        Ok(())
+    }
+
+    fn restore(
+        &mut self,
+        version: u64,
+        from_version: u64,
+        hash: Digest,
+        signature: Signature,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
+        self.between_rounds(version.wrapping_sub(1))?;
+        let study = self.digest;
+        let signed = Signed { body: Restoration { study, from_version, version }, signature };
+        signed.verify(root_key).or(Err(Flaw::ForgedRestoration))?;
+        ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
+        self.models.insert(version, hash);
+        self.retries.restore(version, from_version);
+        Ok(())
+    }
+
+    fn waive(
+        &mut self,
+        waiver: &Signed<RetryWaiver>,
+        root_key: &PublicKey,
+        has_format_7: bool,
+    ) -> Result<(), Flaw> {
+        let (newest, _) = self.newest();
+        let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
+        ensure((waiver.study, waiver.version) == (self.digest, newest), Flaw::ForgedWaiver)?;
+        self.retries.exempt(&waiver.sites);
+        if waiver.is_for_the_same_sites() {
+            self.retries.allow_the_same_sites();
+        }
+        if let Some(restored_at) = self.retries.restored_at.filter(|&at| waiver.after_backup == Some(at)) {
+            self.due_number = version_after_restore(newest, restored_at).filter(|_| has_format_7);
+            self.retries.restored_at.take_if(|_| !has_format_7 || self.due_number.is_some());
+        }
+        Ok(())
+    }
+
+    fn invite(
+        &mut self,
+        round: u64,
+        base_version: u64,
+        quorum: u32,
+        sites: Vec<Name>,
+        seq: u64,
+        roster: &Roster,
+    ) -> Result<(), Flaw> {
+        let least = self.between_rounds(base_version)?;
+        ensure(quorum >= least, Flaw::QuorumLowered { least, found: quorum })?;
+        let max_rounds = self.charter.max_rounds;
+        ensure(step_of(base_version) < max_rounds, Flaw::TooManyVersions(max_rounds))?;
+        ensure(self.retries.restored_at.is_none(), Flaw::WaiverMissing)?;
+        // A number used twice would let the first round's signatures be replayed in the second.
+        ensure(self.last_round() < Some(round), Flaw::RoundReused(round))?;
+        if let Some(outsider) = sites.iter().find(|site| !self.charter.members.has_site(site)) {
+            return Err(Flaw::NotInStudy(outsider.clone()));
+        }
+        sites.iter().try_for_each(|site| roster.is_innocent(site))?;
+        sites.iter().try_for_each(|site| self.inquests.may_invite(site))?;
+        self.inquests.just_ended = None;
+        self.rounds.insert(round, seq);
+        self.open = Some(Round::new(round, quorum, sites));
+        Ok(())
+    }
+
+    /// A site that has lost its key can answer neither for past rounds nor for the open one.
+    pub fn excuse(&mut self, site: &Name) {
+        self.inquests.excuse(site);
+        self.open.iter_mut().for_each(|round| round.excuse(site));
+    }
+
+    /// The site has been revoked, convicted or given a new key.
+    pub fn shut_out(&mut self, site: &Name) {
+        self.open.iter_mut().for_each(|round| round.shut_out(site));
+    }
+
+    fn extend_chain(&mut self, version: u64, hash: Digest, parent: Digest) -> Result<(), Flaw> {
+        let (newest, newest_hash) = self.newest();
+        ensure(version == newest + 1, Flaw::WrongVersion { expected: newest + 1, found: version })?;
+        ensure(parent == newest_hash, Flaw::WrongParent)?;
+        self.models.insert(version, hash);
+        self.retries.save(version);
+        Ok(())
+    }
+
+    /// Checks that a study is running, at this version, with no round open. Returns its quorum.
+    fn between_rounds(&self, version: u64) -> Result<u32, Flaw> {
+        let (quorum, (newest, _)) = (self.quorum.ok_or(Flaw::NoStudy)?, self.newest());
+        if let Some(round) = &self.open {
+            return Err(Flaw::RoundAbandoned(round.number));
+        }
+        ensure(version == newest, Flaw::WrongVersion { expected: newest, found: version })?;
+        Ok(quorum)
+    }
+
+    fn epsilon_spent(&self) -> Option<f64> {
+        let most_uploads = || self.uploads.values().copied().max().unwrap_or(0);
+        self.charter.privacy.map(|terms| PrivacySpent::after(terms, most_uploads()).epsilon_spent)
+    }
+
+    fn last_round(&self) -> Option<u64> {
+        self.rounds.keys().next_back().copied()
+    }
+
+    fn round(&mut self, number: u64) -> Result<&mut Round, Flaw> {
+        self.open.as_mut().filter(|round| round.number == number).ok_or(Flaw::RoundNotOpen(number))
+    }
+
+    /// Returns the number of acceptances that stood.
+    pub fn close_round(&mut self) -> u64 {
+        let Some(round) = self.open.take() else { return 0 };
+        let standing = round.standing().len() as u64;
+        round.standing().iter().for_each(|site| *self.uploads.entry(site.clone()).or_default() += 1);
+        self.inquests.just_ended = round.into_respondents();
+        standing
+    }
+}
