@@ -1,0 +1,255 @@
+//! An object while its chunks are arriving.
+
+use std::io::Read;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use wardround_identity::Digest;
+
+use crate::catalogue::{Catalogue, FileName};
+use crate::chunking::{ChunkHash, Chunking, root_of};
+use crate::error::{Error, Result};
+use crate::file::{ChunkFile, Place, Slot, Trailer};
+use crate::manifest::Manifest;
+use crate::object::Object;
+
+/// Nothing in a draft is promised to outlast a power cut. Dropping it keeps its chunks for the next draft of that name.
+#[derive(Debug)]
+pub struct Draft {
+    lease: Lease,
+    chunking: Chunking,
+    file: ChunkFile,
+    origin: Option<Object>,
+    chunks: Mutex<Vec<Chunk>>,
+    written_bytes: AtomicU64,
+    /// Linux reports a failed sync only once, and goes on serving the lost bytes from its cache. The lock is held during a
+    /// sync, so that no other can succeed before the failure is noted.
+    has_failed_sync: Mutex<bool>,
+}
+
+/// The sole right to write the draft of this name.
+#[derive(Debug)]
+pub(crate) struct Lease {
+    name: String,
+    catalogue: Arc<Mutex<Catalogue>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Chunk {
+    /// It is fixed by a manifest, or else by the first bytes that come.
+    hash: Option<ChunkHash>,
+    place: Option<Place>,
+}
+
+/// A draft is synced as it grows, so that finishing it, and the log's syncs on the same disk, wait for no more than this.
+const BYTES_BETWEEN_SYNCS: u64 = 32 << 20;
+
+impl Draft {
+    pub fn chunking(&self) -> Chunking {
+        self.chunking
+    }
+
+    /// The chunks that are still to come, in order.
+    pub fn missing(&self) -> Vec<usize> {
+        let chunks = self.chunks.lock();
+        (0..chunks.len()).filter(|chunk| chunks[*chunk].place.is_none()).collect()
+    }
+
+    /// From now on takes only this object's chunks. It drops any others, and takes over those that the base has.
+    pub fn expect(&mut self, manifest: &Manifest) -> Result<()> {
+        if manifest.chunking() != self.chunking {
+            return Err(Error::WrongManifest);
+        }
+        for (chunk, &hash) in self.chunks.get_mut().iter_mut().zip(manifest.chunks()) {
+            if chunk.hash != Some(hash) {
+                *chunk = Chunk { hash: Some(hash), place: None };
+            }
+        }
+        for (chunk, hash) in self.missing().into_iter().map(|chunk| (chunk, manifest.chunks()[chunk])) {
+            if self.origin_has(chunk, &hash) {
+                self.note(chunk, Slot { place: Place::Origin, hash })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores one chunk. The same bytes may come again, but no others.
+    pub fn put(&self, chunk: usize, bytes: &[u8]) -> Result<()> {
+        let hash = self.chunking.hash(chunk, bytes)?;
+        {
+            let known = &mut self.chunks.lock()[chunk];
+            if *known.hash.get_or_insert(hash) != hash {
+                return Err(Error::WrongChunk(chunk));
+            } else if known.place.is_some() {
+                return Ok(());
+            }
+        }
+        if self.origin_has(chunk, &hash) {
+            self.note(chunk, Slot { place: Place::Origin, hash })
+        } else {
+            self.write(chunk, hash, bytes)
+        }
+    }
+
+    /// Stores every chunk from a source that is at the object's first byte.
+    pub fn fill_from(&self, mut source: impl Read) -> Result<()> {
+        let mut bytes = Vec::new();
+        for chunk in 0..self.chunking.chunks() {
+            bytes.resize(self.chunking.len_of(chunk), 0);
+            source.read_exact(&mut bytes)?;
+            self.put(chunk, &bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Reads back a chunk that has arrived, such as to copy it to a peer, and checks its hash.
+    pub fn chunk(&self, chunk: usize) -> Result<Vec<u8>> {
+        let slot = self.chunks.lock().get(chunk).and_then(Chunk::slot);
+        self.read(chunk, slot.ok_or(Error::Missing(chunk))?)
+    }
+
+    /// Makes the object durable, under the hash of its bytes. It replaces any stored copy, which may be damaged.
+    pub fn finish(self) -> Result<Object> {
+        let hash = root_of(&Vec::from_iter(self.slots()?.iter().map(|slot| slot.hash)));
+        while !self.take_name(hash)? {
+            self.stop_sharing()?;
+        }
+        let disk = self.lease.catalogue.lock().disk.clone();
+        disk.sync_dir()?;
+        let slots = self.slots()?;
+        let mut catalogue = self.lease.catalogue.lock();
+        catalogue.confirm(hash);
+        catalogue.sweep()?;
+        let mut file = self.file;
+        file.path = disk.path().join(FileName::Object(hash).to_string());
+        Ok(Object::of(self.chunking, &slots, file, self.origin.map(Object::into_file)))
+    }
+
+    /// Goes on with the leased draft if it has this chunking, and otherwise begins it anew.
+    pub(crate) fn open(lease: Lease, chunking: Chunking, base: Option<Digest>) -> Result<Self> {
+        let (file, origin) = {
+            let mut catalogue = lease.catalogue.lock();
+            let begun = catalogue.open(&lease.file_name()).and_then(Result::ok);
+            let (trailer, file) = match begun.map(|file| (file.trailer(), file)) {
+                Some((Ok(trailer), file)) if trailer.chunking == chunking => (trailer, file),
+                _ => {
+                    let trailer =
+                        Trailer { chunking, origin: base.and_then(|base| catalogue.origin_for(base)) };
+                    (trailer, catalogue.create(&lease.file_name(), trailer)?)
+                }
+            };
+            // Without a readable origin, the draft stores every chunk itself.
+            let read = |hash| Object::read(hash, catalogue.open_origin(hash)?.ok()?, &catalogue).ok();
+            (file, trailer.origin.and_then(read))
+        };
+        let (chunks, written_bytes, has_failed_sync) = Default::default();
+        let draft = Self { lease, chunking, file, origin, chunks, written_bytes, has_failed_sync };
+        // After a power cut, a slot may have reached the disk without its chunk.
+        let check = |(chunk, slot): (usize, Option<Slot>)| {
+            slot.filter(|slot| draft.read(chunk, *slot).is_ok()).map(Chunk::stored).unwrap_or_default()
+        };
+        *draft.chunks.lock() = draft.file.slots(chunking)?.into_iter().enumerate().map(check).collect();
+        Ok(draft)
+    }
+
+    /// A new object must not depend on a chunk that has rotted, so this reads it.
+    fn origin_has(&self, chunk: usize, hash: &ChunkHash) -> bool {
+        self.read(chunk, Slot { place: Place::Origin, hash: *hash }).is_ok()
+    }
+
+    fn read(&self, chunk: usize, Slot { place, hash }: Slot) -> Result<Vec<u8>> {
+        let has_it = |origin: &&Object| {
+            origin.chunking().bytes_of(chunk) == self.chunking.bytes_of(chunk)
+                && origin.manifest().chunks().get(chunk) == Some(&hash)
+        };
+        match place {
+            Place::Own => self.file.read_chunk(self.chunking, chunk, &hash),
+            Place::Origin => self.origin.as_ref().filter(has_it).ok_or(Error::Missing(chunk))?.chunk(chunk),
+        }
+    }
+
+    fn write(&self, chunk: usize, hash: ChunkHash, bytes: &[u8]) -> Result<()> {
+        self.file.write_chunk(self.chunking, chunk, bytes)?;
+        self.note(chunk, Slot { place: Place::Own, hash })?;
+        let before = self.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        if before % BYTES_BETWEEN_SYNCS + bytes.len() as u64 >= BYTES_BETWEEN_SYNCS {
+            self.sync()
+        } else {
+            Ok(())
+        }
+    }
+
+    fn note(&self, chunk: usize, slot: Slot) -> Result<()> {
+        self.file.write_slot(self.chunking, chunk, slot)?;
+        self.chunks.lock()[chunk] = Chunk::stored(slot);
+        Ok(())
+    }
+
+    fn slots(&self) -> Result<Vec<Slot>> {
+        self.chunks
+            .lock()
+            .iter()
+            .enumerate()
+            .map(|(index, chunk)| chunk.slot().ok_or(Error::Missing(index)))
+            .collect()
+    }
+
+    fn take_name(&self, hash: Digest) -> Result<bool> {
+        let shares = self.slots()?.iter().any(|slot| slot.place == Place::Origin);
+        let origin = self.origin.as_ref().filter(|_| shares).map(Object::hash);
+        let trailer = Trailer { chunking: self.chunking, origin };
+        self.file.write_trailer(trailer)?;
+        self.sync()?;
+        self.lease.catalogue.lock().promote(&self.lease.file_name(), hash, trailer)
+    }
+
+    fn stop_sharing(&self) -> Result<()> {
+        for (chunk, slot) in
+            self.slots()?.into_iter().enumerate().filter(|(_, slot)| slot.place == Place::Origin)
+        {
+            self.write(chunk, slot.hash, &self.read(chunk, slot)?)?;
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> Result<()> {
+        let mut has_failed = self.has_failed_sync.lock();
+        if *has_failed {
+            return Err(Error::Unsynced(self.file.path.clone()));
+        }
+        let Err(failure) = self.file.sync() else { return Ok(()) };
+        *has_failed = true;
+        self.lease.catalogue.lock().remove_draft(&self.lease.file_name())?;
+        Err(failure)
+    }
+}
+
+impl Chunk {
+    fn stored(slot: Slot) -> Self {
+        Self { hash: Some(slot.hash), place: Some(slot.place) }
+    }
+
+    fn slot(&self) -> Option<Slot> {
+        Some(Slot { place: self.place?, hash: self.hash? })
+    }
+}
+
+impl Lease {
+    pub fn take(catalogue: &Arc<Mutex<Catalogue>>, name: &str) -> Result<Self> {
+        let is_free = catalogue.lock().in_use.insert(name.into());
+        is_free
+            .then(|| Self { name: name.into(), catalogue: catalogue.clone() })
+            .ok_or_else(|| Error::Busy(name.into()))
+    }
+
+    pub fn file_name(&self) -> FileName {
+        FileName::Draft(self.name.clone())
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.catalogue.lock().in_use.remove(&self.name);
+    }
+}

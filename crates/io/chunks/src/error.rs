@@ -1,0 +1,26 @@
+use std::io;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+    #[error("{len} bytes are more than the {most} that one object may have")]
+    TooLarge { len: u64, most: u64 },
+    #[error("the list of chunks is not this object's; fetch it from another node")]
+    WrongManifest,
+    #[error("these bytes are not chunk {0} of this object; fetch it from another node")]
+    WrongChunk(usize),
+    #[error("chunk {0} has not been stored yet")]
+    Missing(usize),
+    #[error("another transfer is writing {0}; try again when it has ended")]
+    Busy(String),
+    #[error("the disk failed to sync {0}, so none of it can be trusted; send it again")]
+    Unsynced(PathBuf),
+    #[error("chunk {chunk} of {path} is damaged; repair it from another copy")]
+    DamagedChunk { path: PathBuf, chunk: usize },
+    #[error("{0} is damaged, or a file whose chunks it shares is gone; store it again from another copy")]
+    Damaged(PathBuf),
+}
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,51 @@
+use wardround_identity::Digest;
+
+use crate::chunking::{ChunkHash, Chunking, root_of};
+use crate::error::{Error, Result};
+
+/// The hashes of an object's chunks, which are known to make up the object's own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Manifest {
+    hash: Digest,
+    chunking: Chunking,
+    chunks: Vec<ChunkHash>,
+}
+
+impl Manifest {
+    /// Reads what [`Self::as_bytes`] gave at a party that need not be trusted.
+    pub fn parse(hash: Digest, chunking: Chunking, bytes: &[u8]) -> Result<Self> {
+        match bytes.as_chunks() {
+            (chunks, []) if chunks.len() == chunking.chunks() && root_of(chunks) == hash => {
+                Ok(Self { hash, chunking, chunks: chunks.to_vec() })
+            }
+            _ => Err(Error::WrongManifest),
+        }
+    }
+
+    /// There are 32 bytes for each chunk.
+    pub fn as_bytes(&self) -> &[u8] {
+        self.chunks.as_flattened()
+    }
+
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    pub fn chunking(&self) -> Chunking {
+        self.chunking
+    }
+
+    /// Fails unless these bytes are that chunk of the object.
+    pub fn check(&self, chunk: usize, bytes: &[u8]) -> Result<()> {
+        let hash = self.chunking.hash(chunk, bytes)?;
+        if hash == self.chunks[chunk] { Ok(()) } else { Err(Error::WrongChunk(chunk)) }
+    }
+
+    pub(crate) fn of(chunking: Chunking, chunks: Vec<ChunkHash>) -> Self {
+        Self { hash: root_of(&chunks), chunking, chunks }
+    }
+
+    pub(crate) fn chunks(&self) -> &[ChunkHash] {
+        &self.chunks
+    }
+}

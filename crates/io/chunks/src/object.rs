@@ -1,0 +1,90 @@
+//! Reading and repairing a stored object.
+
+use std::ops::Range;
+
+use wardround_identity::Digest;
+
+use crate::catalogue::Catalogue;
+use crate::chunking::Chunking;
+use crate::error::{Error, Result};
+use crate::file::{ChunkFile, Place, Slot};
+use crate::manifest::Manifest;
+
+/// An object that was durably stored when this handle was made. The handle can still read it after its removal.
+#[derive(Debug)]
+pub struct Object {
+    manifest: Manifest,
+    places: Vec<Place>,
+    file: ChunkFile,
+    origin: Option<ChunkFile>,
+}
+
+impl Object {
+    pub fn hash(&self) -> Digest {
+        self.manifest.hash()
+    }
+
+    pub fn chunking(&self) -> Chunking {
+        self.manifest.chunking()
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Reads a chunk, and checks its hash.
+    pub fn chunk(&self, chunk: usize) -> Result<Vec<u8>> {
+        self.file_with(chunk)?.read_chunk(self.chunking(), chunk, &self.manifest.chunks()[chunk])
+    }
+
+    /// The checked bytes in this range, or up to the object's end, in pieces of at most one chunk.
+    pub fn pieces(&self, bytes: Range<u64>) -> impl Iterator<Item = Result<Vec<u8>>> {
+        let (size, end) = (self.chunking().chunk_bytes(), bytes.end.min(self.chunking().object_bytes()));
+        let chunks = if bytes.start < end { bytes.start / size..end.div_ceil(size) } else { 0..0 };
+        chunks.map(move |chunk| {
+            let mut piece = self.chunk(chunk as usize)?;
+            piece.truncate((end - chunk * size) as usize);
+            piece.drain(..bytes.start.saturating_sub(chunk * size) as usize);
+            Ok(piece)
+        })
+    }
+
+    /// Reads the whole object, and gives the chunks that cannot be read or have changed.
+    pub fn damaged_chunks(&self) -> impl Iterator<Item = usize> {
+        (0..self.chunking().chunks()).filter(|chunk| self.chunk(*chunk).is_err())
+    }
+
+    /// Durably puts a good copy in a chunk's place. That also repairs every object that shares the chunk.
+    pub fn repair(&self, chunk: usize, bytes: &[u8]) -> Result<()> {
+        self.manifest.check(chunk, bytes)?;
+        let file = self.file_with(chunk)?;
+        file.write_chunk(self.chunking(), chunk, bytes)?;
+        file.sync()
+    }
+
+    pub(crate) fn read(hash: Digest, file: ChunkFile, catalogue: &Catalogue) -> Result<Self> {
+        let trailer = file.trailer()?;
+        let slots: Option<Vec<Slot>> = file.slots(trailer.chunking)?.into_iter().collect();
+        let slots = slots.ok_or_else(|| file.damaged())?;
+        let open_origin = |origin| catalogue.open_origin(origin).unwrap_or_else(|| Err(file.damaged()));
+        let origin = trailer.origin.map(open_origin).transpose()?;
+        let object = Self::of(trailer.chunking, &slots, file, origin);
+        if object.hash() == hash { Ok(object) } else { Err(object.file.damaged()) }
+    }
+
+    pub(crate) fn of(chunking: Chunking, slots: &[Slot], file: ChunkFile, origin: Option<ChunkFile>) -> Self {
+        let (places, hashes) = slots.iter().map(|slot| (slot.place, slot.hash)).unzip();
+        Self { manifest: Manifest::of(chunking, hashes), places, file, origin }
+    }
+
+    pub(crate) fn into_file(self) -> ChunkFile {
+        self.file
+    }
+
+    fn file_with(&self, chunk: usize) -> Result<&ChunkFile> {
+        match self.places.get(chunk).ok_or(Error::Missing(chunk))? {
+            Place::Own => Ok(&self.file),
+            Place::Origin => self.origin.as_ref().ok_or_else(|| self.file.damaged()),
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! The store's claims, on real files with tiny chunks.
+
+mod faults;
+mod rig;
+mod sharing;
+mod transfers;

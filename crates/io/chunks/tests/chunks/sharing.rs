@@ -1,0 +1,84 @@
+use std::os::unix::fs::MetadataExt;
+
+use wardround_identity::Digest;
+
+use crate::rig::*;
+
+#[test]
+fn a_frozen_base_is_stored_once_and_goes_with_the_last_version() {
+    let (folder, versions) = (Folder::new(), Vec::from_iter((0..5).map(|number| version(number, 200))));
+    let store = folder.open();
+    save(&store, &versions[0], None).unwrap();
+    for pair in versions.windows(2) {
+        save(&store, &pair[1], Some(&pair[0])).unwrap();
+    }
+    let used: u64 = folder.files().iter().map(|file| 512 * file.metadata().unwrap().blocks()).sum();
+    assert!(used < 250 * CHUNK as u64, "{used}");
+    drop(store);
+    for (number, removed) in versions.iter().enumerate() {
+        let store = folder.open();
+        versions[number..].iter().for_each(|kept| assert_holds(&store, kept));
+        store.remove(Digest::of(removed)).unwrap();
+        assert!(store.get(Digest::of(removed)).unwrap().is_none());
+    }
+    assert!(folder.files().is_empty());
+}
+
+#[test]
+fn a_receiver_that_has_the_base_fetches_only_what_changed_or_has_rotted() {
+    let (here, there, base) = (Folder::new(), Folder::new(), version(0, 9));
+    let (wanted, store) = (save(&here.open(), &version(1, 9), None).unwrap(), there.open());
+    save(&store, &base, None).unwrap();
+    flip(&there.file_of(&base), 4 * CHUNK);
+    let mut draft = store.draft("model", wanted.chunking(), Some(Digest::of(&base))).unwrap();
+    draft.expect(wanted.manifest()).unwrap();
+    assert_eq!(draft.missing(), [0, 4]);
+    // The draft alone keeps the base's chunks now.
+    store.remove(Digest::of(&base)).unwrap();
+    draft.missing().into_iter().for_each(|at| draft.put(at, &wanted.chunk(at).unwrap()).unwrap());
+    draft.finish().unwrap();
+    assert_holds(&store, &version(1, 9));
+}
+
+#[test]
+fn storing_an_origin_again_on_top_of_its_own_successor_loses_neither() {
+    for is_removed_first in [false, true] {
+        let (folder, first, second) = (Folder::new(), version(0, 4), version(1, 4));
+        let store = folder.open();
+        save(&store, &first, None).unwrap();
+        save(&store, &second, Some(&first)).unwrap();
+        if is_removed_first {
+            store.remove(Digest::of(&first)).unwrap();
+        }
+        save(&store, &first, Some(&second)).unwrap();
+        assert_holds(&store, &first);
+        assert_holds(&store, &second);
+        assert_eq!(folder.files().len(), 2);
+    }
+}
+
+#[test]
+fn repairing_a_shared_chunk_repairs_every_version() {
+    let (folder, first) = (Folder::new(), version(0, 4));
+    let store = folder.open();
+    save(&store, &first, None).unwrap();
+    let second = save(&store, &version(1, 4), Some(&first)).unwrap();
+    flip(&folder.file_of(&first), 2 * CHUNK);
+    assert!(second.damaged_chunks().eq([2]));
+    assert!(second.repair(2, chunk(&first, 1)).is_err());
+    second.repair(2, chunk(&first, 2)).unwrap();
+    assert_holds(&store, &first);
+    assert_holds(&store, &version(1, 4));
+}
+
+#[test]
+fn no_origin_is_deleted_while_an_object_does_not_say_which_it_needs() {
+    let (folder, first, second) = (Folder::new(), version(0, 4), version(1, 4));
+    save(&folder.open(), &first, None).unwrap();
+    save(&folder.open(), &second, Some(&first)).unwrap();
+    let last_byte = folder.file_of(&second).metadata().unwrap().len() as usize - 1;
+    flip(&folder.file_of(&second), last_byte);
+    folder.open().remove(Digest::of(&first)).unwrap();
+    flip(&folder.file_of(&second), last_byte);
+    assert_holds(&folder.open(), &second);
+}
