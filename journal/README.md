@@ -55,6 +55,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One setting for a slow network, and fewer timers in the node](timing.md)
 - [The parts of a node](node-parts.md)
 - [Two numbers that looked alike](index-types.md)
+- [One store of chunks](chunk-store.md)
 
 ## The site
 

@@ -1,4 +1,4 @@
-//! Times the store beside a plain file, which is its floor, and beside a synced file for each chunk.
+//! Times the store beside a plain file, and beside a synced file for each chunk.
 //!
 //! `cargo run --release -p wardround-chunks --example rates -- MEGABYTES`
 
