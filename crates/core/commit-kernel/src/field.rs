@@ -6,35 +6,37 @@ pub(crate) type Limbs = [u64; 5];
 pub(crate) const LOW_51: u64 = (1 << 51) - 1;
 pub(crate) const MOST_LANES: usize = 8;
 
-/// An affine point as `(y + x) / 2`, `(y - x) / 2` and `d x y`, in two cache lines.
+/// An affine point as the factors `(y + x) / 2`, `(y - x) / 2` and `d x y`, in two cache lines.
 #[derive(Clone, Copy)]
 #[repr(C, align(128))]
 pub(crate) struct Entry(pub [u64; 16]);
 
-/// A vector of numbers, each in one of two forms. A *term* may be added or subtracted, and a *factor* may be
-/// multiplied. What is loaded, and what [`Field::factor`] returns, is both.
+/// A vector of numbers whose limbs are not carried. Carrying makes a factor, and only factors can be multiplied.
 ///
 /// The methods run vector instructions unchecked. Each implementation is therefore private to its module, whose only
 /// entry points require those instructions. All generic code must be inlined into these, or it would be very slow.
 pub(crate) trait Field: Copy {
     const LANES: usize;
+    type Factor: Copy;
 
     fn load(lanes: &[Limbs; MOST_LANES]) -> Self;
-    /// The limbs of terms, not fully reduced.
+    /// The numbers, not fully reduced.
     fn store(&self) -> [Limbs; MOST_LANES];
-    fn load_entries(lanes: &[&Entry; MOST_LANES]) -> [Self; 3];
-    /// Takes factors, and gives a term.
-    fn mul(&self, other: &Self) -> Self;
-    /// The same without inlining, which keeps code small where speed does not matter.
-    fn mul_by_call(&self, other: &Self) -> Self;
-    /// Takes terms, and gives a factor.
-    fn add(&self, other: &Self) -> Self;
-    /// Takes terms, and gives a factor.
-    fn sub(&self, other: &Self) -> Self;
-    /// Takes a term.
-    fn factor(&self) -> Self;
+    /// One lane of a factor, as an entry holds it.
+    fn for_entry(number: Limbs) -> [u64; 5];
+    fn load_entries(lanes: &[&Entry; MOST_LANES]) -> [Self::Factor; 3];
+
+    fn factor(&self) -> Self::Factor;
+    fn add(&self, other: &Self) -> Self::Factor;
+    fn sub(&self, other: &Self) -> Self::Factor;
+    fn mul(a: &Self::Factor, b: &Self::Factor) -> Self;
+    /// The same without inlining, which keeps code small where speed matters less.
+    fn mul_by_call(a: &Self::Factor, b: &Self::Factor) -> Self;
+
     /// `other` in the lanes whose bits are set, and `self` in the rest.
     fn blend(&self, other: &Self, lanes: u8) -> Self;
+    /// Exchanges the lanes whose bits are set.
+    fn swap(a: &mut Self::Factor, b: &mut Self::Factor, lanes: u8);
 
     #[inline(always)]
     fn constant(limbs: Limbs) -> Self {
@@ -73,8 +75,39 @@ pub(crate) fn to_bytes(limbs: Limbs) -> [u8; 32] {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
+    use num_bigint::BigUint;
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+
+    /// Random points almost never have extreme limbs, so this feeds them to the arithmetic itself.
+    pub fn matches_big_integers<F: Field>() {
+        let p: BigUint = (BigUint::from(1u8) << 255) - 19u8;
+        let big = |number: F, lane: usize| BigUint::from_bytes_le(&to_bytes(number.store()[lane]));
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut limb = |_| {
+            *[0, 1, 1 << 50, LOW_51, LOW_51, LOW_51 - 18, rng.random_range(0..LOW_51)]
+                .choose(&mut rng)
+                .unwrap()
+        };
+        for _ in 0..5000 {
+            let limbs = [(); 2].map(|()| std::array::from_fn(|_| std::array::from_fn(&mut limb)));
+            let [a, b] = limbs.each_ref().map(F::load);
+            let (product, square) = (F::mul(&a.factor(), &b.factor()), F::mul(&a.add(&b), &a.sub(&b)));
+            let again = F::mul(&product.sub(&square), &square.add(&product));
+            for lane in 0..F::LANES {
+                let [a, b] = &limbs.map(|limbs| {
+                    limbs[lane].iter().rev().fold(BigUint::ZERO, |sum, limb| (sum << 51) + limb)
+                });
+                let (ab, rest) = (a * b % &p, (a + b) * (a + 2u8 * &p - b) % &p);
+                let expected = (&ab + &p - &rest) * (&ab + &rest) % &p;
+                assert_eq!([product, square, again].map(|number| big(number, lane)), [ab, rest, expected]);
+            }
+        }
+    }
 
     #[test]
     fn numbers_around_multiples_of_p_are_reduced_fully() {

@@ -44,7 +44,7 @@ impl Kernel {
             if is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma") {
                 kernels.push(Self(Instructions::Ifma));
             }
-            if is_x86_feature_detected!("avx2") {
+            if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
                 kernels.push(Self(Instructions::Avx2));
             }
         }

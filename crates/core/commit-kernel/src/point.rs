@@ -3,7 +3,7 @@
 
 use crate::field::{Entry, Field, Limbs, MOST_LANES};
 
-/// One point in each lane. Its coordinates are terms.
+/// One point in each lane.
 #[derive(Clone, Copy)]
 pub(crate) struct Point<F> {
     pub x: F,
@@ -25,20 +25,23 @@ impl<F: Field> Point<F> {
     /// Adds an entry to each lane in seven multiplications, or subtracts it where `negated` has the lane's bit.
     #[inline(always)]
     pub fn add_entries(&mut self, entries: &[&Entry; MOST_LANES], negated: u8) {
-        let [plus, minus, dxy] = F::load_entries(entries);
-        let a = self.y.sub(&self.x).mul(&minus.blend(&plus, negated));
-        let b = self.y.add(&self.x).mul(&plus.blend(&minus, negated));
-        let c = self.t.factor().mul(&dxy);
-        let (f, g) = (self.z.sub(&c), self.z.add(&c));
-        self.finish(&a, &b, &f.blend(&g, negated), &g.blend(&f, negated));
+        let [mut plus, mut minus, dxy] = F::load_entries(entries);
+        F::swap(&mut plus, &mut minus, negated);
+        let a = F::mul(&self.y.sub(&self.x), &minus);
+        let b = F::mul(&self.y.add(&self.x), &plus);
+        let c = F::mul(&self.t.factor(), &dxy);
+        let (mut f, mut g) = (self.z.sub(&c), self.z.add(&c));
+        F::swap(&mut f, &mut g, negated);
+        self.finish(&a, &b, &f, &g);
     }
 
     #[inline(always)]
     pub fn add(&mut self, other: &Self) {
-        let a = self.y.sub(&self.x).mul(&other.y.sub(&other.x));
-        let b = self.y.add(&self.x).mul(&other.y.add(&other.x));
-        let c = self.t.factor().mul(&other.t.factor().mul(&F::constant(TWICE_D)).factor());
-        let d = self.z.add(&self.z).mul(&other.z.factor());
+        let a = F::mul(&self.y.sub(&self.x), &other.y.sub(&other.x));
+        let b = F::mul(&self.y.add(&self.x), &other.y.add(&other.x));
+        let twice_dt = F::mul(&other.t.factor(), &F::constant(TWICE_D).factor());
+        let c = F::mul(&self.t.factor(), &twice_dt.factor());
+        let d = F::mul(&self.z.add(&self.z), &other.z.factor());
         self.finish(&a, &b, &d.sub(&c), &d.add(&c));
     }
 
@@ -52,11 +55,11 @@ impl<F: Field> Point<F> {
     }
 
     #[inline(always)]
-    fn finish(&mut self, a: &F, b: &F, f: &F, g: &F) {
+    fn finish(&mut self, a: &F, b: &F, f: &F::Factor, g: &F::Factor) {
         let (e, h) = (b.sub(a), b.add(a));
-        self.x = f.mul(&e);
-        self.y = h.mul(g);
-        self.t = h.mul(&e);
-        self.z = f.mul(g);
+        self.x = F::mul(f, &e);
+        self.y = F::mul(&h, g);
+        self.t = F::mul(&h, &e);
+        self.z = F::mul(f, g);
     }
 }

@@ -1,5 +1,5 @@
 //! The encoding of ristretto255, from RFC 9496, section 4.3. `curve25519-dalek` does not show its coordinates, so points
-//! enter and leave the kernel in this form. Every number here is both a term and a factor.
+//! enter and leave the kernel in this form.
 
 use crate::field::{Entry, Field, Limbs, MOST_LANES, canonical, from_bytes, to_bytes};
 use crate::point::{ONE, Point, ZERO};
@@ -27,8 +27,8 @@ pub(crate) fn decode<F: Field>(encodings: &[[u8; 32]]) -> Point<F> {
 
 #[inline(always)]
 pub(crate) fn encode<F: Field>(point: &Point<F>) -> [[u8; 32]; MOST_LANES] {
-    let (x, y, z, t) = (point.x.factor(), point.y.factor(), point.z.factor(), point.t.factor());
-    let (u1, u2) = (times(z.add(&y), z.sub(&y)), times(x, y));
+    let Point { x, y, z, t } = *point;
+    let (u1, u2) = (times(plus(z, y), minus(z, y)), times(x, y));
     let root = inverse_root(times(u1, times(u2, u2)));
     let (first, second) = (times(root, u1), times(root, u2));
     let over_z = times(times(first, second), t);
@@ -37,24 +37,25 @@ pub(crate) fn encode<F: Field>(point: &Point<F>) -> [[u8; 32]; MOST_LANES] {
     let (x, y) = (x.blend(&times(y, i), rotated), y.blend(&times(x, i), rotated));
     let over = second.blend(&times(first, F::constant(INVSQRT_A_MINUS_D)), rotated);
     let y = y.blend(&negative(y), odd_lanes(times(x, over_z)));
-    absolute(times(over, z.sub(&y))).store().map(to_bytes)
+    absolute(times(over, minus(z, y))).store().map(to_bytes)
 }
 
 #[inline(always)]
 pub(crate) fn to_entries<F: Field>(point: &Point<F>) -> [Entry; MOST_LANES] {
-    let z = point.z.factor();
+    let z = point.z;
     let root = inverse_root(times(z, z));
     let over_z = times(times(root, root), z);
-    let (x, y) = (times(point.x.factor(), over_z), times(point.y.factor(), over_z));
+    let (x, y) = (times(point.x, over_z), times(point.y, over_z));
     let half = F::constant(HALF);
     let numbers = [
-        times(y.add(&x), half).store(),
-        times(y.sub(&x), half).store(),
+        times(plus(y, x), half).store(),
+        times(minus(y, x), half).store(),
         times(times(x, y), F::constant(D)).store(),
     ];
     std::array::from_fn(|lane| {
         let mut entry = Entry([0; 16]);
-        entry.0[..15].copy_from_slice(numbers.map(|lanes| canonical(lanes[lane])).as_flattened());
+        entry.0[..15]
+            .copy_from_slice(numbers.map(|lanes| F::for_entry(canonical(lanes[lane]))).as_flattened());
         entry
     })
 }
@@ -88,17 +89,17 @@ fn squared<F: Field>(mut number: F, count: u32) -> F {
 
 #[inline(always)]
 fn times<F: Field>(a: F, b: F) -> F {
-    a.mul_by_call(&b).factor()
+    F::mul_by_call(&a.factor(), &b.factor())
 }
 
 #[inline(always)]
 fn plus<F: Field>(a: F, b: F) -> F {
-    times(a.add(&b), F::constant(ONE))
+    F::mul_by_call(&a.add(&b), &F::constant(ONE).factor())
 }
 
 #[inline(always)]
 fn minus<F: Field>(a: F, b: F) -> F {
-    times(a.sub(&b), F::constant(ONE))
+    F::mul_by_call(&a.sub(&b), &F::constant(ONE).factor())
 }
 
 #[inline(always)]

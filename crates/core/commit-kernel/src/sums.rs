@@ -43,19 +43,24 @@ pub(crate) fn sums<F: Field>(table: &Table, rows: &[i64], digits: u32) -> Vec<[u
     let steps = table.columns * digits as usize;
     let mut orders = Vec::from_iter((0..F::LANES).map(|_| Order::new(steps, table.window)));
     let mut keys = Zeroizing::new(vec![0; steps]);
-    let mut sums = Vec::new();
+    let (mut falling, mut sums) = (vec![0; steps + 1], Vec::new());
     for rows in rows.chunks(F::LANES * table.columns) {
         // A lane without a row of its own repeats an earlier one.
-        for (order, row) in orders.iter_mut().zip(rows.chunks(table.columns).cycle()) {
+        for (lane, (order, row)) in orders.iter_mut().zip(rows.chunks(table.columns).cycle()).enumerate() {
             order.sort(row, table.window, &mut keys);
+            order.ends[..order.ends.len() - 1].iter().for_each(|&end| falling[end as usize] |= 1 << lane);
         }
-        sums.extend(&encode(&add_up::<F>(&table.entries, &orders))[..rows.len() / table.columns]);
+        sums.extend(
+            &encode(&add_up::<F>(&table.entries, &orders, &mut falling))[..rows.len() / table.columns],
+        );
     }
     sums
 }
 
 /// How many steps ahead an entry is fetched. The table is larger than a core's own cache.
 const LOOK_AHEAD: usize = 3;
+/// Running sums are added to the total in bursts, this many steps apart.
+const STEPS_PER_TOTAL: usize = 64;
 
 /// The order in which one row's entries are added.
 struct Order {
@@ -67,7 +72,7 @@ struct Order {
 
 impl Order {
     fn new(steps: usize, window: u32) -> Self {
-        Self { steps: vec![0; steps + LOOK_AHEAD].into(), ends: vec![0; (1 << (window - 1)) + 1].into() }
+        Self { steps: vec![0; steps + 1 + LOOK_AHEAD].into(), ends: vec![0; (1 << (window - 1)) + 1].into() }
     }
 
     /// A counting sort. `keys` is scratch space.
@@ -97,48 +102,56 @@ impl Order {
     }
 }
 
+/// `falling` has, for each step, a bit for each lane whose magnitude falls before that step. It is left all zeros.
 #[inline(always)]
-fn add_up<F: Field>(entries: &[Entry], orders: &[Order]) -> Point<F> {
-    let orders = &orders[..F::LANES];
-    let steps = orders[0].steps.len() - LOOK_AHEAD;
+fn add_up<F: Field>(entries: &[Entry], orders: &[Order], falling: &mut [u8]) -> Point<F> {
+    let steps = falling.len() - 1;
+    let lanes: [_; MOST_LANES] =
+        std::array::from_fn(|lane| &orders[lane % F::LANES].steps[..=steps + LOOK_AHEAD]);
     let (mut running, mut total) = (Point::<F>::identity(), Point::<F>::identity());
-    // The lanes pass a magnitude at different steps, so its running sums wait here until all have.
-    let (mut waiting, mut added, mut passed) = (VecDeque::<Point<F>>::new(), 0, [0; MOST_LANES]);
-    for step in 0..=steps {
-        for (lane, order) in orders.iter().enumerate() {
-            while order.ends[passed[lane]] as usize == step {
-                match waiting.get_mut(passed[lane] - added) {
-                    Some(sums) => sums.take(&running, 1 << lane),
-                    None => waiting.push_back(running),
+    // The lanes pass a magnitude at different steps, so its running sums wait here, with their number, until all have.
+    let (mut waiting, mut added, mut passed) = (VecDeque::<(Point<F>, usize)>::new(), 0, [0; MOST_LANES]);
+    for (step, falling) in falling.iter_mut().enumerate() {
+        let (mut chosen, mut negated) = ([&entries[0]; MOST_LANES], 0);
+        for (lane, order) in lanes[..F::LANES].iter().enumerate() {
+            prefetch(entries.as_ptr().wrapping_add(order[step + LOOK_AHEAD] as usize / 2));
+            chosen[lane] = &entries[order[step] as usize / 2];
+            negated |= ((order[step] % 2) as u8) << lane;
+        }
+        let mut falling = std::mem::take(falling);
+        while falling != 0 {
+            let lane = falling.trailing_zeros() as usize;
+            falling &= falling - 1;
+            while orders[lane].ends[passed[lane]] as usize == step {
+                if let Some((sums, count)) = waiting.get_mut(passed[lane] - added) {
+                    sums.take(&running, 1 << lane);
+                    *count += 1;
+                } else {
+                    waiting.push_back((running, 1));
                 }
                 passed[lane] += 1;
             }
         }
-        let passed_by_all = passed[..F::LANES].iter().copied().fold(usize::MAX, usize::min);
-        while added < passed_by_all {
-            total.add(&waiting[0]);
-            waiting.pop_front();
-            added += 1;
-        }
         if step < steps {
-            let (mut chosen, mut negated) = ([&entries[0]; MOST_LANES], 0);
-            for (lane, order) in orders.iter().enumerate() {
-                prefetch(&entries[order.steps[step + LOOK_AHEAD] as usize / 2]);
-                chosen[lane] = &entries[order.steps[step] as usize / 2];
-                negated |= ((order.steps[step] % 2) as u8) << lane;
-            }
             running.add_entries(&chosen, negated);
+        }
+        if step % STEPS_PER_TOTAL == 0 || step == steps {
+            while let Some((sums, _)) = waiting.front().filter(|(_, count)| *count == F::LANES) {
+                total.add(sums);
+                waiting.pop_front();
+                added += 1;
+            }
         }
     }
     total
 }
 
 #[inline(always)]
-fn prefetch(entry: &Entry) {
+fn prefetch(entry: *const Entry) {
     #[cfg(target_arch = "x86_64")]
-    for line in [&entry.0[0], &entry.0[8]] {
+    for line in [0, 64] {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every x86-64 processor has this instruction, and it changes no memory.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(line).cast()) };
+        // SAFETY: every x86-64 processor has this instruction, and it neither changes memory nor faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(entry.cast::<i8>().wrapping_add(line)) };
     }
 }
