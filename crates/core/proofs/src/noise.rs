@@ -89,7 +89,7 @@ impl ProvenNoise {
         let limit = statement.noise_limit().ok_or(ProveError::OtherStatement)?;
         let blindings = random_scalars(layout.row_count(), rng);
         let Committed { bytes: commitments, squares } =
-            commit::Prepared::new(engine, layout, vec![limit], rng).commit(noise, &blindings)?;
+            commit::Prepared::new(engine, layout, &[limit], rng).commit(noise, &blindings)?;
         let witness = Witness {
             rows: &Vec::from_iter(layout.rows()),
             values: noise,

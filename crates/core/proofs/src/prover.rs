@@ -46,7 +46,7 @@ impl Prover {
     }
 
     pub fn prepare_with(engine: Engine, statement: &Statement, rng: &mut dyn CryptoRng) -> Self {
-        let commit = commit::Prepared::new(engine, statement.layout(), largest_limits(statement), rng);
+        let commit = commit::Prepared::new(engine, statement.layout(), &largest_limits(statement), rng);
         Self { statement: statement.clone(), commit, proofs: Proofs::new(engine, statement, rng) }
     }
 

@@ -49,11 +49,26 @@ impl Engine {
         self.kernel.map_or("portable", Kernel::name)
     }
 
-    /// A process builds each table once.
+    /// The table for everything but an upload's values.
     pub(crate) fn committer(self, columns: usize) -> &'static Committer {
-        static ALL: [[OnceLock<Committer>; ROW_LENGTHS]; MOST_ENGINES] =
-            [const { [const { OnceLock::new() }; ROW_LENGTHS] }; MOST_ENGINES];
-        ALL[self.rank][columns.ilog2() as usize].get_or_init(|| Committer::new(self.kernel, columns))
+        self.table(columns, 0)
+    }
+
+    /// The table that is fastest for rows of so many signed bits each. A wider digit pays only if it saves a whole one.
+    pub(crate) fn committer_for(self, columns: usize, rows: &[u32]) -> &'static Committer {
+        // A row costs an addition for each digit, and about two and a half for each magnitude that a digit can have.
+        let cost = |window: u32| -> usize {
+            rows.iter().map(|bits| bits.div_ceil(window) as usize * columns + (5 << (window - 2))).sum()
+        };
+        self.table(columns, u32::from(cost(least_window(columns) + 1) < cost(least_window(columns))))
+    }
+
+    /// A process builds each table once.
+    fn table(self, columns: usize, wider_by: u32) -> &'static Committer {
+        static ALL: [[[OnceLock<Committer>; 2]; ROW_LENGTHS]; MOST_ENGINES] =
+            [const { [const { [const { OnceLock::new() }; 2] }; ROW_LENGTHS] }; MOST_ENGINES];
+        let table = &ALL[self.rank][columns.ilog2() as usize][wider_by as usize];
+        table.get_or_init(|| Committer::new(self.kernel, columns, least_window(columns) + wider_by))
     }
 }
 
@@ -103,9 +118,7 @@ impl Committer {
         joined(&self.random_rows(&limbs, 32), 32)
     }
 
-    fn new(kernel: Option<Kernel>, columns: usize) -> Self {
-        // A row costs an addition for each digit of each value, and one or two for each magnitude that a digit can have.
-        let window = (columns.ilog2() - 1).clamp(8, 14);
+    fn new(kernel: Option<Kernel>, columns: usize, window: u32) -> Self {
         let table = match kernel {
             Some(kernel) => {
                 let encoded = Vec::from_iter(bases(columns).iter().map(|base| base.compress().0));
@@ -138,6 +151,11 @@ impl Committer {
         }
         total
     }
+}
+
+/// The bits of a digit.
+fn least_window(columns: usize) -> u32 {
+    (columns.ilog2() - 2).clamp(7, 12)
 }
 
 fn joined(limbs: &[Point], limb_bits: u32) -> Point {

@@ -38,8 +38,11 @@ pub enum ProveError {
 /// What is made ahead for committing to one upload's values.
 pub(crate) struct Prepared {
     layout: Layout,
-    limits: Vec<u128>,
     committer: &'static engine::Committer,
+    /// For each row, the largest magnitude of an honest value. It is at most 2^62.
+    bounds: Vec<u64>,
+    /// For each group of rows, the signed bits at which it is committed.
+    bits: Vec<u32>,
     /// By the bits of the groups that use them.
     offsets: BTreeMap<u32, Offsets>,
 }
@@ -62,23 +65,32 @@ struct Offsets {
 
 impl Prepared {
     /// `limits` has each part's largest public limit.
-    pub fn new(engine: Engine, layout: &Layout, limits: Vec<u128>, rng: &mut dyn CryptoRng) -> Self {
-        let committer = engine.committer(layout.columns());
-        let mut prepared = Self { layout: layout.clone(), limits, committer, offsets: BTreeMap::new() };
-        let count = layout.value_rows().len().min(GROUP) * layout.columns();
-        for index in 0..prepared.groups() {
-            let bits = prepared.bits(index);
-            prepared.offsets.entry(bits).or_insert_with(|| {
+    pub fn new(engine: Engine, layout: &Layout, limits: &[u128], rng: &mut dyn CryptoRng) -> Self {
+        let bound = |row: Row| {
+            let norm = limits[layout.part_of(row.index)?].isqrt() as u64;
+            Some((norm / row.weight).min(1 << (row.value_bits - 1)))
+        };
+        let bounds = Vec::from_iter(layout.rows().filter_map(bound));
+        // These signed bits hold any value of a group together with an offset that is at least as large.
+        let needed =
+            |bounds: &[u64]| bounds.iter().copied().fold(0, u64::max).next_power_of_two().ilog2() + 2;
+        let needed = Vec::from_iter(bounds.chunks(GROUP).map(needed));
+        let committer = engine.committer_for(layout.columns(), &needed);
+        let bits = Vec::from_iter(needed.into_iter().map(|bits| committer.rounded_bits(bits)));
+
+        let (count, mut offsets) = (bounds.len().min(GROUP) * layout.columns(), BTreeMap::new());
+        for &bits in &bits {
+            offsets.entry(bits).or_insert_with(|| {
                 let rows = Vec::from_iter((0..count).map(|_| rng.next_u64().cast_signed() >> (65 - bits)));
                 Offsets { points: committer.random_rows(&rows, bits).into(), rows: rows.into() }
             });
         }
-        prepared
+        Self { layout: layout.clone(), committer, bounds, bits, offsets }
     }
 
     pub fn commit(self, values: &dyn Rows, blindings: &[Scalar]) -> Result<Committed, ProveError> {
         let values_each = GROUP * self.layout.columns();
-        let ranges: Result<Vec<Vec<_>>, _> = in_ranges(self.groups(), values_each, |groups| {
+        let ranges: Result<Vec<Vec<_>>, _> = in_ranges(self.bits.len(), values_each, |groups| {
             let mut scratch = vec![0; values_each];
             groups.map(|index| self.commit_group(index, values, blindings, &mut scratch)).collect()
         });
@@ -99,11 +111,11 @@ impl Prepared {
         blindings: &[Scalar],
         scratch: &mut [i64],
     ) -> Result<Vec<([u8; 32], u128)>, ProveError> {
-        let (columns, bits) = (self.layout.columns(), self.bits(index));
+        let (columns, bits) = (self.layout.columns(), self.bits[index]);
         let (offsets, mut squares) = (&self.offsets[&bits], Vec::new());
         for (row, padded) in self.rows(index).zip(scratch.chunks_mut(columns)) {
             read_padded(values, &row, padded)?;
-            let sum = squares_within(padded, self.bound(&row)).ok_or(ProveError::OverLimit)?;
+            let sum = squares_within(padded, self.bounds[row.index]).ok_or(ProveError::OverLimit)?;
             squares.push(sum.saturating_mul(u128::from(row.weight).pow(2)));
         }
         let scratch = &mut scratch[..squares.len() * columns];
@@ -119,24 +131,8 @@ impl Prepared {
         Ok(self.rows(index).enumerate().map(finish).collect())
     }
 
-    fn groups(&self) -> usize {
-        self.layout.value_rows().len().div_ceil(GROUP)
-    }
-
     fn rows(&self, index: usize) -> impl Iterator<Item = Row> {
-        group(index, GROUP, self.layout.value_rows().len()).map(|row| self.layout.row(row))
-    }
-
-    /// The signed bits that hold any value of a group together with an offset that is at least as large.
-    fn bits(&self, index: usize) -> u32 {
-        let bound = self.rows(index).map(|row| self.bound(&row)).fold(0, u64::max);
-        self.committer.rounded_bits(bound.next_power_of_two().ilog2() + 2)
-    }
-
-    /// The largest magnitude of an honest value. It is at most 2^62.
-    fn bound(&self, row: &Row) -> u64 {
-        let norm = self.layout.part_of(row.index).map_or(0, |part| self.limits[part].isqrt() as u64);
-        (norm / row.weight).min(1 << (row.value_bits - 1))
+        group(index, GROUP, self.bounds.len()).map(|row| self.layout.row(row))
     }
 }
 
