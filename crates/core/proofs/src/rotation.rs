@@ -53,8 +53,9 @@ impl Rotation {
 impl Stage {
     fn apply(&self, values: &mut [f64]) {
         let Some(block) = block_for(values.len()) else { return };
-        for first in (0..values.len()).step_by(SWAPS) {
-            self.swaps(first, values.len()).for_each(|(one, other)| values.swap(one, other));
+        let mut pieces = pieces(values);
+        for first in (0..pieces.len()).step_by(SWAPS) {
+            self.swaps(first, pieces.len()).for_each(|pair| exchange(&mut pieces, pair));
         }
         self.flip(Stream::FirstSigns, 0, values);
         values.par_chunks_exact_mut(block).enumerate().for_each(|(index, block)| {
@@ -78,18 +79,19 @@ impl Stage {
             hadamard(block);
         });
         self.flip(Stream::FirstSigns, 0, values);
-        for first in (0..values.len()).step_by(SWAPS).rev() {
-            self.swaps(first, values.len()).rev().for_each(|(one, other)| values.swap(one, other));
+        let mut pieces = pieces(values);
+        for first in (0..pieces.len()).step_by(SWAPS).rev() {
+            self.swaps(first, pieces.len()).rev().for_each(|pair| exchange(&mut pieces, pair));
         }
     }
 
     /// Some swaps of a Fisher-Yates shuffle.
-    fn swaps(&self, first: usize, len: usize) -> impl DoubleEndedIterator<Item = (usize, usize)> + use<> {
+    fn swaps(&self, first: usize, len: usize) -> impl DoubleEndedIterator<Item = [usize; 2]> + use<> {
         let mut words = vec![[0; 8]; SWAPS.min(len - first)];
         self.fill(Stream::Shuffle, first, words.as_flattened_mut());
         let below =
             |count: usize, word| ((u128::from(u64::from_le_bytes(word)) * count as u128) >> 64) as usize;
-        (first..len).zip(words).map(move |(index, word)| (index, below(index + 1, word)))
+        (first..len).zip(words).map(move |(index, word)| [index, below(index + 1, word)])
     }
 
     fn flip(&self, stream: Stream, index: usize, values: &mut [f64]) {
@@ -107,6 +109,18 @@ impl Stage {
             .hasher(&[&self.seed, &[stream as u8], &(index as u64).to_le_bytes()])
             .finalize_xof()
             .fill(bytes);
+    }
+}
+
+/// What the shuffle moves. In a long vector it moves up to 256 values together, since each move misses the cache.
+fn pieces(values: &mut [f64]) -> Vec<&mut [f64]> {
+    values.chunks_exact_mut((values.len() >> 16).clamp(1, 256)).collect()
+}
+
+fn exchange(pieces: &mut [&mut [f64]], pair: [usize; 2]) {
+    // This fails only for a piece that stays where it is.
+    if let Ok([one, other]) = pieces.get_disjoint_mut(pair) {
+        one.swap_with_slice(other);
     }
 }
 

@@ -187,3 +187,16 @@ fn poison_in_place_of_noise_does_no_more_than_noise_does() {
         }
     }
 }
+
+#[test]
+fn a_spike_is_spread_over_all_blocks_of_a_long_vector() {
+    let len = (3 << 20) + 777;
+    for at in [0, len - 1] {
+        let mut seen = vec![0.0; len];
+        seen[at] = (len as f64).sqrt();
+        Rotation::new([4; 32]).undo(&mut seen);
+        // Honest noise has a mean square of 1 everywhere, and a largest value of about 5.2.
+        assert!(seen.chunks_exact(1 << 12).all(|some| (0.7..1.3).contains(&(dot(some, some) / 4096.0))));
+        assert!(seen.iter().all(|value| value.abs() < 6.5));
+    }
+}
