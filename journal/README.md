@@ -17,6 +17,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One promise for the saved step](one-promise.md)
 - [Honest outliers](outliers.md)
 - [One bound on the whole update](one-bound.md)
+- [Does the format's noise harm a model that is tuned in bfloat16?](format-noise.md)
 - [Attacking the encoding](attacking-the-encoding.md)
 - [Clipping a retry alike, whatever a forger reports](clip-mark.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
