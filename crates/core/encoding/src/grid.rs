@@ -17,7 +17,7 @@ pub(crate) const LARGEST_NORM: f64 = 0.999 * power_of_two(62);
 /// The most values of a tensor that has 64 bits in any model. The norm of so few swings too widely to be forecast.
 const SMALL_TENSOR: usize = 1024;
 
-/// The width of a tensor that has no history.
+/// The width of a major tensor that has no history, under a default limit below 2.
 const FIRST_BITS: i32 = 32;
 
 /// Weights have this many significant bits. So tensors of about one size share rows, and a unit is at most 12% too fine.
@@ -219,7 +219,9 @@ impl Round<'_> {
             }
             None if role == Role::Wide => (f64::INFINITY, most),
             None => {
-                let bits = if role == Role::Minor { FIRST_BITS + 16 } else { FIRST_BITS };
+                // A generous limit does not make the updates larger, so it should not make the unit coarser.
+                let for_limit = (self.terms.default_limit as u16).max(1).ilog2() as i32;
+                let bits = FIRST_BITS + for_limit + if role == Role::Minor { 16 } else { 0 };
                 (self.finest_that_fits(most, bits).min(coarsest), most)
             }
         };

@@ -23,6 +23,10 @@ const CHEAP_HEADROOM: f64 = 16.0;
 /// The unit's is this many times more while the history has one sum, since a first step is often the largest.
 const SECOND_ROUND_HEADROOM: f64 = 4.0;
 
+/// A history that swings by more than this adds the excess to the headroom, up to [`MOST_SWING`] times.
+const STEADY_SWING: f64 = 1.25;
+const MOST_SWING: f64 = 1.5;
+
 /// The level falls after this many versions without a misfit or a hold.
 const CLEAN_VERSIONS: u32 = 16;
 
@@ -44,10 +48,7 @@ impl Opening<'_> {
             past.drain(..past.len().saturating_sub(WINDOW));
         }
         let span = |(tensor, past): (usize, &Vec<Span>)| {
-            let mut span = past.iter().copied().reduce(covering);
-            if past.len() == 1 {
-                span = span.map(|span| finer(span, SECOND_ROUND_HEADROOM));
-            }
+            let mut span = expected(past);
             if backoff.fine_versions > 0 {
                 span = covering_both(span, self.floor(tensor, base));
             }
@@ -158,6 +159,17 @@ impl Opening<'_> {
         let peak = Size::at_least(span.peak.lifted() * headroom);
         Span { peak, ..finer(span, headroom * power_of_two(level.into())) }
     }
+}
+
+/// What covers a tensor's history, and as much again as that has swung.
+fn expected(past: &[Span]) -> Option<Span> {
+    let span = past.iter().copied().reduce(covering)?;
+    let swing = |size: fn(&Span) -> Size| {
+        let (least, most) = (past.iter().map(size).min()?, past.iter().map(size).max()?);
+        Some((most.lifted() / least.lifted().max(f64::MIN_POSITIVE) / STEADY_SWING).clamp(1.0, MOST_SWING))
+    };
+    let fall = if past.len() == 1 { SECOND_ROUND_HEADROOM } else { swing(|it| it.error)? };
+    Some(Span { peak: Size::at_least(span.peak.lifted() * swing(|it| it.peak)?), ..finer(span, fall) })
 }
 
 fn backoff_after(old: Backoff, misfits: Misfits) -> Backoff {

@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use wardround_encoding::{MARK_WIDTH, Review};
 use wardround_plan::RepeatCause::{BoundsFixed, SizeJumped, TooCoarse, Wrapped};
-use wardround_plan::{ClipNorm, Extent, Format, LIFT, OptimizerKind, PieceSize};
+use wardround_plan::{ClipNorm, Extent, Forecast, Format, LIFT, OptimizerKind, PieceSize};
 use wardround_words::Words;
 
 use crate::alliance::{Alliance, LENGTHS, Task, UNEVEN, normal, relative_error};
@@ -191,27 +191,63 @@ fn every_element_of_a_variance_is_accurate_at_any_precision() {
     }
 }
 
-/// The updates fall so far that the sum is only just accepted, and a small `tau` magnifies what is left.
+/// The updates fall tenfold, so that errors are near their most, and a small `tau` magnifies them.
 #[test]
-fn the_step_of_fedadam_is_within_the_precision() {
-    let mut alliance = Alliance::new(&UNEVEN, &[3000], 1.0);
-    alliance.terms.optimizer = OptimizerKind::Adaptive;
-    let trainers = alliance.trainers(|task, _| if task.version % 10 == 0 { 1e-4 } else { 1e-3 });
-    let advance = |moments: &mut Vec<(f64, f64)>, mean: &[f64]| {
-        let step = |((first, second), mean): (&mut (f64, f64), &f64)| {
-            (*first, *second) = (0.9 * *first + 0.1 * mean, 0.99 * *second + 0.01 * mean * mean);
-            *first / (second.sqrt() + 1e-6)
+fn the_steps_of_fedavgm_and_fedadam_are_within_the_precision() {
+    for optimizer in [OptimizerKind::Momentum, OptimizerKind::Adaptive] {
+        let mut alliance = Alliance::new(&UNEVEN, &[3000], 1.0);
+        alliance.terms.optimizer = optimizer;
+        let advance = |moments: &mut Vec<(f64, f64)>, mean: &[f64]| {
+            let step = |((first, second), mean): (&mut (f64, f64), &f64)| {
+                (*first, *second) = (0.9 * *first + 0.1 * mean, 0.99 * *second + 0.01 * mean * mean);
+                if optimizer == OptimizerKind::Momentum { *first } else { *first / (second.sqrt() + 1e-6) }
+            };
+            Vec::from_iter(moments.iter_mut().zip(mean).map(step))
         };
-        Vec::from_iter(moments.iter_mut().zip(mean).map(step))
-    };
-    let mut moments = [0, 1].map(|_| vec![(0.0, 1e-12); 3000]);
-    for _ in 0..30 {
-        let saved = alliance.save(&trainers);
-        let mut step = advance(&mut moments[0], &saved.mean[0]);
-        wardround_encoding::compact::round(&mut step, saved.download_errors[0], &mut Vec::new());
-        assert!(relative_error(&step, &advance(&mut moments[1], &saved.truth[0])) < 1e-3);
+        let mut moments = [0, 1].map(|_| vec![(0.0, 1e-12); 3000]);
+        for version in 1..30 {
+            let saved = alliance.run(1, |_, _| if version % 10 == 0 { 1e-4 } else { 1e-3 });
+            let mut step = advance(&mut moments[0], &saved.mean[0]);
+            wardround_encoding::compact::round(&mut step, saved.download_errors[0], &mut Vec::new());
+            assert!(relative_error(&step, &advance(&mut moments[1], &saved.truth[0])) < 1e-3);
+        }
+        alliance.assert_accurate(0);
     }
-    alliance.assert_accurate(0);
+}
+
+/// Every value is half a unit from an integer, where rounding errs most, and the plan is as coarse as is accepted.
+#[test]
+fn the_worst_rounding_that_is_accepted_leaves_the_step_within_the_precision() {
+    for (optimizer, share) in
+        [(OptimizerKind::Plain, 0.95), (OptimizerKind::Momentum, 0.5), (OptimizerKind::Adaptive, 0.227)]
+    {
+        let mut alliance = Alliance::new(&[1; 4], &[20_000], 1.0);
+        alliance.terms.optimizer = optimizer;
+        alliance.run(2, |_, _| 1e-3);
+        let (forecast, unit, mut worst) =
+            (alliance.forecast.clone(), alliance.encoding().unit_and_width(0).0, 0f64);
+        for units in (0..60).map(|step| 200.0 * 1.05f64.powi(step)) {
+            let update = vec![Vec::from_iter(
+                normal(1, 20_000).iter().map(|it| 4.0 * unit * ((it * units).round() + 0.5)),
+            )];
+            // Without earlier reports, the fall is not caught before the sum is opened.
+            alliance.forecast = Forecast { reported: None, ..forecast.clone() };
+            if let Ok(saved) = alliance.attempt(0, &|_| update.clone(), &|_, _, _| ()) {
+                worst = worst.max(relative_error(&saved.mean[0], &saved.truth[0]));
+            }
+        }
+        assert!((0.85..1.0).contains(&(worst / 1e-3 / share)), "{optimizer:?}: {worst:e}");
+        alliance.assert_accurate(60);
+    }
+}
+
+#[test]
+fn a_generous_limit_does_not_have_the_first_round_repeated() {
+    for limit in [1.0, 100.0, 1e4] {
+        let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, limit);
+        alliance.run(1, |_, _| 1e-5);
+        alliance.assert_accurate(0);
+    }
 }
 
 #[test]

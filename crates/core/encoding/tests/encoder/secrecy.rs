@@ -73,6 +73,17 @@ fn the_last_digits_of_a_sum_do_not_show_the_site_whose_values_are_smallest() {
     }
 }
 
+/// The noise takes 2^32 values. If a finer unit showed the gaps between those, a smaller site could be read from them.
+#[test]
+fn a_fine_unit_does_not_show_the_gaps_in_the_format_noise() {
+    for unit in [1e-16, 0.0] {
+        let (encoding, gap) = (with_unit(unit, Format::Float32, &[1]), 0.0625 * 0.5f64.powi(32));
+        let noise = errors(&encoding, &draws(1, 0.1), 1e6, 0);
+        let fit = noise.iter().map(|it| (it / gap * std::f64::consts::TAU).cos()).sum::<f64>() / LEN as f64;
+        assert!(fit.abs() < 0.05, "{fit}");
+    }
+}
+
 #[test]
 fn first_digits_are_split_off_at_random_so_they_are_not_the_heaviest_sites_alone() {
     let encoding = with_unit(0.0, Format::Float32, &[1]);
