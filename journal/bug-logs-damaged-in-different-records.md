@@ -95,6 +95,13 @@ That removed the outline with both its limits, the empty records that moved a fo
 The search could change files only once within a record. A node now repairs any damage that leaves each page whole in one of its files, even every other page in turn. The second file is now called `log.wal.copy`.
 
 A page holds 4,000 bytes of a record, so large records take 2.4% more room, and each byte is hashed once more. A write takes the same syncs as before.
+We ran `figures::proposals` five times in turn with release builds, on a machine that was busy with other work. The ranges overlap.
+
+| Median, and range | Before | After |
+|---|---|---|
+| One proposal on the leader | 2.2 ms, 1.5 to 2.5 | 1.9 ms, 1.5 to 2.5 |
+| 3,000 proposals of 20 kB at once | 613 ms, 510 to 732 | 654 ms, 549 to 779 |
 
 `a_log_that_has_lost_one_file_and_the_first_page_and_a_record_of_the_other_is_mended` was the expected failure, and `test_two_logs_that_have_lost_one_file_and_two_pages_of_the_other_are_mended` shows the same under real nodes. It fails on release 0.3.0.
-`a_log_is_mended_from_another_snapshot_however_many_terms_and_bytes_follow_it` has 120 terms and 80 MiB. What remains is [the loss of every copy](bug-every-copy-lost.md).
+`a_log_is_mended_from_another_snapshot_however_many_terms_and_bytes_follow_it` has 120 terms and 80 MiB.
+Every promise held in the episodes `damaged-logs`, `damaged-logs-in-every-file`, `old-file-beside-a-damaged-one` and `lost-snapshots`, which saved 82 versions through 66 kills. What remains is [the loss of every copy](bug-every-copy-lost.md).

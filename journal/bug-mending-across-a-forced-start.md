@@ -6,7 +6,7 @@
 If the operator then gave `cluster mend-logs` a folder from before that start too, the command joined one history's snapshot to the other's log, and said that it was mended.
 
 Writing the test showed two more faults of the same kind in release 0.3.0. Emptying most folders beside a survivor that lags is a forced start too, and the runbook tells the operator to keep the old folders.
-And no mending was needed: a node that was started on the given-up folder logged that it had caught up and was ready, since Raft takes committed entries for equal without comparing them.
+And a node that was started on the given-up folder did not say what was wrong. In two runs of three it neither served nor stopped, and in the third it answered a client. Raft takes committed entries for equal without comparing them.
 
 **The cause.** A forced start kept the cluster id and went on with the next term that it knew of. So other entries could get the ids of those that were given up, and a given-up snapshot looked like one that was merely ahead.
 
