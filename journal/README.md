@@ -18,6 +18,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Honest outliers](outliers.md)
 - [One bound on the whole update](one-bound.md)
 - [Does the format's noise harm a model that is tuned in bfloat16?](format-noise.md)
+- [Forecasting each tensor's unit and width](forecast.md)
+- [Adding and masking words without unpacking them](packed-words.md)
 - [Attacking the encoding](attacking-the-encoding.md)
 - [Clipping a retry alike, whatever a forger reports](clip-mark.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)

@@ -13,4 +13,6 @@ A step of 1e-38 was accurate. The error is at most about 1e-45 in each element, 
 No wrong version was saved, but neither was any other. That also happened when only one site had such a step, as a saturated sigmoid gives, and the others moved the tensor by 1e-3. Without the refusal, that mean is accurate.
 A site cannot tell the two cases apart, since it does not know the others' steps. So the refusal stops sound studies to prevent an error of 1e-45, and we left it out.
 
+**What is built.** [The new encoding](forecast.md) takes updates and gives means in float64, and its tests save steps down to 1e-315. The bug stays open until the protocol and the trainer use it.
+
 **The test.** `test_a_step_of_a_float64_tensor_is_accurate_even_if_float32_cannot_hold_it` in [`test_open_steps.py`](../python/tests/test_open_steps.py) is expected to fail.
