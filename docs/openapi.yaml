@@ -728,6 +728,7 @@ components:
         invited: {$ref: "#/components/schemas/Count"}
         accepted: {$ref: "#/components/schemas/Count"}
         quorum: {$ref: "#/components/schemas/Count"}
+        least_cell: {$ref: "#/components/schemas/MaybeCount"}
         max_samples: {$ref: "#/components/schemas/MaybeCount"}
         limits: {oneOf: [{$ref: "#/components/schemas/UpdateLimits"}, {type: "null"}]}
         privacy: {oneOf: [{$ref: "#/components/schemas/PrivacySpent"}, {type: "null"}]}
@@ -898,9 +899,10 @@ components:
             sites: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
             errors: {type: object, additionalProperties: {type: number}}
             blurred: {type: boolean}
+            hidden: {description: The figures that could reveal a few records or one site, type: array, items: {type: string}}
         named:
           description: >-
-            Each metric that the charter names, or null if too few sites reported it. A figure has one key, which is its kind:
+            Each metric that the charter names, or null if too few sites reported it or it is hidden. A hidden cell, mean or variance is null too. A figure has one key, which is its kind:
             `sum` (`value`), `mean` (`value`, `records`), `histogram` (`shape`, `counts`) or `feature` (`count`, `mean`, `variance`, `histogram`).
           type: object
           additionalProperties: {type: [object, "null"]}

@@ -31,7 +31,9 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Differential privacy that the sites enforce](privacy.md)
 - [A crafted model that makes a trainer late](late-trainers.md)
 - [Any metric, and counts that cannot be solved for](metrics.md)
+- [Hiding small counts, and what they follow from](small-counts.md)
 - [What the root signs, and what a hospital approves](charter.md)
+- [A charter that can grow, beside the old ones](charter-that-grows.md)
 - [A hospital controls and sees what leaves it](hospital-control.md)
 
 ## The coordinator
@@ -291,6 +293,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
+- [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)

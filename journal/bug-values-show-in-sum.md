@@ -9,6 +9,6 @@ Signs with a strong weight decay, as Lion sends them, are such a grid too: with 
 
 **Why no fix is possible.** A site sees only its own update, so it cannot know that no other site moved a value. The true mean of that value is its own part, and the saved step must be within 1e-3 of the true mean. A site could test its update for a few known grids, but a trainer can round to any grid at all. Only [differential privacy](../docs/privacy.md) hides both.
 
-**A census can show it too.** A total limits which counts the hospitals can have, and a total of 0 leaves only one. That is so for any exact figure, and `no_total_of_a_census_gives_each_hospitals_number_of_cases` in [`evaluation.rs`](../crates/core/model/tests/evaluation.rs) shows it.
+**A census showed it too,** since a total of 0 leaves only one count for each hospital. Such a total is [now hidden](small-counts.md) from everyone but the node that unmasks.
 
 **The tests.** `values_that_only_one_site_moved_are_hidden` and `an_update_on_a_fine_grid_of_its_own_is_hidden_or_warned_of` in [`encoding/digits.rs`](../crates/core/secagg/tests/encoding/digits.rs).

@@ -1404,3 +1404,15 @@ These changed with [the log's new pages](bug-logs-damaged-in-different-records.m
 | `a_folder_with_the_log_of_an_earlier_release_is_refused` | It uses the stored logs of 0.2.0 and 0.3.0 in place of a file `log.redb`, and tries the mending too. |
 | The two tests and three assertions about files of release 0.2.0 | They are gone with the code. The migration's tests read such files. |
 | The helpers of `test_disks.py` and `bench/promises/disks.py` that find the end of the records | They read the new pages. |
+
+## For hiding small counts
+
+These changed with [the least cell](small-counts.md) and [the new charter](charter-that-grows.md). Nobody else has checked them yet.
+
+| Test | The change |
+|---|---|
+| The model's `evaluation`, `areas` and `optimizers`, two tests in `test_metrics.py`, the target in `test_cluster.py` and the levels in `test_restores.py` | They pool a handful of records, so they set `least_cell = 1`. They expect the same figures. |
+| `test_a_known_count_does_not_undo_the_blur_of_that_metrics_smaller_counts` | It read one site's sum while the others added 0, which is now hidden. The others add a half each, which it subtracts, and it sets `least_cell = 1`. |
+| `a_patched_site_cannot_expose_the_only_site_that_reports` | The patched site forges the new flags too. |
+| `no_total_of_a_census_gives_each_hospitals_number_of_cases` | It was an expected failure. |
+| `a_charters_text_cannot_hide_an_accepted_risk_in_its_deadline` | It moved to `old_charters.rs`, and uses a charter that release 0.2.0 signed. |

@@ -317,9 +317,8 @@ def test_a_study_pauses_when_the_pooled_evaluation_reaches_its_target(model):
             task.evaluate([0, 1], [low, low + 0.2], loss=site)
             task.submit({name: array + 0.25 for name, array in task.weights.items()})
     """
-    with running(
-        model.parent, scripts(body), rounds=50, target={"auroc": 0.9}, exact_metrics=True
-    ) as cluster:
+    every_count = {"exact_metrics": True, "disclosure": {"least_cell": 1}}
+    with running(model.parent, scripts(body), rounds=50, target={"auroc": 0.9}, **every_count) as cluster:
         wait_for(lambda: cluster.audit("target_reached"), "the target")
         assert [line["version"] for line in cluster.audit("target_reached")] == [2]
         cluster.steer("stop")

@@ -28,6 +28,7 @@ STATISTICS = {
     "quorum": 3,
     "expected_training_s": 600,
 }
+EVERY_CELL = {"disclosure": {"least_cell": 1}}
 ZEROS = {"w": np.zeros(4, np.float32)}
 
 
@@ -51,7 +52,7 @@ for task in wardround.connect(samples=10 * (site + 1)):
 """)
     wardround.save_model(ZEROS, tmp_path / "first.safetensors")
     metrics = {"val/dice": "mean", "gain": "sum", "patchy": "mean"}
-    file = study.write(tmp_path, SMALLEST_STUDY | {"exact_metrics": True, "metrics": metrics})
+    file = study.write(tmp_path, SMALLEST_STUDY | EVERY_CELL | {"exact_metrics": True, "metrics": metrics})
     file.write_text(file.read_text() + 'confusion = { kind = "histogram", shape = [2, 3] }\n')
     with Cluster(tmp_path, file, sites=3) as cluster:
         for site in range(3):
@@ -133,7 +134,9 @@ for task in wardround.connect(samples=5):
     task.submit()
 """)
     model = {"w": np.arange(4, dtype=np.float32)}
-    result = wardround.simulate(trainer, STATISTICS | {"model": model, "metrics": {"accuracy": "mean"}})
+    result = wardround.simulate(
+        trainer, STATISTICS | EVERY_CELL | {"model": model, "metrics": {"accuracy": "mean"}}
+    )
     [row] = result.history
     assert (row["auroc"], row["loss"], row["records"], row["accuracy"]) == (0.666667, 1.0, 6, 0.5)
     np.testing.assert_array_equal(result.model["w"], model["w"])
@@ -169,13 +172,14 @@ def test_scoring_a_model_uploads_only_the_metrics_and_passes_a_spot_check(allian
     alliance.attempt(f"doctor --kit a --study-file study.toml -- {sys.executable} train.py", check=True)
 
 
-# Sites b and c report 0, which stays 0. That stands in for solving many rounds for site a's blurred figure.
+# Sites b and c report a half, which is not blurred and can be subtracted. That stands in for solving many
+# rounds for site a's blurred figure.
 COUNTING_TRAINER = """
 import os, wardround
 for task in wardround.connect(samples=10_000):
     for name in task.metrics:
         count = int(name.removeprefix("alarms_")) if task.version else 10_000
-        task.report({name: count if os.environ.get("VICTIM") else 0})
+        task.report({name: count if os.environ.get("VICTIM") else 0.5})
     task.submit({name: array + 0.125 for name, array in task.weights.items()})
 """
 
@@ -187,12 +191,13 @@ def test_a_known_count_does_not_undo_the_blur_of_that_metrics_smaller_counts(all
     counts = {f"alarms_{count}": count for count in range(5, 100, 2)}
     alliance.start_nodes()
     alliance.enrol()
-    alliance.start_study(metrics=dict.fromkeys(counts, "sum"))
+    alliance.start_study(**EVERY_CELL, metrics=dict.fromkeys(counts, "sum"))
     (alliance.folder / "train.py").write_text(COUNTING_TRAINER)
     alliance.start_sites(sites=SITES[:1], VICTIM="1")
     alliance.start_sites(sites=SITES[1:])
     alliance.finish()
-    first, second = map(json.loads, alliance.attempt("--json metrics --kit operator").stdout.splitlines())
+    rows = map(json.loads, alliance.attempt("--json metrics --kit operator").stdout.splitlines())
+    first, second = ({name: row[name] - 1 for name in counts} for row in rows)
 
     def unblur(name: str) -> int:
         # The first model raises an alarm for every record, and the number of records is public.

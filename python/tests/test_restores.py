@@ -35,7 +35,7 @@ def history(tmp_path_factory):
     """A restored cluster that has overtaken the lost one while the onlooker was away."""
     with Mishaps(tmp_path_factory.mktemp("restored")) as mishaps:
         mishaps.write("report")
-        lose_versions(mishaps, metrics={"level": "mean"}, exact_metrics=True)
+        lose_versions(mishaps, metrics={"level": "mean"}, exact_metrics=True, disclosure={"least_cell": 1})
         # The restore's own lines must not push every new version past the lines that the dashboard has read.
         mishaps.advance(6)
         for role in ("reader", "auditor"):

@@ -64,14 +64,14 @@ export function drawMetrics({ status, history }) {
   if (String([...choice.options].map((option) => option.value)) !== String(names)) {
     choice.replaceChildren(...names.map((name) => html("option", {}, name)));
   }
-  fill("metrics", table(["Name", "Value", "Source"], names.map((name) => [name, describeFigure(named[name]), describeSource(status.metrics, name) ?? ""]), ""));
+  fill("metrics", table(["Name", "Value", "Source"], names.map((name) => [name, describeFigure(named[name], status.metrics.provenance?.hidden?.includes(name)), describeSource(status.metrics, name) ?? ""]), ""));
   const [name, figure] = [choice.value, named[choice.value]];
   const counts = figure?.histogram?.counts ?? figure?.feature?.histogram;
   const points = history.curve.filter((point) => Object.hasOwn(point.named, name)).map((point) => [stepOf(point.version), point.named[name]]);
   if (counts?.length) {
     const chart = new Chart("metric-chart", integers(-0.5, counts.length - 0.5), integers(0, 1.15 * Math.max(1, ...counts)));
-    counts.forEach((records, cell) => chart.bar("training", [cell - 0.4, cell + 0.4], [0, records], `Bin ${cell}: ${count(records)}`));
-    chart.show(`The counts of ${name}`);
+    counts.forEach((records, cell) => records !== null && chart.bar("training", [cell - 0.4, cell + 0.4], [0, records], `Bin ${cell}: ${count(records)}`));
+    chart.show(`The counts of ${name}${describeHidden(counts)}`);
   } else if (points.length) {
     const values = points.map(([, value]) => value);
     const [least, most] = [Math.min(...values), Math.max(...values)];
@@ -91,16 +91,23 @@ function describeSource(metrics, name) {
   return `version ${count(evaluated_version)}, ${count(sites[name])} of ${count(counted_sites)} sites`;
 }
 
-function describeFigure(figure) {
+/** A hidden count is null. */
+function describeHidden(counts) {
+  const hidden = counts.filter((records) => records === null).length;
+  return hidden ? ` (${count(hidden)} of ${count(counts.length)} cells are hidden)` : "";
+}
+
+function describeFigure(figure, isHidden) {
+  if (isHidden) return "Withheld, because it could reveal a few records or one site";
   if (!figure) return "Withheld, because too few sites reported it";
-  const short = (value) => (Number.isInteger(value) ? count(value) : String(Number(value.toPrecision(4))));
+  const short = (value) => (value === null ? "hidden" : Number.isInteger(value) ? count(value) : String(Number(value.toPrecision(4))));
   const { sum, mean, histogram, feature } = figure;
-  if (feature) return `count ${count(feature.count)}, mean ${short(feature.mean)}, variance ${short(feature.variance)}`;
+  if (feature) return `count ${count(feature.count)}, mean ${short(feature.mean)}, variance ${short(feature.variance)}${describeHidden(feature.histogram)}`;
   if (!histogram) return short((sum ?? mean).value);
   const { shape, counts } = histogram;
-  if (counts.length > MOST_COUNTS) return `${count(counts.reduce((all, records) => all + records))} in ${counts.length} cells`;
+  if (counts.length > MOST_COUNTS) return `${count(counts.reduce((all, records) => all + records))} in ${counts.length} cells${describeHidden(counts)}`;
   const rows = Map.groupBy(counts, (_, cell) => Math.floor(cell / shape.at(-1)));
-  return [...rows.values()].map((row) => `[${row.join(", ")}]`).join(" ");
+  return [...rows.values()].map((row) => `[${row.map((records) => records ?? "hidden").join(", ")}]`).join(" ");
 }
 
 export function drawTimes({ history }) {

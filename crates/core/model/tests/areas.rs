@@ -1,5 +1,7 @@
 //! The pooled AUROC and AUPRC, against those that all the scores in one place give in float64.
 
+mod pooling;
+
 use rand::prelude::*;
 use rand_distr::StandardNormal;
 use wardround_model::{Evaluation, MetricTerms, Metrics, Reporter};
@@ -75,7 +77,7 @@ fn a_bin_that_overflows_its_word_withholds_the_areas() {
     let words = words(0, &Vec::from_iter((0..2_200_000).map(|it| (0.5, it % 2 == 0))));
     let times = |sites: u32| {
         let sum = Vec::from_iter(words.iter().map(|word| word.wrapping_mul(sites)));
-        Metrics::from_sum(&sum, &MetricTerms::default(), sites, 0).unwrap().auroc()
+        pooling::from_sum(&sum, &MetricTerms::default(), sites).unwrap().auroc()
     };
     assert_eq!((times(3900), times(4096)), (Some(0.5), None));
 }
@@ -105,7 +107,7 @@ fn pool(sites: &[Vec<Record>]) -> Metrics {
     for (site, records) in sites.iter().enumerate() {
         sum.iter_mut().zip(words(site, records)).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
     }
-    Metrics::from_sum(&sum, &MetricTerms::default(), sites.len() as u32, 0).unwrap()
+    pooling::from_sum(&sum, &MetricTerms::default(), sites.len() as u32).unwrap()
 }
 
 /// Each area's name, its pooled figure, and its true one as scikit-learn defines it.

@@ -32,6 +32,8 @@ pub struct Status {
     /// The charter's cap on a site's weight, and its limits on a site's update.
     pub max_samples: Option<u32>,
     pub limits: Option<UpdateLimits>,
+    /// The charter's least cell: a pooled count of fewer records is hidden.
+    pub least_cell: Option<u32>,
     /// The privacy budget spent, or `None` if the study adds no noise.
     pub privacy: Option<PrivacySpent>,
     pub finished: bool,

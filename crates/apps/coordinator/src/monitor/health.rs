@@ -76,6 +76,7 @@ impl Monitor {
             invited: round.map_or(0, Round::invited) as u32,
             accepted: round.map_or(0, Round::accepted) as u32,
             quorum: study.map_or(0, |study| study.settings.quorum),
+            least_cell: study.map(|study| study.charter.body.disclosure.least_cell),
             max_samples: study.map(|study| study.charter.body.max_weight),
             limits: study.map(|study| study.charter.body.limits.clone()),
             privacy: study.and_then(Study::privacy_spent),

@@ -116,6 +116,7 @@ impl fmt::Display for Row {
 pub fn describe(name: &str, figure: Option<&Figure>, provenance: Option<&Provenance>) -> String {
     match figure {
         Some(figure) => format!("{name} {figure}{}", missing_sites(name, provenance)),
+        None if is_hidden(name, provenance) => format!("{name} {HIDDEN}"),
         None => format!("{name} withheld (too few sites reported it)"),
     }
 }
@@ -124,12 +125,21 @@ pub fn describe(name: &str, figure: Option<&Figure>, provenance: Option<&Provena
 pub fn describe_score(label: &str, score: Option<f64>, provenance: Option<&Provenance>) -> Option<String> {
     let name = label.to_lowercase();
     let Some(score) = score else {
+        if is_hidden(&name, provenance) {
+            return Some(format!("{label} {HIDDEN}"));
+        }
         let is_too_coarse = provenance?.errors.contains_key(&name);
         return is_too_coarse.then(|| format!("{label} withheld (the scores lie too close together)"));
     };
     let is_plain = score == 0.0 || (0.01..1e6).contains(&score.abs());
     let number = if is_plain { format!("{score:.4}") } else { short_figure(score) };
     Some(format!("{label} {number}{}", missing_sites(&name, provenance)))
+}
+
+const HIDDEN: &str = "withheld (it could reveal a few records or one site)";
+
+fn is_hidden(name: &str, provenance: Option<&Provenance>) -> bool {
+    provenance.is_some_and(|it| it.hidden.contains(name))
 }
 
 /// Nothing for a figure that has every counted site.

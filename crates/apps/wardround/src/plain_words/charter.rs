@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wardround_identity::{Digest, Name};
-use wardround_model::{MetricTerms, TensorTerms, UpdateLimits};
+use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
 use wardround_protocol::{Charter, Hyperparameters, Members, Risk, Series};
 use wardround_secagg::encoding::ClipNorm;
 
@@ -32,7 +32,7 @@ pub fn describe(charter: &Charter) -> String {
         series,
         privacy,
         metrics,
-        disclosure: _,
+        disclosure,
         accepted_risks,
         read_from: _,
     } = charter;
@@ -98,8 +98,11 @@ pub fn describe(charter: &Charter) -> String {
     } else {
         "- The study trains nothing. A hospital sends only its metrics, and withdraws if its trainer changes a weight.".into()
     };
-    let metrics =
-        if privacy.is_some() { "- A hospital sends none.".into() } else { describe_metrics(metrics) };
+    let metrics = if privacy.is_some() {
+        "- A hospital sends none.".into()
+    } else {
+        describe_metrics(metrics, *disclosure)
+    };
     format!(
         "The study {name}, signed by the alliance's root at {signed_at}.\n\
          Its charter has the digest {digest}.\n\
@@ -141,7 +144,10 @@ fn describe_risk(risk: Risk) -> &'static str {
     }
 }
 
-fn describe_metrics(MetricTerms { named, exact }: &MetricTerms) -> String {
+fn describe_metrics(
+    MetricTerms { named, exact }: &MetricTerms,
+    Disclosure { least_cell }: Disclosure,
+) -> String {
     let named: String =
         named.iter().map(|(name, kind)| format!("- It sends `{}`: {kind}.\n", name.escape_debug())).collect();
     let counts = if *exact {
@@ -151,10 +157,22 @@ fn describe_metrics(MetricTerms { named, exact }: &MetricTerms) -> String {
         "The agent moves each count by a secret amount of about its square root, so that many rounds cannot be solved \
          for the exact count. Its rough size can still be worked out."
     };
+    let hidden = if least_cell > 1 {
+        let few = if least_cell > 2 { "one or two hospitals" } else { "one hospital" };
+        format!(
+            "A pooled count of fewer than {least_cell} records (the least cell) is neither logged nor shown. Nor is a named \
+             count, sum or mean to which all but {few} added zero."
+        )
+    } else {
+        "The least cell is 1, so the permanent log can show a count of a single patient, and a cell that only one hospital \
+         fills. Only a sum or mean to which all other hospitals added zero is hidden."
+            .into()
+    };
     format!(
         "- A hospital sends its loss and histograms of its scores, if its trainer reports them.\n\
          {named}\
          - These are masked like the update. Every member of the study can read the pooled figures.\n\
+         - {hidden} The node that unmasks still sees these, and could pass them on.\n\
          - {counts}"
     )
 }

@@ -81,6 +81,7 @@ fn figures(loss: f64, auroc: f64) -> Metrics {
         provenance: Some(Provenance {
             evaluated_version: 0,
             counted_sites: 5,
+            hidden: [].into(),
             sites,
             errors: [("auroc".into(), 0.002)].into(),
             blurred: false,

@@ -5,9 +5,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::limbs::{COUNT_LIMIT, COUNT_WORDS, TOTAL_WORDS, VALUE_LIMIT};
+use super::limbs::{COUNT_LIMIT, VALUE_LIMIT};
 use super::scores::{self, Scores};
-use super::terms::HEAD_WORDS;
+use super::terms::{HEAD_WORDS, MEAN_WORDS};
 use super::{MetricKind, MetricTerms};
 
 /// One site's measurements. They leave the site only inside the masked sum. The default has measured nothing.
@@ -48,7 +48,7 @@ pub enum EvaluationError {
 
 impl Evaluation {
     /// The words of the loss and the scores, which every upload has. Those of the named metrics follow them.
-    pub const WORDS: usize = HEAD_WORDS + COUNT_WORDS + TOTAL_WORDS + Self::SCORE_WORDS;
+    pub const WORDS: usize = HEAD_WORDS + MEAN_WORDS + Self::SCORE_WORDS;
     pub(super) const SCORE_WORDS: usize = HEAD_WORDS + scores::WORDS;
 
     /// An evaluation on `records` records, with the mean of their losses if it was measured.

@@ -38,6 +38,12 @@ pub(super) fn write(number: &BigInt, count: usize, words: &mut Vec<u32>) {
     words.extend(signed.chain(std::iter::repeat(0)).take(count));
 }
 
+/// Appends a count and its flag.
+pub(super) fn write_cell(count: u64, words: &mut Vec<u32>) {
+    write(&count.into(), COUNT_WORDS, words);
+    words.push((count > 0).into());
+}
+
 /// Takes `count` words from the front of a sum of limbs.
 pub(super) fn read(words: &mut &[u32], count: usize) -> Option<BigInt> {
     let limbs = words.split_off(..count)?.iter().rev();

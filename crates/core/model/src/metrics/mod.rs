@@ -1,17 +1,21 @@
 //! Metrics: what sites measure on their records, and send under the same mask as their updates.
 //!
-//! A charter declares them in its [`MetricTerms`]. A trainer's [`Evaluation`] becomes words of its upload, and the sum
-//! of those words becomes the alliance's [`Metrics`]. `docs/metrics.md` is the specification.
+//! A charter declares them in its [`MetricTerms`]. A trainer's [`Evaluation`] becomes words of its upload, and
+//! [`Pooling`] turns the sum of those words into the alliance's [`Metrics`]. `docs/metrics.md` is the specification.
 
 mod blur;
+mod disclosure;
 mod evaluation;
 mod limbs;
 mod pooled;
+mod pooling;
 mod scores;
+mod tally;
 mod terms;
 mod words;
 
 pub use evaluation::{Evaluation, EvaluationError, Measurement};
 pub use pooled::{Figure, Metrics, Provenance, short};
+pub use pooling::Pooling;
 pub use terms::{BadMetric, Disclosure, MetricKind, MetricTerms};
 pub use words::Reporter;

@@ -1,14 +1,9 @@
 //! The alliance's figures, from the sum of the sites' words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-
-use super::limbs::{self, SQUARES_WORDS, TOTAL_WORDS, UNIT_BITS};
-use super::scores::{Areas, Estimate};
-use super::terms::HEAD_WORDS;
-use super::{Evaluation, MetricKind, MetricTerms};
 
 /// How the version that a round started from did on the counted sites' records.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,7 +17,7 @@ pub struct Metrics {
     pub auroc_millionths: Option<u32>,
     /// Average precision.
     pub auprc_millionths: Option<u32>,
-    /// Each metric that the charter names. It is `None` if too few sites reported it.
+    /// Each metric that the charter names. It is `None` if too few sites reported it, or if it is hidden.
     #[serde(default)]
     pub named: BTreeMap<String, Option<Figure>>,
     /// The mean over records. Figures that were migrated from format 6 have neither this nor the provenance.
@@ -43,9 +38,12 @@ pub struct Provenance {
     pub errors: BTreeMap<String, f64>,
     /// Whether each site blurred its counts first. That moves a figure by about its sampling error, beyond `errors`.
     pub blurred: bool,
+    /// The figures that are missing because they could tell of a few records or a single site.
+    #[serde(default)]
+    pub hidden: BTreeSet<String>,
 }
 
-/// One named metric, pooled over the counted sites. Its numbers are finite.
+/// One named metric, pooled over the counted sites. Its numbers are finite, and those that are hidden are `None`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Figure {
@@ -59,14 +57,14 @@ pub enum Figure {
     /// `counts` is in row-major order.
     Histogram {
         shape: Vec<u32>,
-        counts: Vec<u64>,
+        counts: Vec<Option<u64>>,
     },
     /// The variance is that of all the records together, with `count` as its divisor.
     Feature {
         count: u64,
-        mean: f64,
-        variance: f64,
-        histogram: Vec<u64>,
+        mean: Option<f64>,
+        variance: Option<f64>,
+        histogram: Vec<Option<u64>>,
     },
 }
 
@@ -78,56 +76,6 @@ impl Metrics {
     /// An area is withheld if it could be off by more than this. The order within a bin matters more to the AUPRC.
     pub const MOST_AUROC_ERROR: f64 = 0.01;
     pub const MOST_AUPRC_ERROR: f64 = 0.02;
-
-    /// Reads the sum of `counted` sites' words about `version`. `None` if there is nothing to show. Metrics never fail a round.
-    pub fn from_sum(mut words: &[u32], terms: &MetricTerms, counted: u32, version: u64) -> Option<Self> {
-        let mut next = |length: usize| open(words.split_off(..length)?, counted);
-        let mut provenance = Provenance {
-            evaluated_version: version,
-            counted_sites: counted,
-            sites: BTreeMap::new(),
-            errors: BTreeMap::new(),
-            blurred: !terms.exact,
-        };
-
-        let loss = next(MetricKind::Mean.words()).and_then(|(sites, mut words)| {
-            let (loss, records) = read_mean(&mut words)?;
-            provenance.sites.insert("loss".into(), sites);
-            Some((sites, records, loss))
-        });
-        let scores =
-            next(Evaluation::SCORE_WORDS).and_then(|(sites, words)| Some((sites, Areas::read(words)?)));
-        let (auroc_millionths, auprc_millionths) = scores.as_ref().map_or((None, None), |(sites, areas)| {
-            (
-                provenance.area("auroc", *sites, areas.auroc, Self::MOST_AUROC_ERROR),
-                provenance.area("auprc", *sites, areas.auprc, Self::MOST_AUPRC_ERROR),
-            )
-        });
-        let figure = |(name, kind): (&String, &MetricKind)| {
-            let figure = next(kind.words()).and_then(|(sites, words)| {
-                Figure::read(kind, words).inspect(|_| _ = provenance.sites.insert(name.clone(), sites))
-            });
-            (name.clone(), figure)
-        };
-        let named: BTreeMap<_, _> = terms.named.iter().map(figure).collect();
-
-        let extent = loss.map(|it| (it.0, it.1)).or(scores.map(|(sites, areas)| (sites, areas.records)));
-        let (sites, records) = extent.or((!named.is_empty()).then_some((0, 0)))?;
-        let loss = loss.map(|(_, _, loss)| loss);
-        let loss_millionths =
-            loss.filter(|loss| (0.0..1e13).contains(loss)).map(|loss| (loss * MILLION).round() as u64);
-        let provenance = Some(provenance);
-        Some(Self {
-            sites,
-            records,
-            loss_millionths,
-            auroc_millionths,
-            auprc_millionths,
-            named,
-            loss,
-            provenance,
-        })
-    }
 
     /// Whether the figure of this name is shown, and is known to cover every counted site.
     pub fn has_every_site(&self, name: &str) -> bool {
@@ -152,54 +100,12 @@ impl Metrics {
     }
 }
 
-impl Provenance {
-    /// Notes an area, and returns it in millionths unless it must be withheld.
-    fn area(&mut self, name: &str, sites: u32, estimate: Option<Estimate>, most_error: f64) -> Option<u32> {
-        let Estimate { value, error } = estimate?;
-        let millionths = (value * MILLION).round();
-        // The rounding counts too. The slack keeps the last bits of a float from making an exact figure look inexact.
-        let error = (error * MILLION + (millionths - value * MILLION).abs() - 1e-6).max(0.0).ceil() / MILLION;
-        self.errors.insert(name.into(), error);
-        (error <= most_error).then(|| {
-            self.sites.insert(name.into(), sites);
-            millionths as u32
-        })
-    }
-}
-
 impl Figure {
     /// The one number of a sum or a mean.
     pub fn value(&self) -> Option<f64> {
         match *self {
             Self::Sum { value } | Self::Mean { value, .. } => Some(value),
             Self::Histogram { .. } | Self::Feature { .. } => None,
-        }
-    }
-
-    fn read(kind: &MetricKind, mut words: &[u32]) -> Option<Self> {
-        let words = &mut words;
-        let read_counts = |words: &mut &[u32]| (0..kind.cells()).map(|_| limbs::read_count(words)).collect();
-        match kind {
-            MetricKind::Sum => {
-                Some(Self::Sum { value: limbs::from_units(&limbs::read(words, TOTAL_WORDS)?, UNIT_BITS) })
-            }
-            MetricKind::Mean => read_mean(words).map(|(value, records)| Self::Mean { value, records }),
-            MetricKind::Histogram { shape } => {
-                let counts: Option<_> = read_counts(words);
-                Some(Self::Histogram { shape: shape.clone(), counts: counts? })
-            }
-            MetricKind::Feature { .. } => {
-                let count = limbs::read_count(words).filter(|&count| count > 0)?;
-                let (total, squares) = (limbs::read(words, TOTAL_WORDS)?, limbs::read(words, SQUARES_WORDS)?);
-                // In whole numbers this difference is exact, however small the spread is beside the mean.
-                let spread = limbs::from_units(&(squares * count - &total * &total), 2 * UNIT_BITS);
-                Some(Self::Feature {
-                    count,
-                    mean: limbs::from_units(&total, UNIT_BITS) / count as f64,
-                    variance: spread.max(0.0) / (count as f64).powi(2),
-                    histogram: read_counts(words)?,
-                })
-            }
         }
     }
 }
@@ -210,21 +116,30 @@ impl fmt::Display for Figure {
         match self {
             Self::Sum { value } | Self::Mean { value, .. } => f.write_str(&short(*value)),
             Self::Histogram { counts, .. } if counts.len() > MOST_COUNTS_SHOWN => {
-                let total: u128 = counts.iter().copied().map(u128::from).sum();
-                write!(f, "{total} in {} cells", counts.len())
+                let shown: u128 = counts.iter().flatten().copied().map(u128::from).sum();
+                write!(f, "{shown} in {} cells", counts.iter().flatten().count())?;
+                match counts.iter().filter(|count| count.is_none()).count() {
+                    0 => Ok(()),
+                    hidden => write!(f, " ({hidden} more hidden)"),
+                }
             }
             Self::Histogram { shape, counts } => {
-                let rows = counts.chunks(shape.last().map_or(1, |&side| side.max(1) as usize));
-                f.write_str(&Vec::from_iter(rows.map(|row| format!("{row:?}"))).join(" "))
+                let cells =
+                    Vec::from_iter(counts.iter().map(|it| it.map_or("hidden".into(), |it| it.to_string())));
+                let rows = cells.chunks(shape.last().map_or(1, |&side| side.max(1) as usize));
+                f.write_str(&Vec::from_iter(rows.map(|row| format!("[{}]", row.join(", ")))).join(" "))
             }
-            Self::Feature { count, mean, variance, .. } => {
-                write!(f, "count {count}, mean {}, variance {}", short(*mean), short(*variance))
+            &Self::Feature { count, mean: Some(mean), variance: Some(variance), .. } => {
+                write!(f, "count {count}, mean {}, variance {}", short(mean), short(variance))
+            }
+            Self::Feature { count, .. } => {
+                write!(f, "count {count}, mean and variance hidden (they would give away a hidden bin)")
             }
         }
     }
 }
 
-const MILLION: f64 = 1e6;
+pub(super) const MILLION: f64 = 1e6;
 
 /// A number with at least three significant digits.
 pub fn short(value: f64) -> String {
@@ -233,17 +148,4 @@ pub fn short(value: f64) -> String {
         0.01..1e6 => format!("{value:.4}"),
         _ => format!("{value:.3e}"),
     }
-}
-
-/// How many sites have records for a metric, and its words after the head. `None` if they are too few, or if a site
-/// has covered the words with random ones, whose two first are almost never equal and small.
-fn open(words: &[u32], counted: u32) -> Option<(u32, &[u32])> {
-    let (&[sites, again], rest) = words.split_first_chunk::<HEAD_WORDS>()?;
-    (sites == again && (Metrics::LEAST_SITES..=counted).contains(&sites)).then_some((sites, rest))
-}
-
-/// A mean and its number of records.
-fn read_mean(words: &mut &[u32]) -> Option<(f64, u64)> {
-    let records = limbs::read_count(words).filter(|&records| records > 0)?;
-    Some((limbs::from_units(&limbs::read(words, TOTAL_WORDS)?, UNIT_BITS) / records as f64, records))
 }

@@ -6,12 +6,14 @@
 //! that many of its records share.
 
 use super::blur::resample;
-use super::limbs::{self, COUNT_WORDS};
+use super::limbs;
+use super::tally::Part;
+use super::terms::CELL_WORDS;
 
 /// The bins in the histogram of each class.
 pub(super) const BINS: usize = 2048;
 /// The total of each class, the two histograms, and the table of ties.
-pub(super) const WORDS: usize = 2 * COUNT_WORDS + 2 * BINS + TIE_SLOTS * SLOT_WORDS;
+pub(super) const WORDS: usize = 2 * CELL_WORDS + 2 * BINS + TIE_SLOTS * SLOT_WORDS;
 
 /// One site's scores. Its size does not grow with the number of records.
 #[derive(Clone, PartialEq)]
@@ -20,6 +22,9 @@ pub(super) struct Scores(Vec<Bin>);
 /// The pooled scores.
 pub(super) struct Areas {
     pub records: u64,
+    pub classes: ByClass<Part<u64>>,
+    /// The cells of the confusion matrix, if the model says only yes or no. The two areas then give them away.
+    pub confusion: Vec<u64>,
     /// Both are `None` unless there are records of both classes.
     pub auroc: Option<Estimate>,
     pub auprc: Option<Estimate>,
@@ -86,7 +91,7 @@ impl Scores {
             let cells = self.0.iter().flat_map(|bin| [bin.tied[class], bin.records[class] - bin.tied[class]]);
             Vec::from_iter(resample(&Vec::from_iter(cells), blurred_totals[class], offsets[class]))
         });
-        blurred_totals.iter().for_each(|&total| limbs::write(&total.into(), COUNT_WORDS, words));
+        blurred_totals.iter().for_each(|&total| limbs::write_cell(total, words));
         words.extend(cells.iter().flat_map(|cells| cells.chunks(2).map(|bin| (bin[0] + bin[1]) as u32)));
 
         let (totals, mut slots) = (self.totals(), vec![vec![0; SLOT_WORDS]; TIE_SLOTS]);
@@ -106,7 +111,8 @@ impl Scores {
 impl Areas {
     /// Reads the sum of the sites' words. `None` if a bin has overflowed its word, which takes four billion records.
     pub fn read(mut words: &[u32]) -> Option<Self> {
-        let totals = [limbs::read_count(&mut words)?, limbs::read_count(&mut words)?];
+        let classes = [Part::read_cell(&mut words)?, Part::read_cell(&mut words)?];
+        let totals = classes.map(|class| class.value);
         let histograms = [words.split_off(..BINS)?, words.split_off(..BINS)?];
         if histograms.map(|bins| bins.iter().copied().map(u64::from).sum::<u64>()) != totals {
             return None;
@@ -127,8 +133,13 @@ impl Areas {
             (positives > 0.0 && negatives > 0.0).then_some(Estimate { value, error })
         };
         let [least_pairs, most_pairs] = ranking.ordered_pairs;
+        let used = Vec::from_iter(
+            (0..BINS).map(|bin| histograms.map(|bins| u64::from(bins[bin]))).filter(|&bin| bin != [0, 0]),
+        );
         Some(Self {
             records: totals[0] + totals[1],
+            classes,
+            confusion: if used.len() == 2 { used.concat() } else { Vec::new() },
             auroc: estimate(ranking.ordered_pairs, (least_pairs + most_pairs) / 2.0, positives * negatives),
             auprc: estimate(ranking.precisions, ranking.likely_precisions, positives),
         })

@@ -19,7 +19,7 @@ pub struct MetricTerms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Disclosure {
-    /// A count of fewer records than this is hidden. With 1, every count is shown.
+    /// A count of fewer records than this is hidden. With 1, every cell is shown.
     pub least_cell: u32,
 }
 
@@ -58,12 +58,16 @@ pub enum BadMetric {
     FeatureInManyRounds(String),
     #[error("[metrics] has over {MOST_METRICS} names or {MOST_CELLS_IN_ALL} histogram cells; ask for fewer")]
     TooMany,
-    #[error("in [disclosure], least_cell is 0; set it to 1 to show every count, or leave it out")]
+    #[error("in [disclosure], least_cell is 0; set it to 1 to show every cell, or leave it out")]
     LeastCell,
 }
 
 /// The words before each metric's own. Both are 1 if the site has records for it.
 pub(super) const HEAD_WORDS: usize = 2;
+/// A count, and a *flag*: a word that is 1 unless the count is 0. The flags add up to the number of sites in the count.
+pub(super) const CELL_WORDS: usize = COUNT_WORDS + 1;
+/// The records, the total of their values, a flag for a value other than 0, and a flag for one other than 1.
+pub(super) const MEAN_WORDS: usize = COUNT_WORDS + TOTAL_WORDS + 2;
 
 /// The limits on a study's metrics. They bound a line of the audit log, which holds all of a version's figures.
 const MOST_METRICS: usize = 500;
@@ -121,12 +125,12 @@ impl MetricKind {
 
     pub(super) fn words(&self) -> usize {
         let moments = match self {
-            Self::Sum => TOTAL_WORDS,
-            Self::Mean => COUNT_WORDS + TOTAL_WORDS,
+            Self::Sum => TOTAL_WORDS + 1,
+            Self::Mean => MEAN_WORDS,
             Self::Histogram { .. } => 0,
-            Self::Feature { .. } => COUNT_WORDS + TOTAL_WORDS + SQUARES_WORDS,
+            Self::Feature { .. } => MEAN_WORDS + SQUARES_WORDS,
         };
-        HEAD_WORDS + moments + COUNT_WORDS * self.cells()
+        HEAD_WORDS + moments + CELL_WORDS * self.cells()
     }
 
     fn check(&self, name: &str, exact: bool) -> Result<(), BadMetric> {

@@ -269,12 +269,14 @@ fn training(coverage: &Coverage) -> Option<String> {
 }
 
 fn quality(status: &Status) -> Option<String> {
-    let metrics = status.metrics.as_ref().filter(|metrics| metrics.sites > 0)?;
+    let metrics = status.metrics.as_ref()?;
     let provenance = metrics.provenance.as_ref();
     let scores = [("AUROC", metrics.auroc()), ("AUPRC", metrics.auprc()), ("loss", metrics.loss())];
-    let describe = |(label, score)| Some(metrics::describe_score(label, score, provenance)? + ", ");
-    let figures: String = scores.into_iter().filter_map(describe).collect();
-    let mut text = format!("{figures}evaluated on {} records at {} sites", metrics.records, metrics.sites);
+    let describe = |(label, score)| metrics::describe_score(label, score, provenance);
+    let extent = (metrics.sites > 0)
+        .then(|| format!("evaluated on {} records at {} sites", metrics.records, metrics.sites));
+    let mut text =
+        scores.into_iter().filter_map(describe).chain(extent).reduce(|all, part| all + ", " + &part)?;
     if let Some(provenance) = provenance {
         text = format!("version {}: {text}", provenance.evaluated_version);
     }

@@ -1,0 +1,139 @@
+//! Turns the sum of the sites' words into the figures that may be logged and shown.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::pooled::MILLION;
+use super::scores::{Areas, Estimate};
+use super::tally::{Part, Tally};
+use super::terms::HEAD_WORDS;
+use super::{Disclosure, Evaluation, Figure, MetricKind, MetricTerms, Metrics, Provenance, disclosure};
+
+/// One round, as far as its metrics go.
+#[derive(Clone, Copy)]
+pub struct Pooling<'a> {
+    pub terms: &'a MetricTerms,
+    pub disclosure: Disclosure,
+    pub counted_sites: u32,
+    /// The sum of those sites' weights. The audit log shows it, and it is often their number of records.
+    pub weight: u64,
+    pub evaluated_version: u64,
+}
+
+impl Pooling<'_> {
+    /// Reads the sum of the counted sites' words. `None` if there is nothing to show. Metrics never fail a round.
+    pub fn read(self, mut words: &[u32]) -> Option<Metrics> {
+        let mut next = |length: usize| open(words.split_off(..length)?, self.counted_sites);
+        let tally = |kind: &MetricKind, (sites, words)| Some((sites, Tally::read(kind, words)?));
+        let loss = next(MetricKind::Mean.words()).and_then(|it| tally(&MetricKind::Mean, it));
+        let scores =
+            next(Evaluation::SCORE_WORDS).and_then(|(sites, words)| Some((sites, Areas::read(words)?)));
+        if loss.is_none() && scores.is_none() && self.terms.named.is_empty() {
+            return None;
+        }
+        let mean_loss = loss.as_ref().and_then(|(_, loss)| Some(loss.total?.value / loss.records? as f64));
+
+        let mut tallies = Vec::new();
+        tallies.extend(loss.map(|(sites, loss)| (("loss", sites), as_a_loss(loss, sites))));
+        if let Some((sites, areas)) = &scores {
+            tallies.push((("auroc", *sites), Tally::of_records(MetricKind::Mean, Some(areas.records))));
+        }
+        for (name, kind) in &self.terms.named {
+            let read = next(kind.words()).and_then(|it| tally(kind, it));
+            tallies.extend(read.map(|(sites, tally)| ((name.as_str(), sites), tally)));
+        }
+        let (sources, tallies): (Vec<_>, Vec<_>) = tallies.into_iter().unzip();
+
+        let mut provenance = Provenance {
+            evaluated_version: self.evaluated_version,
+            counted_sites: self.counted_sites,
+            sites: BTreeMap::new(),
+            errors: BTreeMap::new(),
+            blurred: !self.terms.exact,
+            hidden: BTreeSet::new(),
+        };
+        let mut named: BTreeMap<_, Option<Figure>> =
+            self.terms.named.keys().map(|name| (name.clone(), None)).collect();
+        let mut extent = None;
+        let line = disclosure::review(&tallies, self.disclosure, self.terms.exact, self.weight);
+        for ((name, sites), draft) in sources.into_iter().zip(line) {
+            if draft.is_hidden() {
+                provenance.hidden.insert(name.into());
+                continue;
+            }
+            provenance.sites.insert(name.into(), sites);
+            match named.get_mut(name) {
+                Some(figure) => *figure = draft.figure(),
+                None => extent = extent.or(Some((sites, draft.tally.records?))),
+            }
+        }
+        let [auroc_millionths, auprc_millionths] =
+            scores.map_or([None; 2], |(_, areas)| self.areas(&areas, &mut provenance));
+        let (sites, records) = extent.unwrap_or_default();
+        let loss = mean_loss.filter(|_| provenance.sites.contains_key("loss"));
+        let loss_millionths =
+            loss.filter(|loss| (0.0..1e13).contains(loss)).map(|loss| (loss * MILLION).round() as u64);
+        let provenance = Some(provenance);
+        Some(Metrics {
+            sites,
+            records,
+            loss_millionths,
+            auroc_millionths,
+            auprc_millionths,
+            named,
+            loss,
+            provenance,
+        })
+    }
+
+    /// The AUROC and the AUPRC in millionths. So far, `provenance` has `auroc` if the number of scores may be shown.
+    fn areas(self, areas: &Areas, provenance: &mut Provenance) -> [Option<u32>; 2] {
+        let rule = self.disclosure;
+        let shows_a_cell =
+            self.terms.exact && areas.confusion.iter().any(|&cell| cell > 0 && rule.is_few(cell));
+        let has_few = shows_a_cell || areas.classes.iter().any(|class| rule.is_few(class.value));
+        let sites = provenance.sites.remove("auroc").filter(|_| !has_few);
+        // The AUPRC of a model that knows nothing is the share of positive records.
+        let hides_classes = areas.classes.iter().any(|&class| rule.is_small(class));
+        [
+            ("auroc", sites, areas.auroc, Metrics::MOST_AUROC_ERROR),
+            ("auprc", sites.filter(|_| !hides_classes), areas.auprc, Metrics::MOST_AUPRC_ERROR),
+        ]
+        .map(|(name, sites, estimate, most_error)| {
+            provenance.hidden.extend(sites.is_none().then(|| name.into()));
+            provenance.area(name, sites?, estimate, most_error)
+        })
+    }
+}
+
+impl Provenance {
+    /// Notes an area, and returns it in millionths unless it must be withheld.
+    fn area(&mut self, name: &str, sites: u32, estimate: Option<Estimate>, most_error: f64) -> Option<u32> {
+        let Estimate { value, error } = estimate?;
+        let millionths = (value * MILLION).round();
+        // The rounding counts too. The slack keeps the last bits of a float from making an exact figure look inexact.
+        let error = (error * MILLION + (millionths - value * MILLION).abs() - 1e-6).max(0.0).ceil() / MILLION;
+        self.errors.insert(name.into(), error);
+        (error <= most_error).then(|| {
+            self.sites.insert(name.into(), sites);
+            millionths as u32
+        })
+    }
+}
+
+/// A loss may be a rate of errors, so it is judged as a mean is. But a model can be perfect at some sites or at all, and
+/// must then still reach its target. So a loss needs to be above 0 at only two sites, and exactly 0 or 1 is no empty cell.
+fn as_a_loss(loss: Tally, sites: u32) -> Tally {
+    let total = match loss.total {
+        Some(Part { sites: 1, .. }) | None => loss.total,
+        Some(Part { value, .. }) if value == 0.0 || Some(value) == loss.records.map(|it| it as f64) => None,
+        Some(Part { value, .. }) => Some(Part { value, sites }),
+    };
+    Tally { total, sites_with_misses: sites, ..loss }
+}
+
+/// How many sites have records for a metric, and its words after the head. `None` if they are too few, or if a site
+/// has covered the words with random ones, whose two first are almost never equal and small.
+fn open(words: &[u32], counted: u32) -> Option<(u32, &[u32])> {
+    let (&[sites, again], rest) = words.split_first_chunk::<HEAD_WORDS>()?;
+    (sites == again && (Metrics::LEAST_SITES..=counted).contains(&sites)).then_some((sites, rest))
+}

@@ -1,0 +1,66 @@
+//! One metric as the sum of the sites' words has it. Only the node that unmasks sees this, and it is never stored.
+
+use super::MetricKind;
+use super::limbs::{self, SQUARES_WORDS, TOTAL_WORDS, UNIT_BITS};
+
+/// All that the sum says of one metric.
+pub(super) struct Tally {
+    pub kind: MetricKind,
+    /// The records behind it, which for a histogram are those in its cells. A sum has none.
+    pub records: Option<u64>,
+    /// The sum of the records' values, with the sites at which some value is not 0. A histogram has none.
+    pub total: Option<Part<f64>>,
+    /// The sites at which some value is not 1. In a rate, those are the sites that have misses.
+    pub sites_with_misses: u32,
+    /// It is 0 unless this is a feature.
+    pub variance: f64,
+    pub cells: Vec<Part<u64>>,
+}
+
+/// A pooled number, and how many sites added anything but 0 to it.
+#[derive(Clone, Copy)]
+pub(super) struct Part<T> {
+    pub value: T,
+    pub sites: u32,
+}
+
+impl Tally {
+    /// Reads the words after a metric's head. `None` if they are forged, or if a mean has no records.
+    pub fn read(kind: &MetricKind, mut words: &[u32]) -> Option<Self> {
+        let words = &mut words;
+        let mut tally = Self::of_records(kind.clone(), None);
+        if let MetricKind::Mean | MetricKind::Feature { .. } = kind {
+            tally.records = Some(limbs::read_count(words).filter(|&records| records > 0)?);
+        }
+        if !matches!(kind, MetricKind::Histogram { .. }) {
+            let total = limbs::read(words, TOTAL_WORDS)?;
+            let value = limbs::from_units(&total, UNIT_BITS);
+            tally.total = Some(Part { value, sites: *words.split_off_first()? });
+            if let Some(records) = tally.records {
+                tally.sites_with_misses = *words.split_off_first()?;
+                if let MetricKind::Feature { .. } = kind {
+                    // In whole numbers this difference is exact, however small the spread is beside the mean.
+                    let spread = limbs::read(words, SQUARES_WORDS)? * records - &total * &total;
+                    tally.variance =
+                        limbs::from_units(&spread, 2 * UNIT_BITS).max(0.0) / (records as f64).powi(2);
+                }
+            }
+        }
+        tally.cells = (0..kind.cells()).map(|_| Part::read_cell(words)).collect::<Option<_>>()?;
+        if let MetricKind::Histogram { .. } = kind {
+            tally.records = Some(tally.cells.iter().fold(0, |all, cell| cell.value.saturating_add(all)));
+        }
+        Some(tally)
+    }
+
+    /// A tally that says nothing but its number of records.
+    pub fn of_records(kind: MetricKind, records: Option<u64>) -> Self {
+        Self { kind, records, total: None, sites_with_misses: 0, variance: 0.0, cells: Vec::new() }
+    }
+}
+
+impl Part<u64> {
+    pub fn read_cell(words: &mut &[u32]) -> Option<Self> {
+        Some(Self { value: limbs::read_count(words)?, sites: *words.split_off_first()? })
+    }
+}
