@@ -28,6 +28,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Deciding the retry rule](retry-rule.md)
 - [Opening the size histograms before the updates](votes-first.md)
 - [The inquest](inquest.md)
+- [Proving every upload](proven-uploads.md)
 - [Differential privacy that the sites enforce](privacy.md)
 - [A crafted model that makes a trainer late](late-trainers.md)
 - [Any metric, and counts that cannot be solved for](metrics.md)
@@ -89,6 +90,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 
 ## Speed
 
+- [The prover against its roofline](proof-speed.md)
 - [The first version's figures](first-version.md)
 - [The benchmark, run by run](benchmark-runs.md)
 - [Runs on separate machines, one by one](fleet-runs.md)

@@ -1,0 +1,81 @@
+# The prover against its roofline
+
+## The problem
+
+[Every upload is to be proven](proven-uploads.md), so the prover is on a round's critical path. The prototype took 15 CPU-seconds for 20M values with `curve25519-dalek`, and 3.7 with a kernel for AVX-512 IFMA, on an AMD EPYC.
+The goals are 2.5 with IFMA and 5 with AVX2, and 0.1 to verify. For 2,000 values they are 7 ms after training, and 3 ms to verify.
+
+The job has grown since the prototype, which committed to values of 24 bits in two digits. A site never cuts a value to fit its word, and its time must not tell whether it had large ones.
+So it commits at the width of its *public bound*. We measure at 32 bits, which is three digits. Every 11 or 12 bits more add a digit.
+
+## The machine
+
+All figures are from a Xeon (Sapphire Rapids) at 2.5 GHz, in a virtual machine of 32 hardware threads. Unless we say otherwise, all of those were busy with other work, so each core was shared by two threads.
+A core did a 512-bit operation in 0.21 ns, IFMA included, and a 256-bit one in 0.14 ns. [The crate's README](../crates/core/proofs/README.md#costs) has the final figures.
+
+## The roofline
+
+A value of three digits takes 3.16 point additions, with its share of the totals. An addition is seven field multiplications.
+
+| For 20M values | Vector operations in one addition | Lanes | Roofline | The kernel, least | The kernel, median |
+|---|---|---|---|---|---|
+| IFMA | 660 | 8 | 1.1 s | 1.55 s | 2.1 s |
+| AVX2 | 1,310 | 4 | 2.9 s | 4.0 s | 5.3 s |
+
+With IFMA, 58% of the kernel's time is the additions of entries, 8% the totals, 13% sorting, 12% finding and fetching entries, and 8% keeping running sums.
+
+The rest of the prover took 1.15 s, against about 0.2 s for its 21 scalar multiplications for each value. That is 0.26 for the first fold's products, 0.2 for that fold and `u`, 0.17 for the projection, 0.2 for later folds, 0.1 to verify its own proof, and the rest to read and check the values.
+
+## What each change gained
+
+These are nanoseconds for each value in the kernel alone, in rows of 8,192. Each pair is the medians of 41 or 81 samples that were taken in turn in one process, with that change as the only difference.
+
+| Change | IFMA | AVX2 | Kept |
+|---|---|---|---|
+| Look at a lane only at the steps where its digit falls, and add the totals in bursts | 147 to 130 | 501 to 465 | Yes |
+| IFMA: limbs of 52 bits, not 51, which need no doubling of high halves and no masks | 132 to 116 | | Yes |
+| AVX2: five limbs multiplied with FMA, not ten with 32-bit integers | | 453 to 323 | Yes |
+| AVX2: keep the compiler from reordering a product's additions, which spilled registers | | 300 to 267 | Yes |
+| Digits of 11 bits, not 12, unless the wider saves a digit | 120 to 110 | 291 to 269 | Yes |
+| Sort with eight keys loaded at a time | 106 to 106 | 300 to 302 | No |
+| AVX2: inline the product | | 267 to 273 | No |
+| Prefetch one step ahead, not three, with shorter bursts | 105 to 111 | 267 to 266 | No |
+| Prefetch six steps ahead, into the second cache | 110 to 116 | 269 to 273 | No |
+| No bounds checks on entries or in the sort | 110 to 108 | 269 to 265 | No: it is not worth more `unsafe` |
+| A table that fits the first cache, which gives wrong points and shows what memory costs | 110 to 105 | 269 to 267 | |
+
+The first kernel, with the prototype's limbs, is in the commit "proofs: add a vector kernel for row commitments".
+
+Two changes outside the kernel gained nothing, and were taken out. A precomputed table for verifying rows of 128 gave a median of 3.0 ms against 2.9. Loading eight of the projection's bucket numbers at a time left it at 0.17 s.
+
+These were built in from the start, so we have no figure for each alone:
+
+- The projection applies `R` before `S`, through buckets. That is 16 additions for each value where the prototype had 64, and it needs no 128 rows of sums for each thread.
+- Sums of products of scalars are reduced once, and the first fold's results not at all.
+- The pad and the random vectors go through the kernel, cut into limbs, where the prototype used the library's constant-time sum.
+- A fold of more than 256 MiB is not kept, and is computed again from the integers. So 1.3B values take 421 MB, where the prototype took 6.8 GB for 1B with its values.
+
+## Time that tells on the update
+
+A fixed number of additions is not enough. Sorting equal digits is slower than sorting random ones, and the running sums wait differently. So each row is added to a secret random row before the kernel sees it, and that row's commitment is taken off afterwards.
+It costs one bit of width, and eight more rows that are committed ahead.
+
+This is the time for zeros over the time for dense values, as the median of 200 to 1,500 pairs in random order, with its 95% interval.
+
+| | Without the offsets | With them |
+|---|---|---|
+| A whole proof of 2,000 values | 1.021 (1.018 to 1.024) | 0.998 (0.995 to 1.002) |
+| A whole proof of 200,000 | 1.048 (1.031 to 1.060) | 1.005 (0.993 to 1.016) |
+| Committing to rows of 8,192 | 1.214 (1.190 to 1.233) | 0.992 (0.982 to 1.011) |
+
+## What we guessed wrong
+
+- We took a digit's magnitudes to cost 1.3 additions each. With the copying of running sums, they cost 2.6.
+- We expected the table, which is larger than a core's cache, to be the main loss. It is 5%.
+- We expected AVX2's integer multiplier to be the natural choice. Its floating-point unit is much better at this.
+
+## What is left, by arithmetic
+
+- The norm allows only a few values near the bound. So the top digit could be committed for a fixed number of values, and not for all. We reckon that at 15% of the kernel, and only for some bounds.
+- The first fold could use IFMA too, which would save about 0.3 s on those processors alone.
+- Affine additions with shared inversions take six multiplications and not seven, but have special cases and more stores.
