@@ -25,6 +25,11 @@ With the note in the header, such a study keeps its layout, and no protocol or f
 - A trained vector that is taken for a possible variance crosses zero only when the sites' mean does, and so perhaps later than the optimizer would have it. Real names or a note of one's own avoid that.
 - A study that 0.2.0 began has no notes. Its named variances are kept at zero or above, but stay packed, and its numbered ones are not known. Sign a new study from its last version.
 
+**The floor was silent.** A later review had all sites negate their updates of `running_var`. The mean was below zero, zero was saved, and the simulator's checker found a relative error of 0.36. The documents excepted only rounding, and no line told of it.
+We kept the floor. Saving the mean would give a model that predicts only NaN, and aborting would let one hostile site, or ordinary noise, stop a study. The `saved` line now has `zeroed_variances`, and the promise names the exception.
+We first meant to count only the elements that were below zero by more than rounding explains. But no such bound exists with noise, and a count that leaves some changes out cannot be checked. So it counts them all.
+[The checker](../testing/sim/src/verdict/variances.rs) allows the floor only for as many elements as the line admits, and no count above the zeros in the model. `scenarios/variance_floor.toml` is the review's case.
+
 **The independent attack** ran the review's network again, and numbered layers under FedAvgM and FedAdam against a float64 reference. No variance was negative. It broke the fix twice, and both are mended:
 
 - In a study with noise, a possible variance went to −0.87 in the first version, because the noise was taken for the sites' own mean. There, it is now held at zero or above like any variance.

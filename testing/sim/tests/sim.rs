@@ -351,6 +351,14 @@ fn a_study_does_without_a_site_that_outweighs_the_others_and_voids_no_receipt() 
     assert!(has("left_out") && !has("voided"));
 }
 
+#[test]
+fn the_saved_line_counts_the_variances_that_the_mean_would_have_made_negative() {
+    let (_, audit) = pass_with_audit("variance_floor.toml");
+    let saved = audit.iter().filter(|line| line["kind"] == "saved");
+    let counts = Vec::from_iter(saved.map(|line| line["zeroed_variances"].as_u64()));
+    assert!(matches!(counts[..], [None, Some(100..=400)]), "{counts:?}");
+}
+
 fn pass(scenario: &str) -> Value {
     let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &[]);
     assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));

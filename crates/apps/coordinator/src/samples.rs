@@ -163,7 +163,7 @@ fn documents() -> Samples {
         Sealed { round, sites },
         Confirmed { round },
         Opened { round },
-        Saved { round, version, hash, parent, sites, clipped_sites, clip_norm, metrics, epsilon_spent },
+        Saved { round, version, hash, parent, sites, clipped_sites, clip_norm, metrics, epsilon_spent, zeroed_variances },
         Recalibrated { round, cause },
         Aborted { round, reason },
         Strict { round },

@@ -83,13 +83,12 @@ impl Floor {
         })
     }
 
-    /// The change to make in an element, given the sites' `mean` update and the optimizer's `change`.
-    pub fn hold(self, old: f64, mean: f64, change: f64) -> f64 {
+    /// Whether an element must not take the optimizer's `change`, given the sites' `mean` update.
+    pub fn forbids(self, old: f64, mean: f64, change: f64) -> bool {
         let crosses_zero = old >= 0.0 && old + change < 0.0;
         match self {
-            _ if !crosses_zero => change,
-            Self::BeyondRounding(rounding) if old + mean < -rounding => change,
-            Self::BeyondRounding(_) | Self::Always => mean.max(-old),
+            Self::Always => crosses_zero,
+            Self::BeyondRounding(rounding) => crosses_zero && old + mean >= -rounding,
         }
     }
 }

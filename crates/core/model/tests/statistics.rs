@@ -52,6 +52,20 @@ fn sites_can_still_train_a_scale_below_zero() {
 }
 
 #[test]
+fn a_step_counts_just_the_variances_that_it_saves_as_zero_in_place_of_the_mean() {
+    // Each is long enough to be stepped in several pieces.
+    let model = first([floats("bn.running_var", 1.0, 30_000), floats("bn.weight", 1.0, 30_000)]);
+    let mean = update(&model, |_, index, _| [-0.5, -1.0, -1.5][index % 3]);
+    for name in ["FedAvg", "FedAvgM", "FedAdam", "FedYogi"] {
+        let settings = OptimizerSettings { name: Some(name.into()), ..Default::default() };
+        let next = settings.validate().unwrap().step(&model, None, &mean).unwrap();
+        assert_eq!(next.zeroed_variances, 10_000);
+        let saved = values(&Model::parse(next.model).unwrap(), "bn.running_var");
+        assert_eq!(saved, [0.5, 0.0, 0.0].repeat(10_000));
+    }
+}
+
+#[test]
 fn a_shift_before_a_counter_is_not_taken_for_a_variance() {
     let model = first([floats("0", 1.0, 2), floats("1", 0.0, 2), counter("2")]);
     assert_eq!(history("FedAvg", model, "1", 1, |_, _| -2.0), [-2.0]);

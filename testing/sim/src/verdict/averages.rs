@@ -14,6 +14,7 @@ use super::clipping::Clipper;
 use super::contributions::{Contributions, Counted};
 use super::optimizer::{Expected, Moments};
 use super::timeline::Saved;
+use super::variances::undo_floor;
 use crate::folder::RunFolder;
 use crate::scenario::{Dist, Tensor};
 use crate::world::World;
@@ -81,6 +82,8 @@ impl Averages {
             }
         }
         clipper.apply(saved, contributions.encoding(saved.round).as_ref(), &mut counted)?;
+        let true_mean = |tensor, length| mean(&counted, tensor, 0, length);
+        let new = undo_floor(&old, new, saved.zeroed_variances, true_mean)?;
         for (index, ((_, old), (_, new))) in old.tensors().zip(new.tensors()).enumerate() {
             let tensor = &world.scenario.tensors[index];
             let gap = Gap::of(world, &counted, index, (old, new), &mut self.moments[index]);

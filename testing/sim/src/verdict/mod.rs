@@ -13,6 +13,7 @@ mod report;
 mod studies;
 mod timeline;
 mod training;
+mod variances;
 mod waste;
 
 use std::path::Path;

@@ -36,6 +36,7 @@ pub struct Saved {
     pub spoiled_by: Vec<Name>,
     pub clipped_sites: u32,
     pub clip_norm: Option<f32>,
+    pub zeroed_variances: u64,
     /// By its audit line.
     pub proposed_us: u64,
     pub seen_us: u64,
@@ -121,7 +122,9 @@ impl<'a> Timeline<'a> {
         if line.study.is_some() && line.study != self.study {
             return;
         }
-        if let Event::Saved { round, version, hash, sites, clipped_sites, clip_norm, .. } = line.event.clone()
+        if let Event::Saved {
+            round, version, hash, sites, clipped_sites, clip_norm, zeroed_variances, ..
+        } = line.event.clone()
         {
             let seen_us = *self.seen_us.entry(version).or_insert(at_us);
             self.saved.push(Saved {
@@ -132,6 +135,7 @@ impl<'a> Timeline<'a> {
                 spoiled_by: Vec::new(),
                 clipped_sites,
                 clip_norm,
+                zeroed_variances: zeroed_variances.unwrap_or(0),
                 proposed_us: proposed_us(&line),
                 seen_us,
             });

@@ -68,9 +68,9 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::Accepted { .. } => tallies.note_accepted(study),
         Event::Refused { reason, count, .. } => tallies.refusals.add(study, &reason, count),
         Event::Withdrew { cause, .. } => tallies.withdrawals.add(study, &cause, 1),
-        Event::Saved { round, version, hash, sites, clipped_sites, .. } => {
+        Event::Saved { round, version, hash, sites, clipped_sites, zeroed_variances, .. } => {
             tallies.note_saved(study, seconds, sites.len(), clipped_sites);
-            info!(seq, study, round, version, sites = sites.len(), clipped_sites, seconds, %hash, "saved a version");
+            info!(seq, study, round, version, sites = sites.len(), clipped_sites, zeroed_variances, seconds, %hash, "saved a version");
         }
         Event::Recalibrated { round, cause } => {
             tallies.repeats.add(study, &cause, 1);

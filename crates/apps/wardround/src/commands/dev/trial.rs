@@ -119,11 +119,18 @@ impl Trial {
             }
             for event in self.new_events(&mut next_line).await? {
                 match event {
-                    Event::Saved { .. } => {
+                    Event::Saved { version, zeroed_variances, .. } => {
                         let seconds = began.elapsed().as_millis() as f64 / 1e3;
                         let row = Row::of(&self.study, seconds, &event).expect("it is a saved version");
                         writeln!(history, "{}", serde_json::to_string(&row)?)?;
                         self.output.print(&row, &row)?;
+                        if let Some(count) = zeroed_variances {
+                            eprintln!(
+                                "{}: version {version} has zero for {count} running variance(s) that the sites' mean \
+                                 would have made negative",
+                                self.study
+                            );
+                        }
                         (self.aborts, self.has_trainer_failed) = (0, false);
                     }
                     Event::Aborted { round, reason, .. } => {

@@ -175,6 +175,7 @@ impl Rig {
             compact_step: None,
             calibration: Default::default(),
             clipped_sites: 0,
+            zeroed_variances: 0,
             clip_norm: None,
             width: Width { words: 0, parameters: 0, doubled: None },
             metrics: None,
