@@ -750,6 +750,15 @@ components:
                 sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
                 waits: {type: boolean}
             - {type: "null"}
+        unequal_weights:
+          description: Set if the online sites' weights keep `sites` from ever being counted. If that is all of them, the study `waits`. A cap of `max_samples` would count them. Only operators and auditors are told the sites and the cap.
+          oneOf:
+            - type: object
+              properties:
+                waits: {type: boolean}
+                sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                max_samples: {$ref: "#/components/schemas/MaybeCount"}
+            - {type: "null"}
         search_wait:
           description: Set while the study waits for an operator, because it cannot find the site that sends garbage. Only operators and auditors are told the suspects.
           oneOf:
@@ -783,6 +792,10 @@ components:
           type: [number, "null"]
         left_out:
           description: The online sites that were too late for three or more versions in a row.
+          type: array
+          items: {$ref: "#/components/schemas/Name"}
+        never_counted:
+          description: The study's sites that are in no saved version.
           type: array
           items: {$ref: "#/components/schemas/Name"}
     Aborts:

@@ -270,6 +270,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 - [A first model got false ties, and one shard passed for a whole model](bug-false-ties.md)
 - [Under `torchrun` an update was counted in a later version, and under other launchers a script trained alone](bug-launchers.md)
+- [Unequal weights kept a hospital out for good, and nothing said so](bug-unequal-weights.md)
 - [A study with too much optimizer state never saved, and said nothing](bug-files-too-large.md)
 - [Logs that were damaged in both their files could not always be mended](bug-logs-damaged-in-different-records.md)
 - [`mend-logs` could take a snapshot from a history that a forced start gave up](bug-mending-across-a-forced-start.md)

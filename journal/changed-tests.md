@@ -1416,3 +1416,11 @@ These changed with [the least cell](small-counts.md) and [the new charter](chart
 | `a_patched_site_cannot_expose_the_only_site_that_reports` | The patched site forges the new flags too. |
 | `no_total_of_a_census_gives_each_hospitals_number_of_cases` | It was an expected failure. |
 | `a_charters_text_cannot_hide_an_accepted_risk_in_its_deadline` | It moved to `old_charters.rs`, and uses a charter that release 0.2.0 signed. |
+## For unequal weights
+
+These changed with [the wait for balanced weights](bug-unequal-weights.md). No independent review has read them yet.
+
+| Test | The change |
+|---|---|
+| `test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight` and `test_no_sum_is_opened_from_which_one_of_two_heavy_sites_could_read_the_others_update` | No round starts with their four sites alone any more. So further sites balance the weights and then withdraw. The same four weights reach the check before the opening, and the assertions are the same. |
+| `every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless` | The new field `charter` is listed as harmless, since the state machine never reads it. |

@@ -8,6 +8,8 @@ import pytest
 from cluster import wait_for
 from scripted import SMALL_STEPS, Scripted, error
 
+# Any further sites balance the weights, so that a round starts, and then withdraw from it.
+FOUR_DELIVER = f"if site >= 4: continue\n{SMALL_STEPS}"
 SIGNS = 'new["w"] += 1e-3 * np.sign(draw(1000, site))'
 
 
@@ -34,13 +36,13 @@ def test_three_sites_that_moved_are_enough(scripted):
 
 
 def test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight(scripted):
-    scripted.open(samples=[81, 3, 3, 3])
-    assert is_kept_closed(scripted, "a lower max_samples")
+    scripted.open(FOUR_DELIVER, samples=[81, 3, 3, 3, 81, 81])
+    assert is_kept_closed(scripted, "a lower max_samples", quorum=4)
 
 
 def test_no_sum_is_opened_from_which_one_of_two_heavy_sites_could_read_the_others_update(scripted):
-    scripted.open(samples=[4000, 4000, 3, 3])
-    assert is_kept_closed(scripted, "a lower max_samples")
+    scripted.open(FOUR_DELIVER, samples=[4000, 4000, 3, 3, 4000])
+    assert is_kept_closed(scripted, "a lower max_samples", quorum=4)
 
 
 def test_the_weight_of_sites_that_did_not_move_hides_nobody(scripted):

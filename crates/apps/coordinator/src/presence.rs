@@ -31,6 +31,9 @@ pub struct Presence {
 /// a site could name any number of them.
 pub type PolledFor = Option<Digest>;
 
+/// Sites by their enrolment numbers, each with the weight that it has announced.
+pub type SitesAndWeights = Vec<(u32, Option<u32>)>;
+
 /// A site is online for as long as one of its polls is open.
 pub struct Polling<'a> {
     presence: &'a Presence,
@@ -49,6 +52,8 @@ struct Seen {
     elsewhere: Option<Instant>,
     /// The peer that named this site last, until its next report does not name it.
     named_by: Option<BootId>,
+    /// The last weight that it has announced.
+    weight: Option<u32>,
 }
 
 impl Presence {
@@ -57,8 +62,9 @@ impl Presence {
         Self { rounds, training, studies, polling_here, linger: timing.online_after_poll() }
     }
 
-    pub fn polling(&self, study: PolledFor, site: u32) -> Polling<'_> {
+    pub fn polling(&self, study: PolledFor, site: u32, weight: Option<u32>) -> Polling<'_> {
         let mut seen = self.seen(study, site);
+        seen.weight = weight.or(seen.weight);
         self.announce_if_new(study, &seen, Instant::now());
         (seen.open_polls, seen.began_here) = (seen.open_polls + 1, Some(Instant::now()));
         self.polling_here.fetch_add(u32::from(seen.open_polls == 1), Relaxed);
@@ -82,31 +88,40 @@ impl Presence {
     }
 
     /// The sites that poll this node, for telling the others.
-    pub fn here(&self) -> Vec<(PolledFor, Vec<u32>)> {
+    pub fn here(&self) -> Vec<(PolledFor, SitesAndWeights)> {
         let (studies, now) = (self.studies.lock(), Instant::now());
         let just_now =
             |seen: &Seen| seen.open_polls > 0 || seen.here.is_some_and(|at| now - at < self.linger / 4);
         let polling = |sites: &[Seen]| {
-            Vec::from_iter((0..).zip(sites).filter(|(_, seen)| just_now(seen)).map(|(site, _)| site))
+            Vec::from_iter(
+                (0..).zip(sites).filter(|(_, seen)| just_now(seen)).map(|(site, seen)| (site, seen.weight)),
+            )
         };
         let all = studies.iter().map(|(&study, sites)| (study, polling(sites)));
         all.filter(|(_, sites)| !sites.is_empty()).collect()
     }
 
     /// Notes a peer's report of the sites that poll it.
-    pub fn seen_elsewhere(&self, peer: BootId, studies: &[(PolledFor, Vec<u32>)]) {
+    pub fn seen_elsewhere(&self, peer: BootId, studies: &[(PolledFor, SitesAndWeights)]) {
         let (mut all, now) = (self.studies.lock(), Instant::now());
         for seen in all.values_mut().flatten().filter(|seen| seen.named_by == Some(peer)) {
             seen.named_by = None;
         }
         for (study, sites) in studies {
             let known = all.entry(*study).or_default();
-            for &site in sites {
+            for &(site, weight) in sites {
                 let seen = entry_of(known, site);
+                // A peer goes on naming a site for a while after it has moved here.
+                seen.weight = weight.filter(|_| seen.open_polls == 0).or(seen.weight);
                 self.announce_if_new(*study, seen, now);
                 (seen.elsewhere, seen.named_by) = (Some(now), Some(peer));
             }
         }
+    }
+
+    /// The weight that each site has last announced at any node, by enrolment number.
+    pub fn weights(&self, study: PolledFor) -> Vec<Option<u32>> {
+        self.studies.lock().get(&study).into_iter().flatten().map(|seen| seen.weight).collect()
     }
 
     /// Whether each site is online at any node, by enrolment number.
@@ -183,16 +198,20 @@ mod tests {
 
     const PEER: BootId = BootId { node: 1, nonce: 0 };
 
+    fn unweighed(sites: &[u32]) -> SitesAndWeights {
+        sites.iter().map(|&site| (site, None)).collect()
+    }
+
     #[test]
     fn only_the_sites_in_a_peers_last_report_get_time_to_move() {
         let mut presence = Presence { linger: Duration::MAX, ..Presence::new(Timing::default()) };
         let [restarted, other] = [(1, 1), (2, 0)].map(|(node, nonce)| BootId { node, nonce });
-        presence.seen_elsewhere(PEER, &[(None, vec![0, 1, 2, 3])]);
+        presence.seen_elsewhere(PEER, &[(None, unweighed(&[0, 1, 2, 3]))]);
         // Site 1 leaves that peer. Then the peer falls silent, and sites 2 and 3 move to other nodes and leave those.
-        presence.seen_elsewhere(PEER, &[(None, vec![0, 2, 3])]);
-        presence.seen_elsewhere(other, &[(None, vec![2])]);
+        presence.seen_elsewhere(PEER, &[(None, unweighed(&[0, 2, 3]))]);
+        presence.seen_elsewhere(other, &[(None, unweighed(&[2]))]);
         presence.seen_elsewhere(other, &[]);
-        drop(presence.polling(None, 3));
+        drop(presence.polling(None, 3, None));
         presence.seen_elsewhere(restarted, &[]);
         presence.linger = Duration::ZERO;
         assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [true, false, false, false]);
@@ -203,12 +222,12 @@ mod tests {
     fn a_site_is_online_while_it_may_await_an_answer_but_not_once_it_has_hung_up_or_rests() {
         let presence = Presence { linger: Duration::from_millis(1), ..Presence::new(Timing::default()) };
         let end_of_hold = Instant::now() + Duration::from_secs(3600);
-        (0..3).for_each(|site| presence.polling(None, site).answered(end_of_hold));
-        presence.polling(None, 0).answered(Instant::now());
-        drop(presence.polling(None, 1));
+        (0..3).for_each(|site| presence.polling(None, site, None).answered(end_of_hold));
+        presence.polling(None, 0, None).answered(Instant::now());
+        drop(presence.polling(None, 1, None));
         presence.resting(None, 2);
         std::thread::sleep(presence.linger);
         assert_eq!(presence.online(None), [true, false, false]);
-        assert_eq!(presence.here(), [(None, vec![0])]);
+        assert_eq!(presence.here(), [(None, unweighed(&[0]))]);
     }
 }

@@ -15,6 +15,9 @@ pub struct Coverage {
     pub training_kept: Option<f64>,
     /// The online sites that keep being left out: they take part, do not withdraw, and are not counted.
     pub left_out: Vec<Name>,
+    /// The study's sites that are in no saved version.
+    #[serde(default)]
+    pub never_counted: Vec<Name>,
 }
 
 /// One site's report on one round, in percent of the time box. The nodes could time its training from its requests.
@@ -27,6 +30,13 @@ pub struct TrainingKept {
 }
 
 impl Coverage {
+    /// The last thing to say of a study that has ended, if it has done without some of its sites.
+    pub fn describe_never_counted(&self) -> Option<String> {
+        let names = Vec::from_iter(self.never_counted.iter().map(Name::as_str)).join(", ");
+        (!names.is_empty())
+            .then(|| format!("These sites were never counted, so no version has their records: {names}."))
+    }
+
     /// Which sites keep being left out, and what to change.
     pub fn warning(&self) -> Option<String> {
         let mut names = Vec::from_iter(self.left_out.iter().take(MOST_NAMES).map(Name::as_str)).join(", ");

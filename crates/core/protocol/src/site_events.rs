@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name};
+use wardround_identity::{Digest, Name, codec};
 use wardround_secagg::{ByRingIndex, Delivery};
 
 use crate::{
-    Cohort, Committee, Context, Endorsement, Invitation, PendingProofs, Placement, Seal, TrainingKept,
-    Version,
+    Charter, Cohort, Committee, Context, Endorsement, Invitation, PendingProofs, Placement, Seal,
+    TrainingKept, Version,
 };
 
 /// How far a site has heard of its study. Cursors only grow, so a node that lags has nothing to say rather than something old.
@@ -71,6 +71,10 @@ pub struct Poll {
     pub training: Option<TrainingKept>,
     /// The hospital's policy lets the site join no round now. It counts as offline, and polls only to hear of inquests.
     pub resting: bool,
+    /// An agent that has just started knows only the charter's digest, and needs its terms to work out `weight`.
+    pub wants_charter: bool,
+    /// The weight that the site will give in its next dealing. With it, nobody trains for a sum that could not be opened.
+    pub weight: Option<u32>,
 }
 
 /// What a site has not heard yet. A later round, or [`Stage::Ended`], ends the round that it was in.
@@ -97,9 +101,16 @@ pub struct SiteEvents {
     /// Empty unless the poll names a study that has not been started. Then these are the started studies that
     /// admit the site, each with the digest of its charter.
     pub other_studies: Vec<(Name, Digest)>,
+    /// The encoded [`Charter`] if the poll wants it, and otherwise empty. It plays no part in a round.
+    pub charter: Vec<u8>,
 }
 
 impl SiteEvents {
+    /// The charter in this answer, if it has the digest `study`.
+    pub fn charter_of(&self, study: Digest) -> Option<Charter> {
+        codec::decode(&self.charter).ok().filter(|charter: &Charter| charter.digest() == study)
+    }
+
     /// The answer to a poll that has been held for long enough without news.
     pub fn nothing(cursor: Cursor) -> Self {
         Self {
@@ -112,6 +123,7 @@ impl SiteEvents {
             cluster_config_revision: 0,
             round_age_ms: None,
             other_studies: Vec::new(),
+            charter: Vec::new(),
         }
     }
 }

@@ -7,7 +7,9 @@ use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
-use crate::{Aborts, Coverage, EncodingStatus, Mode, RetryWait, SearchWait, Spoiled, Stage, Standing};
+use crate::{
+    Aborts, Coverage, EncodingStatus, Mode, RetryWait, SearchWait, Spoiled, Stage, Standing, UnequalWeights,
+};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub struct Status {
     pub coverage: Option<Coverage>,
     /// Set while the study waits for an operator, because it cannot find the site that sends garbage.
     pub search_wait: Option<SearchWait>,
+    /// Set if the online sites' weights keep some or all of them from ever being counted.
+    pub unequal_weights: Option<UnequalWeights>,
     /// Set if the newest version has an update for which its sender was convicted.
     pub spoiled: Option<Spoiled>,
     /// The version whose figures met the study's target. The study pauses there.
@@ -84,6 +88,15 @@ impl Status {
     /// What to tell the operator, if no round starts because the newest version has a convicted site's update.
     pub fn spoiled_wait(&self) -> Option<String> {
         self.spoiled.as_ref().filter(|spoiled| spoiled.waits).map(|spoiled| spoiled.advice(self.version))
+    }
+
+    /// What to tell the operator, if no round starts because of the online sites' weights.
+    pub fn weights_wait(&self) -> Option<String> {
+        let weights = self.unequal_weights.as_ref().filter(|it| it.waits && self.stage == Stage::Ended)?;
+        Some(format!(
+            "{weights} Have the root sign such a study, or bring sites online that balance the heaviest, and this one \
+             then goes on by itself."
+        ))
     }
 
     /// What to tell the operator, if the study is paused at its target.

@@ -48,6 +48,9 @@ const HARMLESS: &[&str] = &[
     // The state machine never reads these. They can only make the agent warn, or stop.
     ".other_studies",
     ".other_studies[][]",
+    // Nor does it read this. The agent checks its digest, and uses it only for the weight in its polls.
+    ".charter",
+    ".charter[]",
     // These name a model to fetch early. The trainer is only ever given the file with the invitation's hash.
     ".events[].KeepUp.after_ms",
     ".events[].KeepUp.base.bytes",

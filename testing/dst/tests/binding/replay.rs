@@ -98,6 +98,7 @@ impl Recording {
             first.events.push(SiteEvent::KeepUp(advice));
             // A node lists these only to a site whose own study has not been started.
             first.other_studies.push(("stroke".parse().unwrap(), Default::default()));
+            first.charter = vec![1, 2];
             let truth =
                 run(number, approved, site_events.iter().cloned().map(Input::SiteEvents).collect(), |_| true);
             assert!(!truth.has_caught_a_lie && truth.uploads.keys().eq(hospital.secrets.keys()));

@@ -146,10 +146,12 @@ impl Leader {
         let since_own_failure = Some(self.watch.unbroken_for()).filter(|&since| since < notes.age);
         let since_node_failure =
             self.gossip.failures.since_the_last().into_iter().chain(since_own_failure).min();
+        let weights = self.presence.weights(Some(study.digest));
         let liveness = Liveness {
             now,
             wall_clock: self.log.now(),
             online: &|site| online.get(site as usize) == Some(&true),
+            weights: &weights,
             sites_have_reconnected: blind_for.is_none(),
             work: &|site| notes.work(site),
             round_age: notes.age,

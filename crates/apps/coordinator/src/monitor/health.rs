@@ -36,6 +36,7 @@ impl Monitor {
             (status.retry_wait, status.coverage) = (None, None);
             status.aborts.iter_mut().for_each(|aborts| aborts.failing.clear());
             status.search_wait.iter_mut().for_each(|wait| wait.suspects.clear());
+            status.unequal_weights.iter_mut().for_each(|it| (it.sites, it.max_samples) = Default::default());
             status.spoiled.iter_mut().for_each(|spoiled| spoiled.sites.clear());
         }
         for study in self.log.ledger().studies().of_member(member) {
@@ -48,14 +49,12 @@ impl Monitor {
     /// `study` is the digest of the study to tell of. The lists of all studies are left empty.
     pub fn status(&self, study: Option<Digest>) -> Status {
         let (replica, online) = (self.log.raft_status().borrow().clone(), self.presence.online(study));
+        let weights = self.presence.weights(study);
         let ledger = self.log.ledger();
         let study = study.and_then(|digest| ledger.studies().get(digest));
         let (round, cursor) = (study.and_then(Study::round), study.map(Study::cursor).unwrap_or_default());
         let is_online = |site: u32| online.get(site as usize) == Some(&true);
         let retry_wait = study.and_then(|study| study.retry_wait(ledger.roster(), self.log.now(), is_online));
-        let online_sites = (ledger.roster().in_good_standing(self.log.now()))
-            .filter(|(_, site)| online.get(site.number as usize) == Some(&true))
-            .map(|(name, _)| name);
         let (mut standings, mut sites_enrolled, mut sites_online) = (BTreeMap::new(), 0, 0);
         for (_, site, standing) in ledger.standings(study, self.log.now()) {
             *standings.entry(standing).or_default() += 1;
@@ -87,9 +86,14 @@ impl Monitor {
             encoding: study.map(Study::encoding_status).unwrap_or_default(),
             retry_blocked: retry_wait.is_some(),
             retry_wait,
-            coverage: study.and_then(|study| study.coverage(online_sites, self.training_kept(study.digest))),
+            coverage: study.and_then(|study| {
+                study.coverage(ledger.roster(), self.log.now(), is_online, self.training_kept(study.digest))
+            }),
             search_wait: study
                 .and_then(|study| study.search_wait(ledger.roster(), self.log.now(), is_online)),
+            unequal_weights: study.and_then(|study| {
+                study.unequal_weights(ledger.roster(), self.log.now(), is_online, &weights)
+            }),
             spoiled: study.and_then(Study::spoiled),
             target_reached_by: study.and_then(|study| study.target_reached_by),
             metrics: study.and_then(|study| study.metrics.clone()),

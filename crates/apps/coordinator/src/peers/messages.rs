@@ -11,7 +11,7 @@ use wardround_secagg::Masks;
 
 use super::vitals::Condition;
 use crate::open_rounds::RoundNotes;
-use crate::presence::PolledFor;
+use crate::presence::{PolledFor, SitesAndWeights};
 use crate::training_reports::TrainingSum;
 
 /// The length of an echo. It is more than the largest packet, since a broken path may lose only full ones.
@@ -110,7 +110,7 @@ impl StandbyLabel {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
     pub boot_id: BootId,
-    pub sites: Vec<(PolledFor, Vec<u32>)>,
+    pub sites: Vec<(PolledFor, SitesAndWeights)>,
     /// False just after the node has started, when `sites` lacks those that have yet to reconnect.
     pub has_its_sites: bool,
     pub rounds: Vec<(RoundId, RoundNotes)>,
@@ -141,7 +141,7 @@ impl Report {
         // Each study that is named gets a list, which is as long as the greatest number in it.
         let enrolled = ledger.roster().sites().count();
         self.sites.retain(|(study, _)| study.is_none_or(|study| ledger.studies().get(study).is_some()));
-        self.sites.iter_mut().for_each(|(_, sites)| sites.retain(|&site| (site as usize) < enrolled));
+        self.sites.iter_mut().for_each(|(_, sites)| sites.retain(|&(site, _)| (site as usize) < enrolled));
         self.rounds.iter_mut().for_each(|(_, notes)| notes.keep_only_the_work_of(enrolled));
     }
 }

@@ -20,6 +20,7 @@ impl Scene<'_> {
         let stall = stall.or_else(|| self.search_failed()).or_else(|| self.overdue());
         let others = [
             self.aborts(),
+            self.unequal_weights(),
             self.left_out(),
             self.clipping(),
             self.nodes_down(),
@@ -103,6 +104,14 @@ impl Scene<'_> {
         match status.validation_wait() {
             Some(_) => concern(true, Critical, "StudyStalled", text),
             None => concern(!text.is_empty(), Warning, "NodeSick", text),
+        }
+    }
+
+    fn unequal_weights(&self) -> Option<Concern> {
+        let status = &self.look.status;
+        match status.weights_wait() {
+            Some(wait) => concern(true, Critical, "UnequalWeights", wait),
+            None => concern(true, Warning, "UnequalWeights", status.unequal_weights.as_ref()?.to_string()),
         }
     }
 

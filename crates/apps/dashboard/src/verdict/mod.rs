@@ -80,12 +80,14 @@ impl Scene<'_> {
 
     fn doing(&self) -> String {
         let status = &self.look.status;
+        let missing = status.coverage.as_ref().and_then(|coverage| coverage.describe_never_counted());
+        let missing = missing.map(|text| format!(" {text}")).unwrap_or_default();
         match &self.look.progress {
             _ if status.study.is_none() => "Start one with `wardround study start`.".into(),
             _ if let Some(version) = status.target_reached_by.filter(|_| status.finished) => {
-                format!("The study has ended. Version {version} is the one that reached its target.")
+                format!("The study has ended. Version {version} is the one that reached its target.{missing}")
             }
-            _ if status.finished => format!("The study ended with version {}.", status.version),
+            _ if status.finished => format!("The study ended with version {}.{missing}", status.version),
             _ if !status.in_touch => "Waiting for a majority of the replicas.".into(),
             Some(round) => self.round_waits_for(round),
             None if status.retry_blocked => "Waiting until a retry would expose no site.".into(),
@@ -94,6 +96,7 @@ impl Scene<'_> {
             }
             None if let Some(wait) = status.target_wait() => format!("Waiting, because {wait}."),
             None if status.paused => "Waiting for `wardround study resume`.".into(),
+            None if status.weights_wait().is_some() => "Waiting for sites that balance the heaviest.".into(),
             None => match status.quorum.saturating_sub(status.sites_online) {
                 0 => "The next round is about to begin.".into(),
                 short => {

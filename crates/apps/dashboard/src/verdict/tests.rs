@@ -85,7 +85,7 @@ fn each_site_has_the_state_that_its_part_in_the_round_gives_it() {
 #[test]
 fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
     type Trouble = (fn(&mut Look), &'static str, Level);
-    let troubles: [Trouble; 12] = [
+    let troubles: [Trouble; 13] = [
         (
             |look| {
                 let (cause, detail) = (wardround_protocol::SicknessCause::Disk, String::new());
@@ -116,6 +116,11 @@ fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
                 look.status.coverage = from_value(json!({"records_counted": 0.4, "left_out": ["c"]})).unwrap()
             },
             "SitesLeftOut",
+            Level::Warning,
+        ),
+        (
+            |look| look.status.unequal_weights = from_value(json!({"waits": false, "sites": ["c"]})).unwrap(),
+            "UnequalWeights",
             Level::Warning,
         ),
         (|look| look.nodes[0].away_for = MINUTE, "NodeDown", Level::Warning),

@@ -18,7 +18,8 @@ use wardround_model::Layout;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Cursor, KeepUp, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Withdrawal, WithdrawalCause, Work,
+    Charter, Cursor, KeepUp, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Withdrawal, WithdrawalCause,
+    Work,
 };
 use wardround_trainer::Trainer;
 
@@ -42,6 +43,8 @@ use crate::machine::{Charge, Effect, Input, MaskJob, Misbehaviour, Outgoing, Pro
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
     approval: Approval,
+    /// The approved charter, once a node has sent it.
+    charter: Option<Charter>,
     policy_filter: PolicyFilter,
     terms_log: TermsLog,
     left_out: LeftOut,
@@ -104,6 +107,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             hold: nodes.timing.delayed_answer(),
             nodes: Arc::new(nodes),
             approval,
+            charter: None,
             policy_filter,
             terms_log: TermsLog::default(),
             left_out: LeftOut::default(),
@@ -155,6 +159,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             if let Input::SiteEvents(site_events) = &mut input {
                 let age = Duration::from_millis(site_events.round_age_ms.unwrap_or(0));
                 self.round_began = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
+                self.charter = self.charter.take().or_else(|| site_events.charter_of(self.approval.charter));
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
@@ -293,7 +298,13 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     /// Until its trainer is ready, a site polls only after `pause`, and as resting unless it is in a round. It would
     /// otherwise be invited to rounds that it cannot train for.
     fn poll(&mut self, site: &Site, pause: Duration) {
-        let poll = Poll { resting: self.policy_filter.is_resting(site), ..site.poll() };
+        let allowed = self.charter.as_ref().filter(|charter| self.policy_filter.allows(charter));
+        let poll = Poll {
+            weight: allowed.and_then(|charter| site.weight_under(charter)),
+            wants_charter: self.charter.is_none(),
+            resting: self.policy_filter.is_resting(site),
+            ..site.poll()
+        };
         let (nodes, hold) = (self.nodes.clone(), self.hold);
         let seen =
             Seen { round: poll.after.round, version: site.last_base(), receipts: self.receipts.clone() };

@@ -7,7 +7,7 @@ use std::mem;
 
 use tracing::{info, warn};
 use wardround_identity::Digest;
-use wardround_protocol::{SiteEvent, SiteEvents};
+use wardround_protocol::{Charter, SiteEvent, SiteEvents};
 
 use super::stopped::Stopped;
 use crate::machine::Site;
@@ -41,6 +41,10 @@ impl PolicyFilter {
             }
             self.policy.trains_now() || site.open_round() == Some(invitation.round)
         });
+    }
+
+    pub fn allows(&self, charter: &Charter) -> bool {
+        self.policy.check(charter).is_ok()
     }
 
     /// Ends the agent if the study is refused. Leaving while it owes a proof would make the site a suspect.

@@ -198,6 +198,7 @@ impl Link for FakeNode {
             cluster_config_revision: 0,
             round_age_ms: state.round_age_ms,
             other_studies: Vec::new(),
+            charter: Vec::new(),
         })
     }
 

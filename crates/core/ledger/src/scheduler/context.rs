@@ -19,6 +19,8 @@ pub struct Liveness<'a> {
     pub wall_clock: Time,
     /// Whether the site of this enrolment number has polled any node for this study lately.
     pub online: &'a dyn Fn(u32) -> bool,
+    /// The weight that each site has announced in its polls, by enrolment number.
+    pub weights: &'a [Option<u32>],
     /// Whether this node has served for long enough to have heard of every site that is online. Until then, a round
     /// takes no site for offline.
     pub sites_have_reconnected: bool,

@@ -230,6 +230,27 @@ fn a_heavy_site_is_invited_once_a_site_that_balances_it_has_stopped_dropping_out
     assert!(invite(&mut rig, 0..6).contains(&0), "known issue: heavy-site-sits-out: it is not invited");
 }
 
+#[test]
+fn no_round_starts_until_some_quorum_of_the_online_sites_is_balanced() {
+    let (rig, mut leader) = (Rig::new(), Leader::new(0..QUORUM));
+    leader.weights = [90, 70, 5, 4, 2].map(Some).into();
+    assert!(leader.never_decides(&rig));
+    leader.online = 0..QUORUM + 1;
+    assert!(matches!(leader.next(&rig).1, Decision::Invite(_)));
+}
+
+#[test]
+fn no_weight_that_one_site_announces_or_withholds_holds_up_a_balanced_quorum() {
+    let rig = Rig::new();
+    for honest in [[1, 1, 1, 1], [17, 17, 1, 1], [100, 90, 6, 6]] {
+        for claim in (0..=100).chain([u32::MAX]).map(Some).chain([None]) {
+            let mut leader = Leader::new(0..QUORUM + 1);
+            leader.weights = honest.into_iter().map(Some).chain([claim]).collect();
+            assert!(matches!(leader.next(&rig).1, Decision::Invite(_)));
+        }
+    }
+}
+
 const TIME_BOX: Duration = Duration::from_secs(10);
 
 /// So many rounds have been sealed with the first sites, at these weights, and aborted.

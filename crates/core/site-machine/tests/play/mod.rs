@@ -439,6 +439,7 @@ impl Sent {
 pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
     Input::SiteEvents(SiteEvents {
         other_studies: Vec::new(),
+        charter: Vec::new(),
         cursor,
         events: events.into(),
         finished: false,

@@ -144,9 +144,11 @@ impl<L: Link> Nodes<L> {
         // A node that keeps answering at once, with nothing new, must not make the site spin.
         let is_asked_for_a_proof =
             site_events.pending_proofs.as_ref().is_some_and(|new| new.digest != poll.pending_proofs);
+        let brings_charter = poll.wants_charter && site_events.charter_of(poll.study).is_some();
         if site_events.cursor <= poll.after
             && !site_events.finished
             && !is_asked_for_a_proof
+            && !brings_charter
             && began.elapsed() < hold / 10
         {
             sleep(hold / 10).await;
@@ -182,7 +184,13 @@ impl<L: Link> Nodes<L> {
 /// A poll that is answered at once, and does not ask for these site events again.
 fn probe_after(poll: Poll, site_events: &SiteEvents) -> Poll {
     let pending_proofs = site_events.pending_proofs.as_ref().map_or(poll.pending_proofs, |new| new.digest);
-    Poll { hold_ms: 0, after: poll.after.max(site_events.cursor), pending_proofs, ..poll }
+    Poll {
+        hold_ms: 0,
+        after: poll.after.max(site_events.cursor),
+        pending_proofs,
+        wants_charter: false,
+        ..poll
+    }
 }
 
 /// Tells the hospital about a lasting outage, once.

@@ -1,6 +1,6 @@
 //! One study with the user's trainer at every site: starts it, shows its progress, and keeps its last version.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::ops::ControlFlow;
@@ -15,7 +15,10 @@ use wardround_client::Client;
 use wardround_identity::Name;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{AbortReason, AuditQuery, Event, NewStudy, Operation, Steering, Timing};
+use wardround_protocol::{
+    AbortReason, AuditQuery, Charter, Coverage, Event, NewStudy, Operation, Settings, Steering, Timing,
+    UnequalWeights,
+};
 
 use super::folder::make_room_for_results;
 use super::sites::{Failure, Report, Sites};
@@ -24,12 +27,13 @@ use crate::commands::status;
 
 pub struct Trial {
     study: Name,
-    quorum: usize,
+    charter: Charter,
+    settings: Settings,
     client: Client,
     output: Output,
     sites: Sites,
-    /// The sites whose agent runs, and whose trainer has started at least once.
-    ready: BTreeSet<usize>,
+    /// The sites whose agent runs, and whose trainer has started at least once, with the samples that it declared.
+    ready: BTreeMap<usize, u64>,
     /// The sites that have failed at least once.
     failed: BTreeSet<usize>,
     /// The sites whose agent has exited because the study has ended.
@@ -55,10 +59,11 @@ impl Trial {
         Self {
             client: client.about(&name),
             study: name,
-            quorum: study.settings.quorum as usize,
+            charter: study.charter.body.clone(),
+            settings: study.settings.clone(),
             output,
             sites,
-            ready: BTreeSet::new(),
+            ready: BTreeMap::new(),
             failed: BTreeSet::new(),
             done: BTreeSet::new(),
             shown: BTreeSet::new(),
@@ -79,7 +84,8 @@ impl Trial {
                 ),
             }
         }
-        self.require_quorum()
+        self.require_quorum()?;
+        self.require_that_all_can_count()
     }
 
     /// Follows the running study to its end. Its history and its model go in `folder`, under its name.
@@ -88,6 +94,7 @@ impl Trial {
         let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
         let last = self.follow(file).await?;
         files::write(&model, &self.client.model(self.client.version(Some(last)).await?).await?)?;
+        let coverage = self.client.status().await?.coverage;
         // A script may do more after its loop, such as writing a report.
         let _ = timeout(WIND_UP, self.wait_for_agents()).await;
 
@@ -99,7 +106,17 @@ impl Trial {
                 self.sites.numbers.len()
             );
         }
-        let result = json!({ "study": self.study, "finished": true, "version": last, "model": model, "history": history });
+        if let Some(line) = coverage.as_ref().and_then(Coverage::describe_never_counted) {
+            text += &format!("\n{line}");
+        }
+        let result = json!({
+            "study": self.study,
+            "finished": true,
+            "version": last,
+            "model": model,
+            "history": history,
+            "never_counted": coverage.map(|coverage| coverage.never_counted).unwrap_or_default(),
+        });
         self.output.print(result, text)
     }
 
@@ -169,7 +186,11 @@ impl Trial {
                 bail!("{aborts}");
             }
             if last_printed.elapsed() > LONGEST_SILENCE {
-                eprintln!("{}: {}", self.study, status::activity(&self.client.status().await?));
+                let status = self.client.status().await?;
+                if let Some((weights, _)) = status.unequal_weights.as_ref().zip(status.weights_wait()) {
+                    bail!("{} cannot go on with the sites that still run. {weights}", self.study);
+                }
+                eprintln!("{}: {}", self.study, status::activity(&status));
                 last_printed = Instant::now();
             }
         }
@@ -193,7 +214,7 @@ impl Trial {
     }
 
     async fn wait_for_agents(&mut self) {
-        while !self.ready.is_subset(&self.done)
+        while !self.ready.keys().all(|site| self.done.contains(site))
             && let Some((site, report)) = self.sites.next().await
         {
             self.note(site, report);
@@ -202,8 +223,8 @@ impl Trial {
 
     fn note(&mut self, site: usize, report: Report) {
         match report {
-            Report::Ready => {
-                self.ready.insert(site);
+            Report::Ready { samples } => {
+                self.ready.insert(site, samples);
             }
             Report::Failed(failure) => self.show(site, failure),
             Report::Exited(None) => {
@@ -230,17 +251,28 @@ impl Trial {
             .numbers
             .iter()
             .copied()
-            .find(|site| !self.ready.contains(site) && !self.failed.contains(site))
+            .find(|site| !self.ready.contains_key(site) && !self.failed.contains(site))
     }
 
     fn require_quorum(&self) -> Result<()> {
-        let (running, sites, quorum) = (self.ready.len(), self.sites.numbers.len(), self.quorum);
+        let (running, sites, quorum) =
+            (self.ready.len(), self.sites.numbers.len(), self.settings.quorum as usize);
         ensure!(
             running >= quorum,
             "{running} of {sites} trainers are running, and the study's quorum is {quorum}; {}",
             self.advice()
         );
         Ok(())
+    }
+
+    /// A real study goes on without a site that it cannot count, since that site's weight may be false. Here none is.
+    fn require_that_all_can_count(&self) -> Result<()> {
+        let name = |site| format!("site-{site}").parse().expect("that is a valid name");
+        let samples = self.ready.iter().map(|(site, &samples)| (name(site), samples));
+        match UnequalWeights::in_study(&self.charter, &self.settings, samples) {
+            Some(weights) => bail!("{} was not started. {weights}", self.study),
+            None => Ok(()),
+        }
     }
 
     fn advice(&self) -> String {

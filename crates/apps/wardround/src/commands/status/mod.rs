@@ -64,7 +64,7 @@ pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
     let row = |node: &NodeStatus| {
         format!("\n{:<8} release {}, {}", format!("node {}", node.id), node.release, cluster::space(node))
     };
-    let text = look.describe() + &nodes.iter().map(row).collect::<String>();
+    let text = look.describe() + &nodes.iter().map(row).collect::<String>() + &look.last_line();
     output.print(Report { look, nodes }, text)
 }
 
@@ -87,6 +87,13 @@ impl Look {
         let waiting =
             waiting.map(|waiting| format!("waiting  {}", waiting.advice.replace('\n', "\n         ")));
         self.status.iter().map(describe).chain(waiting).collect::<Vec<_>>().join("\n")
+    }
+
+    /// The line that follows all others once a study has ended without some of its sites, or else nothing.
+    fn last_line(&self) -> String {
+        let ended = self.status.as_ref().filter(|status| status.finished);
+        let text = ended.and_then(|status| status.coverage.as_ref()?.describe_never_counted());
+        text.map(|text| format!("\nmissing  {text}")).unwrap_or_default()
     }
 }
 
@@ -112,7 +119,11 @@ async fn follow(session: &Session, mut study: Option<Name>, output: Output) -> R
                     study = obvious_study(status)?;
                     client = study.iter().fold(client, Client::about);
                 }
-                screen.show(if output.json { serde_json::to_string(&look)? } else { look.describe() })?;
+                screen.show(if output.json {
+                    serde_json::to_string(&look)?
+                } else {
+                    look.describe() + &look.last_line()
+                })?;
                 if look.status.is_some_and(|status| status.finished) {
                     return Ok(());
                 }
@@ -177,6 +188,7 @@ fn describe(status: &Status) -> String {
         ("records", status.coverage.as_ref().map(records)),
         ("training", status.coverage.as_ref().and_then(training)),
         ("left out", status.coverage.as_ref().and_then(Coverage::warning)),
+        ("weights", weights(status)),
         ("others", (!others.is_empty()).then(|| others.join(", "))),
         ("cluster", Some(cluster(status))),
         ("down", silent_nodes(status)),
@@ -221,6 +233,7 @@ pub fn standstill(status: &Status) -> Option<String> {
         _ if let Some(wait) = &status.search_wait => format!("waiting for an operator. {wait}"),
         Stage::Ended if let Some(wait) = status.spoiled_wait() => format!("waiting for an operator. {wait}"),
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
+        _ if let Some(wait) = status.weights_wait() => format!("waiting. {wait}"),
         Stage::Ended if suspects > 0 && status.sites_online < quorum + suspects => format!(
             "between rounds; the next needs {quorum} sites online that are no suspects. A suspect is cleared by its \
              answer to the inquest, or by `wardround roster reinstate` if it has lost its state. `wardround roster list` \
@@ -251,6 +264,12 @@ fn sites(status: &Status) -> String {
     let others = status.standings.iter().filter(|(standing, _)| **standing != Standing::Clear);
     let others: String = others.map(|(standing, count)| format!("; {count} {}", standing.word())).collect();
     format!("{} online of {} enrolled{others}", status.sites_online, status.sites_enrolled)
+}
+
+/// A study that waits for its weights says so as its activity.
+fn weights(status: &Status) -> Option<String> {
+    let weights = status.unequal_weights.as_ref()?;
+    (status.paused || status.weights_wait().is_none()).then(|| weights.to_string())
 }
 
 fn silent_nodes(status: &Status) -> Option<String> {

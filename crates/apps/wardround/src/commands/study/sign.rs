@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use wardround_identity::{Name, Root, Time};
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Restoration, RetryWaiver};
+use wardround_protocol::{Definition, Restoration, RetryWaiver, UnequalWeights};
 use wardround_secagg::encoding::ClipNorm;
 
 use super::series::Run;
@@ -66,9 +66,12 @@ pub fn charter(
     root: &Path,
     out: &Path,
     typical_site: TypicalSite,
+    samples: &[u64],
     output: Output,
 ) -> Result<()> {
-    let charter = Root::load(root)?.sign(crate::study_file::load(study)?.define(Time::now())?.charter);
+    let (root, definition) = (Root::load(root)?, crate::study_file::load(study)?.define(Time::now())?);
+    check_samples(&definition, samples)?;
+    let charter = root.sign(definition.charter);
     files::write_json(out, &charter)?;
     let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
     heaviest.warn_if_it_carries_most();
@@ -87,6 +90,18 @@ pub fn charter(
          Give {out} to the operator for `study start`, and to each hospital for `approve`."
     );
     output.print(&charter.body, text)
+}
+
+fn check_samples(Definition { charter, settings, .. }: &Definition, samples: &[u64]) -> Result<()> {
+    ensure!(
+        samples.is_empty() || samples.len() >= settings.quorum as usize,
+        "--samples has fewer numbers than the quorum; give one for each hospital"
+    );
+    let names = (1..).map(|place| format!("hospital-{place}").parse().expect("that is a valid name"));
+    match UnequalWeights::in_study(charter, settings, names.zip(samples.iter().copied())) {
+        Some(weights) => bail!("nothing was signed. {weights}"),
+        None => Ok(()),
+    }
 }
 
 pub fn restore(args: RestoreArgs, output: Output) -> Result<()> {

@@ -14,6 +14,7 @@ use super::{Rig, boot_ids};
 pub struct Leader {
     pub now: Duration,
     pub online: Range<usize>,
+    pub weights: Vec<Option<u32>>,
     /// What every site says that it is doing.
     pub work: Work,
     pub sites_have_reconnected: bool,
@@ -43,6 +44,7 @@ impl Leader {
         Self {
             now: Duration::ZERO,
             online,
+            weights: Vec::new(),
             work: Work::Training,
             sites_have_reconnected: true,
             took_over_at: Duration::ZERO,
@@ -73,6 +75,7 @@ impl Leader {
             now: self.now,
             wall_clock,
             online: &|site| self.online.contains(&(site as usize)),
+            weights: &self.weights,
             sites_have_reconnected: self.sites_have_reconnected,
             work: &|_| self.work,
             round_age: self.took_over_at + self.now,
