@@ -18,6 +18,10 @@ pub struct Catalogue {
     files: BTreeMap<FileName, Needs>,
     /// The objects whose bytes and names are known to be synced.
     durable: BTreeSet<Digest>,
+    /// The objects whose new names are not known to be synced, each with the draft that it was made from.
+    promoted: BTreeSet<(Digest, FileName)>,
+    /// The drafts in which a sync may have failed: those of an earlier process, and those that could not be removed.
+    pub doubtful: BTreeSet<String>,
     /// The drafts that somebody is writing.
     pub in_use: BTreeSet<String>,
 }
@@ -41,14 +45,14 @@ enum Needs {
 impl Catalogue {
     pub fn read(disk: Disk) -> Result<Self> {
         let names = disk.list()?;
-        let (files, durable, in_use) = Default::default();
-        let mut catalogue = Self { disk, files, durable, in_use };
+        let (files, durable, promoted, doubtful, in_use) = Default::default();
+        let mut catalogue = Self { disk, files, durable, promoted, doubtful, in_use };
         for name in names.iter().filter_map(|name| FileName::parse(name)) {
             let trailer = ChunkFile::open(&catalogue.disk, &name.to_string()).and_then(|file| file.trailer());
             let needs = match (trailer, &name) {
                 (Ok(trailer), _) => Needs::of(trailer),
                 (Err(_), FileName::Object(_)) => Needs::Unknown,
-                // Such a draft begins again, and an origin needs no other file.
+                // A draft can do without its origin until it is opened, and an origin needs no other file.
                 (Err(_), FileName::Draft(_) | FileName::Shared(_)) => Needs::Nothing,
             };
             if let FileName::Object(hash) = name {
@@ -56,6 +60,7 @@ impl Catalogue {
             }
             catalogue.files.insert(name, needs);
         }
+        catalogue.doubtful = catalogue.drafts().cloned().collect();
         // The last process may have died between a rename and its sync.
         catalogue.disk.sync_dir()?;
         catalogue.sweep()?;
@@ -87,25 +92,36 @@ impl Catalogue {
         }
     }
 
+    /// Keeps the origin that a draft's trailer names for as long as that draft exists.
+    pub fn keep_origin(&mut self, draft: &FileName, trailer: Trailer) {
+        self.files.insert(draft.clone(), Needs::of(trailer));
+    }
+
     pub fn create(&mut self, name: &FileName, trailer: Trailer) -> Result<ChunkFile> {
         // If the creation fails half way, there may still be a file to remove.
-        self.files.insert(name.clone(), Needs::of(trailer));
+        self.keep_origin(name, trailer);
         ChunkFile::create(&self.disk, &name.to_string(), trailer)
     }
 
     /// Gives a synced draft its object's name. It returns false if the draft must first get all its chunks itself, because
     /// it would replace an origin.
     pub fn promote(&mut self, draft: &FileName, hash: Digest, trailer: Trailer) -> Result<bool> {
-        if trailer.origin.is_some() && self.may_be_origin(hash) {
-            return Ok(false);
+        if trailer.origin.is_some() {
+            if self.may_be_origin(hash) {
+                return Ok(false);
+            }
+            // Otherwise a power cut could keep this name, and yet undo an earlier change that made the sharing safe.
+            self.disk.sync_dir()?;
         }
         self.rename(draft, FileName::Object(hash), Needs::of(trailer))?;
+        self.promoted.insert((hash, draft.clone()));
         Ok(true)
     }
 
-    /// Call it once the folder has been synced after [`Self::promote`].
-    pub fn confirm(&mut self, hash: Digest) {
-        if self.files.contains_key(&FileName::Object(hash)) {
+    /// Call it once the folder has been synced after [`Self::promote`]. If the object was removed meanwhile, that sync does
+    /// not cover whatever has its name now.
+    pub fn confirm(&mut self, draft: FileName, hash: Digest) {
+        if self.promoted.remove(&(hash, draft)) {
             self.durable.insert(hash);
         }
     }
@@ -119,13 +135,14 @@ impl Catalogue {
             self.unlink(&name)?;
         }
         self.durable.remove(&hash);
+        self.promoted.retain(|(promoted, _)| *promoted != hash);
         self.sweep()
     }
 
-    pub fn remove_draft(&mut self, draft: &FileName) -> Result<()> {
-        // Even if the file cannot be removed, no later draft may go on with it.
-        self.files.remove(draft);
-        self.unlink(draft)?;
+    pub fn remove_draft(&mut self, name: &str) -> Result<()> {
+        self.doubtful.insert(name.into());
+        self.unlink(&FileName::Draft(name.into()))?;
+        self.doubtful.remove(name);
         self.sweep()
     }
 

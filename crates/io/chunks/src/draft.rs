@@ -119,7 +119,7 @@ impl Draft {
         disk.sync_dir()?;
         let slots = self.slots()?;
         let mut catalogue = self.lease.catalogue.lock();
-        catalogue.confirm(hash);
+        catalogue.confirm(self.lease.file_name(), hash);
         catalogue.sweep()?;
         let mut file = self.file;
         file.path = disk.path().join(FileName::Object(hash).to_string());
@@ -128,7 +128,7 @@ impl Draft {
 
     /// Goes on with the leased draft if it has this chunking, and otherwise begins it anew.
     pub(crate) fn open(lease: Lease, chunking: Chunking, base: Option<Digest>) -> Result<Self> {
-        let (file, origin) = {
+        let (file, origin, is_doubtful) = {
             let mut catalogue = lease.catalogue.lock();
             let begun = catalogue.open(&lease.file_name()).and_then(Result::ok);
             let (trailer, file) = match begun.map(|file| (file.trailer(), file)) {
@@ -139,18 +139,38 @@ impl Draft {
                     (trailer, catalogue.create(&lease.file_name(), trailer)?)
                 }
             };
-            // Without a readable origin, the draft stores every chunk itself.
+            catalogue.keep_origin(&lease.file_name(), trailer);
+            // A failed call may have let the origin go meanwhile. Unless it can be read and holds all its chunks, the draft
+            // stores every chunk itself.
             let read = |hash| Object::read(hash, catalogue.open_origin(hash)?.ok()?, &catalogue).ok();
-            (file, trailer.origin.and_then(read))
+            let origin = trailer.origin.and_then(read).filter(|origin| !origin.shares_chunks());
+            (file, origin, catalogue.doubtful.contains(&lease.name))
         };
         let (chunks, written_bytes, has_failed_sync) = Default::default();
         let draft = Self { lease, chunking, file, origin, chunks, written_bytes, has_failed_sync };
-        // After a power cut, a slot may have reached the disk without its chunk.
-        let check = |(chunk, slot): (usize, Option<Slot>)| {
-            slot.filter(|slot| draft.read(chunk, *slot).is_ok()).map(Chunk::stored).unwrap_or_default()
-        };
-        *draft.chunks.lock() = draft.file.slots(chunking)?.into_iter().enumerate().map(check).collect();
+        *draft.chunks.lock() = vec![Chunk::default(); chunking.chunks()];
+        for (chunk, slot) in draft.file.slots(chunking)?.into_iter().enumerate() {
+            if let Some(slot) = slot {
+                draft.take_over(chunk, slot, is_doubtful)?;
+            }
+        }
+        draft.lease.catalogue.lock().doubtful.remove(&draft.lease.name);
         Ok(draft)
+    }
+
+    /// Keeps a chunk that the file lists, if it is good. After a power cut, a slot may have reached the disk without its chunk.
+    ///
+    /// After a failed sync the cache still serves the lost bytes, and no later sync would store them or report the loss. So
+    /// each chunk of a doubtful draft is either written again or struck off.
+    fn take_over(&self, chunk: usize, slot: Slot, is_doubtful: bool) -> Result<()> {
+        match (self.read(chunk, slot), is_doubtful) {
+            (Ok(_), false) => self.chunks.lock()[chunk] = Chunk::stored(slot),
+            (Err(_), false) => {}
+            (Ok(bytes), true) if slot.place == Place::Own => self.write(chunk, slot.hash, &bytes)?,
+            (Ok(_), true) => self.note(chunk, slot)?,
+            (Err(_), true) => self.file.clear_slot(self.chunking, chunk)?,
+        }
+        Ok(())
     }
 
     /// A new object must not depend on a chunk that has rotted, so this reads it.
@@ -220,7 +240,7 @@ impl Draft {
         }
         let Err(failure) = self.file.sync() else { return Ok(()) };
         *has_failed = true;
-        self.lease.catalogue.lock().remove_draft(&self.lease.file_name())?;
+        self.lease.catalogue.lock().remove_draft(&self.lease.name)?;
         Err(failure)
     }
 }

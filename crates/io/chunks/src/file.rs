@@ -82,6 +82,10 @@ impl ChunkFile {
             .write_at(slot_offset(chunking, chunk), &[&[slot.place as u8][..], &slot.hash].concat())?)
     }
 
+    pub fn clear_slot(&self, chunking: Chunking, chunk: usize) -> Result<()> {
+        Ok(self.file.write_at(slot_offset(chunking, chunk), &[0; SLOT_BYTES])?)
+    }
+
     /// Fails unless the bytes have this hash.
     pub fn read_chunk(&self, chunking: Chunking, chunk: usize, hash: &ChunkHash) -> Result<Vec<u8>> {
         let mut bytes = vec![0; chunking.len_of(chunk)];

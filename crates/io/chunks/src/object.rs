@@ -77,6 +77,10 @@ impl Object {
         Self { manifest: Manifest::of(chunking, hashes), places, file, origin }
     }
 
+    pub(crate) fn shares_chunks(&self) -> bool {
+        self.places.contains(&Place::Origin)
+    }
+
     pub(crate) fn into_file(self) -> ChunkFile {
         self.file
     }

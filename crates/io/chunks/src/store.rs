@@ -55,7 +55,7 @@ impl ChunkStore {
 
     /// Removes a draft that nobody is writing, if there is one.
     pub fn discard(&self, name: &str) -> Result<()> {
-        let lease = Lease::take(&self.catalogue, name)?;
-        self.catalogue.lock().remove_draft(&lease.file_name())
+        let _lease = Lease::take(&self.catalogue, name)?;
+        self.catalogue.lock().remove_draft(name)
     }
 }
