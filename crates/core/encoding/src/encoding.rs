@@ -7,7 +7,7 @@ use wardround_words::Width;
 
 use crate::error::EncodingError;
 use crate::grid::{DIGIT_BITS, Grids, LARGEST_NORM, Role};
-use crate::placement::{Part, Placement};
+use crate::placement::{MOST_SUMS, Part, Placement};
 use crate::room::Room;
 
 /// How one round's updates become integers. The coordinator and every site derive the same one.
@@ -112,6 +112,8 @@ fn check(terms: &Terms, plan: &Plan, cohort: Weights) -> Result<(), EncodingErro
         Err(EncodingError::Precision(terms.precision))
     } else if !terms.clip_norm.is_valid() {
         Err(EncodingError::ClipNorm)
+    } else if terms.sums.len() > MOST_SUMS {
+        Err(EncodingError::Sums(terms.sums.len()))
     } else if !cohort.is_possible() {
         Err(EncodingError::Cohort(cohort))
     } else if plan.tensors.len() > terms.tensors.len() {

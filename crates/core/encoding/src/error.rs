@@ -3,6 +3,8 @@
 use wardround_plan::{MAX_SITES, Weights};
 use wardround_proofs::LayoutError;
 
+use crate::placement::MOST_SUMS;
+
 /// Why there is no such encoding. Every cause is public, so a site that refuses tells nothing of its update.
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum EncodingError {
@@ -12,6 +14,8 @@ pub enum EncodingError {
     Precision(f64),
     #[error("`clip_norm` leaves no norm above zero; sign the study again")]
     ClipNorm,
+    #[error("the study has {0} named sums; join some, so that there are at most {MOST_SUMS}")]
+    Sums(usize),
     #[error("{0:?} is not a cohort; it needs 1 to {MAX_SITES} sites, some with samples")]
     Cohort(Weights),
     #[error("the plan has {planned} tensors, and the model has {found}; tell the coordinator's operator")]

@@ -48,6 +48,8 @@ pub(crate) struct Grid {
     pub true_width: Width,
     /// Proven updates can add up to more than the width holds.
     pub can_wrap: bool,
+    /// The largest magnitude that an honest mean can have, if it is a floating-point tensor.
+    pub most: f64,
 }
 
 /// What an array is to the plan.
@@ -120,6 +122,7 @@ impl Grid {
             width,
             true_width: width,
             can_wrap: false,
+            most: f64::INFINITY,
         }
     }
 
@@ -247,7 +250,7 @@ impl Round<'_> {
             _ => self.width(wish.peak / unit).min(safe),
         };
         let true_width = self.width(1.001 * self.cohort.heaviest_share() * wish.most / unit);
-        Grid { weight, width, true_width, can_wrap: width < safe, ..widest }
+        Grid { weight, width, true_width, can_wrap: width < safe, most: wish.most, ..widest }
     }
 
     /// The width for a sum of so many units. Each site's rounding can add one.

@@ -29,6 +29,9 @@ pub fn bytes_of(layout: &Layout) -> u64 {
     layout.rows().map(|row| width_of(&row).bytes(row.len) as u64).sum()
 }
 
+/// The most named sums. The three other parts must always have room, since a later plan may need further digits.
+pub(crate) const MOST_SUMS: usize = Layout::MAX_PARTS - 3;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
     pub layout: Layout,

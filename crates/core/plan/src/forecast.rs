@@ -55,6 +55,7 @@ pub struct Reported {
 /// How plans have failed since the last saved version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Misfits {
+    /// A sum wrapped, or the size reports showed that it would.
     pub has_wrapped: bool,
     pub has_jumped: bool,
     pub coarse_sums: u8,
@@ -71,6 +72,8 @@ pub struct Backoff {
     pub safe_versions: u32,
     /// How many versions are still to be made with units that suit any step.
     pub fine_versions: u32,
+    /// A sum was too coarse in spite of that hold. Until the level is low again, holds take the finest units.
+    pub holds_finest: bool,
 }
 
 /// Why a round is repeated.

@@ -34,6 +34,9 @@ const CLEAN_VERSIONS: u32 = 16;
 /// tensor for each version.
 const LEVEL_OF_FINE_HOLDS: u8 = 2;
 
+/// What gives a tensor the finest unit that a site accepts.
+const FINEST: Span = Span { error: Size::ZERO, peak: Size::ZERO };
+
 /// A report places a norm within this factor.
 const CLASS_WIDTH: f64 = std::f64::consts::SQRT_2;
 
@@ -50,7 +53,8 @@ impl Opening<'_> {
         let span = |(tensor, past): (usize, &Vec<Span>)| {
             let mut span = expected(past);
             if backoff.fine_versions > 0 {
-                span = covering_both(span, self.floor(tensor, base));
+                let held = if backoff.holds_finest { Some(FINEST) } else { self.floor(tensor, base) };
+                span = covering_both(span, held);
             }
             span.map(|span| self.with_headroom(tensor, span, backoff.level))
         };
@@ -72,7 +76,7 @@ impl Opening<'_> {
             let needed = match next.misfits.coarse_sums {
                 0 => needed[tensor],
                 1 => self.floor(tensor, base),
-                _ => Some(Span { error: Size::ZERO, peak: Size::ZERO }),
+                _ => Some(FINEST),
             };
             *span = covering_both(*span, needed.map(|it| self.with_headroom(tensor, it, next.backoff.level)));
         }
@@ -95,13 +99,16 @@ impl Opening<'_> {
         let overflows = |tensor: usize, last: Span| {
             let grid = &self.encoding.grids.arrays[tensor];
             let range = power_of_two(grid.width.bits() as i32 - 1) * grid.unit * LIFT;
-            grid.can_wrap && least * last.peak.lifted() * self.share() > range
+            // A hostile site's peak can be above any honest one, and no plan makes room for it.
+            let peak = (least * last.peak.lifted()).min(grid.most * LIFT);
+            grid.can_wrap && peak * self.share() > range
         };
         let is_too_coarse = |tensor: usize, last: Span| {
-            self.rounding_error(tensor) > most * last.error.lifted() / then.share.lifted()
+            let floor = budget::format_floor(&self.encoding.terms.tensors[tensor]);
+            self.rounding_error(tensor) > (most * last.error.lifted() / then.share.lifted()).max(floor)
         };
         if self.holds_for_most_values(overflows) {
-            next.plan.has_safe_widths = true;
+            (next.plan.has_safe_widths, next.misfits.has_wrapped) = (true, true);
         } else if self.holds_for_most_values(is_too_coarse) {
             let fall = (1.0 / (least * ratio(|it| it.share))).max(1.0);
             next.plan.tensors.iter_mut().flatten().for_each(|span| *span = finer(*span, fall));
@@ -187,7 +194,10 @@ fn backoff_after(old: Backoff, misfits: Misfits) -> Backoff {
     }
     if misfits.coarse_sums > 0 && old.level >= LEVEL_OF_FINE_HOLDS {
         new.fine_versions = hold;
+        // A plan has the floors of the model before the step, and a hostile site can lower another one with every step.
+        new.holds_finest |= old.fine_versions > 0;
     }
+    new.holds_finest &= old.level >= LEVEL_OF_FINE_HOLDS;
     if misfits != Misfits::default() {
         (new.level, new.clean_versions) = (old.level.saturating_add(1), 0);
     } else if new.clean_versions >= CLEAN_VERSIONS {

@@ -6,15 +6,16 @@ use std::fmt;
 
 use multiversion::multiversion;
 use wardround_plan::classes::Class;
-use wardround_plan::{Format, LIMIT_TOLERANCE};
+use wardround_plan::{Format, LIFT, LIMIT_TOLERANCE};
 use wardround_words::{Stream, Width, Words};
 use zeroize::Zeroizing;
 
 use crate::encoding::Encoding;
 use crate::error::UpdateError;
 use crate::floats::{peak, squares};
+use crate::grid::place_of_digit;
 use crate::noise::{self, Noise};
-use crate::rounding::{Random, stream_of};
+use crate::rounding::{Random, offset_of, random_words, stream_of};
 use crate::scan::{Chunk, Trained};
 
 /// The width of a [move mark](Upload::marks).
@@ -79,14 +80,27 @@ impl Encoding {
         let noise_words = stream_of(&hasher);
         self.check_and_hash_sums(contribution.sums, &mut hasher)?;
         self.hash_units(weight, &mut hasher);
+        let rounding_words = stream_of(&hasher);
         let is_fine = |tensor: usize| noise::is_finer_than_float32(trained, tensor, extents[tensor].len);
         let noises = noise::for_update(extents, trained, is_fine);
         noise::check(extents, &noises, trained)?;
 
         let measure = |(tensor, &noise): (usize, &Noise)| {
+            let words = random_words(self.grids.arrays[tensor].depth);
             let chunks = trained.scan(tensor, extents[tensor].len, |chunk| {
-                let random = noise_words.words(tensor, chunk.first, chunk.old.len(), &mut chunk.rooms[0]);
-                measure_with_noise(&mut chunk.update, &chunk.old, random, noise)
+                let Chunk { first, update, old, rooms: [for_noise, for_rounding] } = chunk;
+                let random = noise_words.words(tensor, *first, old.len(), for_noise);
+                let (squares, peak) = measure_with_noise(update, old, random, noise);
+                let random = rounding_words.words(tensor, *first * words, old.len() * words, for_rounding);
+                let (nearness, index) = match words {
+                    1 => nearest_to_rounding_up(update, random, old),
+                    _ => nearest_to_rounding_up(
+                        update,
+                        &Vec::from_iter(random.iter().step_by(words).copied()),
+                        old,
+                    ),
+                };
+                Measure { squares, peak, nearness, nearest: *first + index }
             });
             chunks.into_iter().fold(Measure::default(), Measure::and)
         };
@@ -95,16 +109,14 @@ impl Encoding {
         let prepare = |(tensor, noise): (usize, Noise)| {
             let factor = if extents[tensor].is_real() { clipped.factor } else { 1.0 };
             let scale = factor * self.cohort.share(weight.into()) / self.grids.arrays[tensor].unit;
-            Prepared { noise, scale: if measures[tensor].peak > 0.0 { scale } else { 0.0 }, forced: None }
+            let Measure { peak, nearest, .. } = measures[tensor];
+            let scale = if peak > 0.0 { scale } else { 0.0 };
+            let is_below_unit =
+                peak * (scale * LIFT) <= 1.001 * place_of_digit(self.grids.arrays[tensor].depth);
+            Prepared { noise, scale, forced: (scale > 0.0 && is_below_unit).then_some(nearest) }
         };
-        let (tensors, rounding_words) =
-            (noises.into_iter().enumerate().map(prepare).collect(), stream_of(&hasher));
-        let mut upload =
-            Upload { encoding: self, contribution, tensors, noise_words, rounding_words, class, clipped };
-        for (tensor, measure) in measures.iter().enumerate() {
-            upload.tensors[tensor].forced = upload.element_to_force(tensor, measure.peak);
-        }
-        Ok(upload)
+        let tensors = noises.into_iter().enumerate().map(prepare).collect();
+        Ok(Upload { encoding: self, contribution, tensors, noise_words, rounding_words, class, clipped })
     }
 
     /// The noise and the rounding must be secret, or a coordinator could take them off again. So their keys are hashes of
@@ -207,20 +219,41 @@ impl fmt::Debug for Upload<'_> {
 struct Measure {
     squares: f64,
     peak: f64,
+    /// The element that is [nearest to being rounded away from zero](nearest_to_rounding_up), and how near.
+    nearest: usize,
+    nearness: f64,
 }
 
 impl Measure {
     fn and(self, other: Self) -> Self {
-        Self { squares: self.squares + other.squares, peak: self.peak.max(other.peak) }
+        let nearer = if other.nearness > self.nearness { other } else { self };
+        Self { squares: self.squares + other.squares, peak: self.peak.max(other.peak), ..nearer }
     }
 }
 
+/// Adds the noise, and returns the sum of the squares and the largest magnitude.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn measure_with_noise(update: &mut [f64], old: &[f64], random: &[Random], noise: Noise) -> Measure {
+fn measure_with_noise(update: &mut [f64], old: &[f64], random: &[Random], noise: Noise) -> (f64, f64) {
     for (value, (&old, &random)) in update.iter_mut().zip(old.iter().zip(random)) {
         *value = noise.add(*value, old, u32::from_le_bytes(random));
     }
-    Measure { squares: squares(update, 1.0), peak: peak(update) }
+    (squares(update, 1.0), peak(update))
+}
+
+/// Among values that are all below one unit, how near the nearest is to being rounded away from zero, and its index. If any is
+/// rounded so, this one is, and forcing it changes nothing. Otherwise it is a random choice that favours large values as the
+/// rounding does. Taking the largest would show where that is.
+///
+/// It is sought in every tensor, or the time would tell a coordinator whether a tensor is below the unit that it chose.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn nearest_to_rounding_up(values: &[f64], offsets: &[Random], scratch: &mut [f64]) -> (f64, usize) {
+    for (nearness, (&value, &offset)) in scratch.iter_mut().zip(values.iter().zip(offsets)) {
+        *nearness = value.abs() * LIFT / (0.5 - 1f64.copysign(value) * offset_of(offset));
+    }
+    let most = peak(scratch);
+    let index_if_most =
+        |(index, &nearness): (usize, &f64)| if nearness == most { index as u32 } else { u32::MAX };
+    (most, scratch.iter().enumerate().map(index_if_most).fold(u32::MAX, u32::min) as usize)
 }
 
 /// Only a float64 tensor is hashed in float64, since hashing is most of this pass.

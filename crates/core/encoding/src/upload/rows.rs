@@ -6,7 +6,6 @@ use wardround_plan::LIFT;
 use wardround_proofs::{Row, Rows, Stopped};
 
 use super::Upload;
-use crate::grid::place_of_digit;
 use crate::placement::Piece;
 use crate::rounding::{Elements, Random, offset_of, random_words, round, round_to_digits};
 use crate::scan::{Chunk, chunks};
@@ -29,27 +28,6 @@ impl Rows for Upload<'_> {
 }
 
 impl Upload<'_> {
-    /// In a tensor that moved by less than its finest unit throughout, the element that is nearest to being rounded away
-    /// from zero. If any is, this one is, and forcing it changes nothing. Otherwise it is a random choice that favours large
-    /// values as the rounding does. Taking the largest would show where that is.
-    pub(super) fn element_to_force(&self, tensor: usize, peak: f64) -> Option<usize> {
-        let (grid, scale) = (&self.encoding.grids.arrays[tensor], self.tensors[tensor].scale);
-        if scale == 0.0 || peak * (scale * LIFT) > 1.001 * place_of_digit(grid.depth) {
-            return None;
-        }
-        let nearer = |a: (f64, usize), b: (f64, usize)| if b.0 > a.0 { b } else { a };
-        let of_chunk = |chunk: &mut Chunk| {
-            let first = chunk.first;
-            let (elements, random) = self.with_random_words(tensor, chunk);
-            let offsets = random.iter().step_by(random_words(grid.depth));
-            let nearness = |((value, _), &offset): ((f64, f64), &Random)| {
-                value.abs() / (0.5 - value.signum() * offset_of(offset))
-            };
-            elements.scaled(LIFT).zip(offsets).map(nearness).zip(first..).fold((0.0, first), nearer)
-        };
-        self.contribution.trained.scan(tensor, grid.len, of_chunk).into_iter().reduce(nearer).map(|it| it.1)
-    }
-
     fn write(&self, piece: Piece, chunk: &mut Chunk, integers: &mut [i64]) {
         let (depth, Range { start, end }) = (self.encoding.grids.arrays[piece.array].depth, piece.integers);
         if depth == 0 {
@@ -80,9 +58,9 @@ impl Upload<'_> {
                 round_to_digits(value, grain, offset_of(random[0]), &random[1..], digits);
             }
         }
-        if let Some(index) = forced
-            && let Some((value, _)) = elements.scaled(1.0).nth(index)
-        {
+        if let Some(index) = forced {
+            let Elements { update, old, random, noise } = elements;
+            let value = noise.add(update[index], old[index], u32::from_le_bytes(random[index]));
             let digits = &mut digits[index * (1 + depth)..][..1 + depth];
             digits.fill(0);
             digits[depth] = value.signum() as i64;

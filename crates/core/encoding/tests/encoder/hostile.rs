@@ -139,3 +139,56 @@ fn a_site_at_its_bound_can_prove_that_and_one_a_hundredth_beyond_it_cannot() {
         }
     }
 }
+
+/// A tensor's floor follows its smallest weight, so a step that zeroes one weight undercuts the plan that was made with it.
+#[test]
+fn a_site_that_lowers_the_floor_of_one_idle_tensor_after_another_buys_ever_fewer_repeats() {
+    for small_model in [0, 100_000] {
+        let mut alliance = Alliance::new(&[100; 3], &[[1100].as_slice(), &[2; 61]].concat(), 1.0);
+        alliance.terms.small_model = small_model;
+        alliance.base[1..].fill(vec![1e-4; 2]);
+        let trainers = alliance.trainers(|_, tensor| 1e-3 * f64::from(tensor == 0));
+        for target in 1..=60 {
+            alliance.save_with(&trainers, |_, _, sent| sent.marks[target] = 1);
+            alliance.base[target + 1][0] = 0.0;
+        }
+        alliance.assert_accurate(7);
+    }
+}
+
+/// No plan makes room for a value above the limit, and a tensor that nobody moves keeps its last peak for ever.
+#[test]
+fn one_saved_spike_in_a_frozen_tensor_repeats_no_later_round() {
+    let mut alliance = Alliance::new(&[100; 4], &[1100, 5000], 1.0);
+    alliance.terms.clip_norm = ClipNorm::None;
+    alliance.run(2, |_, tensor| [1e-3, 1e-6][tensor]);
+    let trainers = alliance.trainers(|_, tensor| [1e-3, 0.0][tensor]);
+    let saved = alliance.save_with(&trainers, |_, encoding, sent| spike(encoding, 100, sent, 0));
+    assert_eq!(saved.mean[1][0], 1.0);
+    (0..10).for_each(|_| _ = alliance.save(&trainers));
+    alliance.assert_accurate(1);
+}
+
+/// Among honest sites of very different sizes, one report decides which of them is the median. A false mark puts a frozen
+/// tensor at the finest unit, where no headroom can be added.
+#[test]
+fn a_site_that_swings_the_median_report_buys_ever_fewer_repeats() {
+    for (weight, frozen, limit) in
+        [(100, 0, 1.0), (1, 1200, 1.0), (1, 1200, 1e4), (1, 1200, 1e6), (1, 1200, 1e8)]
+    {
+        let mut alliance = Alliance::new(&[weight; 4], &[1100, frozen], limit);
+        alliance.terms.clip_norm = ClipNorm::None;
+        let trainers =
+            alliance.trainers(|task, tensor| [1e-6, 1e-6, 1e-6, 1e-3][task.site] * f64::from(tensor == 0));
+        for _ in 0..200 {
+            alliance.save_with(&trainers, |task, encoding, sent| {
+                sent.marks[1] = 1;
+                if task.version % 2 == 0 {
+                    sent.integers[encoding.layout().values() as usize..].fill(0);
+                    *sent.integers.last_mut().unwrap() = 1;
+                }
+            });
+        }
+        alliance.assert_accurate(12);
+    }
+}

@@ -152,3 +152,15 @@ fn the_same_inputs_give_the_same_bits_on_any_machine_and_any_number_of_threads()
         );
     }
 }
+
+/// Further digits take a part of their own, and one false move mark can ask for them.
+#[test]
+fn terms_that_suit_a_first_round_suit_every_later_plan() {
+    let finest =
+        Plan { tensors: vec![Some(Span { error: Size::ZERO, peak: Size::ZERO })], ..Plan::default() };
+    for sums in 250..260 {
+        let terms = Terms { sums: vec![NamedSum { len: 1, limit: 1.0 }; sums], ..Terms::uniform([3], 1.0) };
+        let suits = |plan: &Plan| Encoding::new(&terms, plan, Weights::of([1; 3])).is_ok();
+        assert_eq!(suits(&Plan::default()), suits(&finest), "{sums} sums");
+    }
+}

@@ -1,5 +1,7 @@
 //! The digits of a sum do not show one site's update, whatever plan a lying coordinator sends.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use wardround_encoding::{Contribution, Encoding, Trained, UpdateError, few_valued_tensors};
 use wardround_plan::{Format, LIFT, Plan, Size, Span, Terms, Weights};
 
@@ -124,6 +126,21 @@ fn a_tensor_that_would_round_to_zeros_has_one_value_and_seldom_at_its_largest() 
         update.iter().all(|it| it.abs() <= update[index].abs())
     };
     assert!((0..100).filter(is_at_largest).count() < 3);
+}
+
+/// If a tensor that is below its unit took an extra pass, a liar could bisect its largest value by timing the site.
+#[test]
+fn an_update_is_read_as_often_whether_or_not_it_is_below_the_plans_unit() {
+    let values_read = |unit: f64| {
+        let (update, count) = (draws(1, 1e-6), AtomicUsize::new(0));
+        let update = &|_, first: usize, values: &mut [f64]| {
+            count.fetch_add(values.len(), Relaxed);
+            values.copy_from_slice(&update[first..][..values.len()]);
+        };
+        encode_on(&with_unit(unit, Format::Float32, &[1]), Trained { update, base: ZEROS }, 1, 0);
+        count.into_inner()
+    };
+    assert_eq!(values_read(1e-9), values_read(1e-3));
 }
 
 #[test]
