@@ -42,7 +42,7 @@ pub enum Lie {
 }
 
 /// The README's norm proof, in plain field arithmetic and without any hiding. It takes any scalars, which the real prover
-/// cannot. The last row of `matrix` is the slack, and the weights must be 1.
+/// cannot. `matrix` has the rows times their weights, and then the slack.
 pub fn plain_proof(statement: &Statement, matrix: &[Vec<Scalar>], lie: Lie) -> Proven {
     let dot = |a: &[Scalar], b: &[Scalar]| a.iter().zip(b).map(|(a, b)| a * b).sum::<Scalar>();
     let combine = |factors: &[Scalar], rows: &[Vec<Scalar>]| {
@@ -64,8 +64,12 @@ pub fn plain_proof(statement: &Statement, matrix: &[Vec<Scalar>], lie: Lie) -> P
         |writer: &mut Writer, value| writer.bytes(Point::mul_base(&value).compress().as_bytes());
 
     let (slack, rows) = matrix.split_last().unwrap();
+    let unweighted = |(values, row): (&Vec<Scalar>, Row)| {
+        let inverse = Scalar::from(row.weight).invert();
+        commit(&Vec::from_iter(values.iter().map(|value| value * inverse)), &Scalar::ZERO)
+    };
     let mut proven = Proven {
-        commitments: rows.iter().flat_map(|row| commit(row, &Scalar::ZERO)).collect(),
+        commitments: rows.iter().zip(statement.layout().rows()).flat_map(unweighted).collect(),
         proof: Vec::new(),
     };
     let shape = statement.shape(0, statement.largest_limit(0));

@@ -4,6 +4,7 @@
 mod blame;
 mod bounds;
 mod cheat;
+mod collusion;
 mod layout;
 mod math;
 mod noise;
