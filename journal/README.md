@@ -21,6 +21,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Forecasting each tensor's unit and width](forecast.md)
 - [Adding and masking words without unpacking them](packed-words.md)
 - [Attacking the encoding](attacking-the-encoding.md)
+- [Attacking the proofs, the encoding and the chunk store](attacking-the-new-crates.md)
 - [Clipping a retry alike, whatever a forger reports](clip-mark.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
 - [Limits on one site's update](limits.md)

@@ -22,7 +22,7 @@ The roofline is the measured time of the memory traffic, AES and BLAKE3 that a s
 | Read it | 2.5 | 1.5 | 0.21 |
 
 **What changed.** We assumed that the compiler would use vector instructions for the addition, since no carry travels more than 64 bits. It did not, because the loop's last carry was returned. Working that one out before the loop
-gave the whole gain in masking and adding. Compiling the packing once for each width gave the gains in packing, unpacking and reading. The first two rows did not change.
+gave the whole gain in masking and adding. Compiling the packing once for each width gave the gains in packing, unpacking and reading. The first two rows did not change. [Closing a leak through time](attacking-the-new-crates.md#a-sites-time-told-on-its-update) later added about 3 ns to the first.
 
 **What we left.** Making the integers is 2.7 times its roofline, and reading the update and the model as float64 is the largest part of it. A prover that reads them four times so spends about 20 ns of the 125 that
 we allow it for a value. A site with memory to spare could keep them. The compact step is far from its roofline, but takes half a CPU-second for 110M values, once for each version.
