@@ -20,9 +20,7 @@ use crate::seed::{Seed, StudySummary, Summary};
 
 pub(crate) fn seed_from(reports: &[Report], kit: &Kit) -> Result<Seed> {
     check_one_cluster(reports)?;
-    // The replicas never took an aggregator's word for anything.
-    let is_aggregator = |id| kit.nodes.iter().any(|node| node.id == id && !node.voter);
-    let of_replicas = Vec::from_iter(reports.iter().filter(|report| !is_aggregator(report.node)));
+    let of_replicas = without_aggregators(reports, kit);
     let mut seeds = of_replicas.iter().copied().chain(reports.first()).filter_map(Report::seed);
     let seed = match seeds.next() {
         Some(seed) => seed.clone(),
@@ -46,8 +44,19 @@ pub(crate) fn seed_from(reports: &[Report], kit: &Kit) -> Result<Seed> {
 }
 
 /// Refuses to hold a folder with a report that could be of no use.
-pub(crate) fn check_alone(report: &Report) -> Result<()> {
-    report.log().map_or(Ok(()), |log| check_majority(&log.membership, &report.lost))
+pub(crate) fn check_alone(report: &Report, kit: &Kit) -> Result<()> {
+    let Some(log) = report.log() else { return Ok(()) };
+    check_majority(&log.membership, &report.lost)?;
+    log.replay(kit).map(drop)
+}
+
+/// The replicas never took an aggregator's word for anything. A kit may list a newer replica as one, so a node also counts
+/// as a replica if this machine's first folder or another replica says that it votes.
+fn without_aggregators<'a>(reports: &'a [Report], kit: &Kit) -> Vec<&'a Report> {
+    let may_vote = |report: &&Report| kit.nodes.iter().all(|node| node.id != report.node || node.voter);
+    let vouched_for =
+        BTreeSet::from_iter(reports.iter().filter(may_vote).chain(reports.first()).flat_map(Report::voters));
+    reports.iter().filter(|report| may_vote(report) || vouched_for.contains(&report.node)).collect()
 }
 
 fn make_seed(reports: &[&Report], kit: &Kit) -> Result<Seed> {
@@ -81,8 +90,14 @@ fn make_seed(reports: &[&Report], kit: &Kit) -> Result<Seed> {
     Ok(Seed {
         snapshot: ledger.to_snapshot(),
         learners: &best.membership.nodes - &voters,
-        voters,
-        summary: Summary { from_format, audit_lines: audit.end(), nodes, lost: lost.clone(), studies },
+        summary: Summary {
+            replicas: voters,
+            from_format,
+            audit_lines: audit.end(),
+            nodes,
+            lost: lost.clone(),
+            studies,
+        },
         audit,
     })
 }
@@ -97,7 +112,7 @@ fn best_log<'a>(reports: &[&'a Report]) -> Result<(&'a Log, &'a BTreeSet<u64>)> 
          cluster restore`",
     )?;
     check_majority(&best.membership, &lost)?;
-    let needed = &BTreeSet::from_iter(best.membership.electorates.iter().flatten().copied()) - &lost;
+    let needed = &owner.voters() - &lost;
     let silent = &needed - &reports.iter().map(|report| report.node).collect();
     ensure!(
         silent.is_empty(),

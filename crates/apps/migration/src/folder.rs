@@ -105,8 +105,9 @@ impl Folder {
             audit.append(&seed.audit.lines)?;
             audit.sync()?;
             audit.review_set_aside()?;
+            self.disk.sub("audit")?.sync_dir()?;
         }
-        replace_log(&self.kit, &self.disk, &seed.snapshot, &seed.voters, &seed.learners).await?;
+        replace_log(&self.kit, &self.disk, &seed.snapshot, &seed.summary.replicas, &seed.learners).await?;
         self.disk.write_atomically(&mark(formats().newest), &[])?;
         FORMATS.into_iter().try_for_each(|old| self.disk.remove(&mark(old)))?;
         Ok(self.release()?)

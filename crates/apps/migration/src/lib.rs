@@ -17,6 +17,8 @@ pub mod old_log;
 mod replay;
 mod report;
 mod seed;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 
@@ -38,7 +40,7 @@ pub async fn migrate(folders: &[Folder], others: Vec<Report>, lost: &BTreeSet<u6
     let seed = choice::seed_from(&reports, kit)?;
     if reports.len() > folders.len() && reports.iter().all(|report| report.seed().is_none()) {
         // If a replica is not held, the migration may have been cancelled, and the reports be out of date.
-        let counted = &seed.voters - &seed.summary.lost;
+        let counted = &seed.summary.replicas - &seed.summary.lost;
         for folder in folders.iter().filter(|folder| counted.contains(&folder.node())) {
             ensure!(
                 folder.is_held()?,
@@ -60,7 +62,7 @@ pub async fn migrate(folders: &[Folder], others: Vec<Report>, lost: &BTreeSet<u6
 /// Holds the folder, and returns the file that reports on it to the other nodes.
 pub fn prepare(folder: &Folder, lost: &BTreeSet<u64>) -> Result<Vec<u8>> {
     let report = folder.report(lost)?;
-    choice::check_alone(&report)?;
+    choice::check_alone(&report, folder.kit())?;
     folder.hold(&report.lost)?;
     Ok(report.into_file(folder.kit()))
 }

@@ -37,6 +37,9 @@ impl Log {
             Some(snapshot) => Ledger::from_snapshot(snapshot).ok().context(unknown)?,
             None => Ledger::default(),
         };
+        let is_ours =
+            ledger.roster.sites().take(1).all(|(_, site)| site.membership.verify(&kit.root).is_ok());
+        ensure!(is_ours, "the log belongs to another alliance than the kit");
         let mut audit = AuditTail { start: ledger.audit_frontier().clone(), lines: Vec::new() };
         let (mut rotation, mut signer) = (ledger.rotation().cloned(), authority(kit, ledger.rotation())?);
         for command in &self.commands {

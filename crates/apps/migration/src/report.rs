@@ -56,6 +56,15 @@ impl Report {
         [FIRST_LINE, &codec::encode(&(kit.membership(), kit.key.sign(self)))].concat()
     }
 
+    /// The nodes that vote, as far as this one knows.
+    pub(crate) fn voters(&self) -> BTreeSet<u64> {
+        match &self.content {
+            Content::Log(log) => log.membership.electorates.iter().flatten().copied().collect(),
+            Content::NoLog(_) => BTreeSet::new(),
+            Content::Seed(seed) => seed.summary.replicas.clone(),
+        }
+    }
+
     pub(crate) fn log(&self) -> Option<&Log> {
         if let Content::Log(log) = &self.content { Some(log) } else { None }
     }

@@ -11,7 +11,7 @@ use wardround_merkle::{Frontier, Hash};
 pub(crate) struct Seed {
     /// Today's ledger, encoded.
     pub snapshot: Vec<u8>,
-    pub voters: BTreeSet<u64>,
+    /// The nodes that follow the log without a vote.
     pub learners: BTreeSet<u64>,
     /// The lines that the old logs' entries make, and then the migration's own.
     pub audit: AuditTail,
@@ -33,6 +33,8 @@ pub struct Summary {
     pub audit_lines: u64,
     /// All the nodes of the cluster. Each has a folder to migrate.
     pub nodes: BTreeSet<u64>,
+    /// Those that vote.
+    pub replicas: BTreeSet<u64>,
     /// The replicas whose logs were not asked.
     pub lost: BTreeSet<u64>,
     pub studies: BTreeMap<Name, StudySummary>,
@@ -70,5 +72,26 @@ impl AuditTail {
             earlier.lines.append(&mut self.lines);
             *self = earlier;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tail_reaches_back_only_over_lines_that_lead_to_it() {
+        let tail = |before: &str, lines: &str| {
+            let mut start = Frontier::default();
+            before.bytes().for_each(|line| start.push(&[line]));
+            AuditTail { start, lines: lines.chars().map(String::from).collect() }
+        };
+        let mut best = tail("abcd", "ef");
+        for useless in [tail("a", "bc"), tail("a", "bXde"), tail("abcde", "f")] {
+            best.reach_back(useless);
+            assert_eq!((best.start.size(), best.lines.concat()), (4, "ef".into()));
+        }
+        best.reach_back(tail("a", "bcdX"));
+        assert_eq!((best.start.size(), best.lines.concat()), (1, "bcdef".into()));
     }
 }

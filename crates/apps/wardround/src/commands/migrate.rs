@@ -113,7 +113,7 @@ fn open(kit: &Path, data: &Path) -> Result<Folder> {
 }
 
 fn describe(summary: &Summary, here: &BTreeSet<u64>) -> String {
-    let Summary { from_format, audit_lines, nodes, lost, studies } = summary;
+    let Summary { from_format, audit_lines, nodes, lost, studies, .. } = summary;
     let mut lines = vec![format!("Migrated from format {from_format}, with {audit_lines} audit lines.")];
     for (name, study) in studies {
         let aborted =

@@ -1,0 +1,112 @@
+//! What outlives a round is in the new ledger.
+
+use wardround_identity::{Name, Time};
+use wardround_ledger::{Command, Entry, Outcome};
+use wardround_protocol::{Act, Operation, Order, Proof, RetryWait, Standing};
+
+use super::*;
+use crate::convert;
+
+#[tokio::test]
+async fn audit_lines_that_a_power_cut_took_from_every_node_come_back_byte_for_byte() {
+    for sample in [FORMAT_6, FORMAT_7, NEVER_RAISED] {
+        let stored = Stored::unpack(sample);
+        let before = stored.audit(1);
+        for node in ALL {
+            let (_, tail) = stored.prepare(node, &[]).log().unwrap().replay(&stored.kit(node)).unwrap();
+            stored.keep_audit_lines(node, tail.start.size());
+            assert!(stored.audit(node).len() < before.len());
+        }
+        stored.migrate(&ALL, Vec::new(), &[]).await.unwrap();
+        for node in ALL {
+            let after = stored.audit(node);
+            assert!(
+                after.strip_prefix(&before).unwrap().lines().next().unwrap().contains(r#""kind":"migrated""#)
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_versions_the_budget_and_the_roster_are_those_of_the_old_audit_log() {
+    for sample in [FORMAT_6, FORMAT_7, NEVER_RAISED] {
+        let stored = Stored::unpack(sample);
+        let before = stored.audit(1);
+        stored.migrate(&ALL, Vec::new(), &[]).await.unwrap();
+        let ledger = stored.ledger(1);
+        let (mut saved, mut standings) = (0, BTreeMap::new());
+        for line in before.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()) {
+            let study = line["study"].as_str().map(|study| ledger.studies().named(&name(study)).unwrap());
+            match (line["kind"].as_str().unwrap(), study) {
+                ("saved", Some(study)) => {
+                    let version = study.version(line["version"].as_u64().unwrap()).unwrap();
+                    assert_eq!(line["hash"], version.hash.to_string());
+                    assert_eq!(
+                        line["epsilon_spent"].as_f64(),
+                        study.privacy_spent().map(|it| it.epsilon_spent)
+                    );
+                    saved += 1;
+                }
+                ("study_started", Some(study)) => {
+                    assert_eq!(line["digest"], study.digest.to_string());
+                    study.charter.verify(&stored.kit(1).root).unwrap();
+                }
+                ("archived", Some(study)) => assert_eq!(line["before"], study.archived_before),
+                ("enrolled", _) => {
+                    _ = standings.insert(name(line["site"].as_str().unwrap()), Standing::Clear)
+                }
+                ("revoked", _) => {
+                    _ = standings.insert(name(line["site"].as_str().unwrap()), Standing::Revoked)
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(saved, 5);
+        let found =
+            ledger.standings(None, Time(0)).into_iter().map(|(site, _, standing)| (site.clone(), standing));
+        assert_eq!(BTreeMap::from_iter(found), standings);
+    }
+}
+
+#[tokio::test]
+async fn the_opened_sum_of_an_aborted_round_stays_on_record() {
+    let stored = Stored::unpack(NEVER_RAISED);
+    stored.migrate(&ALL, Vec::new(), &[]).await.unwrap();
+    let ledger = stored.ledger(1);
+    let c = ledger.roster().get(&name("c")).unwrap().number;
+    let wait_without_c = |study| {
+        ledger.studies().named(&name(study)).unwrap().retry_wait(ledger.roster(), Time(0), |site| site != c)
+    };
+    // Beside the sum of a, b and c, that of a, b and d would show the difference of two updates.
+    assert!(
+        matches!(wait_without_c("sealed"), Some(RetryWait::Sites { missing, .. }) if missing == [name("c")])
+    );
+    assert_eq!(wait_without_c("open"), None);
+}
+
+#[test]
+fn a_suspect_stays_suspended_until_an_operator_reinstates_it() {
+    let stored = Stored::unpack(FORMAT_7);
+    let (kit, operator) = (stored.kit(1), Kit::load(stored.0.path().join("operator")).unwrap());
+    let (old, _) = stored.prepare(1, &[]).log().unwrap().replay(&kit).unwrap();
+    let authority = wardround_coordinator::seed::authority(&kit, old.rotation()).unwrap();
+    let mut alliance = convert::alliance(old).unwrap();
+    let at = alliance.last_line_at;
+    alliance.studies[0].suspects.insert(name("a"), 2);
+    let (mut ledger, lines) = Ledger::import(alliance, &authority);
+    let standing_of_a = |ledger: &Ledger| ledger.standings(ledger.studies().iter().next(), at)[0].2;
+    assert_eq!(standing_of_a(&ledger), Standing::Suspect);
+    assert!(lines.iter().any(|line| line.contains(r#""kind":"suspended","round":2,"site":"a""#)));
+
+    let operation = Operation::Reinstate(name("a"));
+    let order =
+        operator.key.sign(Order { origin: ledger.origin().unwrap(), id: 1, act: Act::of(&operation) });
+    let proof = Some(Proof::Order { operator: operator.membership().into(), order: order.into() });
+    let command = Command::Operate { id: 1, by: operator.membership().body, operation };
+    assert_eq!(ledger.apply(&authority, Entry { proof, ..Entry::new(at, command) }).outcome, Outcome::Done);
+    assert_eq!(standing_of_a(&ledger), Standing::Clear);
+}
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}

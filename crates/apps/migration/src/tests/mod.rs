@@ -1,0 +1,102 @@
+//! These tests run on the folders that the old releases wrote. `python/tests/test_migration.py` also starts the nodes.
+
+mod carried;
+mod interruptions;
+mod replicas;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+use tempfile::TempDir;
+use wardround_disk::Disk;
+use wardround_identity::Kit;
+use wardround_ledger::Ledger;
+
+use crate::{Folder, Report, Summary};
+
+const FORMAT_6: &str = "stored/0.2.0/alliance.tar.xz";
+const FORMAT_7: &str = "stored/0.3.0/alliance.tar.xz";
+/// `python/tests/store_alliance_in_format_6.py` says what it holds.
+const NEVER_RAISED: &str = "clusters/0.3.0-in-format-6.tar.xz";
+const ALL: [u64; 3] = [1, 2, 3];
+
+/// An unpacked alliance.
+struct Stored(TempDir);
+
+impl Stored {
+    fn unpack(name: &str) -> Self {
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../testing/samples").join(name);
+        let folder = TempDir::new().unwrap();
+        let mut tar = Command::new("tar");
+        tar.arg("-xf").arg(archive).arg("-C").arg(folder.path()).args([
+            "--wildcards",
+            "./node-*",
+            "./data-*",
+            "./operator",
+        ]);
+        assert!(tar.status().unwrap().success());
+        Self(folder)
+    }
+
+    fn data(&self, node: u64) -> PathBuf {
+        self.0.path().join(format!("data-{node}"))
+    }
+
+    fn kit(&self, node: u64) -> Kit {
+        Kit::load(self.0.path().join(format!("node-{node}"))).unwrap()
+    }
+
+    fn folder(&self, node: u64) -> Folder {
+        Folder::new(self.kit(node), Disk::open(self.data(node)).unwrap()).unwrap()
+    }
+
+    /// Holds the folder, and returns its report as another machine reads it.
+    fn prepare(&self, node: u64, lost: &[u64]) -> Report {
+        let file = crate::prepare(&self.folder(node), &lost.iter().copied().collect()).unwrap();
+        Report::from_file(&file, &self.kit(node).root).unwrap()
+    }
+
+    async fn migrate(&self, nodes: &[u64], others: Vec<Report>, lost: &[u64]) -> Result<Summary> {
+        let folders = Vec::from_iter(nodes.iter().map(|&node| self.folder(node)));
+        crate::migrate(&folders, others, &lost.iter().copied().collect()).await
+    }
+
+    /// Checks that the migration fails with these words, and changes no byte of any data folder.
+    async fn assert_refused(&self, nodes: &[u64], others: Vec<Report>, lost: &[u64], words: &str) {
+        let before = ALL.map(|node| self.files(node));
+        let error = format!("{:#}", self.migrate(nodes, others, lost).await.unwrap_err());
+        assert!(error.contains(words), "{error}");
+        assert!(ALL.map(|node| self.files(node)) == before, "a folder was changed");
+    }
+
+    fn audit(&self, node: u64) -> String {
+        fs::read_to_string(self.data(node).join("audit/audit.jsonl")).unwrap()
+    }
+
+    fn keep_audit_lines(&self, node: u64, lines: u64) {
+        let kept = String::from_iter(self.audit(node).split_inclusive('\n').take(lines as usize));
+        fs::write(self.data(node).join("audit/audit.jsonl"), kept).unwrap();
+    }
+
+    /// The ledger with which a migrated node starts.
+    fn ledger(&self, node: u64) -> Ledger {
+        Ledger::from_snapshot(&self.prepare(node, &[]).seed().unwrap().snapshot).unwrap()
+    }
+
+    /// All the files of a data folder that are not hidden.
+    fn files(&self, node: u64) -> BTreeMap<String, Vec<u8>> {
+        let (mut files, mut paths) = (BTreeMap::new(), vec![self.data(node)]);
+        while let Some(path) = paths.pop() {
+            if path.is_dir() {
+                paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+            } else if !path.file_name().unwrap().to_str().unwrap().starts_with('.') {
+                let name = path.strip_prefix(self.data(node)).unwrap().to_str().unwrap();
+                files.insert(name.to_owned(), fs::read(&path).unwrap());
+            }
+        }
+        files
+    }
+}
