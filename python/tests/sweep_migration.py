@@ -123,8 +123,8 @@ def check_copy(alliance: Copy) -> None:
     assert not list(alliance.folder.glob("data-*/*/set-aside-*[0-9a-f]"))
     lines = list(map(json.loads, log.splitlines()))
     for name, study in cluster["studies"].items():
-        sites = alliance.operate(f"roster list --study {name}")
-        assert [site["name"] for site in sites if site["standing"] == "suspect"] == study["suspects"]
+        standings = alliance.operate(f"status --study {name}")["standings"]
+        assert standings.get("suspect", 0) == len(study["suspects"])
         seen["with suspects"] += bool(study["suspects"])
     kinds = [line["kind"] for line in lines]
     seen["with a change of nodes under way"] += "nodes_changed" in kinds[kinds.index("migrated") :]

@@ -67,6 +67,12 @@ def test_the_folder_of_dev_is_migrated_with_one_option(stored):
     assert stored.run("migrate --dir .")["migrated"] == list(NODES)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make files in another user's folder")
+def test_root_does_not_fill_the_folder_of_another_user(stored):
+    os.chown(stored.folder / "data-2", 1000, 1000)
+    assert "run this as that user" in refusal(stored, f"migrate {folders(*NODES)}")
+
+
 def refusal(stored: Stored, line: str) -> str:
     run = stored.attempt(line)
     assert run.returncode == 1, run.stdout

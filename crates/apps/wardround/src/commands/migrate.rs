@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::process::geteuid;
 use serde_json::json;
 use wardround_disk::Disk;
 use wardround_identity::Kit;
@@ -103,6 +104,11 @@ fn nodes_of_dev(dir: &Path) -> Result<Vec<(PathBuf, PathBuf)>> {
 
 fn open(kit: &Path, data: &Path) -> Result<Folder> {
     ensure!(data.is_dir(), "there is no folder {}", data.display());
+    ensure!(
+        !geteuid().is_root() || fs::metadata(data)?.uid() == 0,
+        "{} belongs to another user, who could not read the files that root makes there; run this as that user",
+        data.display()
+    );
     let disk = match Disk::open(data) {
         Err(error) if error.kind() == ErrorKind::ResourceBusy => {
             bail!("{} is in use, or is named twice; stop every node of the cluster first", data.display())
