@@ -85,8 +85,9 @@ def copy_at_one_moment(simulator: int, run: Path, copy: Path) -> Path:
                 stopped.callback(os.kill, int(child), signal.SIGCONT)
         time.sleep(0.05)
         shutil.copytree(run / "kits", copy, dirs_exist_ok=True)
-        for data in run.glob("nodes/*[0-9]"):
-            shutil.copytree(data, copy / f"data-{data.name.split('-')[-1]}")
+        for kit in copy.glob("node-*"):
+            if (data := run / "nodes" / kit.name).exists():
+                shutil.copytree(data, copy / kit.name.replace("node", "data"))
         (copy / "archive").symlink_to(run / "archive" if (run / "archive").exists() else run)
     return copy
 

@@ -90,12 +90,11 @@ impl Folder {
         Ok(())
     }
 
-    /// Gives a held folder the seed in place of its log. It can be repeated from any point.
-    pub(crate) async fn plant(&self, seed: &Seed) -> Result<()> {
+    /// Gives a held folder the seed in place of its log, given its own report. It can be repeated from any point.
+    pub(crate) async fn plant(&self, mut report: Report, seed: &Seed) -> Result<()> {
         if self.is_current()? {
             return Ok(self.sync()?);
         }
-        let mut report = self.report(&BTreeSet::new())?;
         report.content = Content::Seed(seed.clone());
         self.disk.write_atomically(RESULT, &report.into_file(&self.kit))?;
 
@@ -131,7 +130,7 @@ impl Folder {
         let content = match self.formats()?.into_iter().rfind(|&format| format != MIGRATING) {
             Some(format) if FORMATS.contains(&format) => self.read_log()?,
             Some(format) if format == formats().newest => {
-                Content::NoLog("it has been started on a new folder".into())
+                bail!("this release has begun new data in it; leave it out, or empty it")
             }
             Some(format) => bail!("it is in format {format}, which this release cannot convert"),
             None => {
@@ -141,9 +140,7 @@ impl Folder {
             }
         };
         let audit = Store::open(self.disk.sub("audit")?)?;
-        let is_old = !self.is_current()?;
-        let cluster = if is_old { self.old_cluster_id(&audit)? } else { None };
-        let lines = if is_old { audit.len() } else { 0 };
+        let (cluster, lines) = (self.old_cluster_id(&audit)?, audit.len());
         Ok(Report {
             node: self.node,
             milestone: self.milestone_in(cluster.as_deref()),

@@ -53,8 +53,8 @@ pub async fn migrate(folders: &[Folder], others: Vec<Report>, lost: &BTreeSet<u6
     for (folder, report) in folders.iter().zip(&reports) {
         folder.hold(&report.lost)?;
     }
-    for folder in folders {
-        folder.plant(&seed).await?;
+    for (folder, report) in folders.iter().zip(reports) {
+        folder.plant(report, &seed).await?;
     }
     Ok(seed.summary)
 }

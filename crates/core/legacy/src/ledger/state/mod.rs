@@ -91,10 +91,6 @@ impl Ledger {
         self.format >= Some(FORMAT_7)
     }
 
-    pub fn to_snapshot(&self) -> Vec<u8> {
-        in_format(self.format, || codec::encode(self))
-    }
-
     pub fn from_snapshot(snapshot: &[u8]) -> Result<Self, codec::Malformed> {
         in_format(codec::decode_start(snapshot)?, || codec::decode(snapshot))
     }

@@ -1,7 +1,6 @@
 //! The alliance's figures, from the sum of the sites' words.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -85,33 +84,4 @@ impl Metrics {
     }
 }
 
-impl fmt::Display for Figure {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const MOST_COUNTS_SHOWN: usize = 25;
-        match self {
-            Self::Sum { value } | Self::Mean { value, .. } => f.write_str(&short(*value)),
-            Self::Histogram { counts, .. } if counts.len() > MOST_COUNTS_SHOWN => {
-                let total: u128 = counts.iter().copied().map(u128::from).sum();
-                write!(f, "{total} in {} cells", counts.len())
-            }
-            Self::Histogram { shape, counts } => {
-                let rows = counts.chunks(shape.last().map_or(1, |&side| side.max(1) as usize));
-                f.write_str(&Vec::from_iter(rows.map(|row| format!("{row:?}"))).join(" "))
-            }
-            Self::Feature { count, mean, variance, .. } => {
-                write!(f, "count {count}, mean {}, variance {}", short(*mean), short(*variance))
-            }
-        }
-    }
-}
-
 const MILLION: f64 = 1e6;
-
-/// A number with at least three significant digits.
-pub fn short(value: f64) -> String {
-    match value.abs() {
-        size if size < 1e15 && size.fract() == 0.0 => format!("{value}"),
-        0.01..1e6 => format!("{value:.4}"),
-        _ => format!("{value:.3e}"),
-    }
-}

@@ -1,7 +1,5 @@
 //! The calibration: what a study has learned from the sites' size histograms about the size of their updates.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 use super::classes::{Class, TOP_CLASS};
@@ -205,24 +203,4 @@ impl Clipping {
 
 impl Packing {
     const UNKNOWN: Self = Self { bound: TOP_CLASS, spread: 0, fineness: None };
-}
-
-impl fmt::Display for RepeatCause {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::UpdatesGrew => "the updates of several sites outgrew the learned bound",
-            Self::TensorOverflow => "a tensor of some site's update was too large for one word",
-            Self::TooCoarse => "one word was too coarse for the mean of some tensor",
-            Self::NoMedian => "the median size of the updates had to be measured first",
-            Self::BoundsFixed => {
-                "it would have clipped more than clip_norm allows, and wider bounds would expose a site that an \
-                 aborted sum clipped; if this goes on, have the trainers take smaller steps, or have the root waive the \
-                 retry rule for every site of that sum with `wardround study sign-waiver`"
-            }
-            Self::LimitTooWide => {
-                "the step of some tensor was too small to be encoded to 1e-3, so that tensor now takes more words; a \
-                 lower max_abs_update would keep the uploads shorter"
-            }
-        })
-    }
 }

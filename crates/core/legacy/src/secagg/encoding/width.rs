@@ -1,7 +1,5 @@
 //! How long a round's uploads are, and why. This is for the people who watch a study.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 use super::calibration::RepeatCause;
@@ -32,16 +30,4 @@ pub enum Doubled {
     Precision,
     /// The charter has every update clipped, so all tensors have one scale, at which one word is too coarse for some.
     Clipping,
-}
-
-impl fmt::Display for Doubled {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::SmallModel => f.write_str("a model of up to about a million parameters is never packed"),
-            Self::StrictMode => f.write_str("the study is in strict mode"),
-            Self::AfterRepeat { cause, .. } => write!(f, "a round was repeated because {cause}"),
-            Self::Precision => f.write_str("fewer words would be too coarse for some tensors"),
-            Self::Clipping => f.write_str("that lets an inquest hold each site to the study's clip_norm"),
-        }
-    }
 }
