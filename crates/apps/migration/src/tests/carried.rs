@@ -84,6 +84,18 @@ async fn the_opened_sum_of_an_aborted_round_stays_on_record() {
     assert_eq!(wait_without_c("open"), None);
 }
 
+#[tokio::test]
+async fn the_sites_that_owed_an_inquest_are_suspects_and_a_conviction_stands() {
+    let stored = Stored::unpack(IN_AN_INQUEST);
+    stored.migrate(&[1, 2, 3, 4, 5], Vec::new(), &[]).await.unwrap();
+    let ledger = stored.ledger(1);
+    let standings = ledger.standings(ledger.studies().iter().next(), Time(0));
+    let count = |wanted| standings.iter().filter(|(.., standing)| *standing == wanted).count();
+    // One of the eight was not in that sum.
+    assert_eq!([Standing::Suspect, Standing::Convicted, Standing::Clear].map(count), [6, 1, 1]);
+    wardround_audit::verify(stored.audit(1).as_bytes(), &stored.kit(1).root, &Default::default()).unwrap();
+}
+
 #[test]
 fn a_suspect_stays_suspended_until_an_operator_reinstates_it() {
     let stored = Stored::unpack(FORMAT_7);

@@ -21,6 +21,8 @@ const FORMAT_6: &str = "stored/0.2.0/alliance.tar.xz";
 const FORMAT_7: &str = "stored/0.3.0/alliance.tar.xz";
 /// `python/tests/store_alliance_in_format_6.py` says what it holds.
 const NEVER_RAISED: &str = "clusters/0.3.0-in-format-6.tar.xz";
+/// Five replicas and an aggregator, copied while the simulator of release 0.3.0 played an inquest into garbage.
+const IN_AN_INQUEST: &str = "clusters/0.3.0-in-an-inquest.tar.xz";
 const ALL: [u64; 3] = [1, 2, 3];
 
 /// An unpacked alliance.
@@ -29,7 +31,8 @@ struct Stored(TempDir);
 impl Stored {
     fn unpack(name: &str) -> Self {
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../testing/samples").join(name);
-        let folder = TempDir::new().unwrap();
+        // The faulty disk keeps its own account of what is durable, so real syncs would only take time.
+        let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
         let mut tar = Command::new("tar");
         tar.arg("-xf").arg(archive).arg("-C").arg(folder.path()).args([
             "--wildcards",

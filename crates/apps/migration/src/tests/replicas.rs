@@ -67,6 +67,16 @@ async fn a_replica_that_is_absent_empty_or_damaged_must_be_declared_lost() {
 }
 
 #[tokio::test]
+async fn five_replicas_can_do_without_two_and_an_aggregator_makes_up_for_none() {
+    let stored = Stored::unpack(IN_AN_INQUEST);
+    stored.assert_refused(&[1, 2, 3, 6], Vec::new(), &[5], "missing: 4").await;
+    stored.assert_refused(&[1, 2, 6], Vec::new(), &[3, 4, 5], "no majority").await;
+    stored.migrate(&ALL, Vec::new(), &[4, 5]).await.unwrap();
+    stored.migrate(&[6], vec![stored.prepare(2, &[])], &[]).await.unwrap();
+    assert_eq!((cluster_id(&stored, 6), stored.audit(6)), (cluster_id(&stored, 1), stored.audit(1)));
+}
+
+#[tokio::test]
 async fn machines_cannot_choose_among_different_logs() {
     let stored = Stored::unpack(FORMAT_7);
     let [first, _, third] = ALL.map(|node| stored.prepare(node, &[]));
