@@ -42,7 +42,9 @@ pub fn start_for_childrens_output() {
 
 /// Passes a child's output through the queues that have been started, where it goes to a pipe or a socket. A file and a
 /// terminal stay the child's own, since a progress bar needs to know that it has a terminal.
-pub fn relay(child: &mut Command) -> io::Result<()> {
+///
+/// This sets the child's standard error, and returns the place for what it prints to its standard output.
+pub fn relay(child: &mut Command) -> io::Result<File> {
     let describe = |stream: BorrowedFd| File::from(stream.try_clone_to_owned()?).metadata();
     let (out, log) = (describe(io::stdout().as_fd())?, describe(io::stderr().as_fd())?);
     let errors = LOG.relay(&log)?;
@@ -53,10 +55,19 @@ pub fn relay(child: &mut Command) -> io::Result<()> {
     if let Some(errors) = errors {
         child.stderr(errors);
     }
-    if let Some(output) = output {
-        child.stdout(output);
-    }
-    Ok(())
+    Ok(File::from(match output {
+        Some(output) => output.into(),
+        None => io::stdout().as_fd().try_clone_to_owned()?,
+    }))
+}
+
+/// Starts a thread that passes a child's output on. A program that is ending waits a short while for it.
+pub fn spawn_relay(work: impl FnOnce() + Send + 'static) {
+    RELAYS.fetch_add(1, SeqCst);
+    std::thread::spawn(move || {
+        work();
+        RELAYS.fetch_sub(1, SeqCst);
+    });
 }
 
 /// Waits a short while for the queues to be written.
@@ -134,8 +145,7 @@ impl Queue {
         ioctl_fionbio(&reader, true)?;
         let reader = Arc::new(reader);
         self.pipes().push(reader.clone());
-        RELAYS.fetch_add(1, SeqCst);
-        std::thread::spawn(move || {
+        spawn_relay(move || {
             loop {
                 _ = poll(&mut [PollFd::new(&reader, PollFlags::IN)], None);
                 let mut pipes = self.pipes();
@@ -144,7 +154,6 @@ impl Queue {
                     break;
                 }
             }
-            RELAYS.fetch_sub(1, SeqCst);
         });
         Ok(Some(writer))
     }

@@ -4,14 +4,15 @@ use std::ffi::OsString;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::OwnedFd;
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::net::{SocketAddrUnix, bind};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 
-use crate::wire::PROTOCOL;
-use crate::{Failure, Watchdog};
+use crate::wire::{self, PROTOCOL, Reader, Writer};
+use crate::{Failure, Watchdog, output};
 
 /// A running trainer. Dropping this kills it, and everything that it started.
 pub(crate) struct Process {
@@ -21,21 +22,30 @@ pub(crate) struct Process {
 
 impl Process {
     /// Starts `program` with a socket as its standard input, which wrappers such as shell scripts pass on.
+    /// A launcher such as `srun` copies from it instead, and the answers then come on the standard output.
     pub fn spawn(
         program: &OsString,
         args: &[OsString],
         variables: &[(&str, String)],
-    ) -> io::Result<(Self, UnixStream)> {
-        let watchdog = Watchdog::start()?;
+    ) -> io::Result<(Self, Reader, Writer)> {
+        let mut watchdog = Watchdog::start()?;
+        // If `srun` is killed outright, its job keeps its GPUs until the time limit. No other trainer gets notice, since a
+        // confined one must not outlive its agent. Slurm's job is not confined anyway.
+        if args.iter().chain([program]).any(|word| Path::new(word).ends_with("srun")) {
+            watchdog.give_notice()?;
+        }
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         give_name(&ours)?;
         let mut command = Command::new(program);
         command.envs(variables.iter().cloned());
         command.args(args).env("WARDROUND_TRAINER", PROTOCOL.to_string()).stdin(OwnedFd::from(theirs));
-        wardround_program::log_queue::relay(command.as_std_mut())?;
+        let (stdout, piped) = output::open(wardround_program::log_queue::relay(command.as_std_mut())?)?;
+        piped.set_nonblocking(true)?;
+        command.stdout(stdout);
         let child = watchdog.spawn(&mut command)?;
-        Ok((Self { child, _watchdog: watchdog }, UnixStream::from_std(ours)?))
+        let (reader, writer) = wire::split(UnixStream::from_std(ours)?, Some(UnixStream::from_std(piped)?));
+        Ok((Self { child, _watchdog: watchdog }, reader, writer))
     }
 
     /// Runs `talk` unless the trainer exits first. The socket alone would not show that, because the

@@ -12,7 +12,7 @@ use tracing::{info, warn};
 use crate::Failure;
 use crate::job::{Inbox, Job, StudyOver};
 use crate::process::Process;
-use crate::wire::{self, Answer, Reader, Writer};
+use crate::wire::{Answer, Reader, Writer};
 
 /// How long the agent waits for a trainer before it gives up on that process.
 #[derive(Clone, Copy, Debug)]
@@ -108,13 +108,12 @@ impl Supervisor {
     }
 
     pub fn spawn(&self) -> io::Result<Running> {
-        let (process, socket) =
+        let (process, reader, writer) =
             Process::spawn(&self.program, &self.args, &self.variables).map_err(|error| {
                 let program = self.program.display();
                 let message = format!("cannot run `{program}`: {error}; check the command after `--`");
                 io::Error::new(error.kind(), message)
             })?;
-        let (reader, writer) = wire::split(socket);
         Ok(Running { process, reader, writer })
     }
 
@@ -279,6 +278,6 @@ impl Supervisor {
 
 /// This is all that the agent sees of a script which trained alone, in a job that another daemon started.
 const NEVER_ASKED: &str = "exited with status 0 without asking for a task, so nothing that it trained has reached the \
-    study. A launcher must wait for the script, and hand it its own standard input, which is the agent's socket";
+    study. A launcher must wait for the script, and pass on its standard input, its output and WARDROUND_TRAINER";
 
 const MINUTE: Duration = Duration::from_secs(60);

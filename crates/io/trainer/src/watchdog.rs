@@ -1,9 +1,10 @@
 //! Ties other processes to this one's life.
 
 use std::ffi::CStr;
-use std::io::{self, Read};
+use std::io::{self, PipeWriter, Read, Write};
 use std::process::Stdio;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use rustix::process::{DumpableBehavior, Pid, Signal, getpid, kill_process_group, set_dumpable_behavior};
 use tokio::process::{Child, Command};
@@ -16,23 +17,29 @@ pub(crate) const PROCESS_NAME: &CStr = c"wardround-watch";
 const SHELL: &[&str] = &[
     "/bin/sh",
     "-c",
-    "trap '' HUP INT TERM; printf wardround-watch > /proc/self/comm; read _; kill -s KILL 0",
+    "trap '' HUP INT TERM; printf wardround-watch > /proc/self/comm; \
+     read _ && { read _; kill -s TERM 0; sleep 2; }; kill -s KILL 0",
 ];
+/// The time between `SIGTERM` and `SIGKILL`, as in [`SHELL`].
+const NOTICE: Duration = Duration::from_secs(2);
 static SHIELDED: OnceLock<&[&str]> = OnceLock::new();
 
 /// Leads a process group, and kills the group when its input closes. The kernel closes that however this process
 /// ends, and dropping the watchdog kills the group at once. So even a process that is stuck in native code cannot outlive a parent that was killed.
 pub struct Watchdog {
     group: i32,
+    gives_notice: bool,
+    input: PipeWriter,
     _leader: Child,
 }
 
 impl Watchdog {
     pub fn start() -> io::Result<Self> {
         let (words, (mut ready, output)) = (*SHIELDED.get().unwrap_or(&SHELL), io::pipe()?);
+        let (leaders_input, input) = io::pipe()?;
         let leader = Command::new(words[0])
             .args(&words[1..])
-            .stdin(Stdio::piped())
+            .stdin(leaders_input)
             .stdout(output)
             .stderr(Stdio::null())
             .process_group(0)
@@ -41,7 +48,14 @@ impl Watchdog {
             ready.read_exact(&mut [0])?;
         }
         let group = leader.id().and_then(|id| i32::try_from(id).ok()).ok_or(io::ErrorKind::NotFound)?;
-        Ok(Self { group, _leader: leader })
+        Ok(Self { group, gives_notice: false, input, _leader: leader })
+    }
+
+    /// From now on, the group gets `SIGTERM` and two seconds before it is killed. A line on the leader's input says so.
+    pub(crate) fn give_notice(&mut self) -> io::Result<()> {
+        self.input.write_all(b"\n")?;
+        self.gives_notice = true;
+        Ok(())
     }
 
     /// Gives root the files in `/proc` of this process and of its later watchdogs. A trainer that sees them could
@@ -62,8 +76,11 @@ impl Watchdog {
             // SAFETY: no handler is installed.
             unsafe { libc::signal(signal, libc::SIG_IGN) };
         }
-        io::Write::write_all(&mut io::stdout(), b"\n")?;
-        _ = io::copy(&mut io::stdin(), &mut io::sink());
+        io::stdout().write_all(b"\n")?;
+        if let Ok(1..) = io::copy(&mut io::stdin(), &mut io::sink()) {
+            _ = kill_process_group(getpid(), Signal::TERM);
+            std::thread::sleep(NOTICE);
+        }
         Ok(kill_process_group(getpid(), Signal::KILL)?)
     }
 
@@ -75,6 +92,9 @@ impl Watchdog {
 
 impl Drop for Watchdog {
     fn drop(&mut self) {
+        if self.gives_notice {
+            return;
+        }
         // The number still names our group, because nothing has collected its leader yet.
         _ = Pid::from_raw(self.group).map(|group| kill_process_group(group, Signal::KILL));
     }

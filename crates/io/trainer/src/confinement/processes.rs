@@ -9,9 +9,10 @@
 
 use std::io::{self, PipeReader};
 use std::process;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use rustix::mount::{MountFlags, mount};
-use rustix::process::{Pid, WaitOptions, setsid, waitpid};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, setsid, waitpid};
 use rustix::thread::set_name;
 
 use crate::watchdog::PROCESS_NAME;
@@ -47,6 +48,7 @@ fn keep_namespace_open(mut lifeline: PipeReader) -> ! {
 #[expect(unsafe_code, reason = "rustix has no safe call that restores a signal's default")]
 fn end_like(trainer: Pid) -> io::Result<()> {
     let_go_of_agents_socket();
+    pass_on_termination(trainer);
     let (_, status) = waitpid(Some(trainer), WaitOptions::empty())?.ok_or(io::ErrorKind::NotFound)?;
     if let Some(signal) = status.terminating_signal() {
         // SAFETY: no handler is installed, and the signal ends this process.
@@ -56,6 +58,18 @@ fn end_like(trainer: Pid) -> io::Result<()> {
         }
     }
     process::exit(status.exit_status().unwrap_or(1))
+}
+
+/// Sends the trainer each `SIGTERM` that this process gets, such as the watchdog's notice.
+#[expect(unsafe_code, reason = "rustix has no safe call that handles a signal")]
+fn pass_on_termination(trainer: Pid) {
+    static TRAINER: AtomicI32 = AtomicI32::new(0);
+    extern "C" fn pass_on(_: i32) {
+        _ = Pid::from_raw(TRAINER.load(Relaxed)).map(|trainer| kill_process(trainer, Signal::TERM));
+    }
+    TRAINER.store(trainer.as_raw_pid(), Relaxed);
+    // SAFETY: the handler only reads an atomic and makes one system call.
+    unsafe { libc::signal(libc::SIGTERM, pass_on as *const () as libc::sighandler_t) };
 }
 
 /// The socket is the standard input. The agent notices that a trainer has closed it only if no other process has it.
