@@ -69,6 +69,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The site agent](site-agent.md)
 - [One way to fail over, and which of the agent's heuristics are needed](failover.md)
 - [Cancelling a trainer that does not cooperate](trainer-process.md)
+- [Every rank runs the loop, and a trainer can answer through pipes](ranks-and-pipes.md)
 - [Balancers, proxies and firewalls](hospital-networks.md)
 - [Spending the time box on training](time-box.md)
 - [Fewer bytes for thin links](compact-steps.md)

@@ -28,6 +28,6 @@ Only the last was built. The lock is taken at each request and not in `connect`,
 - If the socket is lost too, the script finds the watchdog's process name on its group leader or on process 1, and stops with an error. Reading its ancestors' environments would miss a launcher that replaces itself.
 - A job that another daemon starts without the variable, as under `srun --export=NONE`, has neither sign, and still runs alone and prints that. The agent then says that nothing of it reached the study, and why. Asking for a terminal would have broken editors' debuggers.
 
-A link through pipes, which `srun` needs, is not built.
+[Serving every rank, and a link through pipes](ranks-and-pipes.md) came afterwards. The lock now refuses only a second process that is no rank.
 
 **The tests.** [`test_launchers.py`](../python/tests/test_launchers.py), which runs the real `torchrun`, and `all_that_names_another_task_is_refused_and_the_trainer_goes_on` in [`child.rs`](../crates/io/trainer/tests/child.rs).

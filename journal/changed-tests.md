@@ -1424,3 +1424,11 @@ These changed with [the wait for balanced weights](bug-unequal-weights.md). No i
 |---|---|
 | `test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight` and `test_no_sum_is_opened_from_which_one_of_two_heavy_sites_could_read_the_others_update` | No round starts with their four sites alone any more. So further sites balance the weights and then withdraw. The same four weights reach the check before the opening, and the assertions are the same. |
 | `every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless` | The new field `charter` is listed as harmless, since the state machine never reads it. |
+
+## Several ranks, and pipes
+
+| Test | Change |
+|---|---|
+| `test_a_second_rank_of_torchrun_that_asks_for_a_task_is_refused_at_once` | That rank is now served, which `test_ranks.py` tests. A second process that is no rank is still refused, and so is a second process of one rank. |
+| Two new tests in `test_pipes.py`, one of which loses a line | Their first drafts failed by 1.5e-5 against a limit of 1e-5, and so did a control over the socket with no fault, because a compact step has 15 bits. Steps that are multiples of a power of two did not help. The limit and the steps stay, and the tensor is now float64. |
+| The new `test_the_tasks_of_srun_finish_a_study_in_which_one_dies` | Its first draft expected 60 records and saw 65, because agents blur counts. It sets `exact_metrics`, and expects 60. |

@@ -8,33 +8,16 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-import study
 import wardround
 from agent import Agent
-from alliance import SMALLEST_STUDY, command
-from cluster import TIMEOUT_S
-
-LOOP = """
-import wardround
-for task in wardround.connect(samples=1):
-    task.submit({name: array + 0.25 for name, array in task.weights.items()})
-"""
-TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2", "--local-addr=127.0.0.1"]
-TORCHRUN += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0"]
+from launched import LOOP, TORCHRUN, dev
 
 
 @pytest.fixture(autouse=True)
 def desk(tmp_path, monkeypatch, model):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-
-
-def dev(*trainer):
-    study.write(Path(), SMALLEST_STUDY | {"name": "s", "rounds": 2})
     Path("train.py").write_text(LOOP)
-    words = [*command("dev --sites 3 --"), *trainer]
-    result = subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT_S)
-    return result.returncode, result.stdout + result.stderr
 
 
 def test_every_message_names_its_task(model):
@@ -52,16 +35,7 @@ def test_every_message_names_its_task(model):
         assert json.loads(agent.stream.readline()) == {"kind": "ready", "samples": 1, "round": 8}
 
 
-def test_a_second_rank_of_torchrun_that_asks_for_a_task_is_refused_at_once(capfd):
-    Path("train.py").write_text(LOOP)
-    with Agent([*TORCHRUN, "train.py"]) as agent:
-        assert agent.receive()["kind"] == "ready"
-        assert agent.stream.readline() == b""
-        assert agent.process.wait(TIMEOUT_S) != 0
-    assert "only rank 0" in capfd.readouterr().err
-
-
-def test_ranks_of_torchrun_train_together_if_the_first_has_the_link(model):
+def test_ranks_of_torchrun_train_together_if_only_the_first_loops(model):
     Path("train.py").write_text("""
 import torch, torch.distributed as dist, wardround
 dist.init_process_group("gloo")
@@ -111,7 +85,10 @@ def test_a_shell_script_may_run_one_process_after_another(model):
         agent.finish()
 
 
-def test_a_trainer_whose_launcher_drops_the_variables_still_joins_the_study(model):
+def test_a_trainer_whose_launcher_drops_the_variables_still_joins_the_study(model, monkeypatch):
+    # The agent is itself a task of `srun`, which does not make its trainer a rank.
+    monkeypatch.setenv("SLURM_STEP_NUM_TASKS", "3")
+    monkeypatch.setenv("SLURM_PROCID", "1")
     status, output = dev("env", "-u", "WARDROUND_TRAINER", sys.executable, "train.py")
     assert status == 0, output
     np.testing.assert_allclose(wardround.load_model("trial/s.safetensors")["b"], 0.5, rtol=1e-5)

@@ -59,8 +59,8 @@ def test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spar
 def test_a_site_with_no_samples_does_not_count_towards_the_quorum(scripted):
     """The Python package refuses to declare none, but a trainer in another language can."""
     scripted.open(samples=[100, 100, 100, 0])
-    unchecked = "from wardround._connect import _link, _tasks\n"
-    unchecked += "import wardround\nwardround.connect = lambda samples: _tasks(*_link(), samples)\n"
+    unchecked = "from wardround._connect import _source, _tasks\n"
+    unchecked += "import wardround\nwardround.connect = lambda samples: _tasks(_source(), samples, False)\n"
     scripted.write("train.py", unchecked + (scripted.folder / "train.py").read_text())
     assert is_kept_closed(scripted, "declared no samples")
     assert {(line["site"], line["cause"]) for line in scripted.audit("withdrew")} == {("s3", "no_samples")}

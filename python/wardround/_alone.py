@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model, read
-from ._link import AgentError
+from ._link import AgentError, OnlyRank
 from ._metrics import from_study_file
 from ._patients import Privacy
 from ._task import Task
@@ -92,7 +92,7 @@ def _privacy(study: dict[str, Any]) -> Privacy | None:
     return Privacy(table["unit"], table["clip"], study["max_samples"] if table["unit"] == "patient" else 1)
 
 
-class _Recipient:
+class _Recipient(OnlyRank):
     """Takes the agent's place in one round. Where an agent would log and withdraw, this raises."""
 
     def __init__(self, model: Model, round: int) -> None:

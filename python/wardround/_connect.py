@@ -9,51 +9,55 @@ import json
 import numbers
 import os
 import sys
-import time
 from collections.abc import Iterator
 from types import TracebackType
 
 from ._alone import tasks_alone
 from ._file import parse
+from ._first_rank import FirstRank
 from ._link import AgentError, Link, has_agent
+from ._meeting import Meeting
 from ._metrics import from_agent
+from ._other_rank import OtherRank
 from ._patients import Privacy
 from ._steady import flush_subnormals
 from ._task import Task
 from ._turns import Turns
 
+_Source = Turns | FirstRank | OtherRank
+"""Where this process gets its tasks."""
 
-def connect(*, samples: int) -> Iterator[Task]:
+
+def connect(*, samples: int, sharded: bool = False) -> Iterator[Task]:
     """Yields a task for each round that invites this site, until the study ends.
 
     `samples` is this site's weight in the average, usually its number of training records. The
     coordinator sees it, unless the study has differential privacy. Load the records first: the site
-    counts as ready once the loop starts. Only one process may loop, so under `torchrun` leave that to rank 0.
+    counts as ready once the loop starts.
+
+    Under `torchrun`, `srun` or Lightning, every rank runs the same loop and gets the same tasks. `samples`
+    and all that a rank reports describe the whole site. With `sharded`, they describe that rank's own
+    records instead, and are pooled over the ranks.
 
     If no agent has started the script, it trains alone for three rounds on `study.toml`, or on the file that
     `WARDROUND_STUDY_FILE` names. That is for debugging, and sends nothing anywhere.
     """
     if not isinstance(samples, numbers.Integral) or not 0 < samples < 2**64:
         raise ValueError(f"samples is {samples!r}; pass a whole number above 0, such as len(records)")
-    return _tasks(*_link(), int(samples)) if has_agent() else tasks_alone(int(samples))
+    return _tasks(_source(), int(samples), bool(sharded)) if has_agent() else tasks_alone(int(samples))
 
 
-def _tasks(link: Link, turns: Turns, samples: int) -> Iterator[Task]:
-    while task := _next_task(link, turns, samples):
+def _tasks(source: _Source, samples: int, sharded: bool) -> Iterator[Task]:
+    while task := _next_task(source, samples, sharded):
         yield task
         task._free_model()
 
 
-def _next_task(link: Link, turns: Turns, samples: int) -> Task | None:
-    with turns.asking(samples):
-        # A cancellation can cross the answer to its task.
-        while (message := link.receive())["kind"] == "cancel":
-            pass
-        if message["kind"] == "finish":
-            return None
-        deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
-        file = link.read(message["bytes"])
-        turn = turns.begin(message["round"])
+def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
+    if (given := source.ask(samples, sharded)) is None:
+        return None
+    offer, turn = given
+    message, file, deadline = offer.fields, offer.file, offer.deadline
     frozen, local = frozenset(message.get("frozen", ())), frozenset(message.get("local", ()))
     needs_noted_ties = message.get("needs_noted_ties", False)
     model = dataclasses.replace(parse(file), frozen=frozen, local=local, needs_noted_ties=needs_noted_ties)
@@ -67,14 +71,19 @@ def _next_task(link: Link, turns: Turns, samples: int) -> Task | None:
 
 
 @functools.cache
-def _link() -> tuple[Link, Turns]:
-    link = Link.inherit()
-    turns = Turns(link)
-    _report_exceptions(turns)
-    return link, turns
+def _source() -> _Source:
+    source: _Source
+    if (meeting := Meeting.find()) is None:
+        source = Turns(Link.inherit())
+    elif meeting.rank == 0:
+        source = FirstRank(meeting, Turns(Link.inherit(has_ranks=True)))
+    else:
+        source = OtherRank(meeting)
+    _report_exceptions(source)
+    return source
 
 
-def _report_exceptions(turns: Turns) -> None:
+def _report_exceptions(source: _Source) -> None:
     """An exception in a loop's body never reaches its iterator, so catch it on its way out of the script."""
     print_traceback, process = sys.excepthook, os.getpid()
 
@@ -86,6 +95,6 @@ def _report_exceptions(turns: Turns) -> None:
         print_traceback(kind, error, traceback)
         if os.getpid() == process:
             with contextlib.suppress(AgentError):
-                turns.send_exception(f"{kind.__name__}: {error}"[:1000])
+                source.send_exception(f"{kind.__name__}: {error}"[:1000])
 
     sys.excepthook = hook

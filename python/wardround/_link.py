@@ -1,4 +1,4 @@
-"""The socket to the site agent. docs/guides/data-scientist.md specifies the messages."""
+"""The link to the site agent. docs/guides/data-scientist.md specifies the messages."""
 
 from __future__ import annotations
 
@@ -6,27 +6,67 @@ import contextlib
 import fcntl
 import json
 import os
+import select
 import socket
+import stat
+import time
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Literal, Protocol
 
+import numpy as np
 from numpy.typing import NDArray
+
+from ._pipes import Pipes, end_with
 
 PROTOCOL = "1"
 _TAKEN = "taken"
+_GONE = "the site agent has gone; see its log, and start it again"
+
+Question = Literal["cancelled", "should_stop"]
 
 
 class AgentError(RuntimeError):
     """The site agent is absent, has gone, or is of another release."""
 
 
+@dataclass(frozen=True)
+class Offer:
+    """A task as the agent sent it."""
+
+    fields: dict[str, Any]
+    file: bytearray
+    deadline: float | None
+    """When the round would like the weights, by this machine's monotonic clock."""
+
+
 class Recipient(Protocol):
-    """Where a task sends its results: the agent, or its stand-in when a script runs alone."""
+    """Where a task sends its results: the agent, rank 0, or a stand-in when a script runs alone."""
+
+    @property
+    def has_ranks(self) -> bool:
+        """Whether other ranks have the same task."""
+
+    @property
+    def sends_weights(self) -> bool: ...
 
     def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None: ...
 
     def has_news(self) -> bool: ...
+
+    def agree(self, question: Question, number: int, proposed: bool) -> bool:
+        """The answer that every rank gets when it asks `question` for the `number`th time."""
+
+
+class OnlyRank:
+    """The part of a `Recipient` that is trivial when one process trains."""
+
+    has_ranks = False
+    sends_weights = True
+
+    def agree(self, question: Question, number: int, proposed: bool) -> bool:
+        return proposed
 
 
 def has_agent() -> bool:
@@ -34,23 +74,35 @@ def has_agent() -> bool:
 
     A launcher may have dropped the agent's variable, and its socket too. The script must not then run alone.
     """
-    return "WARDROUND_TRAINER" in os.environ or _protocol_of_input() is not None or _has_watchdog()
+    return "WARDROUND_TRAINER" in os.environ or protocol_of_input() is not None or _has_watchdog()
+
+
+def is_taken() -> bool:
+    """Whether the process that started this one had called `connect`."""
+    return os.environ.get("WARDROUND_TRAINER") == _TAKEN
+
+
+def give_up_input() -> None:
+    """Hides standard input, on which the agent writes, from the script and its subprocesses."""
+    os.environ["WARDROUND_TRAINER"] = _TAKEN
+    with open(os.devnull) as nothing:
+        os.dup2(nothing.fileno(), 0)
 
 
 class Link:
-    """Blocking, and without threads or read-ahead, so that a script may fork. `Turns` says who may write."""
+    """Blocking, and without read-ahead, so that a script may fork. `Turns` says who may write."""
 
-    def __init__(self, agent: socket.socket) -> None:
+    def __init__(self, agent: socket.socket | Pipes, gone: str = _GONE) -> None:
         agent.setblocking(True)
         self._socket = agent
+        self._gone = gone
 
     @classmethod
-    def inherit(cls) -> Link:
-        """Takes over standard input, where the agent put its socket, and hides it from subprocesses."""
-        protocol = os.environ.get("WARDROUND_TRAINER") or _protocol_of_input()
+    def inherit(cls, *, has_ranks: bool = False) -> Link:
+        """Takes over the agent's socket, which is standard input, or else the pipes of a launcher."""
+        protocol = os.environ.get("WARDROUND_TRAINER") or protocol_of_input()
         if protocol is None:
             raise AgentError(_NO_SOCKET)
-        os.environ["WARDROUND_TRAINER"] = _TAKEN
         if protocol == _TAKEN:
             raise AgentError(f"the process that started this one has the link to the site agent; {_ONE_LOOP}")
         if protocol != PROTOCOL:
@@ -58,12 +110,19 @@ class Link:
                 f"the agent speaks protocol {protocol} and this package speaks {PROTOCOL}; "
                 "install the command and the package from the same release"
             )
-        try:
+        agent: socket.socket | Pipes
+        # A launcher that relays through sockets, as `ssh` may, gives the script one for its output too.
+        if protocol_of_input() is not None or (_is_socket(0) and not _is_socket(1)):
             agent = socket.socket(fileno=os.dup(0))
-        except OSError as error:
-            raise AgentError(_NO_SOCKET) from error
-        with open(os.devnull) as nothing:
-            os.dup2(nothing.fileno(), 0)
+            if has_ranks:
+                # `torchrun` moves its ranks out of the process group that the agent kills, if it can.
+                end_with(agent.fileno(), _GONE)
+        elif Pipes.are_given():
+            agent = Pipes(os.dup(0), os.dup(1))
+            end_with(agent.incoming(), _GONE)
+        else:
+            raise AgentError(_NO_SOCKET)
+        give_up_input()
         return cls(agent)
 
     def claim(self) -> None:
@@ -78,7 +137,7 @@ class Link:
             raise AgentError(f"another process has the link to the site agent; {_ONE_LOOP}") from None
 
     def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
-        with _agent_present():
+        with self._peer_present():
             self._socket.sendall(json.dumps({"kind": kind, **fields}, allow_nan=False).encode() + b"\n")
             for values in payload:
                 self._socket.sendall(values.reshape(-1).data)
@@ -86,22 +145,37 @@ class Link:
     def receive(self) -> dict[str, Any]:
         line = bytearray()
         while not line.endswith(b"\n"):
-            with _agent_present():
-                waiting = self._socket.recv(4096, socket.MSG_PEEK)
-            if not waiting:
-                raise AgentError(_GONE)
-            line += self.read(waiting.find(b"\n") + 1 or len(waiting))
+            line += self.read(self._bytes_within_line())
         message: dict[str, Any] = json.loads(line)
         return message
+
+    def receive_offer(self) -> Offer | None:
+        """The reply to `ready`, which is `None` if the study is over."""
+        # A cancellation can cross the answer to its task.
+        while (fields := self.receive())["kind"] == "cancel":
+            pass
+        if (kind := fields.pop("kind")) == "finish":
+            return None
+        if kind == "refused":
+            raise AgentError(fields["message"])
+        deadline = None if fields["time_left"] is None else time.monotonic() + fields["time_left"]
+        return Offer(fields, self.read(fields["bytes"]), deadline)
+
+    def send_offer(self, offer: Offer | None) -> None:
+        """Passes the agent's reply on to another rank."""
+        if offer is None:
+            return self.send("finish")
+        time_left = None if offer.deadline is None else offer.deadline - time.monotonic()
+        self.send("task", np.frombuffer(offer.file, np.uint8), **offer.fields | {"time_left": time_left})
 
     def read(self, length: int) -> bytearray:
         data = bytearray(length)
         rest = memoryview(data)
         while rest:
-            with _agent_present():
+            with self._peer_present():
                 count = self._socket.recv_into(rest)
             if count == 0:
-                raise AgentError(_GONE)
+                raise AgentError(self._gone)
             rest = rest[count:]
         return data
 
@@ -112,26 +186,42 @@ class Link:
 
     def has_news(self) -> bool:
         """Whether the agent has said something, or closed its end."""
+        waiting = select.poll()
+        incoming = self._socket.incoming() if isinstance(self._socket, Pipes) else self._socket
+        waiting.register(incoming, select.POLLIN)
+        return bool(waiting.poll(0))
+
+    def _bytes_within_line(self) -> int:
+        """How much can be read without passing the end of a line. A pipe cannot be looked into."""
+        if isinstance(self._socket, Pipes):
+            return 1
+        with self._peer_present():
+            waiting = self._socket.recv(4096, socket.MSG_PEEK)
+        return waiting.find(b"\n") + 1 or len(waiting) or 1
+
+    @contextlib.contextmanager
+    def _peer_present(self) -> Iterator[None]:
         try:
-            with _agent_present():
-                self._socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-        except BlockingIOError:
-            return False
-        return True
+            yield
+        except OSError as error:
+            # One without a number comes from the script, as when its alarm raises `TimeoutError`.
+            if error.errno is None:
+                raise
+            raise AgentError(self._gone) from error
 
 
-_GONE = "the site agent has gone; see its log, and start it again"
 _ONE_LOOP = (
-    "loop over wardround.connect() in one process. With several ranks, as under torchrun, only rank 0 may "
-    "do so, and it must broadcast the weights to the others"
+    "loop over wardround.connect() in one process, or in each rank of a job. Ranks that neither torchrun, "
+    "srun nor Lightning has started must call torch.distributed.init_process_group first"
 )
 _NO_SOCKET = (
-    "a site agent started this script, but standard input is not the agent's socket; a launcher must hand "
-    "its own standard input to the script, and not a pipe or /dev/null"
+    "a site agent started this script, but standard input is not the agent's socket. A launcher must hand "
+    "its own standard input to the script. Or else it must relay both input and output through pipes, and "
+    "keep the variable WARDROUND_TRAINER, as `docker run -i -e WARDROUND_TRAINER` does"
 )
 
 
-def _protocol_of_input() -> str | None:
+def protocol_of_input() -> str | None:
     """The agent's protocol, if standard input is its socket. The agent puts that into the name of its end."""
     try:
         borrowed = socket.socket(fileno=0)
@@ -147,6 +237,12 @@ def _protocol_of_input() -> str | None:
     return name.split(b"/")[1].decode() if is_agent else None
 
 
+def _is_socket(descriptor: int) -> bool:
+    with contextlib.suppress(OSError):
+        return stat.S_ISSOCK(os.fstat(descriptor).st_mode)
+    return False
+
+
 def _has_watchdog() -> bool:
     """Whether an agent's watchdog leads this process group, or is the first process in this namespace."""
     for process in os.getpgrp(), 1:
@@ -154,11 +250,3 @@ def _has_watchdog() -> bool:
             if Path(f"/proc/{process}/comm").read_bytes() == b"wardround-watch\n":
                 return True
     return False
-
-
-@contextlib.contextmanager
-def _agent_present() -> Iterator[None]:
-    try:
-        yield
-    except ConnectionError as error:
-        raise AgentError(_GONE) from error

@@ -22,7 +22,7 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from ._link import AgentError, Link
+from ._link import AgentError, Link, Offer, OnlyRank
 
 
 class Turns:
@@ -34,9 +34,8 @@ class Turns:
         self._record.write(0, _Phase.ANSWERED)
         self._round: int | None = None
 
-    @contextlib.contextmanager
-    def asking(self, samples: int) -> Iterator[None]:
-        """Ends the last task's turn, and asks for another task. Read the agent's reply inside this."""
+    def ask(self, samples: int, sharded: bool) -> tuple[Offer, Turn] | None:
+        """Ends the last task's turn, and asks for another task. A single rank's shard is the whole site."""
         self._link.claim()
         with self._record.locked():
             number, phase = self._record.read()
@@ -46,15 +45,17 @@ class Turns:
                     "loop over wardround.connect() in one place, and do not interrupt its wait"
                 )
             self._write(number + 1, _Phase.ASKING, "ready", round=self._round, samples=samples)
-        yield
+        offer = self._link.receive_offer()
         with self._record.locked():
             if self._record.read()[1] is _Phase.ASKING:
                 self._record.write(number + 1, _Phase.OPEN)
+        if offer is None:
+            return None
+        self._round = round = offer.fields["round"]
+        return offer, Turn(self, number + 1, round)
 
-    def begin(self, round: int) -> Turn:
-        """The turn of the task that the agent has just sent. Call this inside `asking`."""
-        self._round = round
-        return Turn(self, self._record.read()[0], round)
+    def hang_up(self) -> None:
+        self._link.hang_up()
 
     def send_exception(self, message: str) -> None:
         """The script is about to exit, so this belongs to whichever task is under way."""
@@ -78,7 +79,7 @@ class Turns:
 
 
 @dataclass(frozen=True)
-class Turn:
+class Turn(OnlyRank):
     """One task's use of the link. It ends when the script asks for the next task."""
 
     turns: Turns

@@ -1,0 +1,111 @@
+"""Trainers that reach the real agent through pipes, as under `srun` or in a container."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import wardround
+from agent import ROOT
+from alliance import command
+from cluster import TIMEOUT_S, wait_for
+from launched import LOOP, PIPED, dev
+from old_kernel import without
+
+UNDER_AN_AGENT = os.environ | {"WARDROUND_TRAINER": "1"}
+TALKATIVE = """
+import multiprocessing, subprocess, numpy as np, wardround
+
+def submit(task):
+    task.submit({"w": task.weights["w"] + np.sin(np.arange(50_000)) / 4})
+
+if __name__ == "__main__":
+    print("loading", end="", flush=True)
+    subprocess.Popen(["sh", "-c", 'while printf %s "$0"; do sleep 0.002; done', '{"kind": "ready"}'])
+    for task in wardround.connect(samples=1):
+        task.evaluate(loss=1.5, records=10)
+        print("training on", task.version, end="", flush=True)
+        worker = multiprocessing.get_context("spawn").Process(target=submit, args=[task])
+        (worker.start(), worker.join()) if task.version else submit(task)
+    print("the end")
+"""
+
+
+@pytest.fixture(autouse=True)
+def desk(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    # The saved step of so large a float32 tensor would be rounded to 15 bits.
+    wardround.save_model({"w": np.zeros(50_000, np.float64)}, "first.safetensors")
+    Path("train.py").write_text(TALKATIVE)
+
+
+def assert_two_true_steps():
+    model = wardround.load_model("trial/s.safetensors")
+    np.testing.assert_allclose(model["w"], np.sin(np.arange(50_000)) / 2, atol=1e-5)
+
+
+def test_prints_go_to_the_log_and_the_update_to_the_agent():
+    status, output = dev(*PIPED, sys.executable, "train.py")
+    assert status == 0, output
+    assert_two_true_steps()
+    log = Path("trial/site-0.log").read_text()
+    assert all(text in log for text in ("loading", "training on", "the end", '{"kind": "ready"}'))
+    assert "wardround-link" not in log and "restarting" not in log
+
+
+def test_a_line_that_the_launcher_loses_costs_a_round_and_spoils_no_version():
+    script = 'exec < <(cat); "$@" | if mkdir once 2> /dev/null; then sed -u "/link 696-/d"; else cat; fi'
+    status, output = dev("bash", "-c", script, "-", sys.executable, "train.py")
+    assert status == 0, output
+    assert_two_true_steps()
+    assert sum("is damaged" in log.read_text() for log in Path("trial").glob("site-*.log")) == 1
+
+
+def test_a_job_that_the_agent_cannot_kill_ends_when_its_input_does():
+    script = "import time, wardround\nwardround.connect(samples=1)\ntime.sleep(3600)"
+    words = [sys.executable, "-c", script]
+    job = subprocess.run(words, input=b"", capture_output=True, env=UNDER_AN_AGENT, timeout=TIMEOUT_S)
+    assert job.returncode == 1 and b"the site agent has gone" in job.stderr
+
+
+@pytest.mark.parametrize("under", [[], without("namespaces")], ids=["as it is", "Landlock alone"])
+def test_srun_can_give_its_allocation_back_when_the_agent_is_killed(alliance, under):
+    """This stand-in goes on after the signal, so it must also be killed."""
+    alliance.start_nodes()
+    alliance.enrol()
+    alliance.start_study()
+    alliance.run("approve charter.json --kit a")
+    Path("srun").write_text("""#!/bin/sh
+        exec 3> work/alive 2> /dev/null; flock 3
+        trap 'touch work/given-back' TERM
+        echo queued
+        while :; do sleep 0.1; done
+    """)
+    Path("work").mkdir()
+    Path("srun").chmod(0o755)
+    agent = alliance.start("a", under + command(f"site --kit a --state a.state -- {Path.cwd()}/srun"))
+    wait_for(lambda: "queued" in alliance.log("a"), "srun to start")
+    agent.kill()
+    wait_for(Path("work/given-back").exists, "srun to be told")
+    wait_for(lambda: subprocess.run(["flock", "-n", "work/alive", "true"]).returncode == 0, "srun to end")
+
+
+def test_nothing_is_sent_into_a_file():
+    with open("job.out", "w") as file:
+        streams = {"input": b"", "stdout": file, "stderr": subprocess.PIPE}
+        job = subprocess.run([sys.executable, "-c", LOOP], env=UNDER_AN_AGENT, **streams)
+    assert b"both input and output" in job.stderr and not Path("job.out").read_text()
+
+
+def test_the_example_in_r_learns():
+    os.mkdir("r"), os.chdir("r")
+    subprocess.run(command("init"), check=True)
+    words = [*command("dev -- Rscript"), ROOT / "examples/r/train.R", "{site}"]
+    subprocess.run(words, check=True, timeout=TIMEOUT_S)
+    first, second, *others = wardround.load_model("trial/example.safetensors")["weight"]
+    assert min(first, -second) > 1 > max(map(abs, others))
+    assert json.loads(Path("trial/example.history.jsonl").read_text().splitlines()[-1])["auroc"] > 0.85

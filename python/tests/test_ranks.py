@@ -1,0 +1,255 @@
+"""Several ranks run the same loop, and the agent sees one trainer."""
+
+import json
+import socket
+import sys
+import textwrap
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+
+import ranks_site
+import wardround
+from agent import Agent
+from launched import PIPED, TORCHRUN, dev
+from wardround._metrics import from_agent, measure
+
+# It starts three ranks that share its input, and leaves the others running if one dies. They find each
+# other through a stand-in for PyTorch's store, since importing PyTorch would take most of each test's time.
+THREE_RANKS = """
+import os, pathlib, sys, time, types, multiprocessing, numpy as np, wardround
+barrier = multiprocessing.Barrier(3).wait
+rank = 1 if os.fork() == 0 else 2 if os.fork() == 0 else 0
+notice = pathlib.Path("notice")
+store = types.SimpleNamespace(
+    set=lambda _, text: notice.symlink_to(text),
+    check=lambda _: notice.is_symlink(),
+    get=lambda _: bytes(notice.readlink()),
+)
+sys.modules["torch.distributed"] = types.SimpleNamespace(
+    is_available=lambda: True, is_initialized=lambda: True, get_rank=lambda: rank, get_world_size=lambda: 3,
+    distributed_c10d=types.SimpleNamespace(_get_default_store=lambda: store),
+)
+def moved(task, step=0.25):
+    return {name: array + step for name, array in task.weights.items()}
+"""
+
+
+@pytest.fixture(autouse=True)
+def desk(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    monkeypatch.setenv("MASTER_ADDR", "127.0.0.1")
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+
+
+def ranks(script):
+    return Agent([sys.executable, "-c", THREE_RANKS + textwrap.dedent(script)])
+
+
+@pytest.mark.parametrize(
+    ("launcher", "framework"),
+    [(TORCHRUN[1:], "ddp"), ([], "lightning"), (TORCHRUN[1:], "transformers")],
+    ids=["torchrun and DDP", "Lightning starts its ranks", "torchrun and Hugging Face"],
+)
+def test_two_ranks_take_the_step_of_one_process_with_all_the_records(
+    model, frameworks_python, launcher, framework
+):
+    """The frameworks would take more steps, but the round's time is up."""
+    torch.manual_seed(0)
+    with Agent([frameworks_python, *launcher, ranks_site.__file__, framework]) as agent:
+        for number in 1, 2:
+            net = ranks_site.Net()
+            wardround.save_model(net.state_dict(), model)
+            ranks_site.step(net, ranks_site.RECORDS)
+            agent.give(model, time_left=0, round=number)
+            assert agent.receive()["records"] == 4
+            expected = -ranks_site.RATE * torch.cat([net.bias.grad, net.weight.grad[0]])
+            np.testing.assert_allclose(agent.update(), expected, atol=1e-6)
+        agent.finish()
+
+
+def test_unequal_shards_give_the_samples_and_figures_of_the_pooled_records(model):
+    script = """
+        values = np.split(np.random.default_rng(0).random(30), [7, 7])[rank]
+        for task in wardround.connect(samples=len(values) or 1, sharded=True):
+            task.evaluate(values > 0.4, values, loss=values.mean() if len(values) else None)
+            task.report(total=values, mean=values, age=values, cells=np.bincount(values > 0.4, minlength=2))
+            task.submit(moved(task))
+            barrier()
+    """
+    values = np.random.default_rng(0).random(30)
+    metrics = {"total": "sum", "mean": "mean", "age": {"feature": {"range": [0, 1], "bins": 3}}}
+    with ranks(script) as agent:
+        assert agent.receive()["samples"] == 31
+        file, task = model.read_bytes(), {"study": "s", "version": 0, "round": 1, "settings": ""}
+        cells = {"cells": {"histogram": {"shape": [2]}}}
+        agent.send("task", file, **task, time_left=None, metrics=metrics | cells, bytes=len(file))
+        evaluation = agent.receive()
+        assert (evaluation["records"], evaluation["loss"]) == (30, pytest.approx(values.mean()))
+        assert evaluation["floats"].tolist() == [*values[values > 0.4], *values[values <= 0.4]]
+        for name, metric in from_agent(metrics).items():
+            expected = {key: pytest.approx(it) for key, it in measure(name, metric, values, 30).items()}
+            assert agent.receive()["measurement"] == expected
+        assert agent.receive()["measurement"] == {"counts": np.bincount(values > 0.4).tolist()}
+        assert agent.update().tolist() == [0.25] * 5
+        agent.finish()
+
+
+@pytest.mark.parametrize(
+    ("sharded", "doubtful", "total", "advice"),
+    [(False, "rank", 5, "sharded=True"), (True, "[1, np.nan, 1][rank]", 15, "only 2 of 3 ranks")],
+)
+def test_a_figure_that_covers_only_part_of_the_site_is_left_out(
+    model, capfd, sharded, doubtful, total, advice
+):
+    script = f"""
+        for task in wardround.connect(samples=9, sharded={sharded}):
+            task.report(doubtful={doubtful}, sound=5)
+            barrier()
+            if rank == 0:
+                task.submit(moved(task))
+            barrier()
+    """
+    with ranks(script) as agent:
+        agent.give(model, metrics={"doubtful": "sum", "sound": "sum"})
+        assert agent.receive()["measurement"] == {"value": total}
+        assert agent.update().tolist() == [0.25] * 5
+        agent.finish()
+    assert advice in capfd.readouterr().err
+
+
+def test_ranks_that_declare_different_samples_are_told_about_shards(model):
+    with ranks("for task in wardround.connect(samples=10 + rank): barrier()") as agent:
+        [refusal] = [it for it in map(json.loads, agent.stream) if it["kind"] != "ready"]
+        assert "sharded=True" in refusal["message"]
+
+
+def test_ranks_that_did_not_train_together_send_no_update(model):
+    script = "for task in wardround.connect(samples=1, sharded=True): task.submit(moved(task, 1 + rank // 2))"
+    with ranks(script) as agent:
+        agent.give(model)
+        assert "did not train together" in agent.receive()["message"]
+        agent.finish()
+
+
+def test_all_ranks_stop_at_the_same_batch_when_time_is_up_or_the_round_is_cancelled(model):
+    """One that went on would wait at the barrier for ever."""
+    script = """
+        for task in wardround.connect(samples=1):
+            barrier()
+            task.report(started=1)
+            while not (task.should_stop if task.round % 4 else task.cancelled):
+                barrier()
+                time.sleep(0.004 * ((rank + task.round) % 3))
+            task.submit(moved(task))
+    """
+    with ranks(script) as agent:
+        for number in range(1, 30, 2):
+            agent.give(model, time_left=0.03, round=number, metrics={"started": "sum"})
+            assert [agent.receive()["kind"] for _ in range(2)] == ["metric", "update"]
+            agent.give(model, round=number + 1, metrics={"started": "sum"})
+            time.sleep(0.03)
+            agent.send("cancel")
+        agent.finish()
+
+
+def test_a_rank_with_more_batches_is_answered_while_the_others_wait_for_it(model):
+    script = """
+        for task in wardround.connect(samples=1, sharded=True):
+            assert not any(task.should_stop for _ in range(10 * rank))
+            barrier()
+            task.submit(moved(task))
+    """
+    with ranks(script) as agent:
+        agent.give(model)
+        agent.update()
+        agent.finish()
+
+
+@pytest.mark.parametrize(
+    ("death", "told"), [("os.kill(os.getpid(), 9)", "rank 2 has ended"), ("{}[7]", "KeyError: 7 (in rank 2)")]
+)
+def test_a_rank_that_dies_withdraws_the_site_although_rank_0_has_submitted_and_hangs(model, death, told):
+    script = f"""
+        for task in wardround.connect(samples=1):
+            barrier()
+            if rank < 2:
+                task.submit(moved(task))
+            barrier()
+            {death} if rank == 2 else barrier()
+    """
+    with ranks(script) as agent:
+        agent.give(model)
+        assert told in agent.receive()["message"]
+        assert agent.stream.readline() == b""
+
+
+def test_a_rank_that_dies_after_its_part_costs_no_round(model):
+    script = """
+        for task in wardround.connect(samples=1):
+            barrier()
+            task.submit(moved(task))
+            if rank == 1:
+                os._exit(1)
+    """
+    with ranks(script) as agent:
+        agent.give(model)
+        agent.update()
+        assert "rank 1 has ended" in agent.receive()["message"]
+
+
+def test_rank_0_serves_neither_a_stranger_nor_a_second_process_of_one_rank(model):
+    with ranks("for task in wardround.connect(samples=1, sharded=True): task.submit(moved(task))") as agent:
+        agent.give(model)
+        agent.update()
+        host, port, secret = str(Path("notice").readlink()).split()
+        with socket.create_connection((host, port)) as stranger:
+            stranger.sendall(b"0" * len(secret))
+            assert stranger.recv(1) == b""
+        with socket.create_connection((host, port)) as second:
+            second.sendall(secret.encode() + b'{"kind": "ready", "rank": 1, "samples": 1, "sharded": true}\n')
+            assert "another process is rank 1" in second.makefile().read()
+        agent.give(model)
+        agent.update()
+        agent.finish()
+
+
+def test_a_lone_script_that_has_imported_lightning_may_still_submit_in_a_worker(model):
+    script = """
+        import multiprocessing, sys
+        sys.modules["lightning.fabric"] = sys
+        for task in wardround.connect(samples=1):
+            task.evaluate(loss=2.0, records=7)
+            with multiprocessing.Pool(1) as pool:
+                pool.apply(task.submit, [task.weights])
+    """
+    with Agent.running(script) as agent:
+        for _ in range(2):
+            agent.give(model)
+            assert [agent.receive()["kind"] for _ in range(2)] == ["evaluation", "update"]
+        agent.finish()
+
+
+def test_the_tasks_of_srun_finish_a_study_in_which_one_dies(model):
+    Path("train.py").write_text("""
+import os, wardround
+for task in wardround.connect(samples=10, sharded=True):
+    if task.round == 2 and (os.environ["SLURM_JOB_ID"], os.environ["SLURM_PROCID"]) == ("0", "1"):
+        os._exit(1)
+    task.evaluate(loss=1.5 + int(os.environ["SLURM_PROCID"]), records=10)
+    task.submit({name: array + 0.25 for name, array in task.weights.items()})
+""")
+    srun = """
+        export SLURM_JOB_ID={site} SLURM_STEP_ID=$SRANDOM SLURM_STEP_NUM_TASKS=2 SLURM_STEP_NUM_NODES=1
+        SLURM_PROCID=1 "$0" train.py < /dev/null & SLURM_PROCID=0 "$0" train.py; wait
+    """
+    status, output = dev(*PIPED, "bash", "-c", srun, sys.executable, exact_metrics=True)
+    assert status == 0, output
+    np.testing.assert_allclose(wardround.load_model("trial/s.safetensors")["b"], 0.5, rtol=1e-5)
+    last = json.loads(Path("trial/s.history.jsonl").read_text().splitlines()[-1])
+    assert (last["records"], last["loss"]) == (60, pytest.approx(2))
+    assert "rank 1 has ended" in Path("trial/site-0.log").read_text()

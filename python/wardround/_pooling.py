@@ -1,0 +1,119 @@
+"""Makes one site's answer out of what each of its ranks has reported and submitted."""
+
+from __future__ import annotations
+
+import logging
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._file import Model
+from ._tensors import is_torch, to_array
+
+log = logging.getLogger("wardround")
+
+_VALUES_IN_A_SKETCH = 1024
+# Devices that work on the same numbers may still round them differently.
+_TOLERANCE = 1e-3
+
+
+@dataclass(frozen=True)
+class Message:
+    """A message for the agent, with the arrays that follow it."""
+
+    kind: str
+    payload: Sequence[NDArray[Any]]
+    fields: dict[str, Any]
+
+
+def site_figures(ranks: Sequence[Sequence[Message]], *, sharded: bool) -> list[Message]:
+    """The evaluation and the metrics of the whole site, from those of each rank.
+
+    Figures of shards are pooled. Otherwise each is about the whole site, and counts once.
+    """
+    versions: dict[str, list[Message]] = {}
+    for messages in ranks:
+        for message in messages:
+            name = f"`{message.fields['name']}`" if message.kind == "metric" else "the evaluation"
+            versions.setdefault(name, []).append(message)
+    figures = []
+    for name, parts in versions.items():
+        if sharded and len(parts) == len(ranks):
+            figures.append(_pool_metric(parts) if parts[0].kind == "metric" else _pool_evaluation(parts))
+        elif sharded:
+            log.warning("leaving out %s, since only %d of %d ranks have it", name, len(parts), len(ranks))
+        elif all(_is_close(parts[0].fields, part.fields) for part in parts[1:]):
+            figures.append(parts[0])
+        else:
+            log.warning(
+                "leaving out %s, since the ranks differ on it. If each has its own records, pass "
+                "sharded=True to wardround.connect",
+                name,
+            )
+    return figures
+
+
+def sketch(model: Model, weights: object) -> list[float] | None:
+    """The steps of evenly spaced weights. It is `None` unless all of those are given, and finite."""
+    old = {name: array for name, array in sorted(model.unfrozen().items()) if array.dtype.kind == "f"}
+    stride = (sum(array.size for array in old.values()) // _VALUES_IN_A_SKETCH + 1) | 1
+    steps: list[float] = []
+    if not isinstance(weights, Mapping) or not weights:
+        return None
+    position = 0
+    for name, array in old.items():
+        new, chosen = weights.get(name, array), slice(-position % stride, None, stride)
+        position += array.size
+        try:
+            # Only the chosen values leave a GPU.
+            values = to_array((new if is_torch(new) else to_array(new)).reshape(-1)[chosen])
+            steps += np.subtract(values, array.reshape(-1)[chosen], dtype=np.float64).tolist()
+        except (TypeError, ValueError):
+            return None
+    return steps if np.isfinite(steps).all() else None
+
+
+def trained_together(first: Sequence[float], other: Sequence[float]) -> bool:
+    """Whether two sketches mostly agree. Not all need to, since each rank has its own batch statistics."""
+    moved = np.logical_or(first, other)
+    return bool(2 * np.isclose(first, other, rtol=10 * _TOLERANCE, atol=0)[moved].sum() >= moved.sum())
+
+
+def _pool_evaluation(parts: Sequence[Message]) -> Message:
+    positives, negatives = (np.concatenate([part.payload[side] for part in parts]) for side in (0, 1))
+    losses = [(part.fields["loss"], part.fields["records"]) for part in parts if part.fields["records"]]
+    records = sum(count for _, count in losses)
+    has_loss = records and all(loss is not None for loss, _ in losses)
+    loss = sum(loss * (count / records) for loss, count in losses) if has_loss else None
+    fields = {"records": records, "loss": loss, "positives": len(positives), "negatives": len(negatives)}
+    return Message("evaluation", (positives, negatives), parts[0].fields | fields)
+
+
+def _pool_metric(parts: Sequence[Message]) -> Message:
+    shards = [part.fields["measurement"] for part in parts]
+    pooled: dict[str, Any] = {}
+    if "counts" in shards[0]:
+        pooled["counts"] = np.sum([shard["counts"] for shard in shards], axis=0).tolist()
+    if "records" in shards[0]:
+        pooled["records"] = sum(shard["records"] for shard in shards)
+        shares = np.array([shard["records"] for shard in shards]) / max(pooled["records"], 1)
+        means = np.array([shard["value"] for shard in shards])
+        pooled["value"] = float(shares @ means)
+        if "variance" in shards[0]:
+            spreads = [shard["variance"] for shard in shards] + (means - pooled["value"]) ** 2
+            pooled["variance"] = float(shares @ spreads)
+    elif "value" in shards[0]:
+        pooled["value"] = sum(shard["value"] for shard in shards)
+    return Message("metric", (), parts[0].fields | {"measurement": pooled})
+
+
+def _is_close(one: Any, other: Any) -> bool:
+    if isinstance(one, dict):
+        return one.keys() == other.keys() and all(_is_close(one[key], other[key]) for key in one)
+    if isinstance(one, float) and isinstance(other, float):
+        return math.isclose(one, other, rel_tol=_TOLERANCE)
+    return bool(one == other)
