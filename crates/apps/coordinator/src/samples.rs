@@ -44,8 +44,6 @@ const WITHOUT_SAMPLES: &[&str] = &[
     // The site's and the trainer's samples have these.
     "model::metrics::evaluation::Measurement",
     "secagg::secrets::Secrets",
-    // These are the encodings of a scope and a claim, which have samples.
-    "secagg::inquest::stored::",
 ];
 
 #[test]

@@ -84,7 +84,7 @@ export function drawMetrics({ status, history }) {
   }
 }
 
-/** The version that a figure describes, and its number of sites. A cluster of format 6 does not log them. */
+/** The version that a figure describes, and its number of sites. Lines of format 6 lack them. */
 function describeSource(metrics, name) {
   const { evaluated_version, sites, counted_sites } = metrics?.provenance ?? {};
   if (!sites || !Object.hasOwn(sites, name)) return null;

@@ -109,7 +109,6 @@ fn small_variances_survive_a_whole_round_of_a_packed_model() {
     }
 }
 
-/// A round that release 0.2.0 began has uploads of this length.
 #[test]
 fn a_model_without_notes_is_packed_as_before() {
     let words = |name| {

@@ -42,7 +42,7 @@ pub mod route {
     pub const CONSISTENCY: &str = "/v1/audit/consistency";
     /// `POST` nothing, get a fresh `Certificate` for the caller's key.
     pub const RENEW: &str = "/v1/renew";
-    /// `GET` the origin that an operator's `Order` must name, or `null` before format 7.
+    /// `GET` the origin that an operator's `Order` must name, or `null` until the cluster has formed.
     pub const ORIGIN: &str = "/v1/origin";
     /// `GET` the sites that a waiver would have to name after `study restore` to the version of a `VersionQuery`.
     pub const EXPOSED: &str = "/v1/exposed";

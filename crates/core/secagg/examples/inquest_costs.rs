@@ -34,7 +34,7 @@ fn main() {
     let projector = Projector::new(&Challenge([2; 32]), encoding.shape());
     let upload = timed("node, every round: project an upload", || projector.project(&words));
     let cancel = masks_with(absent).negated();
-    for update in [UpdateCheck::Length, UpdateCheck::Ranges, UpdateCheck::None] {
+    for update in [UpdateCheck::Length, UpdateCheck::None] {
         println!("an inquest whose check of the update is {update:?}:");
         let scope = Scope { histograms: Default::default(), update };
         let probe = projector.probe(scope);

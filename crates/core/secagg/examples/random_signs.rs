@@ -76,7 +76,7 @@ fn play(terms: Privacy, site: Site, seed: u32) -> (bool, f64) {
     };
     let extent = Extent { len: VALUES, limit: 1.0, format: Format::Float32 };
     let encoding = NoisedEncoding::new(Privacy { noise_steps: 0, ..terms }, vec![extent]).unwrap();
-    let scope = Scope { histograms: Default::default(), update: UpdateCheck::Ranges };
+    let scope = Scope { histograms: Default::default(), update: UpdateCheck::Length };
     let probe = Projector::new(&Challenge(rng.random()), encoding.shape()).probe(scope);
     let project = |first: &[u32], second: &[u32]| {
         let difference = words(|at| second[at].wrapping_sub(first[at].wrapping_mul(signs[at])).cast_signed());

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use wardround_identity::{Digest, Signed};
 use wardround_protocol::{Confirmation, Cursor, PendingProofs, Placed, ProofRequest, Question, Stage};
-use wardround_secagg::inquest::{Projection, UpdateCheck};
+use wardround_secagg::inquest::Projection;
 use wardround_secagg::{RingIndex, Secrets};
 
 use super::memory::{Case, Cases, only};
@@ -100,11 +100,7 @@ impl Prover {
             // Whether the site could answer a shifted residue would tell one bit of its update.
             return Ok(None);
         }
-        let asked = match (scope.update, &proof_request.residue) {
-            (UpdateCheck::Length, all) => Digest::of_value("wardround question v1", &(challenge, scope, all)),
-            // No other row is used then, and the site may have recorded the question under release 0.2.0.
-            (_, all) => Digest::of_value("wardround question v1", &(challenge, scope, all.first_rows())),
-        };
+        let asked = Digest::of_value("wardround question v1", &(challenge, scope, &proof_request.residue));
         require(only(&mut case.question, &asked), Misbehaviour::SecondChallenge)?;
 
         let mut tasks = Vec::new();

@@ -1,4 +1,4 @@
-//! The mark that says which format a folder is in. It is an empty file's name, such as `format-6`, so it has no bytes to rot.
+//! The mark that says which format a folder is in. It is an empty file's name, such as `format-8`, so it has no bytes to rot.
 
 use std::io;
 

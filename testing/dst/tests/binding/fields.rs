@@ -147,8 +147,8 @@ fn others_than(value: &Value) -> Vec<Value> {
             Some(whole) => vec![json!(whole.wrapping_add(1)), json!(whole / 2)],
             None => vec![json!(it.as_f64().unwrap() / 2.0), json!(it.as_i64().unwrap_or(0) + 1)],
         },
-        // An inquest's check of the update is this name, or one of the two flags that release 0.2.0 had.
-        Value::String(text) if text == "length" => vec![json!(true), json!(false)],
+        // An inquest's check of the update has one of two names.
+        Value::String(text) if text == "length" => vec![json!("none")],
         // The first keeps hexadecimal valid, and the second keeps JSON valid.
         Value::String(text) => {
             let first = if text.starts_with('a') { 'b' } else { 'a' };

@@ -17,7 +17,6 @@ use crate::inquest::Shape;
 /// It alone decides how an update is clipped. The cohort has no part in that, so two attempts with one calibration
 /// clip the same update alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")] // The derived form is for text. `stored.rs` has the binary one.
 pub struct Calibration {
     /// A site whose whole update is in a higher class is an outlier, and is clipped.
     pub(super) bound: Class,
@@ -36,9 +35,9 @@ pub struct Calibration {
     pub(super) last_repeat: Option<RepeatCause>,
     /// Set for a strict round: how many times the budget for a site's norm is halved.
     pub(super) strict_mode: Option<u8>,
-    /// `None` in a round that began in format 6, whose uploads have no move marks and at most two words for a value.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) precision: Option<Precision>,
+    /// A calibration that was migrated from format 6 lacks it.
+    #[serde(default)]
+    pub(super) precision: Precision,
 }
 
 /// Why the size histograms or the sum had a round repeated.
@@ -51,7 +50,7 @@ pub enum RepeatCause {
     NoMedian,
     /// The bounds would clip more than the charter allows, and may not give way. The calibration stays as it is.
     BoundsFixed,
-    /// Even two words were too coarse for some tensor's mean. It gets more, except in format 6.
+    /// Even two words were too coarse for some tensor's mean. It gets more.
     LimitTooWide,
 }
 
@@ -107,11 +106,6 @@ impl Calibration {
     /// `colluders` sites together cannot cover the integers modulo 2^32. Nothing is packed, to stay accurate.
     pub fn strict(self, colluders: u32) -> Self {
         Self { strict_mode: Some(colluders.next_power_of_two().ilog2().saturating_sub(1) as u8), ..self }
-    }
-
-    /// The calibration for a round in format 7, in which a tensor can have as many words as its step needs.
-    pub fn in_format_7(self) -> Self {
-        Self { precision: Some(self.precision.unwrap_or_default()), ..self }
     }
 
     /// Whether a bound on the whole update has been learned. Until then, only the charter's limits hold.
@@ -178,7 +172,7 @@ impl Default for Calibration {
             unpacked_versions: 0,
             last_repeat: None,
             strict_mode: None,
-            precision: None,
+            precision: Precision::default(),
         }
     }
 }

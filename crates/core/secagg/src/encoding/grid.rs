@@ -109,8 +109,7 @@ pub(super) fn grids(
             Some(scale) => grid.scale = scale,
             None if extent.is_fixed() => {}
             None => {
-                let precision = calibration.precision.as_ref().filter(|_| extent.is_real());
-                grid.depth = precision.map_or(1, |precision| precision.limbs(tensor));
+                grid.depth = if extent.is_real() { calibration.precision.limbs(tensor) } else { 1 };
                 grid.low = Some(next_low..next_low + extent.len * usize::from(grid.depth));
                 grid.limb_bits = scales.limb_bits;
             }

@@ -30,7 +30,6 @@ mod noise;
 mod noised;
 mod precision;
 mod review;
-mod stored;
 mod terms;
 mod width;
 
@@ -121,8 +120,8 @@ impl Encoding {
         };
         let real_clip = clip.filter(|&clip| clip > 0.0);
         let norm = real_clip.unwrap_or(f64::INFINITY).min(whole.edge(bound));
-        // A charter that asks for a clip gets an inquest that can hold a site to it. Format 6 has no `precision`.
-        let has_one_scale = real_clip.is_some() && calibration.precision.is_some();
+        // A charter that asks for a clip gets an inquest that can hold a site to it.
+        let has_one_scale = real_clip.is_some();
         let scales = Scales::new(terms, norm, calibration.strict_mode, cohort);
         Ok(Self {
             grids: grid::grids(terms, calibration, scales, has_one_scale),
@@ -267,9 +266,9 @@ impl Encoding {
         first..first + self.extra_words
     }
 
-    /// Where the tensors' [move marks](precision) lie. A round in format 6 has none.
+    /// Where the tensors' [move marks](precision) lie.
     fn move_marks(&self) -> Range<usize> {
         let first = self.extra_range().end;
-        first..first + if self.calibration.precision.is_some() { self.grids.len() } else { 0 }
+        first..first + self.grids.len()
     }
 }

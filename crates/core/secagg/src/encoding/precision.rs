@@ -98,13 +98,6 @@ impl Encoding {
     }
 }
 
-/// The norm of a tensor's weights.
-pub(super) fn norm_of_weights(base: &impl BaseModel, tensor: usize, grid: &Grid) -> f64 {
-    let mut squares = 0.0;
-    read_weights(base, tensor, grid, |piece| squares += piece.iter().map(|it| it * it).sum::<f64>());
-    squares.sqrt()
-}
-
 /// The norm of the error that is accepted in a tensor however small its step. It is at most half a step of the number
 /// format in each weight, which saving the model rounds away anyway. A half-precision tensor is held to float32's.
 ///

@@ -63,7 +63,7 @@ impl Count<'_> {
     /// stay, so that each site is cut alike in both sums.
     pub fn repeat_finer(&self, row: usize, calibration: Calibration) -> Repeat {
         let mut calibration = if calibration.is_fixed { calibration } else { calibration.released() };
-        calibration.precision = calibration.precision.map(|it| it.for_small_steps(self));
+        calibration.precision = calibration.precision.for_small_steps(self);
         self.repeat_unpacked(RepeatCause::TooCoarse, row, calibration)
     }
 
@@ -99,7 +99,7 @@ impl Count<'_> {
     /// and the likeliest tensor is the one that is said to be smallest. A false mark costs no more than a true overflow,
     /// which any site can cause.
     fn overflowed_tensor(&self) -> Option<&TensorReports<'_>> {
-        // An upload from release 0.2.0 has only the clip mark.
+        // With no bound on the whole update, a clip mark can only be about a tensor.
         let is_marked = self.has_overflow_mark || self.has_clip_mark && self.encoding.bound == TOP_CLASS;
         let bounded =
             self.tensors.iter().filter(|tensor| is_marked && tensor.grid.overflow_bound().is_some());

@@ -14,7 +14,6 @@ mod proof_list;
 mod ranges;
 mod sketch;
 mod smallness;
-mod stored;
 #[cfg(test)]
 mod tests;
 

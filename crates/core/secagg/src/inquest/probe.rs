@@ -33,11 +33,10 @@ pub struct Scope {
 }
 
 /// What an inquest asks about the update. Asking costs more, and is possible only if the round's sum was opened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum UpdateCheck {
     None,
-    /// A range for each element row, which lets six times the honest norm pass. Format 6 has nothing better.
-    Ranges,
     /// A limit on the sum of the squares of the length rows.
     Length,
 }
@@ -92,11 +91,10 @@ impl Scope {
 
 impl Projections {
     /// The rows in `scope`. All others are zero.
-    fn select(&self, scope: Scope, shape: Shape) -> Projection {
+    fn select(&self, scope: Scope) -> Projection {
         let mut projection = match scope.update {
             UpdateCheck::None => Projection::default(),
-            UpdateCheck::Ranges => Projection::of(self.update, Default::default()),
-            UpdateCheck::Length => Projection::of(self.update, self.length_rows(shape).unwrap_or_default()),
+            UpdateCheck::Length => self.update,
         };
         for (value, row) in projection.rows_mut()[HISTOGRAM_ROWS].iter_mut().zip(scope.histograms.0) {
             let cells = self.cells.iter().skip(row.row as usize * CELLS).take(CELLS);
@@ -116,7 +114,7 @@ impl Probe {
     /// An upload's projection, less the open masks that `cancel` cancels. For an honest site, only its masks with
     /// counted neighbours keep this from being small.
     pub fn residue(&self, upload: &Projections, cancel: &Masks) -> Projection {
-        upload.select(self.scope, self.projector.shape) + self.project_masks(cancel)
+        upload.select(self.scope) + self.project_masks(cancel)
     }
 
     /// The same from the upload's words, for the site that still has them.

@@ -10,7 +10,7 @@ use crate::expand::{Sign, expand};
 use crate::histogram_rows;
 use crate::kdf::Label;
 
-/// The rows that release 0.2.0 had. An edge commits to each of them on its own.
+/// The rows before the length rows. An edge commits to each of them on its own.
 pub const ROWS: usize = 64;
 
 /// Each kind of word has rows of its own, or the slack that large ones need would hide a lie in small ones. Low limbs
@@ -52,17 +52,12 @@ pub struct Bounds {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Projection([[u32; 32]; LENGTH_ROWS.end / 32]);
 
-/// The two parts of a projection, as they are stored.
-pub(super) type FirstRows = [[u32; 32]; ROWS / 32];
-pub(super) type LengthRows = [[u32; 32]; (LENGTH_ROWS.end - ROWS) / 32];
-
 /// All that a node keeps of an upload in case of an inquest.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Projections {
     /// The projection of the update, whose histogram rows are zero.
-    pub(super) update: FirstRows,
+    pub(super) update: Projection,
     /// The masked total of each cell of each histogram row, little-endian, since nobody knows yet which will be in doubt.
-    /// The bytes of the length rows follow, except in format 6, whose entries have no other place for them.
     pub(super) cells: Vec<[u8; 2]>,
 }
 
@@ -165,40 +160,8 @@ impl Projection {
         self.0.as_flattened()
     }
 
-    /// The rows that release 0.2.0 had, which encode as its projections did.
-    pub fn first_rows(&self) -> [[u32; 32]; ROWS / 32] {
-        std::array::from_fn(|group| self.0[group])
-    }
-
-    pub(super) fn length_rows(&self) -> LengthRows {
-        std::array::from_fn(|group| self.0[ROWS / 32 + group])
-    }
-
-    pub(super) fn of(first: FirstRows, length: LengthRows) -> Self {
-        Self(std::array::from_fn(|group| *first.get(group).unwrap_or_else(|| &length[group - first.len()])))
-    }
-
     pub(super) fn rows_mut(&mut self) -> &mut [u32] {
         self.0.as_flattened_mut()
-    }
-}
-
-impl Projections {
-    /// False if the upload was projected in format 6.
-    pub fn has_length_rows(&self, shape: Shape) -> bool {
-        self.length_rows(shape).is_some()
-    }
-
-    /// Takes the length rows off projections that this release has made.
-    pub fn put_in_format_6(&mut self) {
-        self.cells.truncate(self.cells.len() - 2 * LENGTH_ROWS.len());
-    }
-
-    pub(super) fn length_rows(&self, shape: Shape) -> Option<LengthRows> {
-        let bytes = self.cells.get(shape.rows() * histogram_rows::CELLS..)?.as_flattened();
-        let words = bytes.as_chunks().0;
-        let group = |group: usize| std::array::from_fn(|index| u32::from_le_bytes(words[32 * group + index]));
-        (words.len() == LENGTH_ROWS.len()).then(|| std::array::from_fn(group))
     }
 }
 

@@ -69,11 +69,7 @@ impl Sketch {
         let cells = self.rows.as_chunks().0.iter().flat_map(histogram_rows::cells).map(u16::to_le_bytes);
         let mut update = self.update_rows();
         self.add_length_rows(&mut update);
-        let length_rows = update.rows()[LENGTH_ROWS].iter().flat_map(|row| [*row as u16, (row >> 16) as u16]);
-        Projections {
-            update: update.first_rows(),
-            cells: cells.chain(length_rows.map(u16::to_le_bytes)).collect(),
-        }
+        Projections { update, cells: cells.collect() }
     }
 
     pub(super) fn update_rows(&self) -> Projection {

@@ -179,7 +179,7 @@ impl Alliance {
         cohort.shuffle(&mut self.rng);
         cohort.truncate(self.invited);
         let weights = |sites: &[usize]| Weights::of(sites.iter().map(|&site| self.weights[site]));
-        let calibration = self.calibration.clone().in_format_7();
+        let calibration = self.calibration.clone();
         let encoding = Encoding::new(&self.terms, &calibration, weights(&cohort)).unwrap();
         cohort.retain(|site| !self.absent.contains(site));
         cohort.truncate(self.quorum);
@@ -315,9 +315,9 @@ pub fn any_calibration(
     postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
 }
 
-/// The same calibration in format 7, where a coordinator may ask for any number of limbs beyond the first in each tensor.
+/// The same calibration with these numbers of limbs beyond the first in each tensor.
 pub fn with_more_limbs(calibration: &Calibration, more_limbs: &[u8]) -> Calibration {
-    let mut bytes = postcard::to_stdvec(&calibration.clone().in_format_7()).unwrap();
+    let mut bytes = postcard::to_stdvec(calibration).unwrap();
     bytes.truncate(bytes.len() - 3);
     bytes.extend(postcard::to_stdvec(&(more_limbs, 0u32, 0u32)).unwrap());
     postcard::from_bytes(&bytes).unwrap()

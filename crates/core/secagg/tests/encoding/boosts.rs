@@ -54,19 +54,6 @@ fn a_large_model_holds_each_site_to_the_charters_clip_in_any_tensor() {
     }
 }
 
-#[test]
-fn format_6_still_packs_a_model_whose_updates_are_clipped() {
-    let alliance = alliance(Large, 1000).with_clip_norm(ClipNorm::Fixed(CLIP));
-    let calibration = Calibration::default();
-    let limbs = |calibration| {
-        Encoding::new(&alliance.terms, calibration, Weights::of(alliance.weights.clone()))
-            .unwrap()
-            .shape()
-            .limbs
-    };
-    assert_eq!([limbs(&calibration), limbs(&calibration.clone().in_format_7())], [0, 64_000]);
-}
-
 /// Each packed tensor then has a scale of its own, and the limit allows for all of them at their bounds together.
 #[test]
 #[should_panic(expected = "known issue: hidden-boost")]
@@ -92,7 +79,7 @@ fn a_light_site_cannot_hide_a_boost_in_its_low_limbs() {
 fn a_site_with_a_hundred_records_cannot_hide_a_boost_in_the_limbs_of_a_large_model() {
     let terms = Terms { clip_norm: ClipNorm::Fixed(10.0), ..Terms::uniform([200_000; 20], 1.0) };
     let cohort = Weights::of(uneven(300, [120_000, 100]));
-    let encoding = Encoding::new(&terms, &Calibration::default().in_format_7(), cohort).unwrap();
+    let encoding = Encoding::new(&terms, &Calibration::default(), cohort).unwrap();
     let mut words = aimed(&encoding, 100, 0..encoding.parameters(), 10.0);
     words[encoding.parameters()..][..encoding.shape().limbs as usize].fill(7 << 28);
     encoding.write_check_words(&mut words);

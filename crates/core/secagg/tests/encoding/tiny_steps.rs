@@ -155,13 +155,3 @@ fn the_last_limbs_of_a_sum_do_not_show_the_site_whose_values_are_smallest() {
     assert!(cosine.abs() < 0.1, "{cosine}");
     assert!(matches!(encoding.decode(sum, cohort, 0), Verdict::Good(_)));
 }
-
-/// Agents of release 0.2.0 may take part in it.
-#[test]
-fn a_round_in_format_6_is_refused_as_before_and_gets_no_more_words() {
-    let (terms, cohort) = (Terms::uniform([100], 1e12), Weights::of([1]));
-    let encoding = Encoding::new(&terms, &Calibration::default(), cohort).unwrap();
-    let words = encoding.encode(vec![1e-3; 100], &ZeroModel, 1, &[], &rounding(0)).unwrap().words;
-    let Verdict::Repeat(repeat) = encoding.decode(words, cohort, 0) else { panic!("it was not refused") };
-    assert_eq!((repeat.cause, repeat.next), (RepeatCause::LimitTooWide, Calibration::default()));
-}

@@ -108,7 +108,7 @@ impl Study {
             counted: enrolled / 2,
             exaggerate: (0, 1.0),
             clip_norm: ClipNorm::Outliers,
-            calibration: Calibration::default().in_format_7(),
+            calibration: Calibration::default(),
             rng,
         }
     }

@@ -106,7 +106,7 @@ impl World {
     /// Its bounds are tight, so a search follows if it convicts nobody.
     pub(super) fn inquiry_into_garbage(&self) -> Inquiry {
         let mut inquiry = self.next_version(3).inquiry.unwrap();
-        (inquiry.cause, inquiry.scope.update) = (InquestCause::Garbage, UpdateCheck::Ranges);
+        (inquiry.cause, inquiry.scope.update) = (InquestCause::Garbage, UpdateCheck::Length);
         let bounds = serde_json::from_str(r#"{"elements": 5}"#).unwrap();
         inquiry.claims.values_mut().for_each(|claim| claim.bounds = Some(bounds));
         inquiry

@@ -8,12 +8,8 @@ use super::*;
 
 const BINDING: &[u8; 32] = &CONTEXT;
 
-fn length_scope() -> Scope {
-    Scope { update: UpdateCheck::Length, ..scope() }
-}
-
 fn probe(rng: &mut SmallRng) -> Probe {
-    Projector::new(&Challenge(rng.random()), SHAPE).probe(length_scope())
+    Projector::new(&Challenge(rng.random()), SHAPE).probe(scope())
 }
 
 /// Words whose norm is this many times the bound, spread evenly over so many elements.
@@ -29,7 +25,7 @@ fn words_of(times: f64, elements: usize, rng: &mut SmallRng) -> Vec<u32> {
 fn share_that_passes(times: f64, elements: usize) -> f64 {
     let mut rng = SmallRng::seed_from_u64(1);
     let words = words_of(times, elements, &mut rng);
-    let claim = length_scope().claim(Projection::default(), bounds());
+    let claim = scope().claim(Projection::default(), bounds());
     let passes = |_: &u32| claim.allows(&probe(&mut rng).residue_of_words(&words, &Masks::default()));
     let share = (0..10_000).filter(passes).count() as f64 / 1e4;
     println!("{times} times the bound in {elements} elements: {share}");
@@ -52,7 +48,7 @@ fn the_length_rows_of_a_scattered_upload_measure_its_norm() {
     let shape = Shape { elements: 5 * BLOCK_WORDS as u32 + 17, ..SHAPE };
     let words = vec![1000; shape.words()];
     let mean_square = |_| {
-        let probe = Projector::new(&Challenge(rng.random()), shape).probe(length_scope());
+        let probe = Projector::new(&Challenge(rng.random()), shape).probe(scope());
         let rows = probe.residue(&probe.projector.project(&words), &Masks::default());
         assert_eq!(rows, probe.residue_of_words(&words, &Masks::default()));
         let squares = rows.rows()[LENGTH_ROWS].iter().map(|row| f64::from(row.cast_signed()).powi(2));
@@ -164,22 +160,9 @@ fn an_edges_commitments_for_one_check_have_nothing_in_common_with_those_for_anot
             .unwrap()
             .commitments()
     };
-    assert_eq!(made(length_scope(), 1, 2), made(length_scope(), 2, 1));
-    let (new, old) = (made(length_scope(), 1, 2).points(ROWS + 1), made(scope(), 1, 2).points(ROWS));
-    assert!(new.unwrap().iter().zip(old.unwrap()).all(|(new, old)| *new != old));
-}
-
-#[test]
-fn scopes_claims_and_projections_survive_both_encodings() {
-    let mut rng = SmallRng::seed_from_u64(8);
-    for update in [UpdateCheck::None, UpdateCheck::Ranges, UpdateCheck::Length] {
-        let scope = Scope { update, ..scope() };
-        let both = (scope, scope.claim(Projection::from_fn(|_| rng.random()), bounds()));
-        assert_eq!(both, postcard::from_bytes(&postcard::to_stdvec(&both).unwrap()).unwrap());
-        assert_eq!(both, serde_json::from_str(&serde_json::to_string(&both).unwrap()).unwrap());
-    }
-    let mut projections = probe(&mut rng).projector.project(&honest_words(&mut rng));
-    assert!(projections.has_length_rows(SHAPE));
-    projections.put_in_format_6();
-    assert!(!projections.has_length_rows(SHAPE) && projections.cells.len() == 2 * CELLS);
+    assert_eq!(made(scope(), 1, 2), made(scope(), 2, 1));
+    let with_update = made(scope(), 1, 2).points(ROWS + 1).unwrap();
+    let without =
+        made(Scope { update: UpdateCheck::None, ..scope() }, 1, 2).points(HISTOGRAM_ROWS.len()).unwrap();
+    assert!(with_update.iter().zip(without).all(|(one, other)| *one != other));
 }

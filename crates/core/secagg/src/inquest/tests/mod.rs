@@ -24,7 +24,7 @@ const NORM: f64 = 31_623.0;
 fn scope() -> Scope {
     let rows =
         [HistogramRow::new(0, 0..CELLS), HistogramRow::new(1, 0..CELLS), HistogramRow::new(0, 21..CELLS)];
-    Scope { histograms: HistogramRows::first_of(rows), update: UpdateCheck::Ranges }
+    Scope { histograms: HistogramRows::first_of(rows), update: UpdateCheck::Length }
 }
 
 fn bounds() -> Bounds {
@@ -164,14 +164,6 @@ fn top_bits_in_two_blocks_cancel_once_in_twice_the_blocks_length() {
     assert!((luck(ELEMENT_ROWS, flip(&[7, 39])) * 64.0 - 1.0).abs() < 0.12);
     assert!(luck(ELEMENT_ROWS, flip(&[0, 16, 32, 48])) * 64.0 < 1.12);
     assert_eq!(luck(ELEMENT_ROWS, flip(&[7, 8])), 0.0);
-}
-
-#[test]
-fn a_tenfold_update_passes_each_row_three_times_in_five() {
-    let boost = |words: &mut [u32]| words[..1000].iter_mut().for_each(|word| *word = word.wrapping_mul(10));
-    assert!((luck(element_rows(1), boost) / 0.604 - 1.0).abs() < 0.1);
-    assert!((luck(element_rows(4), boost) / 0.604f64.powi(4) - 1.0).abs() < 0.1);
-    assert!(luck(ELEMENT_ROWS, boost) < 1e-3);
 }
 
 #[test]
