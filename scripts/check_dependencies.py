@@ -43,6 +43,14 @@ LAYERS = {
 # Async runtimes, sockets and HTTP. No crate in crates/core may reach these, even through another crate.
 NOT_IN_CORE = {"async-io", "async-std", "http", "hyper", "mio", "reqwest", "smol", "socket2", "tokio", "ureq"}
 
+# The only crates that may depend on each of these, outside their tests. OpenDP brings some forty
+# packages, which would delay the build of all that lies above it. The frozen code is for old data alone.
+ONLY_USERS = {
+    "opendp": {"wardround-gaussian"},
+    "wardround-gaussian": {"wardround-site"},
+    "wardround-legacy": {"wardround-audit", "wardround-migration", "wardround-site"},
+}
+
 
 def problems(metadata: dict) -> Iterator[str]:
     """What is wrong in the output of `cargo metadata`."""
@@ -69,6 +77,9 @@ def problems(metadata: dict) -> Iterator[str]:
         for other in graph[own]:
             if other in folders and folders[other] not in LAYERS[folder]:
                 yield f"{name} in {folder} may not depend on {packages[other]['name']} in {folders[other]}"
+            used = packages[other]["name"]
+            if name not in ONLY_USERS.get(used, {name}):
+                yield f"{name} may not depend on {used} outside its tests; see ONLY_USERS"
         for chain in chains(graph, own) if folder == "crates/core" else []:
             if packages[chain[-1]]["name"] in NOT_IN_CORE:
                 names = " -> ".join(packages[link]["name"] for link in chain)

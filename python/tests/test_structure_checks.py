@@ -33,6 +33,9 @@ def test_the_core_may_not_reach_tokio_even_through_another_library(metadata):
         ("wardround-replica", "wardround-faulty-disk"),
         ("wardround-ledger", "wardround-disk"),
         ("wardround-net", "wardround-coordinator"),
+        ("wardround-privacy", "opendp"),
+        ("wardround-protocol", "wardround-gaussian"),
+        ("wardround-ledger", "wardround-legacy"),
     ],
 )
 def test_only_tests_may_depend_on_a_higher_layer(metadata, user, used):

@@ -16,7 +16,7 @@ fn main() {
             StudySize { values, versions, invite: 300, honest_sites: 185, colluders: 15, max_samples: 2700 };
         let terms = Privacy::new(request, size).expect("these terms fit");
         let (update, began) = (vec![1e-4; values as usize], Instant::now());
-        let noise = Noise::draw(&terms);
+        let noise = Noise::draw(&terms, wardround_gaussian::sample);
         let drawn = began.elapsed();
         noise.add(&update, &mut rand::rng());
         println!(

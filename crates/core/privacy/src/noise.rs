@@ -2,7 +2,6 @@
 
 use std::{fmt, mem, thread};
 
-use opendp::traits::samplers::sample_discrete_gaussian;
 use rand::CryptoRng;
 use wardround_planted::{Bug, is_planted};
 use zeroize::Zeroizing;
@@ -32,14 +31,13 @@ const LEAST_PART: usize = 1 << 14;
 const SPARE_WORDS: usize = 1 << 10;
 
 impl Noise {
-    /// Draws from OpenDP's exact sampler of the discrete Gaussian (Canonne, Kamath and Steinke, 2020). That takes a few
-    /// microseconds of one core for each value.
-    pub fn draw(terms: &Privacy) -> Self {
+    /// `sample` must give one exact, secret sample of the discrete Gaussian with that deviation, as `wardround_gaussian` does.
+    pub fn draw(terms: &Privacy, sample: fn(u32) -> i64) -> Self {
         let values = terms.values as usize;
         let mut words = Zeroizing::new(vec![0; values + SPARE_WORDS]);
         words.truncate(values);
         let deviation = if is_planted(Bug::HalfTheNoise) { terms.noise_steps / 2 } else { terms.noise_steps };
-        let fill = |part: &mut [u32]| part.fill_with(|| sample(deviation));
+        let fill = |part: &mut [u32]| part.fill_with(|| sample(deviation) as u32);
         let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
         thread::scope(|scope| {
             let mut parts = words.chunks_mut(values.div_ceil(threads).max(LEAST_PART));
@@ -94,12 +92,6 @@ impl fmt::Debug for Noised {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Noised(redacted)")
     }
-}
-
-/// One sample, modulo 2^32.
-fn sample(deviation: u32) -> u32 {
-    let sample = sample_discrete_gaussian(deviation.into()).expect("the operating system gives random bytes");
-    i64::try_from(sample).expect("no sample is four billion deviations from zero") as u32
 }
 
 /// Rounds up with a probability that is the fraction, so the result is unbiased. Its magnitude is below 2^30.

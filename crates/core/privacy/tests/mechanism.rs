@@ -87,8 +87,10 @@ fn noise_for_a_hospital_costs_a_patients_budget_four_times_and_noise_for_patient
 fn the_best_test_of_a_planted_update_against_zeros_is_right_as_often_as_the_hospital_is_told() {
     const STUDIES: u32 = 4000;
     let terms = terms(Unit::Hospital, 8.0, 1, 4, 3).unwrap();
-    let upload =
-        |update: f32| Noise::draw(&terms).add(&[update], &mut rand::rng()).into_words()[0].cast_signed();
+    let upload = |update: f32| {
+        Noise::draw(&terms, wardround_gaussian::sample).add(&[update], &mut rand::rng()).into_words()[0]
+            .cast_signed()
+    };
     let sum = |planted: f32| f64::from(upload(planted) + upload(0.0) + upload(0.0)) / terms.scale();
     let is_right = |study: &u32| {
         let is_planted = study.is_multiple_of(2);

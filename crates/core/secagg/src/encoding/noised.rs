@@ -130,7 +130,9 @@ mod tests {
         let encoding = encoding();
         let mut sum = vec![0u32; encoding.shape().words()];
         for _ in 0..SITES {
-            let words = encoding.encode(Noise::draw(encoding.terms()).add(&[0.5; 1002], &mut rand::rng()));
+            let words = encoding.encode(
+                Noise::draw(encoding.terms(), wardround_gaussian::sample).add(&[0.5; 1002], &mut rand::rng()),
+            );
             sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
         }
         let (values, checks) = sum.split_at_mut(1002);

@@ -196,7 +196,11 @@ fn open_sum(
     liar.play.tell_each(counted.clone(), Stage::Deal, |_, _| committee.clone());
     let formed = liar.play.form();
     thread::scope(|scope| {
-        let draws = Vec::from_iter(counted.clone().map(|site| (site, scope.spawn(|| Noise::draw(&terms)))));
+        let draws = Vec::from_iter(
+            counted
+                .clone()
+                .map(|site| (site, scope.spawn(|| Noise::draw(&terms, wardround_gaussian::sample)))),
+        );
         for (site, draw) in draws {
             liar.play.step(site, liar.play.noised(draw.join().unwrap().add(&update(site), &mut rand::rng())));
         }

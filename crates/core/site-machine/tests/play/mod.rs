@@ -263,7 +263,10 @@ impl Play {
 
     pub fn trained(&self, value: f32) -> Input {
         if let Some(terms) = self.invitation.charter.body.privacy {
-            return self.noised(Noise::draw(&terms).add(&[value; NOISED_PARAMETERS], &mut rand::rng()));
+            return self.noised(
+                Noise::draw(&terms, wardround_gaussian::sample)
+                    .add(&[value; NOISED_PARAMETERS], &mut rand::rng()),
+            );
         }
         let trained =
             Trained { update: vec![value; PARAMETERS], remainders: [].into(), evaluation: None, local: None };

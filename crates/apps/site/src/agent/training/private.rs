@@ -51,7 +51,9 @@ impl NoiseSource {
         let margin = time.mul_f64(MARGIN_SHARE);
         let cut_off = (Instant::now() + time).max(self.allow_for(task.least_time)) + margin;
         self.time_to_exit = Some(task.least_time.min(LONGEST_EXIT));
-        let drawing = self.drawing.get_or_insert_with(|| spawn_blocking(move || Noise::draw(&terms)));
+        let drawing = self
+            .drawing
+            .get_or_insert_with(|| spawn_blocking(move || Noise::draw(&terms, wardround_gaussian::sample)));
         let update = match allowance {
             Allowance::Update => Some(update_or_none(train, task, cut_off).await?.unwrap_or_default()),
             Allowance::NoiseAlone => {
