@@ -85,10 +85,8 @@ fn small_variances_survive_a_whole_round_of_a_packed_model() {
         assert!(encoding.width().doubled.is_none(), "the rest of the model is packed");
         let mut sum = vec![0u32; encoding.words()];
         for seed in 0..3 {
-            let (rounding, extra) = (
-                Rounding { seed, split_key: [0; 32].into() },
-                vec![0; encoding.shape().extra_words as usize],
-            );
+            let (rounding, extra) =
+                (Rounding { seed, split_key: [0; 32].into() }, vec![0; wardround_model::Evaluation::WORDS]);
             let words = encoding.encode(update.clone(), &base, 1 << seed, &extra, &rounding).unwrap().words;
             sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
         }

@@ -12,7 +12,9 @@ use rand_distr::StandardNormal;
 use wardround_privacy::{Privacy, Request, StudySize, Unit};
 use wardround_secagg::Masks;
 use wardround_secagg::encoding::{Extent, Format, NoisedEncoding};
-use wardround_secagg::inquest::{Challenge, Edge, Projection, Projector, Scope, Smallness, UpdateCheck};
+use wardround_secagg::inquest::{
+    Challenge, Edge, Projection, Projector, ROWS, Scope, Smallness, UpdateCheck,
+};
 
 const VALUES: usize = 6000;
 const NEIGHBOURS: usize = 4;
@@ -81,7 +83,7 @@ fn play(terms: Privacy, site: Site, seed: u32) -> (bool, f64) {
     let project = |first: &[u32], second: &[u32]| {
         let difference = words(|at| second[at].wrapping_sub(first[at].wrapping_mul(signs[at])).cast_signed());
         let rows = probe.residue_of_words(&difference, &Masks::default());
-        Projection::from_fn(|row| if row < FIRST_CHECK_ROW { rows.rows()[row] } else { 0 })
+        Projection::from_fn(|row| if (FIRST_CHECK_ROW..ROWS).contains(&row) { 0 } else { rows.rows()[row] })
     };
 
     let claim = scope.claim(project(&masked(&noise, 0), &masked(&sent, 1)), encoding.bounds());

@@ -312,7 +312,8 @@ pub fn any_calibration(
     let (is_fixed, trust, failures, last_repeat) = (false, Some((bound, bound)), u32::MAX, None::<u8>);
     let fields =
         (bound, is_fixed, median, trust, packings, failures, unpacked_versions, last_repeat, strict_mode);
-    postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
+    let precision = (Vec::<u8>::new(), 0u32, 0u32);
+    postcard::from_bytes(&postcard::to_stdvec(&(fields, precision)).unwrap()).unwrap()
 }
 
 /// The same calibration with these numbers of limbs beyond the first in each tensor.

@@ -108,9 +108,9 @@ fn an_update_is_encoded_in_its_own_buffer() {
 }
 
 #[test]
-fn a_model_of_a_thousand_tensors_uploads_under_one_percent_more() {
+fn a_model_of_a_thousand_tensors_uploads_under_one_percent_more_beside_its_move_marks() {
     let terms = Terms { extra_words: 1032, ..Terms::uniform([[39_700; 500], [300; 500]].concat(), 1.0) };
-    assert!(first_round(&terms, [1]).words() < 20_200_000);
+    assert!(first_round(&terms, [1]).words() - terms.tensors.len() < 20_200_000);
     assert!(Encoding::most_words(&terms) >= 40_000_000);
 }
 

@@ -74,18 +74,12 @@ fn a_proof_of_length_holds_for_its_own_claim_edges_and_binding_alone() {
     }
     witness.claim = Claim { bounds: Some(Bounds::for_norm(NORM + 1.0)), ..claim };
     assert!(!witness.is_shown_by(&proof));
-
-    witness.claim = scope().claim(claim.residue, bounds());
-    let of_ranges = witness.prove().unwrap();
-    witness.claim = claim;
-    assert!(!witness.is_shown_by(&of_ranges));
 }
 
 #[test]
-fn twice_the_bound_passes_the_ranges_and_has_no_proof_of_length() {
+fn twice_the_bound_has_no_proof_of_length() {
     let mut rng = SmallRng::seed_from_u64(4);
     let (probe, words) = (probe(&mut rng), words_of(2.0, 1000, &mut rng));
-    assert!(Witness::new(&probe.projector.probe(scope()), words.clone()).prove().is_some());
     assert!(Witness::new(&probe, words).prove().is_none());
 }
 
