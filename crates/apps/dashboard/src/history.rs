@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
-use wardround_audit::Logged;
+use wardround_audit::{Logged, Retired, RetiredEvent};
 use wardround_identity::{Digest, Name, Time};
 use wardround_protocol::{AbortReason, AllianceEvent, Event, InquestCause, Line, Refusal};
 
@@ -81,11 +81,19 @@ impl Histories {
     pub fn read(&mut self, line: &[u8]) {
         self.lines_read += 1;
         self.last_line = Some(Digest::of(line));
-        if let Some(Line { at, study, event, .. }) = Logged::line(line) {
-            if event == Event::Alliance(AllianceEvent::ClusterRestored) {
-                self.by_study.values_mut().for_each(History::note_restore);
+        match Logged::read(line) {
+            Ok(Logged::Line(line)) => {
+                let Line { at, study, event, .. } = *line;
+                if event == Event::Alliance(AllianceEvent::ClusterRestored) {
+                    self.by_study.values_mut().for_each(History::note_restore);
+                }
+                self.by_study.entry(study).or_default().follow(at, &event);
             }
-            self.by_study.entry(study).or_default().follow(at, &event);
+            Ok(Logged::Retired(Retired { study, event: RetiredEvent::Convicted { round, .. }, .. })) => {
+                let inquests = &mut self.by_study.entry(study).or_default().inquests;
+                inquests.iter_mut().filter(|it| it.round == round).for_each(|it| it.convicted += 1);
+            }
+            _ => {}
         }
     }
 

@@ -20,13 +20,27 @@ pub enum Logged {
     Withheld,
 }
 
-/// A line of a kind that only an earlier release wrote.
+/// A line that only an earlier release could write.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Retired {
     pub at: Time,
     pub study: Option<Name>,
-    /// The sites from which a deadline of release 0.2.0 took the retry rule's protection.
-    pub unprotected: Vec<Name>,
+    pub event: RetiredEvent,
+}
+
+/// As much of such a line as readers need.
+#[derive(Clone, Debug, PartialEq)]
+pub enum RetiredEvent {
+    /// A deadline of release 0.2.0 took the retry rule's protection from these sites.
+    RetryDeadlinePassed {
+        sites: Vec<Name>,
+    },
+    /// A conviction whose evidence today's types cannot hold.
+    Convicted {
+        round: u64,
+        site: Name,
+    },
+    Other,
 }
 
 impl Logged {
@@ -55,12 +69,17 @@ impl Logged {
 }
 
 fn translate(old::Line { seq, at, study, event, salt, proof: _ }: old::Line) -> serde_json::Result<Logged> {
-    let retired = |unprotected| Ok(Logged::Retired(Retired { at, study: study.clone(), unprotected }));
+    let retired = |event| Ok(Logged::Retired(Retired { at, study: study.clone(), event }));
     let event = match event {
-        old::Event::RetryDeadlinePassed { sites } => return retired(sites),
+        old::Event::RetryDeadlinePassed { sites } => {
+            return retired(RetiredEvent::RetryDeadlinePassed { sites });
+        }
+        old::Event::Convicted { site, conviction } => {
+            return retired(RetiredEvent::Convicted { round: conviction.round, site });
+        }
         old::Event::RetryDeadlineRestarted
         | old::Event::Alliance(old::AllianceEvent::FormatRaised { .. }) => {
-            return retired(Vec::new());
+            return retired(RetiredEvent::Other);
         }
         old::Event::InquestOpened { round, cause: old::InquestCause::Repaired } => {
             Event::InquestOpened { round, cause: InquestCause::Understated }
@@ -98,7 +117,7 @@ mod tests {
         }
         assert_eq!(
             Vec::from_iter(retired),
-            ["format_raised", "retry_deadline_passed", "retry_deadline_restarted"]
+            ["convicted", "format_raised", "retry_deadline_passed", "retry_deadline_restarted"]
         );
     }
 

@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use wardround_audit::Evidence;
-use wardround_audit::{Logged, Retired};
+use wardround_audit::{Logged, Retired, RetiredEvent};
 use wardround_identity::{Digest, Kit, Name, Time};
 use wardround_protocol::{Event, Line, Receipt, Refusal, WithdrawalCause};
 use wardround_site::activity::{Act, Activity, Entry};
 use wardround_site::{RECEIPTS_FILE, is_state_folder, receipts_before_restores};
+
+const CONVICTED: &str = "the site was convicted of breaking the protocol";
 
 #[derive(Default, Serialize)]
 pub struct Study {
@@ -104,11 +106,16 @@ impl Study {
         }
     }
 
-    /// Like [`Self::learn`], for a line of a kind that only an earlier release wrote.
-    pub fn learn_retired(&mut self, Retired { at, unprotected, .. }: &Retired, me: &Name) {
-        if unprotected.contains(me) {
-            self.warnings.push(format!("{at}: an aborted round was repeated without this site, which may expose its update to the nodes"));
-        }
+    /// Like [`Self::learn`], for a line that only an earlier release could write.
+    pub fn learn_retired(&mut self, Retired { at, event, .. }: &Retired, me: &Name) {
+        let what = match event {
+            RetiredEvent::RetryDeadlinePassed { sites } if sites.contains(me) => {
+                "an aborted round was repeated without this site, which may expose its update to the nodes"
+            }
+            RetiredEvent::Convicted { site, .. } if site == me => CONVICTED,
+            _ => return,
+        };
+        self.warnings.push(format!("{at}: {what}"));
     }
 
     /// Takes a line about this study from an audit log that has been verified.
@@ -118,9 +125,7 @@ impl Study {
             Event::Suspended { round, site } if site == me => {
                 warn(&format!("the site was suspended until it answered the inquest into round {round}"));
             }
-            Event::Convicted { site, .. } if site == me => {
-                warn("the site was convicted of breaking the protocol")
-            }
+            Event::Convicted { site, .. } if site == me => warn(CONVICTED),
             Event::RetryAllowed { waiver, .. } if waiver.body.sites.contains(me) => {
                 warn("the root allowed a repeated round that may expose this site's update");
             }
