@@ -88,6 +88,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Changing the nodes of a running cluster](changing-nodes.md)
 - [Backups and the archive](backups.md)
 - [A release that can be upgraded](upgrades.md)
+- [One format in the running code](one-format.md)
 - [The dashboard, and what monitoring is made from](dashboard.md)
 
 ## Speed

@@ -8,7 +8,7 @@
 
 **What we tried: random signs.** They [worked in a replay](privacy.md#poison), which took it for granted that a site can be held to them. We built that part as a prototype, with the inquest's real projections and proofs. A site first uploads its masked noise. The coordinator draws a sign for each value, and the site sends its update plus its noise with those signs. It then proves that the second upload, less the first with the signs, is no longer than an update.
 
-`cargo run --release -p wardround-secagg --example random_signs` plays 20 rounds for each kind of site, with 6,000 values and the hospital as the unit. The poison is measured along its own direction, in longest honest updates.
+`cargo run --release -p wardround-secagg --example random_signs` plays 20 rounds for each kind of site, with 6,000 values and the hospital as the unit. The poison is measured along its own direction, in longest honest updates. The figures were taken with the looser inquest of format 6.
 
 | The site | Proofs that hold | Poison |
 |---|---|---|

@@ -12,7 +12,7 @@ A waiver must name all the sites of such a set, since the change can be at any o
 The retry of an aborted sum may still count the same sites, which is [an open bug](bug-retry-shows-records.md). Forbidding that would stop every study whose quorum is all its sites at its first aborted sum. Only the nodes and the operator see the aborted sum,
 and what they learn from it is what [two consecutive versions](../docs/threat-model.md#what-sums-reveal) show to every reader when a record changes between them.
 
-**The tests.** `repeated_steps` in `--test ledger`, first of all `a_saved_set_is_not_opened_again`. In `--test verify`, `in_format_7_a_saved_set_is_sealed_again_only_if_a_waiver_names_all_its_sites`.
+**The tests.** `repeated_steps` in `--test ledger`, first of all `a_saved_set_is_not_opened_again`. In `--test verify`, `a_saved_set_is_sealed_again_only_if_a_waiver_names_all_its_sites`.
 
 **The cost.** After a restore, a study with fewer than three sites to spare waits for a waiver. A larger one that invites all its sites does without three of them in each repeated step. It needs format 7.
 

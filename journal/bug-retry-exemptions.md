@@ -8,7 +8,7 @@ A convicted site lost its protection in the same way, even if it was convicted i
 
 **The fix.** Only the root's waiver exempts a site. No automatic way out exists, because every set that is left is unsafe. So the study waits, and `status` names the sites and prints the waiver's command.
 The ledger, `audit verify`, the promise checker and the seeds all follow this rule. The seeds fail on any exposure. Their root signs a waiver only after it has tried every set of the usable sites and found none safe, so a needless wait still fails.
-What is left of the deadline is in `study/format_6_deadline.rs`, and only replays the entries of format 6.
+What is left of the deadline is in the frozen crate `core/legacy`, and only replays the entries of format 6.
 
 We found one more hole on the way. The rule takes exempt sites out of every set. A waiver for all but one site of a sum therefore left a set of one, which looked exposed already, and so a retry could isolate that site though the waiver did not name it.
 The rule now checks the whole sets too.

@@ -7,7 +7,7 @@ No waiver, deadline or conviction was involved, and `audit verify` passed.
 
 **The fix.** In format 7 no sum is forgotten. The promise checker now follows restores too, where it used to compare only sums on the same version number.
 
-**The tests.** `an_aborted_sum_is_not_forgotten_when_its_retry_is_saved` in `--test ledger`, and `in_format_7_an_aborted_sum_still_binds_after_its_retry_was_saved` in `--test verify`. Each also shows that format 6 allows the unsafe set.
+**The tests.** `an_aborted_sum_is_not_forgotten_when_its_retry_is_saved` in `--test ledger`, and `an_aborted_sum_still_binds_after_its_retry_was_saved` in `--test verify`. Each also shows that format 6 allows the unsafe set.
 
 **The cost.** The ledger keeps one more bit for each site and aborted sum. A repeated step has fewer sets to choose from. Sums that a cluster forgot in format 6 stay forgotten.
 

@@ -1416,6 +1416,7 @@ These changed with [the least cell](small-counts.md) and [the new charter](chart
 | `a_patched_site_cannot_expose_the_only_site_that_reports` | The patched site forges the new flags too. |
 | `no_total_of_a_census_gives_each_hospitals_number_of_cases` | It was an expected failure. |
 | `a_charters_text_cannot_hide_an_accepted_risk_in_its_deadline` | It moved to `old_charters.rs`, and uses a charter that release 0.2.0 signed. |
+
 ## For unequal weights
 
 These changed with [the wait for balanced weights](bug-unequal-weights.md). No independent review has read them yet.
@@ -1432,3 +1433,16 @@ These changed with [the wait for balanced weights](bug-unequal-weights.md). No i
 | `test_a_second_rank_of_torchrun_that_asks_for_a_task_is_refused_at_once` | That rank is now served, which `test_ranks.py` tests. A second process that is no rank is still refused, and so is a second process of one rank. |
 | Two new tests in `test_pipes.py`, one of which loses a line | Their first drafts failed by 1.5e-5 against a limit of 1e-5, and so did a control over the socket with no fault, because a compact step has 15 bits. Steps that are multiples of a power of two did not help. The limit and the steps stay, and the tensor is now float64. |
 | The new `test_the_tasks_of_srun_finish_a_study_in_which_one_dies` | Its first draft expected 60 records and saw 65, because agents blur counts. It sets `exact_metrics`, and expects 60. |
+
+## For one format in the running code
+
+These changed with [the removal of format 6](one-format.md), and await an independent review. The tests of format 6 alone, of raising a format and of going back went with that code.
+
+| Test | The change |
+|---|---|
+| The tests in `inquest/searches.rs` | They reached a search with twice the bound, by taking the length rows off as format 6 did. They now use only `SlightlyOversized`, which passes today's inquest. The sizes of the alliances and the limits are the same. |
+| `folders_without_a_mark_know_each_other_and_keep_out_one_from_before_their_restore` | No id is derived any more. `a_folder_that_has_lost_its_marks_is_refused_and_left_as_it_is` replaces it. |
+| The story in `--test verify` | It is in format 8, so its acts are signed, and site e is revoked after round 3 is saved. The rules of format 6 have tests of their own, in `old_rules.rs`. |
+| `a_restored_cluster_starts_no_round_without_a_waiver_for_that` | With the right waiver it now expects the demand for `versions_lost`, which format 6 lacked. |
+| `a_model_of_a_thousand_tensors_uploads_under_one_percent_more` | It measured an upload of format 6. Real uploads also have a move mark for each tensor, so the limit now leaves those 1,000 words out. |
+| The unit tests of `secagg::inquest` | They prove the length rows, where they proved the ranges of format 6. |

@@ -1,5 +1,7 @@
 # A release that can be upgraded
 
+Release 0.4.0 [gave up rolling upgrades](one-format.md). This entry describes releases 0.2.0 and 0.3.0.
+
 ## The problem
 
 A study runs for weeks, and hospitals install software when they please. Yet a node served only callers with exactly its own protocol number, and read only its own format.
