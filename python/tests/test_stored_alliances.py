@@ -3,6 +3,7 @@
 store_alliance.py says what they hold, and test_migration.py tries the migration on troubled folders.
 """
 
+import json
 import shutil
 
 import pytest
@@ -48,10 +49,22 @@ def test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds(st
     assert f"open-a-3 {3 * plain_trainer.LOCAL_STEP}" in tasks, "the site's local tensor was lost"
     assert [line for line in stored.audit("voided") if line["study"] == "sealed"] == []
     releases.check_audit_logs(stored, folder / "export.jsonl")
+    read_the_old_lines(stored)
     stored.operate("cluster backup backup")
     for study in "sealed", "open":
         stores = folder / "backup/models", folder / "archive"
         assert releases.check_versions(releases.export(stored), study, *stores) == 4
+
+
+def read_the_old_lines(stored: Stored) -> None:
+    """The report also verifies the site's own export against its receipts."""
+    saved = [line for line in stored.audit("saved") if line["study"] == "open"]
+    rows = stored.attempt("metrics --study open --kit operator --json").stdout.splitlines()
+    assert [json.loads(row)["round"] for row in rows] == [it["round"] for it in saved]
+    states = " ".join(f"--state {study}={study}-a.state" for study in ("sealed", "open", "private"))
+    rounds = stored.run(f"report --kit a {states}")["studies"]["open"]["rounds"]
+    counted = [int(number) for number, it in rounds.items() if it["outcome"] == "counted"]
+    assert counted == [it["round"] for it in saved]
 
 
 def spend_more_of_the_budget(stored: Stored) -> None:
