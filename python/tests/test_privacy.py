@@ -50,10 +50,7 @@ def test_plan_says_which_unit_suits_an_alliance():
     text = subprocess.check_output(command(f"plan {options}"), text=True)
     assert "by hospital  noise of 4.5" in text and "more than 77% of the time" in text
     figures = plan(options)["noise"][0]
-    assert (
-        f"poison {figures['poison_room']:.0f} times an honest update ({3 * figures['poison_room']:.0f} times"
-        in text
-    )
+    assert f"poison {figures['poison_room']:.0f} times an honest update\n" in text
 
 
 def gradient_step(script: str, model, clip=1.0, max_samples=10) -> np.ndarray:
