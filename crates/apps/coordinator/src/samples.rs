@@ -35,7 +35,6 @@ const WITHOUT_SAMPLES: &[&str] = &[
     "protocol::study_file::",
     // The charters that release 0.3.0 signed for the test `old_charters` have this.
     "protocol::charter::old::OldRisk",
-    "protocol::charter::encoding::FromText",
     // This is the encoding of a charter, which has samples.
     "protocol::charter::encoding::FromBinary",
     // These never leave the process.

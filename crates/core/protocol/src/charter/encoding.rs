@@ -3,6 +3,7 @@
 //! The binary encoding begins with a byte that says which kind follows. In JSON the keys tell the two apart, and an old
 //! charter keeps its text, which the audit log has hashed.
 
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Charter, OldCharter};
@@ -21,9 +22,11 @@ impl Serialize for Charter {
 impl<'de> Deserialize<'de> for Charter {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(if deserializer.is_human_readable() {
-            match FromText::deserialize(deserializer)? {
-                FromText::Old(old) => old.terms(),
-                FromText::Current(charter) => charter,
+            // An untagged enum would not say which term is wrong.
+            let text = serde_json::Value::deserialize(deserializer)?;
+            match <OldCharter as Deserialize>::deserialize(&text) {
+                Ok(old) => old.terms(),
+                Err(_) => Charter::deserialize(&text).map_err(D::Error::custom)?,
             }
         } else {
             match FromBinary::deserialize(deserializer)? {
@@ -42,13 +45,6 @@ enum ToBinary<'a> {
 
 #[derive(Deserialize)]
 enum FromBinary {
-    Old(OldCharter),
-    Current(#[serde(with = "Charter")] Charter),
-}
-
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "a term of the charter is missing, wrong, or known only to a newer release")]
-enum FromText {
     Old(OldCharter),
     Current(#[serde(with = "Charter")] Charter),
 }
