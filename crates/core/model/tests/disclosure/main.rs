@@ -76,6 +76,20 @@ fn no_total_of_a_census_gives_each_hospitals_number_of_cases() {
     assert_eq!(shown(CENSUS, column(MetricKind::Feature { range: [0.0, 1.0], bins: 0 }, &died)), None);
 }
 
+/// Records often have 1 and 2 for the sexes, and -1 and 1 for labels.
+#[test]
+fn a_flag_with_other_codes_than_0_and_1_hides_its_small_side_too() {
+    for (common, rare) in [(1.0, 2.0), (2.0, 1.0), (-1.0, 1.0), (1.0, -1.0)] {
+        let is_shown = |cases: [usize; 4]| {
+            let values = cases.map(|cases| [vec![rare; cases], vec![common; 100 - cases]].concat());
+            shown(CENSUS, column(MetricKind::Feature { range: [0.0, 1.0], bins: 0 }, &values)).is_some()
+        };
+        let verdicts = [[1, 0, 0, 0], [1, 1, 1, 1], [2, 1, 1, 1]].map(is_shown);
+        assert_eq!(verdicts, [false, false, true], "{rare} among {common}");
+        assert!(common != 1.0 || !is_shown([40, 0, 0, 0]), "one site has every {rare}");
+    }
+}
+
 #[test]
 fn no_kind_of_figure_is_shown_to_which_all_but_two_sites_added_zero() {
     let feature = MetricKind::Feature { range: [0.0, 1.0], bins: 0 };

@@ -71,7 +71,8 @@ impl<'a> Draft<'a> {
         };
         let is_few = |value: f64| is_count(value) && rule.is_few(value.abs().round() as u64);
         let total = tally.total.filter(|total| rule.is_of_few_sites(*total) || is_few(total.value));
-        let sides = hits_and_misses(tally).into_iter().filter(|&side| rule.is_small(side));
+        let sides = hits_and_misses(tally).into_iter().chain(sides_of_a_coded_flag(tally));
+        let sides = sides.filter(|&side| rule.is_small(side));
         let mut small = Vec::from_iter(sides.map(|side| side.value as f64));
         if small.is_empty() {
             small.extend(total.map(|total| total.value));
@@ -128,6 +129,21 @@ fn hits_and_misses(tally: &Tally) -> Vec<Part<u64>> {
         }
     }
     sides
+}
+
+/// The two counts behind a feature whose mean and variance show that each value is 1 or 2, or that each is 1 or -1.
+fn sides_of_a_coded_flag(tally: &Tally) -> impl Iterator<Item = Part<u64>> {
+    let sides = move |gap: f64| {
+        let (records, total) = tally.records.zip(tally.total)?;
+        let others = ((total.value - records as f64) / gap).round();
+        let share = others / records as f64;
+        let variance = gap * gap * share * (1.0 - share);
+        (variance > 0.0 && (tally.variance - variance).abs() <= 1e-5 * variance).then(|| {
+            let others = Part { value: others as u64, sites: tally.sites_with_misses };
+            [others, Part { value: records.saturating_sub(others.value), sites: total.sites }]
+        })
+    };
+    [1.0, -2.0].into_iter().filter_map(sides).flatten()
 }
 
 /// To within the rounding of a trainer that works in float32.
