@@ -77,6 +77,8 @@ def _check_holders(check: "Check") -> None:
 def _check_requests(check: "Check") -> None:
     for row in check.record.rows("attacks"):
         check.require("requests.turned_down", row["status"] != 200, row)
+        # A request in the wrong protocol is turned away before it meets the guard that it should test.
+        check.require("record.is_whole", "speaks protocol" not in row.get("said", ""), row)
     for row in check.record.rows("crowds"):
         lines = [line for line in check.lines if line["kind"] == "refused" and line["site"] is None]
         check.require("strangers.add_few_lines", 0 < len(lines) <= row["most_lines"], row, len(lines))
@@ -85,6 +87,9 @@ def _check_requests(check: "Check") -> None:
     for row in check.record.rows("warnings"):
         is_warned = row["code"] and not row["has_changed"] and row["named"] == row["needed"]
         check.require("retry.wait_names_the_sites", is_warned, row)
+    for row in check.record.rows("wrong-releases"):
+        is_refused = row["code"] == 1 and "is in format" in row["said"] and not row["has_changed"]
+        check.require("releases.refuse_other_formats", is_refused, row)
     for row in check.record.rows("files"):
         check.require("upkeep.keeps_files", row["before"] and not row["missing"], row)
     for row in check.record.rows("mendings"):

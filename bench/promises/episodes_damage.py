@@ -170,6 +170,23 @@ def old_file_beside_a_damaged_one(stage: Stage) -> None:
 
 
 @episode
+def one_damaged_file_left(stage: Stage) -> None:
+    """Every replica loses one file of its log, and the first page and a different record of the other."""
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    for lost, left in (LOG_FILES, reversed(LOG_FILES)):
+        stage.settle()
+        stage.pause("adam")
+        time.sleep(1)
+        names = [enrol_spare(stage, stage.nodes) for _ in range(4)]
+        stop_and_copy(stage)
+        for node, name in zip(stage.draws.sample(stage.nodes, 3), names, strict=False):
+            Path(f"data-{node}/log/{lost}").unlink()
+            for place in (0, name):
+                harm_file(Path(f"data-{node}/log/{left}"), erase_a_page, place)
+        start_or_mend(stage, lost=lost)
+
+
+@episode
 def lost_snapshots(stage: Stage) -> None:
     """Two replicas lose every copy of their snapshot. The third has an earlier one, and then a later one."""
     stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])

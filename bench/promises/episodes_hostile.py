@@ -44,7 +44,7 @@ def signed_order(stage: Stage, operation: bytes) -> str:
 
 @episode
 def hostile_operator(stage: Stage) -> None:
-    """An operator's kit sends huge addresses, an unknown format, a wrong address and unsigned acts."""
+    """An operator's kit sends huge addresses, an unknown act, a wrong address and unsigned acts."""
     stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
     # A harmless act, which shows that the others are turned down for what they say.
     courier = Courier(Path("operator"), stage.port + 1)
@@ -55,6 +55,7 @@ def hostile_operator(stage: Stage) -> None:
     for what, operation in {
         "a move to a huge address": MOVE_NODE + b"\2" + url,
         "a new node with a huge address": CHANGE_NODES + b"\1\4" + url + b"\0\0",
+        "an unknown act": varint(1000),
     }.items():
         for node in (stage.leader(), stage.followers()[0]):
             attack(stage, what, "operator", node, signed_order(stage, operation), operation)
