@@ -137,7 +137,23 @@ fn best_log<'a>(reports: &[&'a Report]) -> Result<(&'a Log, &'a BTreeSet<u64>)> 
     {
         bail!("these folders are old copies: the kit of node {node} knows of a later change of replicas");
     }
+    check_election(best, reports, &needed)?;
     Ok((best, &owner.lost))
+}
+
+/// A majority entered the term of the best log's last entry, or nobody could have written it. If the reports deny that,
+/// some are out of date, and the best of them may lag too.
+fn check_election(best: &Log, reports: &[&Report], needed: &BTreeSet<u64>) -> Result<()> {
+    let is_behind = |report: &&&Report| report.log().is_some_and(|log| log.term < best.last.term);
+    let behind = needed & &reports.iter().filter(is_behind).map(|report| report.node).collect();
+    ensure!(
+        best.membership.electorates.iter().any(|voters| (voters - &behind).len() > voters.len() / 2),
+        "the reports or folders of the nodes {} are from before the old cluster's last election, so at least one is out \
+         of date. Copy the reports that were made after the cluster last ran. If a folder is an old copy, put the right \
+         one back, or name its node with --lost",
+        list(&behind)
+    );
+    Ok(())
 }
 
 fn check_majority(members: &Membership, lost: &BTreeSet<u64>) -> Result<()> {

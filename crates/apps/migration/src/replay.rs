@@ -12,6 +12,8 @@ use crate::seed::AuditTail;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Log {
     pub last: LogId,
+    /// The latest term that the node has entered.
+    pub term: u64,
     /// The members as of the last entry.
     pub membership: Membership,
     /// The encoded ledger, unless `commands` go back to the cluster's founding.
@@ -24,6 +26,7 @@ impl Log {
         let commands = old.entries.iter().flat_map(|entry| entry.commands());
         Some(Self {
             last: old.last()?,
+            term: old.vote.map_or(0, |vote| vote.term).max(old.last()?.term),
             membership: old.membership()?.clone(),
             commands: commands.map(|(_, command)| command.to_vec()).collect(),
             snapshot: old.snapshot.map(|snapshot| snapshot.state),

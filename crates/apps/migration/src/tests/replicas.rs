@@ -50,6 +50,22 @@ async fn logs_that_are_older_than_some_audit_lines_or_a_kit_are_refused() {
     stored.assert_refused(&ALL, Vec::new(), &[], "the kit of node 2").await;
 }
 
+/// As after `--cancel`, if the old cluster has run again and the first attempt's reports are still on the machine.
+#[tokio::test]
+async fn most_reports_cannot_be_from_before_the_last_election() {
+    let stored = Stored::unpack(FORMAT_7);
+    let with_stale = |nodes: &[u64]| {
+        let mut reports = ALL.map(|node| stored.prepare(node, &[]));
+        for log in reports.iter_mut().filter(|report| nodes.contains(&report.node)).map(log_of) {
+            log.last.term -= 1;
+            log.term = log.last.term;
+        }
+        Vec::from(reports)
+    };
+    stored.assert_refused(&[1], with_stale(&[2, 3]), &[], "nodes 2,3 are from before").await;
+    stored.migrate(&[1], with_stale(&[3]), &[]).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_replica_that_is_absent_empty_or_damaged_must_be_declared_lost() {
     let stored = Stored::unpack(FORMAT_7);
