@@ -186,6 +186,34 @@ def test_a_node_stops_on_a_folder_that_a_forced_start_gave_up(mishaps, forced_by
     assert [line["site"] for line in mishaps.audit("enrolled")] == list(SITES)
 
 
+def test_a_start_without_two_volumes_is_undone_as_the_stopped_nodes_advise(mishaps):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.enrol_sites(SITES[:1])
+    mishaps.end("node-3")
+    mishaps.enrol_sites(SITES[1:])
+    purge_by_starting_a_study(mishaps, "first", [1, 2])
+    mishaps.end(*NAMES)
+    for node in 1, 2:
+        (mishaps.folder / f"data-{node}").rename(mishaps.folder / f"volume-{node}")
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.lose(1, 2)
+    for node in 1, 2:
+        (mishaps.folder / f"volume-{node}").rename(mishaps.folder / f"data-{node}")
+        mishaps.start_node(node)
+    wait_for(lambda: any(map(mishaps.has_exited, NAMES)), "a node to stop")
+    mishaps.end(*NAMES)
+    assert "it can still be undone" in mishaps.log("node-1") + mishaps.log("node-2")
+
+    mishaps.lose(3)
+    for node in NODES:
+        mishaps.start_node(node, "" if node == 3 else "--trust-disk")
+    mishaps.operate("cluster wait")
+    assert [line["site"] for line in mishaps.audit("enrolled")] == list(SITES)
+    assert list(mishaps.versions()) == [0]
+
+
 def test_a_damaged_log_from_before_the_last_loss_does_not_come_back(mishaps):
     enrol_and_stop(mishaps)
     damage(mishaps, 1, SITES[0])
