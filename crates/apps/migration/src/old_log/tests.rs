@@ -69,6 +69,27 @@ fn a_log_that_has_lost_a_durable_record_is_refused_with_or_without_its_first_pag
     }
 }
 
+/// That release moved the end in its first page only once a record was durable.
+#[test]
+fn a_torn_write_of_0_2_0_loses_only_itself() {
+    let [file, _] = stored_files("0.2.0", 1);
+    let read = |durable_end: usize, file: &[u8]| {
+        let file = [&sealed(&(1_u8, durable_end as u64)), &file[PAGE_BYTES..], &[0; PAGE_BYTES]].concat();
+        read_files(&[file, Vec::new()], &[]).unwrap()
+    };
+    let next = |&at: &usize| Some(at + unseal::<Record>(from(&file, at)).ok()??.1);
+    let ends = Vec::from_iter(std::iter::successors(next(&PAGE_BYTES), next));
+    assert!(ends.len() > 2);
+    for (&start, &end) in ends.iter().zip(&ends[1..]) {
+        let (earlier, later) = (read(start, &file[..start]), read(end, &file[..end]));
+        assert_ne!(earlier, later);
+        assert_eq!(read(start, &file[..end]), later);
+        for page in start / PAGE_BYTES..end / PAGE_BYTES {
+            assert_eq!(read(start, &erased(&file[..end], &[page])), earlier, "page {page}");
+        }
+    }
+}
+
 #[test]
 fn a_whole_but_old_file_neither_replaces_a_later_one_nor_stands_in_for_it() {
     let [file, _] = stored_files("0.3.0", 1);

@@ -84,6 +84,18 @@ async fn the_opened_sum_of_an_aborted_round_stays_on_record() {
     assert_eq!(wait_without_c("open"), None);
 }
 
+#[test]
+fn a_set_that_was_saved_in_format_6_is_outdated_and_its_waiver_is_used_up() {
+    let stored = Stored::unpack(FORMAT_6);
+    let (mut old, _) = stored.prepare(1, &[]).log().unwrap().replay(&stored.kit(1)).unwrap();
+    let first = &mut old.studies.iter_mut().next().unwrap().opened_sums.eras[0];
+    first.exempt = first.opened[0].clone();
+    let alliance = convert::alliance(old).unwrap();
+    let first = &alliance.studies[0].opened_sums.eras[0];
+    assert_eq!((first.opened.len(), first.outdated), (1, 1));
+    assert!(first.exempt.is_empty());
+}
+
 #[tokio::test]
 async fn the_sites_that_owed_an_inquest_are_suspects_and_a_conviction_stands() {
     let stored = Stored::unpack(IN_AN_INQUEST);

@@ -42,7 +42,7 @@ impl Studies {
         self.iter().flat_map(Study::files)
     }
 
-    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Study> {
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Study> {
         self.all.iter_mut()
     }
 

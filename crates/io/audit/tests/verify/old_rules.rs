@@ -3,8 +3,10 @@
 use serde_json::json;
 use wardround_audit::Flaw::{self, ByOldRules};
 use wardround_legacy::audit::Flaw::{BeforeDeadline, NoDeadline, UnknownFormat, UnsafeRetry, UnsignedAct};
+use wardround_legacy::protocol::{Restoration, RetryWaiver};
 
 use crate::old_log::{DEADLINE_MS, OldLog};
+use crate::story::model;
 
 /// Round 1 has opened all five sites and aborted, and after this long a deadline has exempted d.
 pub fn exempted_after(ms: u64) -> OldLog {
@@ -50,6 +52,39 @@ fn in_format_7_no_deadline_exempts_a_site_and_those_of_format_6_end() {
         log.add("retry_deadline_passed", json!({"sites": ["d"]})).flaw(),
         Some(ByOldRules(NoDeadline))
     );
+}
+
+/// Round 3 repeats the saved set, or differs from the aborted one by a single site. Release 0.2.0 wrote such logs.
+/// It forgot the aborted sum at the save, so raising the format brings back only the rule for the saved one.
+#[test]
+fn format_6_allows_these_sums_after_a_study_went_back() {
+    for (sites, flaw_if_raised) in [("a d e", Some(ByOldRules(UnsafeRetry(3)))), ("a b c d", None)] {
+        let mut log = OldLog::new();
+        log.open(1, 0, "a b c").abort(1).save(2, 1, "a d e");
+        let restoration = Restoration { study: log.charter.digest(), from_version: 0, version: 2 };
+        let signature = log.root.sign(restoration).signature;
+        log.add(
+            "restored",
+            json!({"version": 2, "from_version": 0, "hash": model(0), "signature": signature}),
+        );
+        assert_eq!(log.clone().open(3, 2, sites).flaw(), None, "{sites}");
+        log.add("format_raised", json!({"format": 7}));
+        assert_eq!(log.open(3, 2, sites).flaw(), flaw_if_raised, "{sites}");
+    }
+}
+
+#[test]
+fn in_format_6_a_restored_cluster_goes_on_without_a_gap() {
+    let mut log = OldLog::new();
+    log.add("cluster_restored", json!({})).add("restored_cluster_formed", json!({}));
+    let waiver = RetryWaiver {
+        study: log.charter.digest(),
+        version: 0,
+        sites: Vec::new(),
+        after_backup: Some(log.now),
+    };
+    log.add("retry_allowed", json!({"waiver": log.root.sign(waiver)}));
+    assert_eq!(log.save(1, 1, "a b c").flaw(), None);
 }
 
 #[test]

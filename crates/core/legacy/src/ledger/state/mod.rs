@@ -34,7 +34,7 @@ pub struct Ledger {
     format: Option<u32>,
     pub roster: Roster,
     nodes: Nodes,
-    studies: Studies,
+    pub studies: Studies,
     rotation: Option<Signed<Rotation>>,
     /// The latest term in which a leader decided anything.
     term: u64,
