@@ -89,6 +89,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Backups and the archive](backups.md)
 - [A release that can be upgraded](upgrades.md)
 - [Migrating the folders of 0.2.0 and 0.3.0](migration.md)
+- [Attacking the migration and the forced starts](attacking-the-migration.md)
 - [One format in the running code](one-format.md)
 - [The dashboard, and what monitoring is made from](dashboard.md)
 

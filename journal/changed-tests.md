@@ -1392,7 +1392,8 @@ These changed with [the later fixes for damaged logs](bug-logs-damaged-in-differ
 
 ## For the log's pages and histories
 
-These changed with [the log's new pages](bug-logs-damaged-in-different-records.md#pages-that-say-what-they-are) and [the ids of histories](bug-mending-across-a-forced-start.md). Nobody but their author has checked them yet.
+These changed with [the log's new pages](bug-logs-damaged-in-different-records.md#pages-that-say-what-they-are) and [the ids of histories](bug-mending-across-a-forced-start.md).
+An independent review found each as strict, but for one. No test of the migration read a torn write of release 0.2.0, so `a_torn_write_of_0_2_0_loses_only_itself` now does.
 
 | Test | The change |
 |---|---|
@@ -1407,7 +1408,8 @@ These changed with [the log's new pages](bug-logs-damaged-in-different-records.m
 
 ## For hiding small counts
 
-These changed with [the least cell](small-counts.md) and [the new charter](charter-that-grows.md). Nobody else has checked them yet.
+These changed with [the least cell](small-counts.md) and [the new charter](charter-that-grows.md).
+An independent review found each as strict. The last is now called `an_old_text_can_neither_hide_a_risk_nor_show_a_term_that_was_not_signed`. Hiding has not emptied `forged_words_give_no_figure_or_a_finite_one`, which still gets a figure in 99 of its 200 draws.
 
 | Test | The change |
 |---|---|
@@ -1419,7 +1421,8 @@ These changed with [the least cell](small-counts.md) and [the new charter](chart
 
 ## For unequal weights
 
-These changed with [the wait for balanced weights](bug-unequal-weights.md). No independent review has read them yet.
+These changed with [the wait for balanced weights](bug-unequal-weights.md).
+An independent review found both as strict. The first two still need the advice that follows an abort at that check. The agent takes the charter only if it has the approved digest.
 
 | Test | The change |
 |---|---|
@@ -1427,6 +1430,8 @@ These changed with [the wait for balanced weights](bug-unequal-weights.md). No i
 | `every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless` | The new field `charter` is listed as harmless, since the state machine never reads it. |
 
 ## Several ranks, and pipes
+
+An independent review found each as strict. The refusals that remain have tests, and the limit of 1e-5 and the count of 60 are unchanged.
 
 | Test | Change |
 |---|---|
@@ -1436,7 +1441,12 @@ These changed with [the wait for balanced weights](bug-unequal-weights.md). No i
 
 ## For one format in the running code
 
-These changed with [the removal of format 6](one-format.md), and await an independent review. The tests of format 6 alone, of raising a format and of going back went with that code.
+These changed with [the removal of format 6](one-format.md). The tests of format 6 alone, of raising a format and of going back went with that code.
+An independent review found the searches, the folders, the restored cluster and the unit tests as strict for the code that remains. Three things were not:
+
+- The limit for a thousand tensors is 1,000 words higher, which is 1.005% in place of 1%. The review accepts that, since no real upload has grown.
+- The story no longer showed that format 6 allows a repeated set, a sum beside a forgotten one, and a restore without a gap. Old logs can hold all three, so `old_rules.rs` has two more tests. The first draft of one wrongly expected that raising the format brings a forgotten sum back.
+- The migration still runs the code that outdates a saved set and uses up a waiver of format 6, whose two tests had gone. `a_set_that_was_saved_in_format_6_is_outdated_and_its_waiver_is_used_up` replaces them.
 
 | Test | The change |
 |---|---|
@@ -1446,3 +1456,12 @@ These changed with [the removal of format 6](one-format.md), and await an indepe
 | `a_restored_cluster_starts_no_round_without_a_waiver_for_that` | With the right waiver it now expects the demand for `versions_lost`, which format 6 lacked. |
 | `a_model_of_a_thousand_tensors_uploads_under_one_percent_more` | It measured an upload of format 6. Real uploads also have a move mark for each tensor, so the limit now leaves those 1,000 words out. |
 | The unit tests of `secagg::inquest` | They prove the length rows, where they proved the ranges of format 6. |
+
+## For the migration
+
+These tests in `test_stored_alliances.py` changed with [the migration](migration.md). An independent review wrote this table.
+
+| Test | The change, and the verdict |
+|---|---|
+| `test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds` | For old folders it expects both open rounds to be aborted, where the sealed one had to be saved. That is weaker exactly as the promise is. It still names every abort and repeated task, and checks every version. This release's own folders must still save the sealed round. It now also checks the old lines and the budget. |
+| `test_a_backup_of_format_6_gives_out_no_number_before_the_format_is_raised` | No format is raised any more, so the two refusals are gone. `test_an_old_backup_gives_out_no_number_again` needs the same gaps, from three backups in place of one. It is as strict. |

@@ -44,7 +44,7 @@ Each machine replays the log with the highest last term and index, with all its 
 1. Making a report *holds* the folder, so the log cannot move afterwards. The hold is the mark of format 9999, because the old programs heed nothing else. Removing it is also the migration's last write.
 2. Every replica must report, or be declared lost. Reports count together only if they name the same lost replicas, and a folder never takes one back. So two nodes that count each other have chosen among the same logs.
 3. A folder stores the result before it gives up its log, and from then on reports that result.
-4. The new cluster id is a hash of the result. If an operator cancels a hold and then uses stale reports, nodes with different results still do not talk.
+4. Most reports must have reached the term of the best log's last entry, which [those of a cancelled attempt](attacking-the-migration.md) have not. The new cluster id is a hash of the result, so nodes that still come to different results do not talk.
 
 The result must also begin with the audit lines that any folder has. That catches old copies of disks, and it checks the frozen ledger against the real old program in every migration.
 
