@@ -1437,6 +1437,7 @@ An independent review found each as strict. The refusals that remain have tests,
 |---|---|
 | `test_a_second_rank_of_torchrun_that_asks_for_a_task_is_refused_at_once` | That rank is now served, which `test_ranks.py` tests. A second process that is no rank is still refused, and so is a second process of one rank. |
 | Two new tests in `test_pipes.py`, one of which loses a line | Their first drafts failed by 1.5e-5 against a limit of 1e-5, and so did a control over the socket with no fault, because a compact step has 15 bits. Steps that are multiples of a power of two did not help. The limit and the steps stay, and the tensor is now float64. |
+| The new `test_srun_can_give_its_allocation_back` | The first draft of its case of a replaced trainer used `dev`, which gives up when a first start fails. It now uses a site's agent, with both kinds of confinement. |
 | The new `test_the_tasks_of_srun_finish_a_study_in_which_one_dies` | Its first draft expected 60 records and saw 65, because agents blur counts. It sets `exact_metrics`, and expects 60. |
 
 ## For one format in the running code

@@ -48,8 +48,15 @@ Most of the cost is Slurm's, so the Python encoder was left simple.
 With real Slurm, the scripts of a killed agent ended when their input closed, but all three allocations were still held four minutes later. Only `srun` gives one back, and it needs `SIGTERM` for that.
 Notice for every trainer, or for each that answers through pipes, would let a hostile one outlive its agent. So only a command that names `srun` gets it. The watchdog gives it, which also covers an agent that is killed. In the same trial, the allocations were then free within a second.
 
+## What killing ranks at random found
+
+Five sites ran three Slurm tasks each, and each task killed itself after a mean of 25 s. The study stood still in round 12. An agent that replaced its trainer still killed `srun` outright, and four lost allocations filled the cluster.
+With that mended, the same trial saved its 60 versions in 53 s, through 24 restarts. The last model and all the pooled figures were right, and no allocation was left.
+
+Twenty runs of the ranks' tests also failed once. A rank that died after submitting cost the round if a third rank was still training. Both faults now have a test that failed every time.
+
 ## What was tried
 
 Debian's Slurm 22.05 ran on one machine, with the agent's confinement on. A study finished under plain `srun`, with `--unbuffered`, with `--label`, with two and three tasks, with Lightning in two tasks, and with Hugging Face under `srun torchrun`. Without Slurm, one finished under `torch.multiprocessing.spawn`, with shards of 8 and 24 records and DDP's `join`.
 
-**Left open.** `network = false` denies the loopback sockets that PyTorch needs, so it allows only one rank. A network namespace could lift that where there are namespaces.
+**Left open.** No confined trainer has run on a GPU yet, because none could be had. `network = false` denies the loopback sockets that PyTorch needs, so it allows only one rank. A network namespace could lift that where there are namespaces.

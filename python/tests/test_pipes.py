@@ -73,23 +73,28 @@ def test_a_job_that_the_agent_cannot_kill_ends_when_its_input_does():
 
 
 @pytest.mark.parametrize("under", [[], without("namespaces")], ids=["as it is", "Landlock alone"])
-def test_srun_can_give_its_allocation_back_when_the_agent_is_killed(alliance, under):
+@pytest.mark.parametrize("end", ["the agent is killed", "the agent replaces it"])
+def test_srun_can_give_its_allocation_back(alliance, under, end):
     """This stand-in goes on after the signal, so it must also be killed."""
     alliance.start_nodes()
     alliance.enrol()
     alliance.start_study()
     alliance.run("approve charter.json --kit a")
     Path("srun").write_text("""#!/bin/sh
+        mkdir work/once || exec sleep 3600
         exec 3> work/alive 2> /dev/null; flock 3
         trap 'touch work/given-back' TERM
         echo queued
-        while :; do sleep 0.1; done
+        while :; do sleep 0.1; cat work/output; done
     """)
     Path("work").mkdir()
     Path("srun").chmod(0o755)
     agent = alliance.start("a", under + command(f"site --kit a --state a.state -- {Path.cwd()}/srun"))
     wait_for(lambda: "queued" in alliance.log("a"), "srun to start")
-    agent.kill()
+    if end == "the agent is killed":
+        agent.kill()
+    else:
+        Path("work/output").write_text("<wardround-link damaged>\n")
     wait_for(Path("work/given-back").exists, "srun to be told")
     wait_for(lambda: subprocess.run(["flock", "-n", "work/alive", "true"]).returncode == 0, "srun to end")
 

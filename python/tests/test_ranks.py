@@ -188,10 +188,13 @@ def test_a_rank_that_dies_withdraws_the_site_although_rank_0_has_submitted_and_h
         assert agent.stream.readline() == b""
 
 
-def test_a_rank_that_dies_after_its_part_costs_no_round(model):
-    script = """
+@pytest.mark.parametrize("lag_s", [0, 0.3])
+def test_a_rank_that_dies_after_its_part_costs_no_round(model, lag_s):
+    script = f"""
         for task in wardround.connect(samples=1):
             barrier()
+            if rank == 2:
+                time.sleep({lag_s})
             task.submit(moved(task))
             if rank == 1:
                 os._exit(1)

@@ -218,9 +218,11 @@ class FirstRank:
             if rank.is_training or (rank.is_asking and not self._is_finished):
                 self._fail(message)
             # A rank that has done its part spoils only the next round.
-            self._changed.wait_for(lambda: self._ranks[0].is_asking or self._is_finished)
-            if not self._is_finished:
-                self._fail(message)
+            self._changed.wait_for(lambda: self._is_between_rounds() or self._is_finished)
+            self._fail(message)
+
+    def _is_between_rounds(self) -> bool:
+        return self._ranks[0].is_asking and not any(rank.is_training for rank in self._ranks.values())
 
     def _fail(self, message: str) -> None:
         """Has the agent withdraw from the round and start all the ranks again, even if this one is stuck."""

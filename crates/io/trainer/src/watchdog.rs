@@ -86,7 +86,7 @@ impl Watchdog {
 
     /// Starts `command` in the watched group.
     pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {
-        command.process_group(self.group).kill_on_drop(true).spawn()
+        command.process_group(self.group).kill_on_drop(!self.gives_notice).spawn()
     }
 }
 
