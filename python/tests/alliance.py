@@ -114,7 +114,7 @@ class Alliance(contextlib.ExitStack):
     def attempt(self, line: str, check=False, under=(), **environment: str) -> subprocess.CompletedProcess:
         words, environment = [*under, *command(line)], os.environ | environment
         run = subprocess.run(words, cwd=self.folder, env=environment, capture_output=True, text=True)
-        assert run.returncode == 0 or not check, f"`{line}` failed: {run.stderr}"
+        assert run.returncode == 0 or not check, f"`{line}` failed: {run.stderr}{self.ends_of_logs()}"
         return run
 
     def start(self, name: str, words: list[str], **environment: str) -> subprocess.Popen:
@@ -128,6 +128,12 @@ class Alliance(contextlib.ExitStack):
 
     def log(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text()
+
+    def ends_of_logs(self) -> str:
+        return "".join(
+            f"\n{name}, exit status {process.poll()}:\n{self.log(name)[-1500:]}"
+            for name, process in self.processes.items()
+        )
 
 
 def command(line: str) -> list[str]:
