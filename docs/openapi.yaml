@@ -750,14 +750,23 @@ components:
                 sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
                 waits: {type: boolean}
             - {type: "null"}
-        unequal_weights:
-          description: Set if the online sites' weights keep `sites` from ever being counted. If that is all of them, the study `waits`. A cap of `max_samples` would count them. Only operators and auditors are told the sites and the cap.
+        weight_cap:
+          description: Set if the study has lowered the charter's cap on weights.
+          $ref: "#/components/schemas/MaybeCount"
+        cap_wait:
+          description: Set if the online sites' weights call for a lower cap, which the study may not take. Only operators and auditors are told the sites and the needed cap.
           oneOf:
             - type: object
               properties:
-                waits: {type: boolean}
-                sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
-                max_samples: {$ref: "#/components/schemas/MaybeCount"}
+                heaviest: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+                needed_cap: {$ref: "#/components/schemas/MaybeCount"}
+                obstacle:
+                  type: object
+                  properties:
+                    kind: {enum: [unsigned, below_least, sum_opened]}
+                    least_weight_cap: {type: integer}
+                    version: {type: integer}
+                    sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
             - {type: "null"}
         search_wait:
           description: Set while the study waits for an operator, because it cannot find the site that sends garbage. Only operators and auditors are told the suspects.

@@ -15,6 +15,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Only holders see the whole cohort](linear-cohort.md)
 - [The encoding: one word for each parameter, and no calibration round](encoding.md)
 - [One promise for the saved step](one-promise.md)
+- [Lowering the cap on weights, so that unequal hospitals are all counted](weight-cap.md)
 - [Honest outliers](outliers.md)
 - [One bound on the whole update](one-bound.md)
 - [Does the format's noise harm a model that is tuned in bfloat16?](format-noise.md)
@@ -276,6 +277,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A first model got false ties, and one shard passed for a whole model](bug-false-ties.md)
 - [Under `torchrun` an update was counted in a later version, and under other launchers a script trained alone](bug-launchers.md)
 - [Unequal weights kept a hospital out for good, and nothing said so](bug-unequal-weights.md)
+- [An honest heavy site could be left out of a version](bug-heavy-site-sits-out.md)
 - [A study with too much optimizer state never saved, and said nothing](bug-files-too-large.md)
 - [Logs that were damaged in both their files could not always be mended](bug-logs-damaged-in-different-records.md)
 - [`mend-logs` could take a snapshot from a history that a forced start gave up](bug-mending-across-a-forced-start.md)
@@ -313,7 +315,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
 - [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
-- [An honest heavy site can be left out of one version](bug-heavy-site-sits-out.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)

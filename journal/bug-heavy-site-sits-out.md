@@ -1,13 +1,13 @@
-# An honest heavy site can be left out of one version
+# An honest heavy site could be left out of a version
 
-**This bug is open.** The case that showed it is mended, and a rarer one is left. It came with [the fix for a sum that was one site's update](bug-one-site-sum.md), which mended a worse one.
+**This bug is fixed.** A study now [lowers its cap on weights](weight-cap.md), and no site is left out for its weight. The rule and the tests that this page describes were deleted by the commit "weights: lower the cap instead of leaving heavy sites out". The bug came with [the fix for a sum that was one site's update](bug-one-site-sum.md), which mended a worse one.
 
 **How it showed.** The fifth check of the promises found it, in the episode `heavy-sites`. Three sites have three records each, and four have about a thousand. While two of the large ones are away, the rounds are rightly aborted as `one_site_outweighs`.
 When they returned, the next round might not invite the heaviest site, although it was punctual and the sum with it would have been safe. That one version was the right mean of the other sites, and nothing was revealed.
 
 **The cause.** Any site can claim the greatest weight, so each such abort gives the heaviest site a miss. From the fourth abort on, every other round did not invite it. The leader learns the weights only after it has invited the sites, so it could not know that those which had returned would balance it.
 
-**The fix.** The ledger now decides once it knows the weights, which the sites give with their deals. The rule is in [`round/cohort.rs`](../crates/core/ledger/src/round/cohort.rs).
+**The first fix.** The ledger now decides once it knows the weights, which the sites give with their deals. The rule is in [`round/cohort.rs`](../crates/core/ledger/src/round/cohort.rs).
 
 - A site whose only fault is its weight is still invited, unless it would take the place of another online site.
 - From the fourth abort on, a cohort is formed without the dealers that outweigh it, if the others are a quorum that the retry rule allows. No sum with one of those dealers could have been opened, whoever else delivered. Nobody has uploaded yet, so no receipt is voided.

@@ -1,5 +1,7 @@
 # Unequal weights kept a hospital out for good, and nothing said so
 
+This page describes a first remedy, which only said so early. [Lowering the cap](weight-cap.md) has replaced it, and keeps its weights in the polls for the waits that remain.
+
 **How it showed.** A review ran hospitals of 18,000, 4,000, 800, 600 and 400 records with a quorum of four. Each version cost four aborted rounds and then did without the largest. `dev` exited 0, having used 24% of the records.
 Hospitals of 5,000, 3,000 and 500 trained and uploaded in round after round, and saved nothing. [The rule against a sum that shows one site](bug-one-site-sum.md) was right each time, but it was applied only after all had trained.
 
@@ -22,7 +24,7 @@ The announced weights only guide the waiting. The check before a sum is opened s
 **Which cap is named.** For the five hospitals, any cap below 16,200 passes the rule. At 16,199 the largest would still be 90% of what the second largest cannot subtract, and any dropout would abort the round. So we name the third heaviest weight, here 800.
 If a round invites only some of the sites, a very light one can be kept out as well, as 10 is beside three of 5,000 in rounds of three. The cap is then the highest weight that works.
 
-**The tests.** [`unequal_weights.rs`](../crates/core/protocol/src/unequal_weights.rs) compares the rule with trying every set, in 46,656 cases. [The ledger's tests](../crates/core/ledger/tests/ledger/heavy_sites.rs) have one site claim each weight in turn.
+**The tests.** A unit test compared the rule with trying every set, in 46,656 cases. [The ledger's tests](../crates/core/ledger/tests/ledger/heavy_sites.rs) have one site claim each weight in turn.
 [`test_unequal_weights.py`](../python/tests/test_unequal_weights.py) runs both studies on real processes, and kills the leader during the wait.
 
 **The cost.** A study that may train, but whose trainers never move the model, used to be saved with any weights. It now waits like any other, unless it has `train = false`.

@@ -1466,3 +1466,15 @@ These tests in `test_stored_alliances.py` changed with [the migration](migration
 |---|---|
 | `test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds` | For old folders it expects both open rounds to be aborted, where the sealed one had to be saved. That is weaker exactly as the promise is. It still names every abort and repeated task, and checks every version. This release's own folders must still save the sealed round. It now also checks the old lines and the budget. |
 | `test_a_backup_of_format_6_gives_out_no_number_before_the_format_is_raised` | No format is raised any more, so the two refusals are gone. `test_an_old_backup_gives_out_no_number_again` needs the same gaps, from three backups in place of one. It is as strict. |
+
+## For the lowered cap on weights
+
+These changed with [the cap](weight-cap.md). No independent review has read them yet.
+
+| Test | The change |
+|---|---|
+| The ledger's `heavy_sites.rs`, and `test_unequal_weights.py` | They tested how a heavy site is left out, or how a study stops for it. They now demand that it is counted. False weights and accomplices must still not stop a study. |
+| `a_study_lowers_its_cap_for_a_site_that_outweighs_the_others_and_voids_no_receipt`, and `test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it` | The scenarios are the same. They demand a lowered cap where they demanded that the site was left out. |
+| `test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight`, and its neighbour for two heavy sites | Their charters now forbid a lower cap. The weights are the same, and so is the demand that no sum is opened. |
+| `sums.hide_each_site` in the episodes, and the true means in all checkers | They use the cap in force. New rules check that the weights called for it. |
+| The simulator's root | It also signs a waiver if every other set differs from an opened one by lopsided weights. |

@@ -37,12 +37,12 @@ def test_three_sites_that_moved_are_enough(scripted):
 
 def test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight(scripted):
     scripted.open(FOUR_DELIVER, samples=[81, 3, 3, 3, 81, 81])
-    assert is_kept_closed(scripted, "a lower max_samples", quorum=4)
+    assert is_kept_closed(scripted, "sign-cap", quorum=4, least_weight_cap=4)
 
 
 def test_no_sum_is_opened_from_which_one_of_two_heavy_sites_could_read_the_others_update(scripted):
     scripted.open(FOUR_DELIVER, samples=[4000, 4000, 3, 3, 4000])
-    assert is_kept_closed(scripted, "a lower max_samples", quorum=4)
+    assert is_kept_closed(scripted, "sign-cap", quorum=4, least_weight_cap=4)
 
 
 def test_the_weight_of_sites_that_did_not_move_hides_nobody(scripted):
@@ -53,7 +53,9 @@ def test_the_weight_of_sites_that_did_not_move_hides_nobody(scripted):
 def test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it(scripted):
     scripted.open(samples=[10**9, 100, 100, 100])
     scripted.play(1, quorum=3)
-    assert scripted.audit("saved")[0]["sites"] == ["s1", "s2", "s3"]
+    [saved] = scripted.audit("saved")
+    assert "s0" not in saved["sites"] or saved["weight_cap"] == 100
+    assert "one_site_outweighs" not in [line["reason"] for line in scripted.audit("aborted")]
 
 
 def test_a_site_with_no_samples_does_not_count_towards_the_quorum(scripted):

@@ -1,6 +1,6 @@
 //! An audit export, read as `docs/audit.md` describes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::Deserialize;
@@ -55,6 +55,11 @@ pub enum Event {
         round: u64,
         base_version: u64,
         sites: Vec<String>,
+    },
+    CapLowered {
+        round: u64,
+        weight_cap: u64,
+        weights: BTreeMap<String, u64>,
     },
     CohortFormed(Cohort),
     Accepted(Acceptance),
@@ -141,6 +146,7 @@ pub struct Saved {
     pub hash: String,
     pub parent: String,
     pub sites: Vec<String>,
+    pub weight_cap: Option<u64>,
 }
 
 impl Log {

@@ -34,6 +34,8 @@ pub struct Charter {
     pub colluders: usize,
     #[serde(default)]
     pub members: Members,
+    #[serde(default)]
+    pub accepted_risks: Vec<String>,
 }
 
 #[derive(Default, Deserialize)]

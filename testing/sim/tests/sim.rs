@@ -334,7 +334,7 @@ fn the_root_signs_the_waiver_that_a_study_with_no_sites_to_spare_needs() {
 
 /// The checker lets no batch be voided here, since no node fails and no sum is opened twice on one version.
 #[test]
-fn a_study_does_without_a_site_that_outweighs_the_others_and_voids_no_receipt() {
+fn a_study_lowers_its_cap_for_a_site_that_outweighs_the_others_and_voids_no_receipt() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = r#"
         seed = 1
@@ -348,7 +348,8 @@ fn a_study_does_without_a_site_that_outweighs_the_others_and_voids_no_receipt() 
     fs::write(&path, scenario).unwrap();
     let (_, audit) = pass_and_read(path.to_str().unwrap(), "audit/node-1.jsonl");
     let has = |kind: &str| audit.iter().any(|line| line["kind"] == kind);
-    assert!(has("left_out") && !has("voided"));
+    assert!(has("cap_lowered") && !has("left_out") && !has("voided"));
+    assert!(audit.iter().filter(|line| line["kind"] == "saved").all(|line| line["weight_cap"].is_u64()));
 }
 
 #[test]

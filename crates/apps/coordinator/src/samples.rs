@@ -76,7 +76,11 @@ fn client_messages() -> Samples {
 fn client_json() -> Samples {
     let mut samples = Samples::new("client-json", protocols().range());
     let waits = variants!(RetryWait: Sites { missing, failing, exposed, version, repeats_a_saved_step }, WaiverAfterBackup { restored_at });
+    let obstacles =
+        variants!(CapObstacle: Unsigned {}, BelowLeast { least_weight_cap }, SumOpened { version, sites });
     samples
+        .json_from("CapObstacle", obstacles)
+        .leave_out::<CapWait>()
         .json_from("RetryWait", waits)
         .leave_out::<RetryWait>()
         .json::<Problem>("Problem")
@@ -150,6 +154,8 @@ fn documents() -> Samples {
         Paused { at_version, by },
         Resumed { by },
         RetryAllowed { waiver, by },
+        CapAllowed { permit, by },
+        CapLowered { round, weight_cap, weights },
         Invited { round, base_version, quorum, sites },
         CohortFormed { round, context, sites, holders, threshold, neighbours },
         Withdrew { round, site, cause },
@@ -160,7 +166,7 @@ fn documents() -> Samples {
         Sealed { round, sites },
         Confirmed { round },
         Opened { round },
-        Saved { round, version, hash, parent, sites, clipped_sites, clip_norm, metrics, epsilon_spent, zeroed_variances },
+        Saved { round, version, hash, parent, sites, weight_cap, clipped_sites, clip_norm, metrics, epsilon_spent, zeroed_variances },
         Recalibrated { round, cause },
         Aborted { round, reason },
         Strict { round },
@@ -235,6 +241,7 @@ fn documents() -> Samples {
     signed::<Membership>(&mut samples);
     signed::<Restoration>(&mut samples);
     signed::<RetryWaiver>(&mut samples);
+    signed::<CapPermit>(&mut samples);
     signed::<Rotation>(&mut samples);
     signed::<Upload>(&mut samples);
     samples

@@ -41,6 +41,10 @@ pub enum Rejection {
     )]
     ForeignRestoration,
     #[error(
+        "this alliance's root did not sign the permit for this study; sign one with `wardround study sign-cap`"
+    )]
+    ForeignCapPermit,
+    #[error(
         "the restore was not signed for version {newest}, which is the newest; pause the study, and have it signed again"
     )]
     Overtaken { newest: u64 },

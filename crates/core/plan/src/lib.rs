@@ -19,4 +19,4 @@ pub use terms::{
     ClipNorm, DEFAULT_PRECISION, Extent, Format, LIMIT_TOLERANCE, NamedSum, NoiseScale, OptimizerKind,
     PRECISIONS, Terms,
 };
-pub use weights::{MAX_SITES, Weights, is_lopsided, outweighs};
+pub use weights::{MAX_SITES, Weights, is_lopsided};

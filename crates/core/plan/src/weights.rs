@@ -47,12 +47,7 @@ pub fn is_lopsided(weights: impl IntoIterator<Item = u32>) -> bool {
     let mut weights = Vec::from_iter(weights.into_iter().map(u64::from));
     weights.sort_unstable();
     match &weights[..] {
-        [others @ .., _second, heaviest] => outweighs(*heaviest, others.iter().sum()),
+        [others @ .., _second, heaviest] => *heaviest >= 9 * others.iter().sum::<u64>(),
         _ => true,
     }
-}
-
-/// The same, given the total weight of the `others`, which are all but the two heaviest sites.
-pub fn outweighs(heaviest: u64, others: u64) -> bool {
-    heaviest >= 9 * others
 }

@@ -34,7 +34,7 @@ impl fmt::Display for Aborts {
             let plural = if sites == 1 { "" } else { "s" };
             write!(f, " {sites} site{plural} withdrew from it {}.", why_withdrawn(cause))
         })?;
-        if self.failing.is_empty() || self.last_reason == AbortReason::OneSiteOutweighs {
+        if self.failing.is_empty() {
             return Ok(());
         }
         let named = Vec::from_iter(self.failing.iter().take(MOST_NAMED).map(Name::as_str)).join(", ");
@@ -65,8 +65,9 @@ fn why_aborted(reason: AbortReason) -> &'static str {
              trainers take at least one step, with a longer expected_training_s if they run out of time"
         }
         AbortReason::OneSiteOutweighs => {
-            "one or two sites had nearly all the weight, so its sum would have shown a site's update; count more \
-             sites, or sign a study with a lower max_samples"
+            "one or two sites had nearly all the weight, so its sum would have shown a site's update; the study \
+             then lowers its cap on weights, unless that needs the root's permit (`wardround study sign-cap`) or a \
+             sum on this version has been opened already"
         }
         AbortReason::Operator => "an operator ordered that",
     }

@@ -6,7 +6,7 @@ use wardround_merkle::{Hash, Tree};
 use wardround_secagg::encoding::Weights;
 use wardround_secagg::{ByRingIndex, End, RingIndex};
 
-use crate::{Context, Dealing};
+use crate::{Context, Dealing, capped};
 
 /// A member's index is its *ring index*: its place on the ring.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,8 +50,8 @@ impl Cohort {
         Tree::new(self.members.iter().map(codec::encode))
     }
 
-    pub fn weights(&self) -> Weights {
-        weights_of(&self.members)
+    pub fn weights(&self, cap: Option<u32>) -> Weights {
+        Weights::of(self.members.iter().map(|member| capped(member.dealing.body.weight, cap)))
     }
 }
 
@@ -80,8 +80,4 @@ impl Placed {
             root,
         )
     }
-}
-
-pub fn weights_of<'a>(members: impl IntoIterator<Item = &'a Member>) -> Weights {
-    Weights::of(members.into_iter().map(|member| member.dealing.body.weight))
 }

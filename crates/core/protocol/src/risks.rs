@@ -10,6 +10,8 @@ pub enum Risk {
     SameModel,
     /// Updates with only a few distinct values, such as signs. Each can be read from a single sum.
     FewValues,
+    /// Keeping the true weights even if one site outweighs the rest. The sum is then nearly that site's update.
+    DominantSite,
 }
 
 /// The terms of a study that decide whether it may train on the same model as another.

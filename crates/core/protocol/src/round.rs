@@ -11,7 +11,7 @@ use wardround_secagg::{
     Share, ShareKey,
 };
 
-use crate::{Charter, Version};
+use crate::{CapPermit, Charter, Version, capped};
 
 /// One round of one study. Each study numbers its rounds from 1, so a number alone names no round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -106,8 +106,12 @@ pub struct Context {
     pub cohort: wardround_merkle::Hash,
     pub ring: Ring,
     pub quorum: u32,
-    /// The weights of the whole cohort.
+    /// The weights of the whole cohort, under `weight_cap`.
     pub weights: Weights,
+    /// Set if the study has lowered the charter's cap on weights.
+    pub weight_cap: Option<u32>,
+    /// The root's permit for that cap, if the charter alone does not allow it.
+    pub cap_permit: Option<Box<Signed<CapPermit>>>,
     pub calibration: Calibration,
 }
 
@@ -275,6 +279,11 @@ pub fn binding(study: &Digest, round: u64, committee: &Digest, dealer: &Name, si
 }
 
 impl Context {
+    /// What a site that dealt this weight counts for in the round's sum.
+    pub fn capped(&self, weight: u32) -> u32 {
+        capped(weight, self.weight_cap)
+    }
+
     pub fn digest(&self) -> Digest {
         Digest::of_value("wardround context v1", self)
     }

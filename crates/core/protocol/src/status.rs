@@ -8,7 +8,7 @@ use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
 use crate::{
-    Aborts, Coverage, EncodingStatus, Mode, RetryWait, SearchWait, Spoiled, Stage, Standing, UnequalWeights,
+    Aborts, CapWait, Coverage, EncodingStatus, Mode, RetryWait, SearchWait, Spoiled, Stage, Standing,
 };
 
 /// One node's view, which may be stale.
@@ -54,8 +54,10 @@ pub struct Status {
     pub coverage: Option<Coverage>,
     /// Set while the study waits for an operator, because it cannot find the site that sends garbage.
     pub search_wait: Option<SearchWait>,
-    /// Set if the online sites' weights keep some or all of them from ever being counted.
-    pub unequal_weights: Option<UnequalWeights>,
+    /// Set if the study has lowered the charter's cap on weights.
+    pub weight_cap: Option<u32>,
+    /// Set if the online sites' weights call for a lower cap, which the study may not take.
+    pub cap_wait: Option<CapWait>,
     /// Set if the newest version has an update for which its sender was convicted.
     pub spoiled: Option<Spoiled>,
     /// The version whose figures met the study's target. The study pauses there.
@@ -92,11 +94,7 @@ impl Status {
 
     /// What to tell the operator, if no round starts because of the online sites' weights.
     pub fn weights_wait(&self) -> Option<String> {
-        let weights = self.unequal_weights.as_ref().filter(|it| it.waits && self.stage == Stage::Ended)?;
-        Some(format!(
-            "{weights} Have the root sign such a study, or bring sites online that balance the heaviest, and this one \
-             then goes on by itself."
-        ))
+        self.cap_wait.as_ref().filter(|_| self.stage == Stage::Ended).map(CapWait::to_string)
     }
 
     /// What to tell the operator, if the study is paused at its target.

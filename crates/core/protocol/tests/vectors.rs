@@ -48,6 +48,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,
+        least_weight_cap: Some(1),
         limits: UpdateLimits::uniform(1.0),
         max_rounds: 100,
         privacy: None,
@@ -89,7 +90,9 @@ fn vectors() -> BTreeMap<&'static str, String> {
         cohort: cohort.tree().root(),
         ring: Ring::complete(3),
         quorum: 3,
-        weights: cohort.weights(),
+        weights: cohort.weights(None),
+        weight_cap: None,
+        cap_permit: None,
         calibration: Default::default(),
     };
     let by_ring_index =

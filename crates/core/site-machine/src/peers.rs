@@ -95,5 +95,8 @@ fn check_dealing(context: &Context, member: &Member) -> Result<(), Misbehaviour>
         Misbehaviour::ForgedDealing { site: site() },
     )?;
     require(dealing.committee == context.committee, Misbehaviour::DealtElsewhere { site: site() })?;
-    require((1..=context.weights.heaviest).contains(&dealing.weight), Misbehaviour::WrongWeights)
+    require(
+        (1..=context.weights.heaviest).contains(&context.capped(dealing.weight)),
+        Misbehaviour::WrongWeights,
+    )
 }

@@ -13,11 +13,12 @@ mod receipts;
 pub mod retry;
 mod verdicts;
 mod versions;
+mod weights;
 
 use crate::Run;
 use crate::findings::Findings;
 
-pub const ALL: [fn(&Run, &mut Findings); 13] = [
+pub const ALL: [fn(&Run, &mut Findings); 14] = [
     quorum::check,
     durability::check,
     versions::check,
@@ -31,4 +32,5 @@ pub const ALL: [fn(&Run, &mut Findings); 13] = [
     majority::check,
     kept::check,
     backups::check,
+    weights::check,
 ];

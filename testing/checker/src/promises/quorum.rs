@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::Run;
 use crate::findings::{Findings, require};
 use crate::log::Event;
-use crate::record::Request;
 use crate::rounds::{self, Round};
 
 pub fn check(run: &Run, found: &mut Findings) {
@@ -88,11 +87,7 @@ fn one_round_at_a_time(run: &Run, found: &mut Findings) {
 }
 
 fn weighed_as_declared(run: &Run, found: &mut Findings) {
-    let declared = run.sent().filter_map(|(_, party, request)| match request {
-        Request::Deal { round, weight } => Some((*round, party, *weight)),
-        _ => None,
-    });
-    let declared: BTreeSet<_> = declared.collect();
+    let declared = super::weights::declared(run);
     for (line, acceptance) in run.log.acceptances() {
         let (site, weight) = (acceptance.upload.site.as_str(), acceptance.weight);
         require!(

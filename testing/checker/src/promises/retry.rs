@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use super::weights::cap_called_for;
 use crate::findings::{Findings, require};
 use crate::log::Event;
 use crate::{Run, rounds};
@@ -36,6 +37,8 @@ pub struct Retry {
     pub waived: Vec<String>,
     /// The sites that could be counted now.
     pub usable: Vec<String>,
+    /// What each site counts for, as far as the log shows.
+    pub weights: BTreeMap<String, u64>,
 }
 
 /// The most sets that are tried. A study with more has sites to spare.
@@ -52,7 +55,7 @@ impl Retry {
             let Some((set, first)) = sets.pop() else { return tried > 0 };
             if sizes.contains(&set.len()) {
                 tried += 1;
-                if era.isolated_by(&set).is_none() {
+                if era.isolated_by(&set).is_none() && !self.differs_lopsidedly(&set) {
                     return false;
                 }
             }
@@ -61,6 +64,19 @@ impl Retry {
             }
         }
         false
+    }
+
+    /// Whether one site outweighs the others by which this set differs from an opened one.
+    fn differs_lopsidedly(&self, set: &[String]) -> bool {
+        let protected = |set: &[String]| {
+            BTreeSet::from_iter(set.iter().filter(|site| !self.waived.contains(site)).cloned())
+        };
+        let differences =
+            Vec::from_iter(self.opened.iter().map(|opened| &protected(opened) ^ &protected(set)));
+        let weigh =
+            |sites: &BTreeSet<String>| sites.iter().map(|site| self.weights.get(site).copied()).collect();
+        differences.iter().all(|sites| !sites.is_empty())
+            && differences.iter().filter_map(weigh).any(|weights| cap_called_for(weights).is_some())
     }
 }
 
@@ -225,8 +241,12 @@ mod tests {
     fn a_waiver_is_needed_only_if_every_quorum_of_the_usable_sites_isolates_somebody() {
         let sites = |letters: &str| Vec::from_iter(letters.chars().map(String::from));
         let needs_a_waiver = |usable, waived, quorum| {
-            let retry =
-                Retry { opened: vec![sites("abcdefg")], waived: sites(waived), usable: sites(usable) };
+            let retry = Retry {
+                opened: vec![sites("abcdefg")],
+                waived: sites(waived),
+                usable: sites(usable),
+                ..Retry::default()
+            };
             retry.needs_a_waiver(quorum..=7)
         };
         assert!(needs_a_waiver("abcdef", "", 5));
@@ -235,6 +255,10 @@ mod tests {
         assert!(!needs_a_waiver("abcdefx", "", 5), "two can sit out for a newcomer");
         assert!(!needs_a_waiver("abcdef", "g", 5), "it has one already");
         assert!(!needs_a_waiver("abcd", "", 5), "no waiver would help");
+        let weights = sites("abcdefg").into_iter().zip([1, 1, 1, 1, 1, 1, 9]).collect();
+        let retry =
+            Retry { opened: vec![sites("abcdefg")], waived: Vec::new(), usable: sites("abcdef"), weights };
+        assert!(retry.needs_a_waiver(4..=7), "no two sites can hide the one that has left");
     }
 
     #[test]

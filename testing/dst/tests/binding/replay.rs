@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_identity::Digest;
 use wardround_model::UpdateLimits;
-use wardround_protocol::{KeepUp, Restoration, SiteEvent, SiteEvents, Stage, Steering};
+use wardround_protocol::{CapPermit, KeepUp, Restoration, SiteEvent, SiteEvents, Stage, Steering};
 use wardround_secagg::RingIndex;
 use wardround_secagg::encoding::{Calibration, Weights};
 use wardround_site::machine::{Effect, Input, TrainJob};
@@ -84,7 +84,15 @@ impl Recording {
         gone_back.steer(Steering::Restore(root.sign(Restoration { study, from_version: 0, version: 1 })));
         gone_back.steer(Steering::SpotCheck);
         gone_back.save(2);
-        [alliance, with_median, with_packings, gone_back].into_iter().flat_map(Self::of).collect()
+
+        // Only a study whose cap on weights is below the charter's least shows its sites the root's permit.
+        let mut capped = Alliance::new(5, &format!("{STUDY}least_weight_cap = 20"));
+        capped.plot.trusts_honest_proofs = true;
+        capped.hospitals[HOSTILE].step(Input::Samples(5000));
+        capped.steer(Steering::AllowCap(root.sign(CapPermit { study: capped.study(), least_weight_cap: 5 })));
+        capped.steer(Steering::SpotCheck);
+        capped.save(2);
+        [alliance, with_median, with_packings, gone_back, capped].into_iter().flat_map(Self::of).collect()
     }
 
     fn of(alliance: Alliance) -> Vec<Self> {

@@ -17,7 +17,7 @@ use wardround_secagg::Secrets;
 use wardround_secagg::inquest::{Edge, Smallness};
 
 use super::actor::Actor;
-use super::mischief::{encoding, encoding_in};
+use super::mischief::{encoding, encoding_in, weight};
 use crate::garbage::{Sender, Signing, TOP_BIT};
 use crate::record::Fact;
 use crate::scenario::GarbageKind;
@@ -33,8 +33,7 @@ pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> O
     match kind {
         GarbageKind::RandomMaskedPayload => rng.fill(&mut words[..]),
         GarbageKind::BoostedUpdate => {
-            let (update, weight) =
-                (actor.state.borrow().newest.update.clone()?, world.samples(actor.site) as u32);
+            let (update, weight) = (actor.state.borrow().newest.update.clone()?, weight(actor)?);
             let own = words_of(&encoding, update.to_vec(), weight)?;
             let boosted = world.boosted(&encoding, &update, weight)?;
             let changes = boosted.into_iter().zip(own).map(|(new, old)| new.wrapping_sub(old));
@@ -121,7 +120,7 @@ fn bluff(actor: &Actor, proof_request: &ProofRequest) -> Option<Answer> {
         shape: encoding.shape(),
         scope: proof_request.scope,
     };
-    let bounds = encoding.bounds(own.member.dealing.body.weight);
+    let bounds = encoding.bounds(context.capped(own.member.dealing.body.weight));
     let claim = proof_request.scope.claim(proof_request.residue, bounds);
     let counted = proof_request
         .placement

@@ -138,7 +138,7 @@ async fn act(actor: &Actor, sender: &Sender, deed: Deed, signings: &[Signing], t
 fn opposite(actor: &Actor, kit: &Kit, first: &Signing) -> Option<Signing> {
     let Upload { study, round, site, context, .. } = first.upload.body.clone();
     let (encoding, update) = (encoding(actor, round)?, actor.state.borrow().newest.update.clone()?);
-    let weight = actor.host.world.samples(actor.site) as u32;
+    let weight = weight(actor)?;
     let words = |sign: f32| {
         let update = update.iter().map(|value| sign * value).collect();
         words_of(&encoding, update, weight)
@@ -151,6 +151,11 @@ fn opposite(actor: &Actor, kit: &Kit, first: &Signing) -> Option<Signing> {
     let upload = Upload { study, round, site, context, hash: Digest::of(&bytes) };
     note_encoded(actor, &upload, -1.0);
     Some(Signing { upload: kit.key.sign(upload), pieces: vec![bytes] })
+}
+
+/// What the site's true samples count for in its newest round.
+pub fn weight(actor: &Actor) -> Option<u32> {
+    Some(actor.state.borrow().newest.context.as_ref()?.capped(actor.host.world.samples(actor.site) as u32))
 }
 
 pub fn encoding(actor: &Actor, round: u64) -> Option<Encoding> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Context;
 use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
-use wardround_protocol::Event;
+use wardround_protocol::{Event, capped};
 use wardround_secagg::encoding::{Calibration, Encoding, Weights};
 
 use super::timeline::{Saved, Timeline};
@@ -88,13 +88,14 @@ impl<'a> Contributions<'a> {
         }
         let boosted = accepted.filter(|(_, hash)| self.boosted.contains(hash));
         if let Some(&(weight, _)) = boosted {
+            let weight = capped(weight, saved.weight_cap);
             let encoding = self.encoding(saved.round)?;
             let words = world.boosted(&encoding, &update.whole(0), weight)?;
             update = update.replaced(&encoding.site_update(&words, weight)?);
         }
         let boast = accepted.filter(|_| self.boasters.contains(&name));
         let boast = boast.map(|(weight, _)| world.scenario.declared.max_samples.min(*weight));
-        let weight = boast.unwrap_or_else(|| world.samples(site) as u32);
+        let weight = capped(boast.unwrap_or_else(|| world.samples(site) as u32), saved.weight_cap);
         Some(Counted { weight, share: 0.0, update, is_boosted: boosted.is_some() })
     }
 

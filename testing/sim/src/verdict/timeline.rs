@@ -34,6 +34,7 @@ pub struct Saved {
     pub sites: Vec<Name>,
     /// The counted sites for which the audit log marks the version as spoiled.
     pub spoiled_by: Vec<Name>,
+    pub weight_cap: Option<u32>,
     pub clipped_sites: u32,
     pub clip_norm: Option<f32>,
     pub zeroed_variances: u64,
@@ -123,7 +124,15 @@ impl<'a> Timeline<'a> {
             return;
         }
         if let Event::Saved {
-            round, version, hash, sites, clipped_sites, clip_norm, zeroed_variances, ..
+            round,
+            version,
+            hash,
+            sites,
+            weight_cap,
+            clipped_sites,
+            clip_norm,
+            zeroed_variances,
+            ..
         } = line.event.clone()
         {
             let seen_us = *self.seen_us.entry(version).or_insert(at_us);
@@ -133,6 +142,7 @@ impl<'a> Timeline<'a> {
                 hash,
                 sites,
                 spoiled_by: Vec::new(),
+                weight_cap,
                 clipped_sites,
                 clip_norm,
                 zeroed_variances: zeroed_variances.unwrap_or(0),

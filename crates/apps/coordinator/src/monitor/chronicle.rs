@@ -93,11 +93,15 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::VersionsLost { after, version } => {
             info!(seq, study, after, version, "went on above the versions that the backup lacks")
         }
+        Event::CapLowered { round, weight_cap, .. } => {
+            info!(seq, study, round, weight_cap, "lowered the cap on weights")
+        }
         Event::TargetReached { version } => info!(seq, study, version, "a version has reached the target"),
         Event::StudyFinished { version } => info!(seq, study, version, "finished the study"),
-        Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RetryAllowed { .. } => {
-            tallies.restart_wait(study)
-        }
+        Event::StudyStarted { .. }
+        | Event::Resumed { .. }
+        | Event::RetryAllowed { .. }
+        | Event::CapAllowed { .. } => tallies.restart_wait(study),
         // These are in the audit log alone. They are listed so that the compiler asks about each new kind.
         Event::Amended { .. }
         | Event::Restored { .. }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use wardround_identity::{Digest, Kit, Membership, Role, Time};
 use wardround_ledger::{Round, Study};
 use wardround_protocol::release::RELEASE;
-use wardround_protocol::{Health, PeerHealth, Status};
+use wardround_protocol::{CapObstacle, Health, PeerHealth, Status};
 
 use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
@@ -36,7 +36,12 @@ impl Monitor {
             (status.retry_wait, status.coverage) = (None, None);
             status.aborts.iter_mut().for_each(|aborts| aborts.failing.clear());
             status.search_wait.iter_mut().for_each(|wait| wait.suspects.clear());
-            status.unequal_weights.iter_mut().for_each(|it| (it.sites, it.max_samples) = Default::default());
+            if let Some(wait) = &mut status.cap_wait {
+                (wait.heaviest, wait.needed_cap) = (None, None);
+                if let CapObstacle::SumOpened { sites, .. } = &mut wait.obstacle {
+                    sites.clear();
+                }
+            }
             status.spoiled.iter_mut().for_each(|spoiled| spoiled.sites.clear());
         }
         for study in self.log.ledger().studies().of_member(member) {
@@ -91,9 +96,9 @@ impl Monitor {
             }),
             search_wait: study
                 .and_then(|study| study.search_wait(ledger.roster(), self.log.now(), is_online)),
-            unequal_weights: study.and_then(|study| {
-                study.unequal_weights(ledger.roster(), self.log.now(), is_online, &weights)
-            }),
+            weight_cap: study.and_then(Study::weight_cap),
+            cap_wait: study
+                .and_then(|study| study.cap_wait(ledger.roster(), self.log.now(), is_online, &weights)),
             spoiled: study.and_then(Study::spoiled),
             target_reached_by: study.and_then(|study| study.target_reached_by),
             metrics: study.and_then(|study| study.metrics.clone()),

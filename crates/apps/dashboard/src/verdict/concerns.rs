@@ -108,11 +108,7 @@ impl Scene<'_> {
     }
 
     fn unequal_weights(&self) -> Option<Concern> {
-        let status = &self.look.status;
-        match status.weights_wait() {
-            Some(wait) => concern(true, Critical, "UnequalWeights", wait),
-            None => concern(true, Warning, "UnequalWeights", status.unequal_weights.as_ref()?.to_string()),
-        }
+        concern(true, Critical, "UnequalWeights", self.look.status.weights_wait()?)
     }
 
     fn left_out(&self) -> Option<Concern> {

@@ -119,9 +119,12 @@ fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
             Level::Warning,
         ),
         (
-            |look| look.status.unequal_weights = from_value(json!({"waits": false, "sites": ["c"]})).unwrap(),
+            |look| {
+                look.status.stage = wardround_protocol::Stage::Ended;
+                look.status.cap_wait = from_value(json!({"obstacle": {"kind": "unsigned"}})).unwrap();
+            },
             "UnequalWeights",
-            Level::Warning,
+            Level::Critical,
         ),
         (|look| look.nodes[0].away_for = MINUTE, "NodeDown", Level::Warning),
         (

@@ -24,6 +24,7 @@ pub fn describe(charter: &Charter) -> String {
         least_quorum,
         colluders,
         max_weight,
+        least_weight_cap,
         limits: UpdateLimits { max_abs_update, by_name, clip_norm },
         max_rounds,
         least_training_ms,
@@ -42,6 +43,8 @@ pub fn describe(charter: &Charter) -> String {
     let (members, series) =
         (describe_members(members), series.as_ref().map(describe_series).unwrap_or_default());
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
+    let lowering =
+        if charter.forbids_lopsided_sums() { describe_lowering(*least_weight_cap) } else { String::new() };
     let clipping = describe_clipping(*clip_norm, *colluders);
     let by_name = by_name.iter().map(|(pattern, limit)| format!("{} by {limit}", pattern.escape_debug()));
     let exceptions = match Vec::from_iter(by_name).join("; ") {
@@ -83,7 +86,7 @@ pub fn describe(charter: &Charter) -> String {
                  an operator could work out one hospital's update by comparing versions.\n\
                  - The agent trains on no model that it has trained on in another study, unless one of the two charters accepts that risk. \
                  It cannot recognize a model that is only nearly the same.\n\
-                 - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average."
+                 - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average.{lowering}"
             ),
             format!(
                 "- It may move a weight by at most {max_abs_update} in one round.{exceptions}\n\
@@ -131,11 +134,30 @@ pub fn describe(charter: &Charter) -> String {
     )
 }
 
+fn describe_lowering(least_weight_cap: Option<u32>) -> String {
+    const RULE: &str = "lowers that cap for good, to the third heaviest weight of the round";
+    let outcome = match least_weight_cap {
+        None => format!("waits. Only if the root signs for it later, the study {RULE}"),
+        Some(1) => format!("{RULE}. One false weight can therefore make all hospitals weigh nearly the same"),
+        Some(least) => {
+            format!("{RULE}. If that is below {least}, it waits until the root signs for a lower cap")
+        }
+    };
+    format!(
+        "\n- No sum is opened in which one hospital has nine tenths of the weight, not counting the second heaviest. \
+         Rather than leave that hospital out, the study {outcome}."
+    )
+}
+
 fn describe_risk(risk: Risk) -> &'static str {
     match risk {
         Risk::SameModel => {
             "The study may train on the same model as another study, such as a pilot. Anyone who reads both can then \
              subtract their steps, and get the update of a hospital that took part in only one of them."
+        }
+        Risk::DominantSite => {
+            "The study keeps the true weights, even if one hospital outweighs all the rest. Anyone who reads the versions \
+             can then read nearly that hospital's whole update from a single one."
         }
         Risk::FewValues => {
             "The agent sends an update even if it has only a few distinct values, such as signs. Anyone who reads the \

@@ -1,9 +1,17 @@
-//! Whether `max_samples` lets one site carry most of a round. `study sign` and `plan` both ask.
+//! Whether `max_samples` lets one site carry most of a round, and what it means that a study lowers that cap.
 //!
 //! A site may claim any weight up to the cap. One that outweighs the rest of a round can steer the model, and the sum
 //! hides little of its update.
 
+use std::iter::repeat_n;
+
 use serde::Serialize;
+use wardround_protocol::MAX_INVITED;
+use wardround_secagg::encoding::is_lopsided;
+
+pub fn describe_lowered(cap: u32) -> String {
+    format!("The cap on weights was lowered to {cap} samples, so that no site outweighs the rest.")
+}
 
 /// A study file does not say how large its sites are, so the command line does.
 #[derive(Clone, Copy, clap::Args)]
@@ -20,13 +28,19 @@ pub struct HeaviestSite {
     heaviest_share: f64,
     max_samples: u32,
     typical_samples: u32,
+    /// The cap to which that round would lower `max_samples`, unless the charter accepts a dominant site.
+    weight_cap: Option<u32>,
 }
 
 impl TypicalSite {
     pub fn beside_the_heaviest(self, max_samples: u32, quorum: u32) -> HeaviestSite {
-        let others = f64::from(quorum - 1) * f64::from(self.typical_samples.min(max_samples));
+        let typical = self.typical_samples.min(max_samples);
+        let weight_cap =
+            is_lopsided(repeat_n(typical, quorum.min(MAX_INVITED) as usize - 1).chain([max_samples]))
+                .then_some(typical);
+        let others = f64::from(quorum - 1) * f64::from(typical);
         let heaviest_share = f64::from(max_samples) / (f64::from(max_samples) + others);
-        HeaviestSite { heaviest_share, max_samples, typical_samples: self.typical_samples }
+        HeaviestSite { heaviest_share, max_samples, typical_samples: self.typical_samples, weight_cap }
     }
 }
 
@@ -34,6 +48,13 @@ impl HeaviestSite {
     pub fn describe(&self) -> String {
         let (percent, typical) = (100.0 * self.heaviest_share, self.typical_samples);
         format!("up to {percent:.1}% of a round's weight, if the others have {typical} samples each")
+    }
+
+    /// The same, and what a study does about it by default.
+    pub fn describe_with_cap(&self) -> String {
+        let cap =
+            self.weight_cap.map(|cap| format!("; such a round would lower the cap on weights to {cap}"));
+        self.describe() + &cap.unwrap_or_default()
     }
 
     pub fn warn_if_it_carries_most(&self) {

@@ -1,17 +1,16 @@
 //! The cohort: the sites that had dealt their shares when the round's set-up ended. Only they can upload.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Statement};
+use wardround_identity::{Digest, Name, Signed, Statement};
 use wardround_merkle::Tree;
 use wardround_protocol::{
-    Cohort, Context, Event, Exhibit, Graph, Holding, Invitation, Member, Placed, Placement,
+    CapPermit, Cohort, Context, Event, Exhibit, Graph, Holding, Invitation, Member, Placed, Placement,
 };
-use wardround_secagg::encoding::{Calibration, is_lopsided};
+use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::Challenge;
-use wardround_secagg::retry::Rule;
 use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex};
 
 use super::{Phase, Round};
@@ -34,6 +33,14 @@ pub(crate) struct Dealt {
     pub challenge: Challenge,
     #[serde(skip)]
     tree: OnceLock<Arc<Tree>>,
+}
+
+/// What the study puts into a round's [`Context`].
+pub(crate) struct CohortTerms {
+    pub graph: Graph,
+    pub calibration: Calibration,
+    pub weight_cap: Option<u32>,
+    pub cap_permit: Option<Signed<CapPermit>>,
 }
 
 impl Round {
@@ -67,17 +74,15 @@ impl Round {
         sites.into_iter().filter_map(weigh).collect()
     }
 
-    /// The dealers that no sum which may be opened could hold, because they outweigh the others. There are none unless
-    /// the others are a quorum, and a set that the retry rule allows.
-    pub(crate) fn spare_heavy_dealers(&self, rule: &Rule<&Name>) -> BTreeSet<Name> {
-        let (others, heavy) = split_off_heavy_sites(self.staying_dealers());
-        let can_spare = others.len() >= self.quorum() && rule.allows(others.iter().map(|it| it.site()));
-        if can_spare { heavy.iter().map(|it| it.site().clone()).collect() } else { BTreeSet::new() }
+    /// The declared weights of the cohort that would be formed now.
+    pub(crate) fn dealers_weights(&self) -> BTreeMap<Name, u32> {
+        self.staying_dealers().map(|member| (member.site().clone(), member.dealing.body.weight)).collect()
     }
 
-    /// Whether the dealers are a quorum without those that outweigh the rest. If not, no sum of theirs can be opened.
-    pub(crate) fn has_enough_balanced_dealers(&self) -> bool {
-        split_off_heavy_sites(self.staying_dealers()).0.len() >= self.quorum()
+    /// The declared weights of the sites whose uploads stand.
+    pub(crate) fn accepted_weights(&self) -> BTreeMap<Name, u32> {
+        let Some(intake) = self.intake() else { return BTreeMap::new() };
+        intake.accepted.keys().map(|site| (site.clone(), intake.dealt.weight_of(site))).collect()
     }
 
     /// The dealers that have not withdrawn. There are none once the set-up has ended.
@@ -86,20 +91,9 @@ impl Round {
         setup.into_iter().flat_map(Setup::dealers).filter(|member| !self.withdrawn.contains(member.site()))
     }
 
-    /// Whether the accepted sites are a quorum without those that outweigh the rest.
-    pub(crate) fn has_quorum_without_heavy_sites(&self) -> bool {
-        self.intake().is_some_and(|intake| {
-            let accepted = intake.accepted.keys().filter_map(|site| intake.dealt.member(site));
-            split_off_heavy_sites(accepted).0.len() >= self.quorum()
-        })
-    }
-
-    /// The dealers that are `left_out` get no place in it. No site has a receipt yet, so that voids nothing.
     pub(crate) fn form_cohort(
         &mut self,
-        left_out: BTreeSet<Name>,
-        graph: Graph,
-        calibration: Calibration,
+        terms: CohortTerms,
         authority: &Authority,
         audit: &mut Audit,
     ) -> Outcome {
@@ -107,20 +101,11 @@ impl Round {
         let Phase::Setup(setup) = &self.phase else { return Outcome::NoOp };
         let Some(holders) = setup.holders().cloned() else { return Outcome::NoOp };
         // A dealer that has withdrawn already would only cost the recovery of its masks.
-        let staying = setup.dealers().filter(|member| !self.withdrawn.contains(member.site()));
-        let members: Vec<_> = staying.filter(|member| !left_out.contains(member.site())).cloned().collect();
+        let members: Vec<_> = self.staying_dealers().cloned().collect();
         if members.len() < quorum {
             return Outcome::NoOp;
         }
-        let dealt = Dealt::new(
-            Cohort::arrange(members),
-            holders,
-            setup,
-            &self.invitation,
-            graph,
-            calibration,
-            authority,
-        );
+        let dealt = Dealt::new(Cohort::arrange(members), holders, setup, &self.invitation, terms, authority);
         audit.record(Event::CohortFormed {
             round: self.invitation.round,
             context: dealt.context_digest,
@@ -129,11 +114,7 @@ impl Round {
             threshold: dealt.holders.threshold,
             neighbours: dealt.context.ring.degree(),
         });
-        if !left_out.is_empty() {
-            let sites = left_out.iter().cloned().collect();
-            audit.record(Event::LeftOut { round: self.invitation.round, sites });
-        }
-        self.phase = Phase::uploading(dealt, left_out);
+        self.phase = Phase::uploading(dealt);
         Outcome::Done
     }
 }
@@ -191,8 +172,7 @@ impl Dealt {
         holders: Holders,
         setup: &Setup,
         invitation: &Invitation,
-        graph: Graph,
-        calibration: Calibration,
+        CohortTerms { graph, calibration, weight_cap, cap_permit }: CohortTerms,
         authority: &Authority,
     ) -> Self {
         let (size, quorum, charter) =
@@ -209,7 +189,9 @@ impl Dealt {
                 Graph::Complete => Ring::complete(size),
             },
             quorum,
-            weights: cohort.weights(),
+            weights: cohort.weights(weight_cap),
+            weight_cap,
+            cap_permit: cap_permit.map(Box::new),
             calibration,
         };
         let sites = || cohort.members.iter().map(Member::site);
@@ -225,20 +207,6 @@ impl Dealt {
             tree: Arc::new(tree).into(),
         }
     }
-}
-
-/// Returns the most of these members whose weights are not lopsided, which may be none, and then the heavier ones. Every
-/// set of the members that has one of those is lopsided.
-fn split_off_heavy_sites<'a>(
-    members: impl Iterator<Item = &'a Member>,
-) -> (Vec<&'a Member>, Vec<&'a Member>) {
-    let weight = |member: &&Member| member.dealing.body.weight;
-    let (mut others, mut heavy) = (Vec::from_iter(members), Vec::new());
-    others.sort_by_key(weight);
-    while !others.is_empty() && is_lopsided(others.iter().map(weight)) {
-        heavy.extend(others.pop());
-    }
-    (others, heavy)
 }
 
 /// Applying an entry has no randomness. But every node makes the same signature, and no site can.

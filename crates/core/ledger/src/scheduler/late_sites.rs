@@ -52,7 +52,7 @@ impl SchedulerContext<'_> {
             && self.alarm.has_reached(self.pace.watched_for(), limit.saturating_add(self.pace.outages()))
             && self.has_been_quiet_for(self.pace.busy_for())
             // An abort for lopsided weights counts no overrun for the late site that would have balanced them.
-            && self.study.attempts.outweighed.is_empty()
+            && !self.study.attempts.was_lopsided
             && (is_first_chance || self.could_go_on_without(late))
     }
 

@@ -17,7 +17,6 @@ use wardround_protocol::{AbortReason, Work};
 use wardround_secagg::MAX_HOLDERS;
 
 use super::context::SchedulerContext;
-use crate::study::USUAL_ATTEMPTS;
 use crate::{Decision, Round};
 
 /// The invited sites that can still take part, by how far they have got in the present stage.
@@ -61,19 +60,8 @@ impl SchedulerContext<'_> {
         let waits = answers.offline + answers.unheard > 0 && is_free
             || answers.under_way > 0 && !self.has_passed(self.waits.deals)
             || self.awaits_unheard(round, &answers, self.waits.unheard_deals)
-            || answers.under_way + answers.unheard > 0 && self.keeps_cohort_open_after_a_failure()
-            || answers.under_way + answers.unheard > 0 && self.needs_more_dealers_for_the_weights(round);
+            || answers.under_way + answers.unheard > 0 && self.keeps_cohort_open_after_a_failure();
         (!waits).then_some(Decision::FormCohort)
-    }
-
-    /// Whether heavy sites make the quorum, as they have in earlier attempts. Such a cohort could only be aborted, so online
-    /// sites get as long as in a set-up that lacks its quorum.
-    ///
-    /// Accomplices can balance each other in their deals and then withdraw. So the weights are believed for one attempt only.
-    fn needs_more_dealers_for_the_weights(&self, round: &Round) -> bool {
-        self.study.may_leave_out_heavy_sites()
-            && (self.study.attempts.aborts > USUAL_ATTEMPTS || !round.has_enough_balanced_dealers())
-            && !self.has_timed_out()
     }
 
     /// Whether to go on waiting for online sites that have not answered their invitation. If they are more than the

@@ -3,12 +3,15 @@
 use wardround_protocol::{AbortReason, Event};
 
 use super::Study;
+use super::weights::WeightRecord;
 use crate::audit::Audit;
 use crate::import;
 
 impl Study {
     pub(crate) fn import(old: import::Study, audit: &mut Audit) -> Self {
+        let opened = old.opened_sums.eras.iter().flat_map(|era| era.weights.clone()).collect();
         let mut study = Self {
+            weights: WeightRecord { opened, ..WeightRecord::default() },
             returns: old.returns,
             archived_before: old.archived_before,
             kept_on_nodes: old.kept_on_nodes,

@@ -11,11 +11,10 @@ use wardround_protocol::AbortReason;
 
 use super::Study;
 use crate::Round;
-use crate::round::Intake;
 
 /// One failure may be chance.
 pub(crate) const MISSES_OF_A_FAILING_SITE: u32 = 2;
-/// How many rounds on one version keep all their sites, even those that keep failing or that outweigh the others.
+/// How many rounds on one version keep all their sites, even those that keep failing.
 pub(crate) const USUAL_ATTEMPTS: u32 = 4;
 /// The age, in time boxes and at least, from which a round that is given up has waited long for its uploads. The leader
 /// waits twice that, by another clock than the log's.
@@ -24,17 +23,6 @@ const LONG_WAIT: (u32, Duration) = (5, Duration::from_secs(10));
 impl Study {
     pub(crate) fn misses(&self, site: &Name) -> u32 {
         self.attempts.misses.get(site).copied().unwrap_or(0)
-    }
-
-    /// Whether the site would not count as failing but for the rounds that it outweighed.
-    pub(crate) fn is_only_heavy(&self, site: &Name) -> bool {
-        let outweighed = self.attempts.outweighed.get(site);
-        outweighed.is_some_and(|&rounds| self.misses(site).saturating_sub(rounds) < MISSES_OF_A_FAILING_SITE)
-    }
-
-    /// Whether a cohort may be formed without the dealers that outweigh the others.
-    pub(crate) fn may_leave_out_heavy_sites(&self) -> bool {
-        self.attempts.aborts >= USUAL_ATTEMPTS && !self.attempts.outweighed.is_empty()
     }
 
     pub(crate) fn overruns(&self, site: &Name) -> u32 {
@@ -88,9 +76,8 @@ impl Study {
             | AbortReason::RetryRule
             | AbortReason::WindowRule => ended.defaulters().collect(),
             AbortReason::TooFewConfirmations | AbortReason::TooFewShares => ended.failed_holders(),
-            // Any site can claim the greatest weight, so later rounds must be able to do without it.
-            AbortReason::OneSiteOutweighs => Vec::from_iter(ended.heaviest_accepted()),
             AbortReason::BadShares
+            | AbortReason::OneSiteOutweighs
             | AbortReason::TooFewMoved
             | AbortReason::BatchLost
             | AbortReason::SharesLost
@@ -100,28 +87,8 @@ impl Study {
             | AbortReason::SiteShutOut
             | AbortReason::Operator => Vec::new(),
         };
-        let is_only_for_weight = reason == AbortReason::OneSiteOutweighs && !self.failed_to_leave_out(ended);
         for site in culprits {
             *self.attempts.misses.entry(site.clone()).or_default() += 1;
-            if is_only_for_weight {
-                *self.attempts.outweighed.entry(site.clone()).or_default() += 1;
-            }
         }
-    }
-
-    /// Whether a round was sealed with its heavy sites although the others were enough, or could have been.
-    ///
-    /// The sites that balanced them in the cohort did not deliver, or the retry rule forbade leaving them out, or their deals
-    /// made the quorum, so that a slow site was not given its time. That may happen in each attempt, so it must be possible
-    /// not to invite them.
-    fn failed_to_leave_out(&self, ended: &Round) -> bool {
-        let could_have_enough_others = |intake: &Intake| {
-            let joined = Vec::from_iter(ended.answered.difference(&ended.withdrawn));
-            let has_late_site = joined.iter().any(|site| !intake.accepted.contains_key(*site));
-            has_late_site && joined.len() > ended.quorum()
-        };
-        self.may_leave_out_heavy_sites()
-            && (ended.has_quorum_without_heavy_sites()
-                || ended.intake().is_some_and(could_have_enough_others))
     }
 }

@@ -19,6 +19,7 @@ impl Study {
             Steering::KeepOnNodes { version } => self.keep_on_nodes(version, by, shared.audit)?,
             Steering::Stop => self.stop(by, shared),
             Steering::AllowRetry(waiver) => self.allow_retry(waiver, by, shared)?,
+            Steering::AllowCap(permit) => self.allow_cap(permit, by, shared)?,
             Steering::Amend(settings) => self.amend(settings, by, shared.audit)?,
             Steering::Restore(restoration) => self.restore(restoration, by, shared)?,
         }

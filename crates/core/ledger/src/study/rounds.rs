@@ -8,6 +8,7 @@ use wardround_secagg::encoding::Calibration;
 
 use super::{Shared, Study};
 use crate::participation::Part;
+use crate::round::CohortTerms;
 use crate::setup::Checks;
 use crate::{BootId, Decision, Inquiry, NewVersion, Outcome, Round, ShareCheck};
 
@@ -158,16 +159,20 @@ impl Study {
     }
 
     fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
-        let (graph, calibration) = (self.settings.graph, self.next_calibration(shared.roster));
-        let heavy_sites = (self.round.as_ref())
-            .filter(|_| self.may_leave_out_heavy_sites())
-            .map(|round| round.spare_heavy_dealers(&self.retry_rule(shared.roster)))
-            .unwrap_or_default();
+        self.lower_cap_for(self.round.as_ref().map(Round::dealers_weights).unwrap_or_default(), shared);
+        let terms = CohortTerms {
+            graph: self.settings.graph,
+            calibration: self.next_calibration(shared.roster),
+            weight_cap: self.weight_cap(),
+            cap_permit: self.needed_permit(),
+        };
         let Some(round) = &mut self.round else { return Outcome::NoOp };
-        let outcome = round.form_cohort(heavy_sites, graph, calibration, shared.authority, shared.audit);
+        let outcome = round.form_cohort(terms, shared.authority, shared.audit);
         if outcome == Outcome::Done {
             round.follows_failed_inquest = self.strict_mode.has_failed_inquest();
-            self.opened_sums.compare_weights(&round.weights(&round.invited, shared.roster));
+            let weights = round.weights(&round.invited, shared.roster);
+            self.opened_sums.compare_weights(&weights);
+            self.weights.dealt.extend(weights);
         }
         if outcome == Outcome::Done && self.mode() == Mode::Strict {
             shared.audit.record(Event::Strict { round: self.last_round });
@@ -178,9 +183,12 @@ impl Study {
     /// Asks the holders for the shares that open the sum of the updates. From this entry on, it counts as opened.
     fn open(&mut self, held: Calibration, shared: &mut Shared) -> Outcome {
         let Some(sites) = self.round.as_mut().and_then(Round::open) else { return Outcome::NoOp };
+        let cap = self.weight_cap();
         self.opened_sums.note_opened(&sites, held.clipping(), shared.roster);
         if let Some(round) = &self.round {
-            self.opened_sums.note_weights(round.weights(&sites, shared.roster));
+            let weights = round.weights(&sites, shared.roster);
+            self.weights.opened.extend(&weights);
+            self.opened_sums.note_weights(weights, cap);
         }
         self.calibration = held;
         shared.audit.record(Event::Opened { round: self.last_round });
@@ -218,6 +226,9 @@ impl Study {
     ) -> Outcome {
         let Some(ended) = self.round.take_if(|open| open.number() == round) else { return Outcome::NoOp };
         self.note_participation(&ended, &[], shared);
+        if why == AbortReason::OneSiteOutweighs {
+            self.lower_cap_for(ended.accepted_weights(), shared);
+        }
         self.note_abort(&ended, why, shared.audit);
         self.after_round(ended, inquiry, shared)
     }

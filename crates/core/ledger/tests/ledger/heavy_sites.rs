@@ -1,248 +1,90 @@
-//! A heavy site is counted whenever the others balance it, and a false weight does not stop a study.
+//! A study lowers its cap on weights to count a heavy site, and waits only if it may not.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, SiteMessage, Stage};
+use wardround_identity::Digest;
+use wardround_ledger::{Command, Decision, Outcome, Rejection};
+use wardround_protocol::{
+    AbortReason, CapObstacle, CapPermit, Charter, Event, Risk, SiteMessage, Stage, Steering,
+};
 
-use crate::late_sites::timed;
-use crate::retries::open_and_abort;
+use crate::retries::{open_and_abort, restore, seals, wait};
 use crate::rig::*;
 
-/// Three sites are tiny and four are large. Two of the large ones are away for four rounds, and then return.
+const LOPSIDED: [u32; 4] = [100, 60, 5, 4];
+/// These are balanced, but not without the last three.
+const BALANCED: [u32; 7] = [100, 60, 5, 4, 50, 50, 50];
+
 #[test]
-fn a_heavy_site_is_invited_once_the_sites_that_balance_it_have_returned() {
-    let mut rig = outweighed(4, &[90, 1, 1, 1, 80]);
-    assert!(invite(&mut rig, 0..INVITED).contains(&0));
-    deal(&mut rig, &[90, 1, 1, 1, 80, 70, 60]);
-    rig.accept(0..INVITED);
-    assert!(rig.ledger.round().unwrap().awaits_seal() && rig.accepted() == INVITED);
+fn a_lopsided_cohort_is_counted_whole_under_its_third_heaviest_weight() {
+    let mut rig = Rig::new();
+    deal(&mut rig, &LOPSIDED);
+    assert_eq!((save(&mut rig, 0..4), rig.round()), (Some(5), 1));
 }
 
 #[test]
-fn a_heavy_site_is_left_out_only_after_four_attempts() {
-    for (aborts, first) in [(3, 0), (4, 1)] {
-        let mut rig = outweighed(aborts, &[100, 1, 1, 1, 1]);
-        deal(&mut rig, &[100, 1, 1, 1, 1]);
-        assert_eq!(cohort(&rig), Vec::from_iter(first..5));
-    }
+fn a_balanced_cohort_keeps_its_weights() {
+    let mut rig = Rig::new();
+    deal(&mut rig, &[80, 60, 5, 4]);
+    assert_eq!(save(&mut rig, 0..4), None);
 }
 
 #[test]
-fn doing_without_a_heavy_site_costs_no_site_its_receipt() {
-    let mut rig = outweighed(4, &[100, 1, 1, 1, 1]);
-    deal(&mut rig, &[100, 1, 1, 1, 1]);
-    rig.accept(cohort(&rig));
-    assert_eq!(Leader::new(0..5).next(&rig).1, Decision::Close);
-}
-
-/// Site 6 is online for the invitation, and claims as much weight as site 0. It never delivers.
-#[test]
-fn an_accomplice_that_comes_and_goes_does_not_keep_a_false_weight_in_the_round() {
-    for online in [0..6, 0..7] {
-        let mut rig = outweighed(4, &[100, 1, 1, 1, 1, 1]);
-        assert!(invite(&mut rig, 0..INVITED).contains(&0));
-        deal(&mut rig, &[100, 1, 1, 1, 1, 1, 100]);
-        assert_eq!(cohort(&rig), Vec::from_iter(1..6));
-        rig.accept(1..6);
-        assert_eq!(Leader::new(online).next(&rig).1, Decision::Close);
-    }
-}
-
-/// Three sites claim weights that balance each other, and only one of them delivers. They take turns at that if they can.
-#[test]
-fn accomplices_that_balance_each_other_and_do_not_deliver_cannot_stop_a_study() {
-    for takes_turns in [false, true] {
-        let mut rig = outweighed(4, &[100, 1, 1, 1, 1]);
-        let reaches_a_sum = (0..8).any(|attempt| {
-            let mut invited = invite(&mut rig, 0..INVITED);
-            invited.retain(|&site| site < INVITED);
-            invited.iter().for_each(|&site| _ = rig.send_keys(site..site + 1));
-            rig.order(Decision::FormCommittee);
-            deal_by(&mut rig, invited.iter().map(|&site| (site, if site < 3 { 100 } else { 1 })));
-            let (heavy, honest): (Vec<_>, Vec<_>) = cohort(&rig).into_iter().partition(|&site| site < 3);
-            assert_eq!(honest.len(), QUORUM);
-            if heavy.is_empty() {
-                return true;
-            }
-            let delivering = heavy[if takes_turns { attempt % heavy.len() } else { 0 }];
-            rig.accept(honest.into_iter().chain([delivering]));
-            rig.seal();
-            rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
-            false
-        });
-        assert!(reaches_a_sum);
-    }
+fn the_cap_does_not_rise_when_sites_that_balance_the_heaviest_arrive() {
+    let mut rig = Rig::new();
+    deal(&mut rig, &LOPSIDED);
+    save(&mut rig, 0..4);
+    deal(&mut rig, &BALANCED);
+    assert_eq!(save(&mut rig, 0..7), Some(5));
 }
 
 #[test]
-fn two_false_weights_are_left_out_together_although_every_invited_site_has_dealt() {
-    let mut rig = outweighed(4, &[100, 100, 1, 1, 1, 1, 1]);
-    deal(&mut rig, &[100, 100, 1, 1, 1, 1, 1]);
-    assert_eq!(cohort(&rig), Vec::from_iter(2..INVITED));
+fn accomplices_that_balance_a_heavy_site_and_do_not_deliver_cost_one_round() {
+    let mut rig = Rig::new();
+    deal(&mut rig, &BALANCED);
+    abort_as_lopsided(&mut rig, 0..4);
+    deal(&mut rig, &BALANCED);
+    assert_eq!(save(&mut rig, 0..4), Some(5));
 }
 
-/// The heavy site does not make the quorum, so the round waits as any does that lacks an upload.
 #[test]
-fn a_round_waits_for_the_site_that_lets_it_do_without_a_heavy_one() {
-    let mut rig = outweighed(4, &[100, 1, 1, 1]);
-    deal(&mut rig, &[100, 1, 1, 1, 1]);
-    assert_eq!(cohort(&rig), Vec::from_iter(1..5));
-    rig.accept(1..QUORUM);
-    let mut leader = Leader::new(0..5);
-    assert_eq!(leader.within(5 * TIME_BOX, &rig), None);
-    rig.accept([QUORUM]);
-    assert_eq!(leader.next(&rig).1, Decision::Close);
+fn a_study_that_accepts_a_dominant_site_keeps_the_true_weights() {
+    let mut rig = under(|charter| charter.accepted_risks = [Risk::DominantSite].into());
+    assert_eq!(obstacle(&rig, &LOPSIDED), None);
+    deal(&mut rig, &LOPSIDED);
+    assert_eq!(save(&mut rig, 0..4), None);
 }
 
-/// Site 4 is honest, but takes more than ten time boxes to upload.
 #[test]
-fn a_site_that_could_replace_a_heavy_one_gets_longer_for_its_upload_in_each_attempt() {
-    let mut rig = outweighed(4, &[100, 1, 1, 1]);
-    let waits_ms = [(); 3].map(|()| {
-        rig.order(Decision::Invite((0..5).map(name).collect()));
-        rig.send_keys(0..5).order(Decision::FormCommittee);
-        deal(&mut rig, &[100, 1, 1, 1, 1]);
-        rig.accept(cohort(&rig).into_iter().filter(|&site| site != 4));
-        let (waited_ms, decision) = Leader::new(0..5).next(&rig);
-        assert_eq!(decision, Decision::Abort(AbortReason::TooFewUploads));
-        rig.now = rig.now + Duration::from_millis(waited_ms as u64);
-        rig.order(decision);
-        waited_ms
-    });
-    assert_eq!(waits_ms, [10, 20, 40].map(|boxes| boxes * TIME_BOX.as_millis()));
-}
+fn a_study_waits_for_a_cap_that_the_root_has_not_signed_for() {
+    for (least, why) in
+        [(None, CapObstacle::Unsigned), (Some(6), CapObstacle::BelowLeast { least_weight_cap: 6 })]
+    {
+        let mut rig = under(|charter| charter.least_weight_cap = least);
+        assert_eq!((obstacle(&rig, &LOPSIDED), obstacle(&rig, &BALANCED)), (Some(why), None));
+        // Sites can deal other weights than they have announced.
+        deal(&mut rig, &LOPSIDED);
+        abort_as_lopsided(&mut rig, 0..4);
+        assert_eq!(cap(&rig), None);
 
-/// Site 4 is honest and online, but slow even to send its keys. Without the heavy site, the set-up would wait 15 s for it.
-#[test]
-fn a_set_up_waits_for_a_silent_online_site_that_could_replace_a_heavy_one() {
-    for arrives in [true, false] {
-        let mut rig = outweighed(4, &[100, 1, 1, 1]);
-        rig.order(Decision::Invite((0..5).map(name).collect()));
-        rig.send_keys(0..4).order(Decision::FormCommittee);
-        send_deals(&mut rig, [100, 1, 1, 1].into_iter().enumerate());
-        let mut leader = Leader::new(0..5);
-        assert_eq!(leader.within(Duration::from_secs(14), &rig), None);
-        if arrives {
-            rig.send_keys(4..5);
-            deal_by(&mut rig, [(4, 1)].into_iter());
-            assert_eq!(cohort(&rig), Vec::from_iter(1..5));
-        } else {
-            assert_eq!(leader.next(&rig), (1_000, Decision::FormCohort));
+        let permit = CapPermit { study: rig.study(), least_weight_cap: 5 };
+        for forged in
+            [key(0).sign(permit.clone()), root().sign(CapPermit { study: Digest::of(b"other"), ..permit })]
+        {
+            assert_eq!(rig.steer(Steering::AllowCap(forged)), Outcome::Rejected(Rejection::ForeignCapPermit));
         }
+        assert_eq!(rig.steer(Steering::AllowCap(root().sign(permit))), Outcome::Done);
+        assert_eq!(obstacle(&rig, &LOPSIDED), None);
+        deal(&mut rig, &LOPSIDED);
+        assert_eq!(save(&mut rig, 0..4), Some(5));
     }
 }
 
-/// Sites 0 to 2 claim weights that balance each other, and two of them withdraw once the cohort is formed. The honest
-/// sites are a quorum only with site 6, which takes 14 s to send its keys.
 #[test]
-fn accomplices_that_balance_each_other_and_withdraw_cannot_keep_a_slow_site_out() {
-    let mut rig = outweighed(4, &[100, 1, 1, 1]);
-    let reaches_a_sum = (0..12).any(|_| {
-        let mut prompt = invite(&mut rig, 0..INVITED);
-        prompt.retain(|&site| site < 6);
-        prompt.iter().for_each(|&site| _ = rig.send_keys(site..site + 1));
-        rig.order(Decision::FormCommittee);
-        send_deals(&mut rig, prompt.iter().map(|&site| (site, if site < 3 { 100 } else { 1 })));
-        if Leader::new(0..INVITED).within(Duration::from_secs(14), &rig).is_none() {
-            send_deals(rig.send_keys(6..7), [(6, 1)].into_iter());
-        }
-        rig.order(Decision::FormCohort);
-        let (heavy, honest): (Vec<_>, Vec<_>) = cohort(&rig).into_iter().partition(|&site| site < 3);
-        if heavy.is_empty() {
-            return true;
-        }
-        heavy[1..].iter().for_each(|&site| _ = rig.send_withdrawals(site..site + 1));
-        rig.accept(honest.into_iter().chain([heavy[0]]));
-        rig.seal();
-        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
-        false
-    });
-    assert!(reaches_a_sum);
-}
-
-/// The sum of sites 3 to 6 has been opened. One with sites 1 and 2 as well would differ from it by those two.
-#[test]
-fn a_heavy_site_that_the_retry_rule_keeps_in_the_cohort_is_not_invited() {
-    let mut rig = timed(Rig::new(), TIME_BOX);
-    rig.play_until(Stage::Deal);
-    deal_by(&mut rig, (3..INVITED).map(|site| (site, 1)));
-    open_and_abort(&mut rig, 3..INVITED);
-    for _ in 0..5 {
-        deal(&mut rig, &[100, 1, 1, 1, 1, 1, 1]);
-        assert_eq!(cohort(&rig), Vec::from_iter(0..INVITED));
-        rig.accept(0..INVITED);
-        rig.seal();
-        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
-    }
-    assert!(!invite(&mut rig, 0..INVITED).contains(&0));
-}
-
-#[test]
-fn a_heavy_site_takes_no_place_that_an_online_site_could_have() {
-    assert!(!invite(&mut outweighed(4, &[100, 1, 1, 1]), 0..INVITED + 1).contains(&0));
-}
-
-/// Sites 5 and 6 balance it in the cohort, and do not deliver.
-#[test]
-fn a_heavy_site_that_rounds_fail_to_leave_out_is_not_invited() {
-    let mut rig = outweighed(4, &[100, 1, 1, 1, 1]);
-    for _ in 0..2 {
-        deal(&mut rig, &[100, 1, 1, 1, 1, 100, 100]);
-        rig.accept(0..5);
-        rig.seal();
-        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
-    }
-    assert!(!invite(&mut rig, 0..INVITED).contains(&0));
-}
-
-/// Site 4 is honest, but too slow for the deal. A set-up that has its quorum does not wait long for it. One without the
-/// heavy site does.
-#[test]
-fn a_heavy_site_is_not_invited_if_it_keeps_rounds_from_waiting_for_a_slow_site_that_could_replace_it() {
-    let mut rig = outweighed(4, &[100, 1, 1, 1]);
-    for _ in 0..2 {
-        rig.order(Decision::Invite((0..5).map(name).collect()));
-        rig.send_keys(0..5).order(Decision::FormCommittee);
-        deal(&mut rig, &[100, 1, 1, 1]);
-        rig.accept(0..QUORUM);
-        rig.seal();
-        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
-    }
-    assert!(!invite(&mut rig, 0..5).contains(&0));
-}
-
-/// Sites 4 and 5 would balance the heavy site. They join two rounds and drop out of them, and are then back for good.
-#[test]
-#[should_panic(expected = "known issue: heavy-site-sits-out")]
-fn a_heavy_site_is_invited_once_a_site_that_balances_it_has_stopped_dropping_out() {
-    let mut rig = outweighed(4, &[100, 1, 1, 1]);
-    for _ in 0..2 {
-        rig.order(Decision::Invite((0..6).map(name).collect()));
-        rig.send_keys(0..6).order(Decision::FormCommittee);
-        deal(&mut rig, &[100, 1, 1, 1, 100, 100]);
-        rig.accept(0..QUORUM);
-        rig.seal();
-        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
-    }
-    assert!(invite(&mut rig, 0..6).contains(&0), "known issue: heavy-site-sits-out: it is not invited");
-}
-
-#[test]
-fn no_round_starts_until_some_quorum_of_the_online_sites_is_balanced() {
-    let (rig, mut leader) = (Rig::new(), Leader::new(0..QUORUM));
-    leader.weights = [90, 70, 5, 4, 2].map(Some).into();
-    assert!(leader.never_decides(&rig));
-    leader.online = 0..QUORUM + 1;
-    assert!(matches!(leader.next(&rig).1, Decision::Invite(_)));
-}
-
-#[test]
-fn no_weight_that_one_site_announces_or_withholds_holds_up_a_balanced_quorum() {
+fn no_weight_that_one_site_announces_or_withholds_holds_up_a_study_with_no_least_cap() {
     let rig = Rig::new();
-    for honest in [[1, 1, 1, 1], [17, 17, 1, 1], [100, 90, 6, 6]] {
+    for honest in [[1, 1, 1, 1], [17, 17, 1, 1], [100, 90, 6, 6], LOPSIDED] {
         for claim in (0..=100).chain([u32::MAX]).map(Some).chain([None]) {
             let mut leader = Leader::new(0..QUORUM + 1);
             leader.weights = honest.into_iter().map(Some).chain([claim]).collect();
@@ -251,43 +93,123 @@ fn no_weight_that_one_site_announces_or_withholds_holds_up_a_balanced_quorum() {
     }
 }
 
-const TIME_BOX: Duration = Duration::from_secs(10);
+#[test]
+fn the_cap_changes_between_sums_on_one_model_only_with_a_waiver_for_all_their_sites() {
+    let mut rig = Rig::new();
+    deal(&mut rig, &BALANCED);
+    open_and_abort(&mut rig, 0..7);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[1, 2, 3, 4, 5, 6])));
+    assert_eq!(obstacle(&rig, &LOPSIDED), Some(CapObstacle::SumOpened { version: 0, sites: vec![name(0)] }));
+    deal(&mut rig, &LOPSIDED);
+    assert_eq!(cap(&rig), None);
+    rig.order(Decision::Abort(AbortReason::TooFewUploads));
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0])));
+    deal(&mut rig, &LOPSIDED);
+    assert_eq!(save(&mut rig, 0..4), Some(5));
+}
 
-/// So many rounds have been sealed with the first sites, at these weights, and aborted.
-fn outweighed(rounds: usize, weights: &[u32]) -> Rig {
-    let mut rig = timed(Rig::new(), TIME_BOX);
-    for _ in 0..rounds {
-        deal(&mut rig, weights);
-        rig.accept(0..weights.len());
-        rig.seal();
-        rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
+#[test]
+fn a_heavy_newcomer_cannot_stop_a_retry_and_is_counted_in_the_next_version() {
+    const WEIGHTS: [u32; 7] = [2, 2, 2, 2, 2, 2, 100];
+    let mut rig = Rig::new();
+    deal(&mut rig, &WEIGHTS[..4]);
+    open_and_abort(&mut rig, 0..4);
+    assert_eq!(obstacle(&rig, &WEIGHTS), None);
+    deal(&mut rig, &WEIGHTS);
+    assert!(!seals(&mut rig, 0..7));
+    rig.order(Decision::Abort(AbortReason::RetryRule));
+    deal(&mut rig, &WEIGHTS);
+    assert_eq!(save(&mut rig, 0..4), None);
+    deal(&mut rig, &WEIGHTS);
+    assert_eq!(save(&mut rig, 0..7), Some(2));
+}
+
+#[test]
+fn a_retry_does_without_a_newcomer_that_only_absent_sites_of_the_opened_sum_would_balance() {
+    let mut rig = Rig::new();
+    deal(&mut rig, &[50, 50, 50, 2, 2, 2, 2]);
+    open_and_abort(&mut rig, 0..7);
+    rig.order(Decision::Invite((3..8).map(name).collect()));
+    rig.send_keys(3..8).order(Decision::FormCommittee);
+    for (site, weight) in (3..).zip([2, 2, 2, 2, 100]) {
+        rig.send(site, SiteMessage::Deal(rig.deal(site, |dealing| dealing.weight = weight)));
     }
+    rig.order(Decision::FormCohort);
+    abort_as_lopsided(&mut rig, 3..8);
+    assert_eq!(Leader::new(3..8).next(&rig).1, Decision::Invite((0..7).map(name).collect()));
+}
+
+#[test]
+fn a_step_that_is_repeated_after_a_restore_has_the_cap_of_the_first_time() {
+    let mut rig = Rig::new();
+    deal(&mut rig, &BALANCED);
+    save(&mut rig, 0..7);
+    deal(&mut rig, &LOPSIDED);
+    assert_eq!(cap(&rig), Some(5));
+    rig.order(Decision::Abort(AbortReason::TooFewUploads));
+    restore(&mut rig, 0);
+    assert_eq!(cap(&rig), None);
+}
+
+#[test]
+fn two_sums_do_not_differ_by_three_sites_of_which_one_outweighs_the_others() {
+    for (heaviest, is_safe) in [(44, true), (45, false)] {
+        let (mut rig, weights) = (Rig::new(), [50, 50, 50, 50, heaviest, 6, 5]);
+        deal(&mut rig, &weights);
+        open_and_abort(&mut rig, 0..7);
+        assert_eq!(wait(&rig, 0..4).is_none(), is_safe);
+        deal(&mut rig, &weights[..4]);
+        assert_eq!(seals(&mut rig, 0..4), is_safe);
+    }
+}
+
+fn under(change: impl FnOnce(&mut Charter)) -> Rig {
+    let mut rig = Rig::without_study(INVITED, QUORUM);
+    let mut start = rig.start_study(&[0, 1]);
+    if let Command::StartStudy { charter, .. } = &mut start {
+        change(&mut charter.body);
+        *charter = root().sign(charter.body.clone());
+    }
+    assert_eq!(rig.apply(start), Outcome::Done);
     rig
 }
 
-fn invite(rig: &mut Rig, online: Range<usize>) -> Vec<usize> {
-    let (_, Decision::Invite(sites)) = Leader::new(online).next(rig) else { panic!("no invitation") };
-    rig.order(Decision::Invite(sites.clone()));
-    (0..=INVITED).filter(|&site| sites.contains(&name(site))).collect()
+fn cap(rig: &Rig) -> Option<u32> {
+    rig.ledger.study().unwrap().weight_cap()
 }
 
+/// What holds the study up while the first sites are online with these weights. The leader must agree.
+fn obstacle(rig: &Rig, weights: &[u32]) -> Option<CapObstacle> {
+    let mut leader = Leader::new(0..weights.len());
+    leader.weights = weights.iter().copied().map(Some).collect();
+    let wait = rig.ledger.study().unwrap().cap_wait(rig.ledger.roster(), rig.now, |_| true, &leader.weights);
+    assert_eq!(leader.never_decides(rig), wait.is_some());
+    wait.map(|wait| wait.obstacle)
+}
+
+/// The first sites form a cohort with these weights.
 fn deal(rig: &mut Rig, weights: &[u32]) {
     rig.play_until(Stage::Deal);
-    deal_by(rig, weights.iter().copied().enumerate());
-}
-
-fn deal_by(rig: &mut Rig, sites_and_weights: impl Iterator<Item = (usize, u32)>) {
-    send_deals(rig, sites_and_weights);
-    rig.order(Decision::FormCohort);
-}
-
-fn send_deals(rig: &mut Rig, sites_and_weights: impl Iterator<Item = (usize, u32)>) {
-    for (site, weight) in sites_and_weights {
+    for (site, &weight) in weights.iter().enumerate() {
         let deal = rig.deal(site, |dealing| dealing.weight = weight);
         assert_eq!(rig.send(site, SiteMessage::Deal(deal)), Outcome::Done);
     }
+    rig.order(Decision::FormCohort);
 }
 
-fn cohort(rig: &Rig) -> Vec<usize> {
-    (0..=INVITED).filter(|&site| rig.ledger.round().unwrap().has_dealt(&name(site))).collect()
+fn abort_as_lopsided(rig: &mut Rig, sites: Range<usize>) {
+    assert!(seals(rig, sites));
+    rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
+}
+
+/// Saves a version with these sites, and returns the cap in its line.
+fn save(rig: &mut Rig, counted: Range<usize>) -> Option<u32> {
+    assert!(seals(rig, counted.clone()));
+    rig.play_until(Stage::Unmask);
+    let new = rig.send_releases(0..INVITED).numbered_version();
+    rig.order(Decision::Save(new));
+    let saved = rig.events.iter().rfind(|event| matches!(event, Event::Saved { .. }));
+    let Some(Event::Saved { sites, weight_cap, .. }) = saved else { unreachable!() };
+    assert_eq!(*sites, Vec::from_iter(counted.map(name)));
+    *weight_cap
 }

@@ -75,6 +75,7 @@ impl OldCharter {
             read_from: Some(Arc::new(self.clone())),
 
             disclosure: Disclosure { least_cell: 5 },
+            least_weight_cap: None,
         }
     }
 

@@ -20,12 +20,13 @@ impl UploadFormat {
     /// neither does one with noise.
     pub fn exposure(&self, histograms: &[u32], mut weights: Vec<u32>) -> Option<Exposure> {
         let Self::Learned(_) = self else { return None };
+        // The holders would not open such a sum, and cannot know whether it is zero.
+        if is_lopsided(weights.iter().copied()) {
+            return Some(Exposure::OneSiteOutweighs);
+        }
         let movers = histograms::read(histograms, weights.len() as u32).ok()?[WHOLE_ROW].above(0) as usize;
         if movers == 0 {
             return None;
-        }
-        if is_lopsided(weights.iter().copied()) {
-            return Some(Exposure::OneSiteOutweighs);
         }
         // Nobody knows which sites moved. At worst they are the heaviest one and the lightest ones.
         weights.sort_unstable();

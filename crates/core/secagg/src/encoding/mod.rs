@@ -47,7 +47,7 @@ pub use noised::NoisedEncoding;
 pub use review::{Repeat, Review};
 pub use terms::{ClipNorm, Extent, Format, LIMIT_TOLERANCE, SMALL_MODEL, Terms};
 use wardround_plan::classes;
-pub use wardround_plan::{Weights, is_lopsided, outweighs};
+pub use wardround_plan::{Weights, is_lopsided};
 pub use width::{Doubled, Width};
 
 use crate::checks::{self, CHECK_WORDS};

@@ -6,6 +6,8 @@
 //! A step that is repeated after a restore may come weeks later, when some site's records have changed. Two sums over
 //! the same set then differ by just that change, which can be one patient's record. So a set that was opened before the
 //! step was saved may not be opened again.
+//!
+//! The difference of two sums is a weighted sum too, so the sites by which they differ must not be lopsided.
 
 mod site_set;
 mod span;
@@ -15,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use self::site_set::SiteSet;
 pub use self::span::is_safe;
 use self::span::{is_safe_for, is_spanned};
+use crate::encoding::is_lopsided;
 
 /// The most sets that one search tries, apart from the opened ones. It covers every subset of nine sites. Larger
 /// studies have few opened sets, and so few ways of choosing, or else have an allowed set among the first that are tried.
@@ -33,13 +36,24 @@ pub struct Rule<T> {
     exempt: BTreeSet<T>,
     /// How many of the sets had been opened when a version was last saved on this model.
     outdated: usize,
+    /// Each site's weight in the last opened sum that had it.
+    opened_weights: BTreeMap<T, u32>,
+    /// The weight that each site would have in the next sum.
+    next_weights: BTreeMap<T, u32>,
 }
 
 impl<T: Ord + Copy> Rule<T> {
     /// The `exempt` sites are not protected, and hide nobody else: the rule treats them as if they were in no set.
     pub fn new(opened: impl IntoIterator<Item = BTreeSet<T>>, exempt: BTreeSet<T>) -> Self {
         let whole = Vec::from_iter(opened);
-        Self { opened: whole.iter().map(|set| set - &exempt).collect(), whole, exempt, outdated: 0 }
+        let opened = whole.iter().map(|set| set - &exempt).collect();
+        let (opened_weights, next_weights) = Default::default();
+        Self { opened, whole, exempt, outdated: 0, opened_weights, next_weights }
+    }
+
+    /// The same rule for sites with these weights. A difference is judged only once all its sites' weights are known.
+    pub fn with_weights(self, opened_weights: BTreeMap<T, u32>, next_weights: BTreeMap<T, u32>) -> Self {
+        Self { opened_weights, next_weights, ..self }
     }
 
     /// The same rule for a step that was saved once the first `outdated` sets had been opened, and is now repeated.
@@ -79,6 +93,7 @@ impl<T: Ord + Copy> Rule<T> {
         let exposes_only_the_exempt = || is_safe_for(&self.whole, &whole, |site| !self.exempt.contains(site));
         is_safe(&self.opened, &protected)
             && !self.shows_changed_records(&protected)
+            && !self.has_lopsided_difference(&protected)
             && (self.exempt.is_empty() || exposes_only_the_exempt())
     }
 
@@ -137,6 +152,18 @@ impl<T: Ord + Copy> Rule<T> {
         self.repeats_a_saved_step()
             && is_spanned(&self.opened, set)
             && !is_spanned(&self.opened[self.outdated..], set)
+    }
+
+    /// Whether this set's sum, less an opened one, would be nearly one site's update because of the weights. Differences
+    /// of one or two sites are left to [`is_safe`].
+    fn has_lopsided_difference(&self, set: &BTreeSet<T>) -> bool {
+        let is_lopsided_beside = |opened: &BTreeSet<T>| {
+            let left = opened.difference(set).map(|site| self.opened_weights.get(site).copied());
+            let joined = set.difference(opened).map(|site| self.next_weights.get(site).copied());
+            let weights: Option<Vec<u32>> = left.chain(joined).collect();
+            weights.is_some_and(|weights| weights.len() > 2 && is_lopsided(weights))
+        };
+        !self.opened.contains(set) && self.opened.iter().any(is_lopsided_beside)
     }
 
     fn groups(&self, sites: &[T]) -> Vec<Vec<T>> {

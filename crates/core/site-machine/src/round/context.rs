@@ -1,6 +1,7 @@
 //! The checks on a round's context that members and holders share.
 
-use wardround_protocol::{Context, MAX_INVITED};
+use wardround_identity::PublicKey;
+use wardround_protocol::{Charter, Context, MAX_INVITED};
 use wardround_secagg::Ring;
 
 use crate::Misbehaviour;
@@ -27,9 +28,10 @@ impl Round {
         require(is_derived, Misbehaviour::WrongRing)?;
         let totals = u64::from(size)..=u64::from(size) * u64::from(weights.heaviest);
         let plausible = weights.sites == size
-            && weights.heaviest <= charter.max_weight
+            && weights.heaviest <= context.capped(charter.max_weight)
             && totals.contains(&weights.total);
         require(plausible, Misbehaviour::WrongWeights)?;
+        require(has_signed_cap(context, charter, &turn.me.root), Misbehaviour::UnsignedCap)?;
 
         let masked_in = match &turn.write_ahead.contribution {
             Some(Contribution::Masked { upload, .. }) => Some(upload.body.context),
@@ -38,4 +40,13 @@ impl Round {
         let is_first = masked_in.is_none_or(|digest| digest == context.digest());
         require(is_first && only(&mut self.context, context), Misbehaviour::SecondContext)
     }
+}
+
+/// Whether the root has signed for the context's cap on weights, if it has one.
+fn has_signed_cap(context: &Context, charter: &Charter, root: &PublicKey) -> bool {
+    context.weight_cap.is_none_or(|cap| {
+        let permit = context.cap_permit.as_ref().and_then(|permit| permit.verify(root).ok());
+        let permit = permit.filter(|permit| permit.study == context.study);
+        charter.forbids_lopsided_sums() && charter.check_cap(cap, permit).is_ok()
+    })
 }

@@ -157,7 +157,8 @@ impl Round {
                     site_secret: turn.me.key.derive_secret("wardround metric blur v1"),
                     round_secret: secrets.split_key(),
                 };
-                Work::Learned { encoding, weight: turn.write_ahead.weight, rounding, base, trained, reporter }
+                let weight = context.capped(turn.write_ahead.weight);
+                Work::Learned { encoding, weight, rounding, base, trained, reporter }
             }
             (UploadFormat::Noised(encoding), Contents::Noised(noised)) => {
                 let charge = Charge {

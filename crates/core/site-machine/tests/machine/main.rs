@@ -9,6 +9,7 @@ mod invitation_lies;
 mod play;
 mod reboots;
 mod seal_lies;
+mod weight_caps;
 
 use wardround_protocol::{SiteMessage, WithdrawalCause};
 use wardround_site_machine::{Effect, Misbehaviour};

@@ -83,6 +83,7 @@ impl Play {
             least_quorum: QUORUM,
             colluders: COLLUDERS,
             max_weight: 100,
+            least_weight_cap: Some(1),
             limits: UpdateLimits::uniform(1.0),
             max_rounds: 100,
             privacy: None,
@@ -349,7 +350,9 @@ impl Play {
             cohort: cohort.tree().root(),
             ring: Ring::for_cohort(cohort.members.len() as u32, QUORUM, COLLUDERS),
             quorum: QUORUM,
-            weights: cohort.weights(),
+            weights: cohort.weights(None),
+            weight_cap: None,
+            cap_permit: None,
             calibration: Default::default(),
         };
         Formed { cohort, context }

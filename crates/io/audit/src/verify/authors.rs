@@ -226,6 +226,9 @@ impl Authors {
             }
             Event::Resumed { by } => (by, self.spend_on(by, steer(Steering::Resume))),
             Event::SpotCheckRequested { by } => (by, self.spend_on(by, steer(Steering::SpotCheck))),
+            Event::CapAllowed { permit, by } => {
+                (by, self.spend_on(by, steer(Steering::AllowCap(permit.clone()))))
+            }
             Event::RetryAllowed { waiver, by } => {
                 (by, self.spend_on(by, steer(Steering::AllowRetry(waiver.clone()))))
             }
@@ -247,6 +250,7 @@ impl Authors {
             Event::Aborted { .. }
             | Event::Convicted { .. }
             | Event::Invited { .. }
+            | Event::CapLowered { .. }
             | Event::CohortFormed { .. }
             | Event::Withdrew { .. }
             | Event::Accepted { .. }

@@ -177,6 +177,18 @@ pub enum Flaw {
         "with the sums opened earlier on its model, the sum of round {0} would isolate one or two sites, or the changes in their records"
     )]
     UnsafeRetry(u64),
+    #[error("the sum of round {0} was opened although one of its sites outweighs the rest")]
+    LopsidedSum(u64),
+    #[error("{0} has two different weights in one round")]
+    TwoWeights(Name),
+    #[error("the round's weights do not call for this cap")]
+    NeedlessCap,
+    #[error("the root did not sign for this cap on weights")]
+    UnsignedCap,
+    #[error("the cap on weights changed after a sum was opened on this model")]
+    CapChangedOnOneModel,
+    #[error("the version's cap on weights is not the one in force")]
+    WrongCap,
     #[error("the root did not sign this waiver for this study and version")]
     ForgedWaiver,
     #[error("a round starts in a cluster that was restored from a backup, without the root's waiver")]

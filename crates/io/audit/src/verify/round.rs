@@ -1,6 +1,6 @@
 //! The open round: each acceptance must reach the seal and the version, once, unless it is voided.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name};
 use wardround_legacy::audit as old;
@@ -19,6 +19,8 @@ pub(super) struct Round {
     excused: BTreeSet<Name>,
     /// Accepted sites that have been revoked, convicted or given a new key since.
     shut_out: BTreeSet<Name>,
+    /// The declared weights that its lines have given.
+    weights: BTreeMap<Name, u32>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,6 +32,8 @@ enum Phase {
     Sealed,
     /// The size histograms may be opened.
     Confirmed,
+    /// It was confirmed, but its weights have lowered the cap. It can only be aborted for them.
+    Lopsided,
     /// The updates may be opened.
     Opened,
     /// It began in an old format, and can only be aborted.
@@ -47,11 +51,38 @@ impl Round {
             standing: BTreeSet::new(),
             excused: BTreeSet::new(),
             shut_out: BTreeSet::new(),
+            weights: BTreeMap::new(),
         }
     }
 
     pub fn standing(&self) -> &BTreeSet<Name> {
         &self.standing
+    }
+
+    /// The declared weights of the sites whose acceptances stand.
+    pub fn standing_weights(&self) -> BTreeMap<Name, u32> {
+        let mut weights = self.weights.clone();
+        weights.retain(|site, _| self.standing.contains(site));
+        weights
+    }
+
+    /// A site has one weight in a round.
+    pub fn weigh(&mut self, site: &Name, weight: u32) -> Result<(), Flaw> {
+        ensure(self.invited.contains(site), Flaw::NotInvited(site.clone()))?;
+        ensure(*self.weights.entry(site.clone()).or_insert(weight) == weight, Flaw::TwoWeights(site.clone()))
+    }
+
+    /// Takes the weights for which the cap is lowered. They must be the cohort's, or else the sealed sites'.
+    pub fn weigh_for_cap(&mut self, weights: &BTreeMap<Name, u32>) -> Result<(), Flaw> {
+        if self.phase != Phase::Forming {
+            self.require(Phase::Confirmed)?;
+            self.phase = Phase::Lopsided;
+            return ensure(*weights == self.standing_weights(), Flaw::NeedlessCap);
+        }
+        weights.iter().try_for_each(|(site, &weight)| self.weigh(site, weight))?;
+        // Only the cohort can upload.
+        self.invited.retain(|site| weights.contains_key(site));
+        ensure(weights.len() >= self.quorum as usize, Flaw::NeedlessCap)
     }
 
     pub fn excuse(&mut self, site: &Name) {
@@ -122,6 +153,7 @@ impl Round {
     pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
         match reason {
             AbortReason::RejectedByValidation => self.require(Phase::Opened),
+            AbortReason::OneSiteOutweighs if self.phase == Phase::Lopsided => Ok(()),
             AbortReason::TooFewMoved | AbortReason::OneSiteOutweighs => self.require(Phase::Confirmed),
             // The size histograms alone can show these.
             AbortReason::Garbage | AbortReason::Recalibrate => {
@@ -175,6 +207,7 @@ impl Round {
             Phase::Uploading { .. } => "taking uploads",
             Phase::Sealed => "sealed",
             Phase::Confirmed => "confirmed",
+            Phase::Lopsided => "to be aborted for its weights",
             Phase::Opened => "opened",
             Phase::Migrated => "from before the migration",
         })

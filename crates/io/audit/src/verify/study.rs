@@ -6,7 +6,8 @@ use wardround_identity::{Digest, Name, PublicKey, Signature, Signed};
 use wardround_legacy::audit as old;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
-    AbortReason, Charter, Conviction, Event, Line, PrivacySpent, Restoration, RetryWaiver, Settings, Upload,
+    AbortReason, CapPermit, Charter, Conviction, Event, Line, PrivacySpent, Restoration, RetryWaiver,
+    Settings, Upload,
 };
 
 use super::flaw::{Flaw, ensure};
@@ -47,6 +48,8 @@ pub(super) struct Study {
     open: Option<Round>,
     /// For each site, the rounds that ended with its upload accepted.
     uploads: BTreeMap<Name, u64>,
+    /// The root's latest permit to lower the cap on weights.
+    cap_permit: Option<CapPermit>,
     pub inquests: Inquests,
     pub retries: Retries,
 }
@@ -70,6 +73,7 @@ impl Study {
             rounds: BTreeMap::new(),
             open: None,
             uploads: BTreeMap::new(),
+            cap_permit: None,
             inquests: Inquests::default(),
             retries: Retries::new(),
         }
@@ -105,11 +109,12 @@ impl Study {
                 self.invite(round, base_version, quorum, sites, line.seq, roster)?
             }
             Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
-            Event::Accepted { round, site, context, hash, signature, .. } => {
+            Event::Accepted { round, site, weight, context, hash, signature } => {
                 let upload =
                     Signed { body: Upload { study: self.digest, round, site, context, hash }, signature };
                 roster.authorize(&upload, line.at)?;
                 self.round(round)?.accept(&upload.body)?;
+                self.round(round)?.weigh(&upload.body.site, weight)?;
                 tally.accepted += 1;
             }
             Event::Voided { round, sites } => {
@@ -118,16 +123,30 @@ impl Study {
             }
             Event::Sealed { round, sites } => {
                 self.round(round)?.seal(&sites)?;
-                self.retries.seal(round, &sites)?;
+                let weights = self.round(round)?.standing_weights();
+                self.retries.seal(round, &sites, &weights, &self.charter)?;
             }
             Event::Confirmed { round } => self.round(round)?.confirm()?,
             Event::Opened { round } => {
                 self.round(round)?.open()?;
-                self.retries.open();
+                let weights = self.round(round)?.standing_weights();
+                ensure(self.needed_cap(&weights).is_none(), Flaw::LopsidedSum(round))?;
+                self.retries.open(weights);
+            }
+            Event::CapAllowed { permit, .. } => {
+                let permit = permit.verify(root_key).ok().filter(|permit| permit.study == self.digest);
+                self.cap_permit = Some(permit.ok_or(Flaw::UnsignedCap)?.clone());
+            }
+            Event::CapLowered { round, weight_cap, weights } => {
+                self.round(round)?.weigh_for_cap(&weights)?;
+                ensure(self.needed_cap(&weights) == Some(weight_cap), Flaw::NeedlessCap)?;
+                self.charter.check_cap(weight_cap, self.cap_permit.as_ref()).or(Err(Flaw::UnsignedCap))?;
+                self.retries.lower_cap(weight_cap)?;
             }
             Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
-            Event::Saved { round, version, hash, parent, sites, epsilon_spent, .. } => {
+            Event::Saved { round, version, hash, parent, sites, weight_cap, epsilon_spent, .. } => {
                 self.round(round)?.save(&sites)?;
+                ensure(weight_cap == self.retries.weight_cap(), Flaw::WrongCap)?;
                 self.extend_chain(version, hash, parent)?;
                 self.inquests.last_saved = Some((round, version));
                 tally.saved += 1;
@@ -294,6 +313,10 @@ impl Study {
         Ok(quorum)
     }
 
+    fn needed_cap(&self, weights: &BTreeMap<Name, u32>) -> Option<u32> {
+        self.charter.needed_cap(self.retries.weight_cap(), weights.values().copied())
+    }
+
     fn epsilon_spent(&self) -> Option<f64> {
         let most_uploads = || self.uploads.values().copied().max().unwrap_or(0);
         self.charter.privacy.map(|terms| PrivacySpent::after(terms, most_uploads()).epsilon_spent)
@@ -345,6 +368,7 @@ impl TryFrom<old::Study> for Study {
             rounds,
             open: open.map(Round::from),
             uploads,
+            cap_permit: None,
             inquests: inquests.into(),
             retries: retries.into(),
         })

@@ -14,4 +14,5 @@ mod stored;
 mod story;
 mod studies;
 mod tampering;
+mod weights;
 mod withheld;

@@ -7,7 +7,7 @@ use wardround_protocol::{AbortReason, AllianceEvent, Event, InquestCause, Restor
 use crate::story::*;
 
 /// Round 2 opens the sum of `opened` and aborts. Then come `between`, and round 3 seals a, b, c and e.
-fn retry(opened: &str, between: impl FnOnce(&Story) -> Vec<Event>) -> Story {
+pub fn retry(opened: &str, between: impl FnOnce(&Story) -> Vec<Event>) -> Story {
     let mut story = Story::new();
     ["2 accept a", "2 accept e"].into_iter().for_each(|label| story.remove(label));
     let opening = [

@@ -78,20 +78,25 @@ async fn needed_waiver(stage: &Stage, status: &Status) -> Option<RetryWaiver> {
 
 /// Scenarios restore nothing, so only the sums since the last saved version matter.
 async fn sums_on_the_newest_version(stage: &Stage) -> Option<Retry> {
-    let (mut retry, mut sealed) = (Retry::default(), Vec::new());
+    let (mut retry, mut sealed, mut cap) = (Retry::default(), Vec::new(), u64::MAX);
     let visit = |text: &[u8]| {
         let line = serde_json::from_slice::<Line>(text).ok();
         match line.filter(|line| line.study.as_ref() == Some(stage.name())).map(|line| line.event) {
             Some(Event::Sealed { sites, .. }) => sealed = sites.iter().map(Name::to_string).collect(),
+            Some(Event::Accepted { site, weight, .. }) => {
+                _ = retry.weights.insert(site.to_string(), weight.into())
+            }
+            Some(Event::CapLowered { weight_cap, .. }) => cap = weight_cap.into(),
             Some(Event::Opened { .. }) => retry.opened.push(sealed.clone()),
             Some(Event::RetryAllowed { waiver, .. }) => {
                 retry.waived.extend(waiver.body.sites.iter().map(Name::to_string));
             }
-            Some(Event::Saved { .. }) => retry = Retry::default(),
+            Some(Event::Saved { .. }) => (retry.opened, retry.waived) = Default::default(),
             _ => {}
         }
         ControlFlow::<()>::Continue(())
     };
     _ = stage.operator.each_audit_line(AuditQuery { from: 0, unsigned: true }, visit).await.ok()?;
+    retry.weights.values_mut().for_each(|weight| *weight = cap.min(*weight));
     Some(retry)
 }

@@ -35,7 +35,7 @@ pub struct Sites {
 /// What became of one site.
 pub enum Report {
     /// The trainer has reached its loop for the first time.
-    Ready { samples: u64 },
+    Ready,
     /// The trainer did not start or gave no usable update. The agent goes on.
     Failed(Failure),
     /// The agent has exited, with this failure unless the study has ended.
@@ -198,7 +198,7 @@ impl Agent {
         if level == "ERROR" {
             self.last_error = Some(message);
         }
-        Some(Report::Ready { samples: fields.get("samples")?.as_u64()? })
+        fields.contains_key("samples").then_some(Report::Ready)
     }
 
     fn note_printed(&mut self, line: &str) {

@@ -1,6 +1,6 @@
 //! One study with the user's trainer at every site: starts it, shows its progress, and keeps its last version.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::ops::ControlFlow;
@@ -16,24 +16,23 @@ use wardround_identity::Name;
 use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{
-    AbortReason, AuditQuery, Charter, Coverage, Event, NewStudy, Operation, Settings, Steering, Timing,
-    UnequalWeights,
+    AbortReason, AuditQuery, Coverage, Event, NewStudy, Operation, Status, Steering, Timing,
 };
 
 use super::folder::make_room_for_results;
 use super::sites::{Failure, Report, Sites};
 use crate::commands::metrics::Row;
 use crate::commands::status;
+use crate::plain_words::weight_cap::describe_lowered;
 
 pub struct Trial {
     study: Name,
-    charter: Charter,
-    settings: Settings,
+    quorum: usize,
     client: Client,
     output: Output,
     sites: Sites,
-    /// The sites whose agent runs, and whose trainer has started at least once, with the samples that it declared.
-    ready: BTreeMap<usize, u64>,
+    /// The sites whose agent runs, and whose trainer has started at least once.
+    ready: BTreeSet<usize>,
     /// The sites that have failed at least once.
     failed: BTreeSet<usize>,
     /// The sites whose agent has exited because the study has ended.
@@ -59,11 +58,10 @@ impl Trial {
         Self {
             client: client.about(&name),
             study: name,
-            charter: study.charter.body.clone(),
-            settings: study.settings.clone(),
+            quorum: study.settings.quorum as usize,
             output,
             sites,
-            ready: BTreeMap::new(),
+            ready: BTreeSet::new(),
             failed: BTreeSet::new(),
             done: BTreeSet::new(),
             shown: BTreeSet::new(),
@@ -84,8 +82,7 @@ impl Trial {
                 ),
             }
         }
-        self.require_quorum()?;
-        self.require_that_all_can_count()
+        self.require_quorum()
     }
 
     /// Follows the running study to its end. Its history and its model go in `folder`, under its name.
@@ -94,7 +91,7 @@ impl Trial {
         let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
         let last = self.follow(file).await?;
         files::write(&model, &self.client.model(self.client.version(Some(last)).await?).await?)?;
-        let coverage = self.client.status().await?.coverage;
+        let Status { coverage, weight_cap, .. } = self.client.status().await?;
         // A script may do more after its loop, such as writing a report.
         let _ = timeout(WIND_UP, self.wait_for_agents()).await;
 
@@ -106,8 +103,10 @@ impl Trial {
                 self.sites.numbers.len()
             );
         }
-        if let Some(line) = coverage.as_ref().and_then(Coverage::describe_never_counted) {
-            text += &format!("\n{line}");
+        let never_counted = coverage.as_ref().and_then(Coverage::describe_never_counted);
+        let last_line = Vec::from_iter(weight_cap.map(describe_lowered).into_iter().chain(never_counted));
+        if !last_line.is_empty() {
+            text += &format!("\n{}", last_line.join(" "));
         }
         let result = json!({
             "study": self.study,
@@ -115,6 +114,7 @@ impl Trial {
             "version": last,
             "model": model,
             "history": history,
+            "weight_cap": weight_cap,
             "never_counted": coverage.map(|coverage| coverage.never_counted).unwrap_or_default(),
         });
         self.output.print(result, text)
@@ -158,6 +158,9 @@ impl Trial {
                         eprintln!("{}: round {round} was aborted{context} ({reason})", self.study);
                         self.aborts += 1;
                     }
+                    Event::CapLowered { weight_cap, .. } => {
+                        eprintln!("{}: {}", self.study, describe_lowered(weight_cap))
+                    }
                     Event::TargetReached { version } => {
                         // A real study waits here for its operator. In a trial all the sites are the user's own.
                         eprintln!("{}: version {version} has reached the target", self.study);
@@ -187,8 +190,11 @@ impl Trial {
             }
             if last_printed.elapsed() > LONGEST_SILENCE {
                 let status = self.client.status().await?;
-                if let Some((weights, _)) = status.unequal_weights.as_ref().zip(status.weights_wait()) {
-                    bail!("{} cannot go on with the sites that still run. {weights}", self.study);
+                if let Some(wait) = status.weights_wait() {
+                    bail!(
+                        "{} cannot go on with the sites that run, and a real study would wait here. {wait}",
+                        self.study
+                    );
                 }
                 eprintln!("{}: {}", self.study, status::activity(&status));
                 last_printed = Instant::now();
@@ -214,7 +220,7 @@ impl Trial {
     }
 
     async fn wait_for_agents(&mut self) {
-        while !self.ready.keys().all(|site| self.done.contains(site))
+        while !self.ready.is_subset(&self.done)
             && let Some((site, report)) = self.sites.next().await
         {
             self.note(site, report);
@@ -223,8 +229,8 @@ impl Trial {
 
     fn note(&mut self, site: usize, report: Report) {
         match report {
-            Report::Ready { samples } => {
-                self.ready.insert(site, samples);
+            Report::Ready => {
+                self.ready.insert(site);
             }
             Report::Failed(failure) => self.show(site, failure),
             Report::Exited(None) => {
@@ -251,28 +257,17 @@ impl Trial {
             .numbers
             .iter()
             .copied()
-            .find(|site| !self.ready.contains_key(site) && !self.failed.contains(site))
+            .find(|site| !self.ready.contains(site) && !self.failed.contains(site))
     }
 
     fn require_quorum(&self) -> Result<()> {
-        let (running, sites, quorum) =
-            (self.ready.len(), self.sites.numbers.len(), self.settings.quorum as usize);
+        let (running, sites, quorum) = (self.ready.len(), self.sites.numbers.len(), self.quorum);
         ensure!(
             running >= quorum,
             "{running} of {sites} trainers are running, and the study's quorum is {quorum}; {}",
             self.advice()
         );
         Ok(())
-    }
-
-    /// A real study goes on without a site that it cannot count, since that site's weight may be false. Here none is.
-    fn require_that_all_can_count(&self) -> Result<()> {
-        let name = |site| format!("site-{site}").parse().expect("that is a valid name");
-        let samples = self.ready.iter().map(|(site, &samples)| (name(site), samples));
-        match UnequalWeights::in_study(&self.charter, &self.settings, samples) {
-            Some(weights) => bail!("{} was not started. {weights}", self.study),
-            None => Ok(()),
-        }
     }
 
     fn advice(&self) -> String {

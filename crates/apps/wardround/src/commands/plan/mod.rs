@@ -200,7 +200,8 @@ fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
         0.0 => format!("none in {} trials", forecast::TRIALS),
         chance => format!("{:.1}% of rounds", 100.0 * chance),
     };
-    let share = heaviest.as_ref().map_or("unknown; give --max-samples".into(), HeaviestSite::describe);
+    let share =
+        heaviest.as_ref().map_or("unknown; give --max-samples".into(), HeaviestSite::describe_with_cap);
     format!(
         "privacy      holds against the coordinator and any {colluders} site(s)\n\
          one site     {share}\n\

@@ -16,6 +16,7 @@ use wardround_protocol::{ClusterStatus, Coverage, Mode, NodeStatus, PrivacySpent
 
 use self::waiting::Waiting;
 use crate::commands::{cluster, metrics};
+use crate::plain_words::weight_cap;
 use crate::session::{Session, StudySession, obvious_study};
 
 #[derive(clap::Args)]
@@ -188,7 +189,7 @@ fn describe(status: &Status) -> String {
         ("records", status.coverage.as_ref().map(records)),
         ("training", status.coverage.as_ref().and_then(training)),
         ("left out", status.coverage.as_ref().and_then(Coverage::warning)),
-        ("weights", weights(status)),
+        ("weights", status.weight_cap.map(weight_cap::describe_lowered)),
         ("others", (!others.is_empty()).then(|| others.join(", "))),
         ("cluster", Some(cluster(status))),
         ("down", silent_nodes(status)),
@@ -264,12 +265,6 @@ fn sites(status: &Status) -> String {
     let others = status.standings.iter().filter(|(standing, _)| **standing != Standing::Clear);
     let others: String = others.map(|(standing, count)| format!("; {count} {}", standing.word())).collect();
     format!("{} online of {} enrolled{others}", status.sites_online, status.sites_enrolled)
-}
-
-/// A study that waits for its weights says so as its activity.
-fn weights(status: &Status) -> Option<String> {
-    let weights = status.unequal_weights.as_ref()?;
-    (status.paused || status.weights_wait().is_none()).then(|| weights.to_string())
 }
 
 fn silent_nodes(status: &Status) -> Option<String> {

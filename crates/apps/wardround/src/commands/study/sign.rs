@@ -1,12 +1,13 @@
-//! What the root signs for a study, on the offline machine: its charter, a restore, or a waiver of the retry rule.
+//! What the root signs for a study, on the offline machine: its charter, a restore, a waiver of the retry rule,
+//! or a lower cap on weights.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use wardround_identity::{Name, Root, Time};
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Definition, Restoration, RetryWaiver, UnequalWeights};
+use wardround_protocol::{CapPermit, Definition, Restoration, RetryWaiver};
 use wardround_secagg::encoding::ClipNorm;
 
 use super::series::Run;
@@ -61,6 +62,23 @@ pub struct WaiverArgs {
     out: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct CapArgs {
+    /// The study's charter, made by `wardround study sign`
+    charter: PathBuf,
+    #[command(flatten)]
+    run: Run,
+    /// The least cap on weights that the study may take
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    least: u32,
+    /// The folder made by `wardround alliance create`
+    #[arg(long, value_name = "DIR")]
+    root: PathBuf,
+    /// The signed permit
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
 pub fn charter(
     study: &Path,
     root: &Path,
@@ -70,7 +88,7 @@ pub fn charter(
     output: Output,
 ) -> Result<()> {
     let (root, definition) = (Root::load(root)?, crate::study_file::load(study)?.define(Time::now())?);
-    check_samples(&definition, samples)?;
+    let cap = describe_cap_for(&definition, samples)?;
     let charter = root.sign(definition.charter);
     files::write_json(out, &charter)?;
     let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
@@ -86,22 +104,36 @@ pub fn charter(
     let (terms, share, out) =
         (plain_words::charter::describe(&charter.body), heaviest.describe(), out.display());
     let text = format!(
-        "{terms}\n- One hospital has {share}.\n\n\
+        "{terms}\n- One hospital has {share}.{cap}\n\n\
          Give {out} to the operator for `study start`, and to each hospital for `approve`."
     );
     output.print(&charter.body, text)
 }
 
-fn check_samples(Definition { charter, settings, .. }: &Definition, samples: &[u64]) -> Result<()> {
+/// A line on the cap that hospitals with these samples would call for, if any.
+fn describe_cap_for(Definition { charter, settings, .. }: &Definition, samples: &[u64]) -> Result<String> {
     ensure!(
         samples.is_empty() || samples.len() >= settings.quorum as usize,
         "--samples has fewer numbers than the quorum; give one for each hospital"
     );
-    let names = (1..).map(|place| format!("hospital-{place}").parse().expect("that is a valid name"));
-    match UnequalWeights::in_study(charter, settings, names.zip(samples.iter().copied())) {
-        Some(weights) => bail!("nothing was signed. {weights}"),
-        None => Ok(()),
-    }
+    let weights = samples.iter().map(|&samples| charter.weight_of(samples));
+    let Some(cap) = charter.needed_cap(None, weights) else { return Ok(String::new()) };
+    ensure!(
+        charter.check_cap(cap, None).is_ok(),
+        "nothing was signed, because these hospitals need a cap of {cap} on weights; lower least_weight_cap to that"
+    );
+    Ok(format!("\n- A round with all of these hospitals lowers the cap on weights to {cap}."))
+}
+
+pub fn cap(CapArgs { charter, run, least, root, out }: CapArgs, output: Output) -> Result<()> {
+    let charter = run.charter(&charter)?;
+    let permit = Root::load(&root)?.sign(CapPermit { study: charter.body.digest(), least_weight_cap: least });
+    files::write_json(&out, &permit)?;
+    let (name, out) = (&charter.body.name, out.display());
+    let text = format!(
+        "Signed that {name} may lower its cap on weights as far as {least}. Give {out} to the operator for `study allow-cap`."
+    );
+    output.print(&permit.body, text)
 }
 
 pub fn restore(args: RestoreArgs, output: Output) -> Result<()> {

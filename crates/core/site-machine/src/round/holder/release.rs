@@ -33,6 +33,12 @@ impl Round {
             Some(checked) if *checked == endorsement => Endorsed(seal),
             _ => Endorsed::check(seal, &endorsement, self.checked_committee()?)?,
         };
+        if secret == Secret::SelfSeed {
+            let counted = cohort.members().iter().zip(seal.counted()).filter(|(_, counted)| **counted);
+            let weights = counted.map(|(member, _)| member.dealing.body.weight);
+            let needed_cap = self.invited.charter().needed_cap(cohort.context().weight_cap, weights);
+            require(needed_cap.is_none(), Misbehaviour::LopsidedSum)?;
+        }
         turn.send(SiteMessage::Release(turn.me.key.sign(cohort.shares_for(&endorsed, secret))));
         self.endorsement = Some(endorsement);
         Ok(())

@@ -1,0 +1,119 @@
+//! The cap on weights, which a study lowers so that it can count very unequal sites.
+//!
+//! A sum whose weights are [lopsided](is_lopsided) is nearly one site's update. The study then lowers its cap to the
+//! third heaviest of those weights, so that three sites weigh the same. A gentler cap would leave the heaviest site with
+//! almost nine tenths of the sum.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name, Statement};
+use wardround_secagg::encoding::is_lopsided;
+
+use crate::{Charter, Risk};
+
+/// The root's permission to lower a study's cap further than its charter allows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CapPermit {
+    /// The digest of the study's charter.
+    pub study: Digest,
+    pub least_weight_cap: u32,
+}
+
+/// Why no round starts: the online sites' weights call for a lower cap, which the study may not take.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CapWait {
+    /// Only operators and auditors are told this site.
+    pub heaviest: Option<Name>,
+    /// The cap that would count every site. It is a site's weight, so it too is told only to them.
+    pub needed_cap: Option<u32>,
+    pub obstacle: CapObstacle,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum CapObstacle {
+    /// The charter is from a release that never lowered the cap.
+    Unsigned,
+    BelowLeast {
+        least_weight_cap: u32,
+    },
+    /// These sites are in a sum that was opened on this version. A second sum under another cap would differ from it by
+    /// the heaviest sites' updates. Only operators and auditors are told the sites.
+    SumOpened {
+        version: u64,
+        sites: Vec<Name>,
+    },
+}
+
+/// What a site that declared this weight counts for in a sum.
+pub fn capped(weight: u32, cap: Option<u32>) -> u32 {
+    cap.map_or(weight, |cap| weight.min(cap))
+}
+
+impl Charter {
+    /// Whether sums with lopsided weights stay closed. A study that does not train has no update to show.
+    pub fn forbids_lopsided_sums(&self) -> bool {
+        self.trains() && !self.accepts(Risk::DominantSite)
+    }
+
+    /// The lower cap that these declared weights call for, or `None` if their sum may be opened under the present `cap`.
+    /// It is also `None` for fewer than three sites, which are never a quorum.
+    pub fn needed_cap(&self, cap: Option<u32>, weights: impl IntoIterator<Item = u32>) -> Option<u32> {
+        let mut weights = Vec::from_iter(weights.into_iter().map(|weight| capped(weight, cap)));
+        weights.sort_unstable();
+        let third_heaviest = *weights.iter().nth_back(2)?;
+        (self.forbids_lopsided_sums() && is_lopsided(weights)).then_some(third_heaviest)
+    }
+
+    /// Checks that the root has signed for a cap this low, in the charter or in a permit that the caller has verified.
+    pub fn check_cap(&self, cap: u32, permit: Option<&CapPermit>) -> Result<(), CapObstacle> {
+        let signed = self.least_weight_cap.into_iter().chain(permit.map(|permit| permit.least_weight_cap));
+        match signed.min() {
+            None => Err(CapObstacle::Unsigned),
+            Some(least_weight_cap) if cap < least_weight_cap => {
+                Err(CapObstacle::BelowLeast { least_weight_cap })
+            }
+            Some(_) => Ok(()),
+        }
+    }
+}
+
+impl Statement for CapPermit {
+    const DOMAIN: &'static str = "wardround cap permit v1";
+}
+
+impl fmt::Display for CapWait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let heaviest = self.heaviest.as_ref().map_or("one site", Name::as_str);
+        let cap = self
+            .needed_cap
+            .map_or("a lower cap on weights".into(), |cap| format!("a cap of {cap} on weights"));
+        write!(
+            f,
+            "The online sites are so unequal that their sum would show the update of {heaviest}. They need {cap}, but "
+        )?;
+        let least = self.needed_cap.map(|cap| format!(" --least {cap}")).unwrap_or_default();
+        let permit = format!(
+            "allow that cap, by `wardround study sign-cap{least}` and then `wardround study allow-cap`"
+        );
+        match &self.obstacle {
+            CapObstacle::Unsigned => {
+                write!(f, "the charter is from a release that never lowered the cap. The root can {permit}.")?
+            }
+            CapObstacle::BelowLeast { least_weight_cap } => write!(
+                f,
+                "the root has signed for none below {least_weight_cap}. If that site's weight is true, the root can \
+                 {permit}. If not, revoke the site."
+            )?,
+            CapObstacle::SumOpened { version, sites } => write!(
+                f,
+                "a sum under the present cap has been opened on this version. A second under another cap could expose \
+                 its sites, so that needs the root's waiver, by `wardround study sign-waiver --at-version {version}{}` \
+                 and then `wardround study allow-retry`.",
+                String::from_iter(sites.iter().map(|site| format!(" --site {site}")))
+            )?,
+        }
+        f.write_str(" The study also goes on by itself once sites that balance the heaviest are online.")
+    }
+}

@@ -1,0 +1,87 @@
+//! The cap on weights falls only when the sites' own weights call for it, and no saved sum is nearly one site's update.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::Run;
+use crate::findings::{Findings, require};
+use crate::log::Event;
+use crate::record::Request;
+
+pub fn check(run: &Run, found: &mut Findings) {
+    let declared = declared(run);
+    // The cap of the first sum that was opened on each step, which a restore leads back to.
+    let (mut step, mut step_of_version, mut cap_of_step) = (0, BTreeMap::new(), BTreeMap::new());
+    let (mut lowest, mut accepted, mut is_waived, mut accepts_any) =
+        (u64::MAX, BTreeMap::new(), false, false);
+    for line in &run.log.lines {
+        let (cap, seq) = (cap_of_step.get(&step).copied().unwrap_or(lowest), line.seq);
+        match &line.event {
+            Event::StudyStarted { charter, .. } => {
+                accepts_any = charter.body.accepted_risks.iter().any(|risk| risk == "dominant_site");
+            }
+            Event::Accepted(acceptance) => _ = accepted.insert(&acceptance.upload.site, acceptance.weight),
+            Event::RetryAllowed { .. } => is_waived = true,
+            Event::CapLowered { round, weight_cap, weights } => {
+                let are_true =
+                    weights.iter().all(|(site, weight)| declared.contains(&(*round, site.as_str(), *weight)));
+                let called_for = cap_called_for(weights.values().map(|weight| cap.min(*weight)).collect());
+                let is_needed = are_true && !accepts_any && called_for == Some(*weight_cap);
+                require!(
+                    found,
+                    "weights.cap_called_for",
+                    is_needed,
+                    "line {seq} has a cap that the weights did not call for"
+                );
+                let is_free = cap_of_step.remove(&step).is_none() || is_waived;
+                require!(
+                    found,
+                    "weights.one_cap_on_a_model",
+                    is_free,
+                    "line {seq} changes the cap after a sum was opened"
+                );
+                lowest = lowest.min(*weight_cap);
+            }
+            Event::Opened { .. } => _ = cap_of_step.insert(step, cap),
+            Event::Saved(saved) => {
+                let is_in_force = saved.weight_cap.unwrap_or(u64::MAX) == cap;
+                require!(
+                    found,
+                    "weights.cap_called_for",
+                    is_in_force,
+                    "line {seq} does not have the cap that is in force"
+                );
+                let weights = saved.sites.iter().filter_map(|site| Some(cap.min(*accepted.get(site)?)));
+                let hides_each = accepts_any || cap_called_for(weights.collect()).is_none();
+                require!(
+                    found,
+                    "weights.hide_each_site",
+                    hides_each,
+                    "one site outweighs the rest in line {seq}"
+                );
+                (step, is_waived) = (step + 1, false);
+                step_of_version.insert(saved.version, step);
+            }
+            Event::Restored { version, from_version } => {
+                step = step_of_version.get(from_version).copied().unwrap_or(0);
+                step_of_version.insert(*version, step);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The round, the site and the weight of every deal that was sent.
+pub fn declared(run: &Run) -> BTreeSet<(u64, &str, u64)> {
+    let deals = run.sent().filter_map(|(_, party, request)| match request {
+        Request::Deal { round, weight } => Some((*round, party, *weight)),
+        _ => None,
+    });
+    deals.collect()
+}
+
+/// The third heaviest of these weights, if the heaviest has nine tenths of all but the second heaviest.
+pub fn cap_called_for(mut weights: Vec<u64>) -> Option<u64> {
+    weights.sort_unstable();
+    let [others @ .., _, heaviest] = &weights[..] else { return None };
+    others.last().copied().filter(|_| *heaviest >= 9 * others.iter().sum::<u64>())
+}
