@@ -15,6 +15,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
@@ -33,7 +34,7 @@ use crate::peers::{FileLabel, FileList, Peers};
 
 const PIECE_BYTES: u64 = 256 << 10;
 /// How many files are fetched from peers at once. Each fetch holds a whole file in memory, and a connection.
-pub const PARALLEL_RESTORES: usize = 4;
+const PARALLEL_RESTORES: usize = 4;
 
 /// Reads the file with this hash from the archive, if it is an archived version.
 pub type FromArchive = Box<dyn Fn(Digest) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
@@ -228,9 +229,19 @@ impl Files {
             .await
     }
 
+    /// Tries once to restore each of these files that is missing, and says whether all are here now.
+    pub async fn restore_all(&self, wanted: &BTreeSet<Digest>) -> bool {
+        let missing = Vec::from_iter(wanted.difference(&self.on_disk()).copied());
+        let restores =
+            stream::iter(missing).map(|hash| self.restore(hash)).buffer_unordered(PARALLEL_RESTORES);
+        restores.fold(true, |all, restored| async move { all && restored.is_ok() }).await
+    }
+
     /// Puts a file that is missing here, or was found damaged, back on disk.
-    pub async fn restore(&self, hash: Digest) -> io::Result<()> {
+    async fn restore(&self, hash: Digest) -> io::Result<()> {
         let _only_one = self.turn(hash, Work::Restore).await;
+        // The file may be on its way to the disk already, and then needs no fetch.
+        drop(self.turn(hash, Work::Disk).await);
         if self.0.index.lock().on_disk.contains(&hash) {
             return Ok(());
         }
@@ -242,11 +253,6 @@ impl Files {
         };
         drop(turn);
         self.write(hash, bytes).await
-    }
-
-    /// Whether the file is on its way to the disk, or may still be.
-    pub fn is_being_kept(&self, hash: Digest) -> bool {
-        self.0.turns.lock().get(&(hash, Work::Disk)).is_some_and(|lock| lock.strong_count() > 0)
     }
 
     /// All files but `wanted` and those of rounds that have not ended.
@@ -380,4 +386,37 @@ pub fn is_shortage(error: &io::Error) -> bool {
 
 pub fn mismatch() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "its bytes do not match its hash")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use wardround_identity::{NodeAddress, Root, Terms};
+
+    use super::*;
+
+    /// A peer that asks for a missing file holds its turn for a moment, as a write does.
+    #[tokio::test]
+    async fn a_missing_file_does_not_count_as_restored_while_it_is_being_examined() {
+        let alone = NodeAddress { id: 1, url: "https://node-1".into(), voter: true };
+        let kit = Root::generate(vec![alone]).node_kit(1, &Terms::default());
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, peers) = (Disk::open(folder.path()).unwrap(), Peers::new(&kit, 1, Arc::default()));
+        let no_archive = Box::new(|_| async { None }.boxed());
+        let files = Files::open(disk, peers, Box::new(|_| None), no_archive, Budget::default()).unwrap();
+        let hash = Digest::of(b"a model");
+        let wanted = BTreeSet::from([hash]);
+
+        let turn = files.turn(hash, Work::Disk).await;
+        let (has_all, ()) = tokio::join!(files.restore_all(&wanted), async { drop(turn) });
+        assert!(!has_all);
+
+        let turn = files.turn(hash, Work::Disk).await;
+        let end_a_write = async {
+            files.0.index.lock().on_disk.insert(hash);
+            drop(turn);
+        };
+        let (has_all, ()) = tokio::join!(files.restore_all(&wanted), end_a_write);
+        assert!(has_all, "a file that is being written needs no peer");
+    }
 }
