@@ -84,7 +84,7 @@ impl Store {
             }
             offset += line.len() as u64 + 1;
             // A power cut can leave scraps at the log's end, which never were lines.
-            if line != present
+            if !is_copy_of(&line, &present)
                 && line.starts_with(b"{")
                 && serde_json::from_slice::<IgnoredAny>(&line).is_ok()
             {
@@ -95,4 +95,10 @@ impl Store {
         }
         Ok(is_back)
     }
+}
+
+/// Whether a line that was set aside is the log's line, perhaps with one byte damaged on the disk. Another history's
+/// line differs by more, since it has its own time, and its own salt or signature.
+fn is_copy_of(line: &[u8], present: &[u8]) -> bool {
+    line.len() == present.len() && line.iter().zip(present).filter(|(old, new)| old != new).count() <= 1
 }

@@ -35,3 +35,15 @@ fn lines_of_another_history_outlast_restarts_and_name_their_models() {
         }
     }
 }
+
+#[test]
+fn no_flipped_bit_in_a_line_that_is_replayed_counts_as_forgotten() {
+    let mut node = Node::with(&log(6));
+    for bit in 8 * text(&log(4)).len()..8 * text(&log(5)).len() {
+        node.edit("audit.jsonl", |bytes| bytes[bit / 8] ^= 1 << (bit % 8));
+        node.restart();
+        node.catch_up(3);
+        node.store.append(&log(6)[3..]).unwrap();
+        assert!(node.store.review_set_aside().unwrap().files.is_empty(), "bit {bit}");
+    }
+}
