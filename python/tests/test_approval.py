@@ -105,7 +105,8 @@ def test_a_hospital_sees_each_change_of_settings_and_can_withdraw(alliance):
     alliance.start_sites()
     alliance.wait_for_version(1)
 
-    alliance.write_study(rounds=10, expected_training_s=300, settings={"training_s": 0, "batch": 64})
+    changes = {"expected_training_s": 300, "settings": {"training_s": 0, "batch": 64}}
+    alliance.write_study(1000, rounds=10, **HYPERPARAMETERS | changes)
     alliance.operate("study amend study.toml")
     alliance.operate("study pause --at-version 2")
     alliance.wait_for_version(2)

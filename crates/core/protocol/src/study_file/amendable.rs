@@ -32,15 +32,19 @@ impl StudyFile {
     }
 }
 
+/// Reads a pair of finite numbers.
+pub(super) fn read_ends(ends: &toml::Value) -> Option<[f64; 2]> {
+    (ends.clone().try_into::<Vec<f64>>().ok())
+        .and_then(|ends| <[f64; 2]>::try_from(ends).ok())
+        .filter(|ends| ends.iter().all(|end| end.is_finite()))
+}
+
 /// Reads one entry of `[amendable]`, or says what is wrong with it.
 fn range_of(signed: Option<serde_json::Number>, ends: &toml::Value) -> Result<Range, &'static str> {
     let signed = signed.ok_or(
         "is no number in [settings] or [optimizer]; name one as in `settings.batch` or `optimizer.momentum`, or name `expected_training_s`",
     )?;
-    let [min, max] = (ends.clone().try_into::<Vec<f64>>().ok())
-        .and_then(|ends| <[f64; 2]>::try_from(ends).ok())
-        .filter(|ends| ends.iter().all(|end| end.is_finite()))
-        .ok_or("needs its lowest and highest value, as in [0.1, 0.5]")?;
+    let [min, max] = read_ends(ends).ok_or("needs its lowest and highest value, as in [0.1, 0.5]")?;
     let range = Range::new(min, max);
     if !signed.as_f64().is_some_and(|signed| range.contains(signed)) {
         return Err("has a range that leaves out its own value; widen the range");

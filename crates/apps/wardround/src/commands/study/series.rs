@@ -31,7 +31,11 @@ impl Run {
     }
 
     pub fn file(self, path: &Path) -> Result<StudyFile> {
-        let file = crate::study_file::load(path)?;
+        self.pick(crate::study_file::load(path)?, path)
+    }
+
+    /// The same for a file that has been loaded from `path` already.
+    pub fn pick(self, file: StudyFile, path: &Path) -> Result<StudyFile> {
         match (file.runs, self.run) {
             (None, None) => Ok(file),
             (Some(runs), Some(run)) if (1..=runs).contains(&run) => Ok(file.of_run(run)?),

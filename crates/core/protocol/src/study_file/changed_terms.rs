@@ -1,0 +1,82 @@
+//! Compares `study.toml` with a charter that is signed already, for `study amend`.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+
+use wardround_identity::Digest;
+
+use super::amendable::read_ends;
+use super::{StudyFile, StudyFileError, dotted_entries};
+use crate::{Charter, Range};
+
+impl StudyFile {
+    /// The keys that differ from the signed terms. An amendment carries only the settings, so it would ignore them.
+    ///
+    /// A key whose default follows from a setting, as `max_rounds` does from `rounds`, is as signed if it is left out.
+    pub fn changed_terms(&self, signed: &Charter) -> Result<Vec<&'static str>, StudyFileError> {
+        let Charter {
+            first_model,
+            tensors,
+            colluders,
+            max_weight,
+            limits,
+            max_rounds,
+            least_training_ms,
+            hyperparameters,
+            privacy,
+            members,
+            metrics,
+            disclosure,
+            accepted_risks,
+            // These say which study is meant.
+            name: _,
+            series: _,
+            // These follow from the first model and the choice of tensors.
+            model_bytes: _,
+            layout: _,
+            fixed_part: _,
+            // `Settings::check` holds the settings to this, and to the rest of `hyperparameters`.
+            least_quorum: _,
+            // The file has no keys for these.
+            signed_at: _,
+            read_from: _,
+        } = signed;
+        let has_other_least_training =
+            self.least_training_s.is_some() && self.least_training_ms()? != *least_training_ms;
+        let changes = [
+            ("model", self.has_other_model_than(*first_model)?),
+            ("train", self.trains() != signed.trains()),
+            ("trainable", self.trainable != tensors.trainable),
+            ("frozen", self.trains() && self.frozen != tensors.frozen),
+            ("local", self.local != tensors.local),
+            ("colluders", self.colluders.is_some_and(|wanted| wanted != *colluders)),
+            ("max_samples", self.max_samples != Some(*max_weight)),
+            ("max_abs_update or clip_norm", self.limits()? != *limits),
+            ("max_rounds", self.max_rounds.is_some_and(|wanted| wanted != *max_rounds)),
+            ("least_training_s", has_other_least_training),
+            ("sites", self.sites != members.sites),
+            ("readers", self.readers != members.readers),
+            ("accepted_risks", self.accepted_risks != *accepted_risks),
+            ("exact_metrics", self.exact_metrics.unwrap_or(*max_rounds == 1) != metrics.exact),
+            ("[metrics]", self.metric_terms()?.named != metrics.named),
+            ("[amendable]", self.ranges().as_ref() != Some(&hyperparameters.amendable)),
+            ("[disclosure]", self.disclosure != *disclosure),
+            ("[privacy]", !self.asks_for(privacy.as_ref())),
+        ];
+        Ok(changes.into_iter().filter_map(|(key, is_changed)| is_changed.then_some(key)).collect())
+    }
+
+    /// An operator need not keep the first model's file once the study has started.
+    fn has_other_model_than(&self, signed: Digest) -> Result<bool, StudyFileError> {
+        match self.first_model() {
+            Err(StudyFileError::Unreadable { error, .. }) if error.kind() == ErrorKind::NotFound => Ok(false),
+            model => Ok(Digest::of(self.tensor_terms(model?)?.1.bytes()) != signed),
+        }
+    }
+
+    /// The table `[amendable]`, unless some entry is not a range.
+    fn ranges(&self) -> Option<BTreeMap<String, Range>> {
+        let entries = dotted_entries(&self.amendable).into_iter();
+        entries.map(|(name, ends)| read_ends(ends).map(|[min, max]| (name, Range::new(min, max)))).collect()
+    }
+}
