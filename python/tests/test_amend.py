@@ -21,6 +21,7 @@ CHANGES = [
     ("colluders", 2),
     ("trainable", ["w"]),
     ("max_samples", 7),
+    ("least_weight_cap", 2),
 ]
 AMEND = "study amend study.toml --kit operator --timeout 300s"
 
