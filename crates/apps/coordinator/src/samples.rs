@@ -37,6 +37,7 @@ const WITHOUT_SAMPLES: &[&str] = &[
     "protocol::charter::old::OldRisk",
     // This is the encoding of a charter, which has samples.
     "protocol::charter::encoding::FromBinary",
+    "protocol::charter::encoding::FromText",
     // These never leave the process.
     "identity::caller::Caller",
     "privacy::accounting::Rho",

@@ -22,11 +22,9 @@ impl Serialize for Charter {
 impl<'de> Deserialize<'de> for Charter {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(if deserializer.is_human_readable() {
-            // An untagged enum would not say which term is wrong.
-            let text = serde_json::Value::deserialize(deserializer)?;
-            match <OldCharter as Deserialize>::deserialize(&text) {
-                Ok(old) => old.terms(),
-                Err(_) => Charter::deserialize(&text).map_err(D::Error::custom)?,
+            match FromText::deserialize(deserializer)? {
+                FromText::Old(old) => old.terms(),
+                FromText::Current(charter) => charter.map_err(D::Error::custom)?,
             }
         } else {
             match FromBinary::deserialize(deserializer)? {
@@ -47,4 +45,16 @@ enum ToBinary<'a> {
 enum FromBinary {
     Old(OldCharter),
     Current(#[serde(with = "Charter")] Charter),
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum FromText {
+    Old(OldCharter),
+    Current(#[serde(deserialize_with = "current_or_error")] Result<Charter, String>),
+}
+
+/// Keeps the error that names the wrong term, which an untagged enum would replace with a general one.
+fn current_or_error<'de, D: Deserializer<'de>>(text: D) -> Result<Result<Charter, String>, D::Error> {
+    Ok(Charter::deserialize(text).map_err(|error| error.to_string()))
 }
