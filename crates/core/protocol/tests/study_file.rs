@@ -325,3 +325,17 @@ fn trainers_are_told_just_when_the_optimizer_can_drive_tied_weights_apart() {
     }
     assert!(hyperparameters("[amendable]\noptimizer.learning_rate = [0.5, 3.0]\n").may_magnify_differences());
 }
+
+#[test]
+fn a_series_of_single_rounds_blurs_its_counts_unless_it_asks_for_exact_ones() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("study.toml");
+    let series =
+        "name = 'folds'\nmodel = 'first-{run}.safetensors'\nruns = 5\nrounds = 1\ninvite = 8\nquorum = 8
+        expected_training_s = 60\nmax_abs_update = 1.0\nmax_samples = 100\n";
+    for (more, is_exact) in [("", false), ("exact_metrics = true", true)] {
+        std::fs::write(&path, [series, more].concat()).unwrap();
+        let run = StudyFile::load(&path).unwrap().of_run(1).unwrap();
+        assert_eq!(run.metric_terms().unwrap().exact, is_exact);
+    }
+}

@@ -14,7 +14,9 @@ impl StudyFile {
         let name = Series::name_of_run(&self.name, run).ok_or(StudyFileError::Runs)?;
         let of_run = |model: &PathBuf| model.to_string_lossy().replace("{run}", &run.to_string()).into();
         let model = self.model.as_ref().map(of_run);
-        Ok(Self { name, model, runs: None, ..self.clone() })
+        // Even runs of one round each are many rounds together.
+        let exact_metrics = self.exact_metrics.or(Some(false));
+        Ok(Self { name, model, exact_metrics, runs: None, ..self.clone() })
     }
 
     pub(super) fn define_series(&self, runs: u32, now: Time) -> Result<Definition, StudyFileError> {
