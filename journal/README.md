@@ -136,6 +136,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Rerunning the cases that lost data](reruns-of-lost-data.md)
 - [Tests that had been loosened, and failures that had no cause](loosened-and-unexplained.md)
 - [Who used up the open files in a long partition](open-files.md)
+- [Two failures of the test suite on an overloaded machine](overloaded-suite.md)
 
 ## Bugs of release 0.2.0 that are fixed
 
