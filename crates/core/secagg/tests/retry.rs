@@ -1,6 +1,6 @@
 //! The retry rule, on stories and against brute force.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
 use wardround_secagg::retry::{Rule, SiteSet, is_safe};
@@ -172,4 +172,37 @@ fn a_stored_set_takes_one_bit_for_each_site() {
 fn the_rule_does_not_ask_to_exempt_every_site_if_one_is_enough_to_repeat_an_earlier_set() {
     let opened = [set([0, 1, 2, 3, 5, 6, 7]), set([1, 2, 4, 5, 6, 7]), set([0, 1, 3, 4, 7])];
     assert_eq!(Rule::new(opened, set([])).exemptions_needed(&[0, 1, 2, 3, 6, 7], 5, 8), set([5]));
+}
+
+/// The leader and `status` list the sites in different orders, and must agree on whether the study can go on.
+#[test]
+fn the_search_finds_the_largest_allowed_set_of_unequal_sites_in_any_order() {
+    let mut rng = SmallRng::seed_from_u64(8);
+    for _ in 0..300 {
+        let weights =
+            BTreeMap::from_iter((0..8u32).map(|site| (site, [3, 40, 1200][rng.random_range(0..3)])));
+        let opened = BTreeSet::from_iter((0..8).filter(|_| rng.random_bool(0.9)));
+        let rule =
+            Rule::new([opened], BTreeSet::new()).after_saving(1).with_weights(weights.clone(), weights);
+        let mut online = Vec::from_iter((0..8).filter(|_| rng.random_bool(0.9)));
+        online.shuffle(&mut rng);
+        let subset = |bits: u32| Vec::from_iter(online.iter().copied().filter(|site| bits >> site & 1 == 1));
+        let allowed = (0..256).map(subset).filter(|set| set.len() >= 4 && rule.allows(set.iter().copied()));
+        let found = rule.allowed_subsets(online.clone(), 4, 8).next();
+        assert_eq!(found.map(|set| set.len()), allowed.map(|set| set.len()).max());
+    }
+}
+
+#[test]
+fn a_repeated_step_does_without_three_light_sites_rather_than_leave_one_heavy_site_alone() {
+    for sites in [8u32, 300] {
+        let weights = BTreeMap::from_iter((0..sites).map(|site| (site, if site < 4 { 20_000 } else { 3 })));
+        let rule = Rule::new([(0..sites).collect()], BTreeSet::new());
+        let rule = rule.after_saving(1).with_weights(weights.clone(), weights);
+        for heavy_last in 0..=4 {
+            let order = (heavy_last..sites).chain(0..heavy_last).collect();
+            let found = rule.allowed_subsets(order, 4, usize::MAX).next().unwrap();
+            assert_eq!((found.len() as u32, found.range(..4).count()), (sites - 3, 4));
+        }
+    }
 }

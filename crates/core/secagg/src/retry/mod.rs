@@ -9,6 +9,7 @@
 //!
 //! The difference of two sums is a weighted sum too, so the sites by which they differ must not be lopsided.
 
+mod picks;
 mod site_set;
 mod span;
 
@@ -99,9 +100,9 @@ impl<T: Ord + Copy> Rule<T> {
 
     /// Subsets of `sites` that the rule allows, of `least` to `most` sites, the largest first.
     ///
-    /// The rule cannot tell apart sites that are in the same opened sets. So it is enough to try how many to take from
-    /// each such group, and a group's sites are taken in the order given. The opened sets come last, whatever `most`
-    /// is: one of those can usually be opened again, even if the search had to stop early.
+    /// Only their weights tell apart sites that are in the same opened sets. So it tries how many to take from each such
+    /// group, and takes a group's sites in the order given unless their weights stand in the way. The opened sets come
+    /// last, whatever `most` is: one of those can usually be opened again, even if the search had to stop early.
     pub fn allowed_subsets(
         &self,
         sites: Vec<T>,
@@ -113,14 +114,12 @@ impl<T: Ord + Copy> Rule<T> {
         for total in (least..=most.min(sites.len())).rev() {
             list_choices(&sizes, total, &mut Vec::new(), &mut choices);
         }
-        let tried = choices.into_iter().map(move |counts| -> BTreeSet<T> {
-            groups.iter().zip(counts).flat_map(|(group, count)| &group[..count]).copied().collect()
-        });
+        let tried = choices.into_iter().filter_map(move |counts| self.pick(&groups, &counts));
         let at_hand = BTreeSet::from_iter(sites);
         let exempt = &at_hand & &self.exempt;
         let repeatable = self.opened.iter().rev().filter(move |opened| opened.is_subset(&at_hand));
         let repeated = repeatable.map(move |opened| opened | &exempt).filter(move |set| set.len() >= least);
-        tried.chain(repeated).filter(|set| self.allows(set.iter().copied()))
+        tried.chain(repeated.filter(|set| self.allows(set.iter().copied())))
     }
 
     /// Sites whose exemption lets `least` to `most` of `sites` be opened. As a rule they are the members of an opened set
