@@ -30,6 +30,18 @@ def cap_falls_amid_faults(stage: Stage) -> None:
 
 
 @episode
+def unequal_sites_go_back(stage: Stage) -> None:
+    """Each repeated step must do without three sites. Only the light ones leave a sum that can be opened."""
+    stage.begin(3, [Trial("mean", 8, 4, light_sites=4)])
+    storm(stage, 3)
+    go_back(stage, "mean", 0, stage.pause("mean"))
+    stage.steer("mean", "resume", kind="resumed")
+    for _ in range(3):
+        stage.expect_progress("while steps are repeated")
+        while_the_leader_dies(stage, lambda: None)
+
+
+@episode
 def large_site_leaves_a_retry(stage: Stage) -> None:
     """A large site leaves as its sum is lost. Light sites cannot hide it, and nor may a lower cap follow."""
     stage.begin(3, [Trial("mean", 10, 4, light_sites=3, repeats_itself=True)])
