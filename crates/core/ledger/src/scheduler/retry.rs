@@ -4,7 +4,7 @@
 //! - A round starts only if its online sites contain an allowed set. Otherwise the study waits until they do, or
 //!   until the root signs a waiver.
 //! - The cohort is formed only once it contains one.
-//! - The round waits as any other does, for as long as the sites at work could make a larger allowed set.
+//! - The round waits as any other does, for as long as the sites at work could make a larger allowed set, or a balanced one.
 //! - If the accepted uploads are then not an allowed set but contain one, the others are left out.
 //! - The round is given up as soon as the sites that can still upload contain none.
 
@@ -29,14 +29,20 @@ impl<'a> SchedulerContext<'a> {
         self.rule.applies() && !self.contains_allowed_set(round, may_deliver)
     }
 
-    /// Whether the rule would let the round count more sites than now, once all its online sites have uploaded.
+    /// Whether the rule would let the round count more sites than now, once all its online sites have uploaded. A lopsided
+    /// set counts nobody, since its sum stays closed.
     pub(super) fn may_count_more(&self, round: &Round, intake: &Intake) -> bool {
         let is_accepted = |site: &Name| intake.accepted.contains_key(site);
         let is_expected = |site: &Name| round.has_dealt(site) && self.presence(round, site) == Some(true);
-        let most_counted = |sites| self.allowed_set(sites).map(|set| set.len());
-        !self.rule.applies()
-            || most_counted(self.named(|site| is_accepted(site) || is_expected(site)))
-                > most_counted(self.named(is_accepted))
+        if !self.rule.applies() {
+            return true;
+        }
+        let best = |sites| {
+            self.allowed_set(sites).map_or((0, false), |set| (set.len(), self.rule.is_balanced(&set)))
+        };
+        let (now, is_balanced) = best(self.named(is_accepted));
+        let (later, will_be_balanced) = best(self.named(|site| is_accepted(site) || is_expected(site)));
+        later > now || will_be_balanced && !is_balanced
     }
 
     /// Leaves sites out of a round that has its quorum, but in a set that the retry rule forbids.

@@ -1,12 +1,13 @@
 //! A study lowers its cap on weights to count a heavy site, and waits only if it may not.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Decision, Outcome, Rejection};
 use wardround_protocol::{
-    AbortReason, CapObstacle, CapPermit, Charter, Event, Risk, SiteMessage, Stage, Steering,
+    AbortReason, CapObstacle, CapPermit, Charter, Event, Risk, Settings, SiteMessage, Stage, Steering,
 };
 
 use crate::retries::{open_and_abort, restore, seals, wait};
@@ -161,6 +162,28 @@ fn two_sums_do_not_differ_by_three_sites_of_which_one_outweighs_the_others() {
         deal(&mut rig, &weights[..4]);
         assert_eq!(seals(&mut rig, 0..4), is_safe);
     }
+}
+
+/// It must do without three sites. Until the last one delivers, the only allowed sets have one heavy site among light ones.
+#[test]
+fn a_repeated_step_waits_for_the_site_that_makes_a_balanced_set_possible() {
+    const WEIGHTS: [u32; 7] = [2, 2, 2, 100, 100, 100, 100];
+    let (mut rig, mut leader) = (Rig::new(), Leader::new(0..7));
+    let settings = rig.ledger.study().unwrap().settings.clone();
+    rig.steer(Steering::Amend(Settings {
+        rounds: VERSIONS + 5,
+        expected_training_ms: 10_000,
+        inclusion_hundredths: 100,
+        ..settings
+    }));
+    deal(&mut rig, &WEIGHTS);
+    save(&mut rig, 0..7);
+    restore(&mut rig, 0);
+    deal(&mut rig, &WEIGHTS);
+    rig.accept(0..6);
+    assert_eq!(leader.within(Duration::from_secs(5), &rig), None);
+    rig.accept(6..7);
+    assert_eq!(leader.next(&rig).1, Decision::LeaveOut((0..3).map(name).collect()));
 }
 
 fn under(change: impl FnOnce(&mut Charter)) -> Rig {

@@ -35,8 +35,8 @@ impl<T: Ord + Copy> Rule<T> {
         })
     }
 
-    /// Unknown weights count as balanced.
-    fn is_balanced(&self, set: &BTreeSet<T>) -> bool {
+    /// Whether this set's own weights would let its sum be opened. Unknown weights count as balanced.
+    pub fn is_balanced(&self, set: &BTreeSet<T>) -> bool {
         let weights: Option<Vec<u32>> = set.iter().map(|site| self.next_weights.get(site).copied()).collect();
         !weights.is_some_and(is_lopsided)
     }
