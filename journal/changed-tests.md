@@ -1469,7 +1469,9 @@ These tests in `test_stored_alliances.py` changed with [the migration](migration
 
 ## For the lowered cap on weights
 
-These changed with [the cap](weight-cap.md). No independent review has read them yet.
+These changed with [the cap](weight-cap.md). The maker of [the eighth check](promise-check.md#the-eighth-check) reviewed them, but compared the first row's tests only by their names. The true means and `sums.hide_each_site` are as strict, given the cap.
+Two changes excuse more than before. The simulator's root and `testing/checker` now accept a wait for a waiver if every difference is lopsided, which the new protection needs. The test of a false weight now passes if that site is either left out or capped.
+No checker demanded that protection, and a chosen few of a cohort could justify a cap. The episodes now check both, and `testing/checker` still checks neither.
 
 | Test | The change |
 |---|---|
@@ -1478,3 +1480,19 @@ These changed with [the cap](weight-cap.md). No independent review has read them
 | `test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight`, and its neighbour for two heavy sites | Their charters now forbid a lower cap. The weights are the same, and so is the demand that no sum is opened. |
 | `sums.hide_each_site` in the episodes, and the true means in all checkers | They use the cap in force. New rules check that the weights called for it. |
 | The simulator's root | It also signs a waiver if every other set differs from an opened one by lopsided weights. |
+
+## For the eighth check
+
+The maker of [that check](promise-check.md#the-eighth-check) judged these changes since release 0.3.0, having written none of them.
+
+| The change | Verdict |
+|---|---|
+| [Hiding small counts](#for-hiding-small-counts), and [unequal weights](#for-unequal-weights) | As strict, as the first review found. The expected figures and limits are unchanged. |
+| `bench/promises` lost its upgrades and all of D41 | **Weaker.** Only mixed releases have ended, but nothing played stored data any more. D41 is back, with five migrations. |
+| Its courier kept protocol 7, and it lost the attack with an unknown format | **Weaker.** The first is mended, and an unknown act replaces the second. |
+| It reads the log's new pages and file names, and always starts FedAdam as the paper does | As strict. On real logs it finds the true end of the records. |
+| D1 and the simulator's verdict excuse variances that are saved as zero | This is a new exception to a frozen promise. It is narrow: only as many zeros as the line counts are excused, and only where the true mean is negative. |
+| The simulator's verdict follows optimizers and bfloat16 | As strict. Float32 gets no new slack, and plain averaging has the same true step. |
+| `testing/checker` | It changed only with [the cap](#for-the-lowered-cap-on-weights). |
+
+That check also changed one rule, and **nobody else has reviewed this.** In a study with light sites, no `left_out` line excused a voided receipt. One now does in a retry, as in every other study. The earlier episodes with light sites play no retry.

@@ -1,6 +1,6 @@
-# Seven independent checks of the promises, on real processes
+# Eight independent checks of the promises, on real processes
 
-There have been seven such checks. [The seventh](#the-seventh-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been eight such checks. [The eighth](#the-eighth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -623,3 +623,65 @@ Two rules became stricter: in a study with light sites, a `left_out` line no lon
 
 The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire. Its updates are all of one ordinary size, so it does not test tiny steps, tied weights or the clipping of outliers.
 It does not play a sector that cannot be read, or [mending across a forced start](bug-mending-across-a-forced-start.md).
+
+## The eighth check
+
+The eighth check is the first of release 0.4.0, before its uploads are proven. Its final code is commit `3ffe6de7`. It adds [17 promises](../bench/promises/PROMISES.md#added-with-release-040) to the frozen 61.
+Its maker had written none of the system, but then wrote the three fixes below, and nobody else has reviewed those.
+
+**Of the 61 promises, 9 are broken, 44 held, and 8 held as far as a record shows. None that held in the seventh check is broken.** No step was wrong, the worst error being 6.1e-5, and no run lost or changed a saved version unless every copy was destroyed.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B8, B13, B15, R1, R3, D16, D32 | For the same causes as in [the seventh check](#the-seventh-check), less the heavy site. Ten episodes show them |
+| Newly held | D15 | The heavy site is now counted. No healthy site was left out in the episodes' 12,783 cases |
+| Newly held | D41 | Only because it no longer covers old messages. Stored data opened whole, as before |
+| Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As before. D22 no longer covers upgrades |
+| Held | The other 42 | D1 now has two exceptions, which are N7 and N16 |
+| Held in episodes | N1, N2, N6, N16, N17 | N1's budgets only in one run by hand, and N2 only for folders |
+| Held by hand, with no fault of nodes | N3 to N5, N7 to N13 | N12 only for `WARDROUND_PROXY`, since `HTTPS_PROXY` does not apply on loopback |
+| Played in part | N14, N15 | Neither a forced start before a mending nor an overtaken upload was played |
+
+### What the eighth check found
+
+| Fault | How it showed | The fix |
+|---|---|---|
+| **A restored study of unequal hospitals stalled.** This came with [the cap on weights](weight-cap.md) | Eight healthy sites went back some versions, and no round began in 180 s. The search for an allowed set took the first sites of each group, as if they were alike, but the rule now weighs them | It tries other picks too: all of them for up to nine sites, and otherwise 17 that leave out sites of neighbouring weights. So a larger study can still miss an allowed set |
+| A repeated step lost rounds | With the stall mended, 3 of 22 rounds were aborted as `one_site_outweighs`. The leader closed once no larger set could come, although only a lopsided one was at hand | It also waits for a site that makes a balanced set possible. No round was then aborted. Release 0.3.0 aborted 19 of 38, and five of its six repeated sums had a lopsided difference |
+| A census logged one patient | A flag that was coded 1 and 2 had a count of 400 and a mean of 1.0025. Coded 0 and 1, it was hidden | A feature of 1 and 2, or of -1 and 1, counts as a rate. Other codes, and such a flag reported as a mean, still show |
+| The check itself had stopped reaching some guards | Its courier spoke protocol 7, which the nodes turn away, and any answer but 200 passed for a refused attack | It speaks protocol 8, and a rule notices that answer |
+
+### The runs of the eighth check
+
+Every node was a process of its own, from an optimized debug build. The machine had up to nine times more work than cores. An episode that failed was played again only after a fix, with the same seed. The timetables had disk images.
+
+| Commit | Run | Seed | Faults of nodes | Versions | Result |
+|---|---|---|---|---|---|
+| `e3e24627` | The 70 earlier episodes | 8001 | 316 kills, 100 freezes, 5 cuts, 8 partial partitions, 62 empty disks and 26 old ones | 2,034 | 59 broke no rule. The other 11 are those of the seventh check |
+| `e3e24627` | Four migrations, and `one-damaged-file-left` | 8002 and 8003 | 63 kills, 27 freezes, 8 empty disks and 4 old ones | 326 | Every rule held |
+| `e3e24627`, `4844b105` | Timetables with three and five replicas | 8004 and 8005 | 34 each | 409 and 296 | Every rule held |
+| The cap on weights, as in `42e236c1` | 78 episodes | 8007 and 8008 | 401 kills, 128 freezes, 4 cuts, 8 partial partitions, 69 empty disks and 45 old ones | 2,239 | 67 broke no rule. One showed the stall |
+| **`3ffe6de7`** | 79 episodes | 8009 | 416 kills, 144 freezes, 5 cuts, 8 partial partitions, 76 empty disks and 37 old ones | 2,235 | 69 broke no rule |
+| `3ffe6de7` | A timetable with three replicas | 8010 | 34 | 530 | Every rule held |
+
+On the last records, the episodes' 71 rules noticed all 78 spoiled records, once a new one had been corrected to lower the cap in the retry and not before it. On the first timetable's record, its rules noticed all 34.
+
+### What the eighth check added
+
+- **Five migrations.** A cluster of release 0.3.0 trains amid faults, and then crashes in mid-round. The cases are a replica that missed versions, a revocation and a new key; five replicas whose leader's disk is gone; an opened sum whose site is slow to upgrade; an old backup; and an old charter that needs a permit for its cap. `wardround migrate` is killed again and again until it finishes.
+- **Three episodes with unequal hospitals,** which meet a power cut, lost sums and `study restore`.
+- **`one-damaged-file-left`,** in which every log loses one file, and two pages of the other.
+
+The findings of the reviews of 0.3.0 were also tried again, by their own reproductions and with variants. These scripts were not kept.
+
+| Findings | Variants | Result |
+|---|---|---|
+| False ties, shards, and studies too large to save | Five kinds of mapping, eight layouts of shards, and sizes on both sides of the limit | Right, except that a shard passes if neither its name nor its index's has the usual form |
+| Ranks and launchers | Under `torchrun`, ranks that are late, die, differ or do not loop. Forks, threads, noisy pipes, an empty environment, and the old Python package | Every model that was checked was within 1e-7, and no script trained alone |
+| Renewals | Other options, an edited `cluster.toml`, and a site that 0.3.0 admitted | Right. Admitting a request file of 0.3.0 again drops the region, and the command says "in no region" |
+| Misnamed policies, and unreadable proxies | 21 names and contents, and six addresses | Right, except for a policy in a subfolder, or in UTF-16 under an unrelated name. `approve` then finds no rules |
+| Unequal hospitals | A giant that starts late, two giants, few invitations, and balancing sites that fail | Every site that trained was counted, and the others were named |
+| Small counts, and one site's sum | The real census, tables, complements and coded flags | The census's least shown cell was 5. The coded flags are above |
+| Negative variances, and what `study restore` says | FedAdam | Right |
+
+The check still has no patched agent, lying coordinator, model of many chunks, real trainer or second machine, and it does not read the wire. It did not migrate from 0.2.0, and ran no fresh seeds of the deterministic simulation or fresh worlds of the simulator.
