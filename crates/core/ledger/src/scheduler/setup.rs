@@ -74,17 +74,17 @@ impl SchedulerContext<'_> {
         answers.unheard > 0 && (many_may_be_moving || !have_had_their_time)
     }
 
-    /// Whether to give the last round's dropouts a moment to reconnect. A round that has waited long for them sees them
-    /// go offline, and a committee of the few others could not survive as many dropouts again.
+    /// Whether to give the last round's dropouts a moment to reconnect and send their keys. A committee of the few others
+    /// could not survive as many dropouts again.
     fn awaits_dropouts(&self, round: &Round) -> bool {
         let (dropouts, next_round) = self.dropouts;
-        let is_away = |site: &Name| {
+        let owes_keys = |site: &Name| {
             round.invited.contains(site)
                 && !round.answered.contains(site)
-                && self.presence(round, site) == Some(false)
+                && self.presence(round, site).is_some()
         };
         *next_round == round.number()
-            && dropouts.iter().any(is_away)
+            && dropouts.iter().any(owes_keys)
             && !self.is_round_as_old_as(self.timing.suspicion())
     }
 

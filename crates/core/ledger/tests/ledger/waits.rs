@@ -80,6 +80,17 @@ fn the_committee_gives_the_last_rounds_dropouts_a_second_to_reconnect() {
 }
 
 #[test]
+fn a_dropout_that_is_online_again_gets_as_long_for_its_keys() {
+    let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
+    rig.accept(0..QUORUM);
+    assert_eq!(leader.next(&rig).1, Decision::Close);
+    rig.play_until(Stage::Ended);
+    rig.play_until(Stage::Keys);
+    let (waited_ms, decision) = leader.next(rig.send_keys(0..INVITED - 1));
+    assert!(decision == Decision::FormCommittee && waited_ms >= 1_000, "{waited_ms}");
+}
+
+#[test]
 fn a_site_whose_link_is_down_at_the_start_can_join_in_the_first_half_of_the_time_box() {
     let (mut rig, mut leader) = (long_round_with_one_site_missing(), Leader::new(0..INVITED - 1));
     assert_eq!(leader.within(Duration::from_secs(299), &rig), None);
