@@ -1495,4 +1495,7 @@ The maker of [that check](promise-check.md#the-eighth-check) judged these change
 | The simulator's verdict follows optimizers and bfloat16 | As strict. Float32 gets no new slack, and plain averaging has the same true step. |
 | `testing/checker` | It changed only with [the cap](#for-the-lowered-cap-on-weights). |
 
-That check also changed one rule, and **nobody else has reviewed this.** In a study with light sites, no `left_out` line excused a voided receipt. One now does in a retry, as in every other study. The earlier episodes with light sites play no retry.
+That check also changed one rule. In a study with light sites, no `left_out` line excused a voided receipt. One now does in a retry, as in every other study. The earlier episodes with light sites play no retry.
+
+A second reading found that weaker than the promise, since it never asked whether the line was needed. The line now excuses a voiding only if the retry rule forbids the set of all sites with receipts, weights included. That test still takes no account of waivers, and has no spoiled record of its own.
+The same reading found the changed tests of ranks and launchers, and that of `test_approval.py`, as strict as before.

@@ -627,7 +627,7 @@ It does not play a sector that cannot be read, or [mending across a forced start
 ## The eighth check
 
 The eighth check is the first of release 0.4.0, before its uploads are proven. Its final code is commit `3ffe6de7`. It adds [17 promises](../bench/promises/PROMISES.md#added-with-release-040) to the frozen 61.
-Its maker had written none of the system, but then wrote the three fixes below, and nobody else has reviewed those.
+Its maker had written none of the system, but then wrote the three fixes below, which a second review has since read and found safe.
 
 **Of the 61 promises, 9 are broken, 44 held, and 8 held as far as a record shows. None that held in the seventh check is broken.** No step was wrong, the worst error being 6.1e-5, and no run lost or changed a saved version unless every copy was destroyed.
 
@@ -663,6 +663,7 @@ Every node was a process of its own, from an optimized debug build. The machine 
 | The cap on weights, as in `42e236c1` | 78 episodes | 8007 and 8008 | 401 kills, 128 freezes, 4 cuts, 8 partial partitions, 69 empty disks and 45 old ones | 2,239 | 67 broke no rule. One showed the stall |
 | **`3ffe6de7`** | 79 episodes | 8009 | 416 kills, 144 freezes, 5 cuts, 8 partial partitions, 76 empty disks and 37 old ones | 2,235 | 69 broke no rule |
 | `3ffe6de7` | A timetable with three replicas | 8010 | 34 | 530 | Every rule held |
+| `f0c9f646`, which adds [a longer wait for keys](overloaded-suite.md) | The five episodes of unequal hospitals, played by that fix's author | 8011 | 26 kills, 13 freezes, 5 empty disks and 1 old one | 120 | Every rule held |
 
 On the last records, the episodes' 71 rules noticed all 78 spoiled records, once a new one had been corrected to lower the cap in the retry and not before it. On the first timetable's record, its rules noticed all 34.
 
