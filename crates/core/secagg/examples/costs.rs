@@ -102,7 +102,7 @@ fn round_trip(encrypted_shares: &[EncryptedShares], bytes: &[u8]) {
 fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
     let size = cohort.deals.len() as u32;
     let ring = Ring::for_cohort(size, size - size / 3, default_colluders(size));
-    let passes = [Pass::Histograms, Pass::Updates].map(|pass| (pass, cohort.release(pass, absent)));
+    let passes = [Pass::Reports, Pass::Updates].map(|pass| (pass, cohort.release(pass, absent)));
     let unmasker =
         Unmasker { context: CONTEXT, ring, threshold: cohort.threshold, first_histogram: UPDATE_WORDS };
     let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread starts");

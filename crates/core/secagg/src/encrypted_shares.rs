@@ -98,7 +98,7 @@ impl EncryptedShares {
                 .then_some(share)
                 .ok_or(OpenError::BrokenCommitment)
         };
-        Ok([share(Secret::SelfSeed)?, share(Secret::MaskKey)?, share(Secret::HistogramSeed)?])
+        Ok([share(Secret::SelfSeed)?, share(Secret::MaskKey)?, share(Secret::ReportSeed)?])
     }
 }
 

@@ -3,20 +3,15 @@
 //! Each site derives its [`Secrets`] for one round, deals shares of them to a committee of holders, and adds
 //! [`Masks`] to its upload: one of its own, and one for each neighbour on the [`Ring`]. Masks between counted
 //! sites cancel in the sum. From the shares that the holders release, an [`Unmasker`] rebuilds those that do not.
-//! It works in two [passes](Pass), so that the sites' size histograms on the scales can be read while their updates are still
+//! It works in two [passes](Pass), so that the sites' size reports can be read while their updates are still
 //! masked. `docs/protocol.md` specifies every derivation.
 //!
 //! The masks follow Bonawitz et al. (CCS 2017), and the ring Bell et al. (CCS 2020).
 
-mod checks;
 mod committee;
 mod deal;
-pub mod encoding;
 mod encrypted_shares;
-mod expand;
-mod histogram_rows;
 mod index;
-pub mod inquest;
 mod kdf;
 mod keys;
 mod masks;
@@ -35,14 +30,13 @@ mod unmask;
 pub use committee::{MAX_HOLDERS, default_colluders, threshold};
 pub use deal::DealError;
 pub use encrypted_shares::{EncryptedShares, OpenError};
-pub use expand::add_words;
 pub use index::{ByHolderIndex, ByRingIndex, HolderIndex, Indexed, ListIndex, RingIndex};
 pub use keys::{MaskKey, ShareKey};
-pub use masks::{End, InvalidMaskKey, Masks};
+pub use masks::{End, InvalidMaskKey, Masker, Masks, mask_words};
 pub use passes::{Pass, Secret};
 pub use proof::{Disclosure, KeyProof};
 pub use ring::Ring;
 pub use secrets::Secrets;
 pub use shamir::Share;
 pub use terms::{Culprit, DealTerms, Delivery, shares_tree};
-pub use unmask::{Dealer, UnmaskError, Unmasker, wrong_dealers};
+pub use unmask::{Dealer, Opened, UnmaskError, Unmasker, wrong_dealers};

@@ -1,21 +1,41 @@
-//! Masks: where their seeds come from, and which way each is applied.
+//! Masks: where their seeds come from, which rows each covers, and which way it is applied.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
 
 use curve25519_dalek::Scalar;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use serde::{Deserialize, Serialize};
+use wardround_proofs::{Layout, Row, Seed, Seeds};
+use wardround_words::{Sign, Stream, Width, Words};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use crate::expand::{Sign, expand};
 use crate::kdf::Label;
 use crate::{MaskKey, RingIndex};
 
-/// A list of masks, each to be added to a range of words or subtracted from it.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Masks(pub(crate) Vec<Mask>);
+/// The masks on one site's upload. The site has them all, and a node has those that unmasking has [opened](crate::Opened).
+///
+/// The same seeds give the words of the masks and the blindings of the commitments, so both cancel alike in a sum.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Masks {
+    context: [u8; 32],
+    ring_index: RingIndex,
+    seeds: BTreeMap<Mask, MaskSeed>,
+}
+
+/// Masks that are ready to be applied to rows of words.
+pub struct Masker {
+    report_row: Option<usize>,
+    on_report: Vec<(Stream, Sign)>,
+    on_other_rows: Vec<(Stream, Sign)>,
+}
+
+/// One end of an edge of the ring.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct End {
+    pub ring_index: RingIndex,
+    pub key: MaskKey,
+}
 
 /// A site on the ring has a key with which no mask can be agreed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,154 +45,122 @@ pub struct InvalidMaskKey {
     pub ring_index: RingIndex,
 }
 
+/// The words that one seed's mask has in a row, before any sign. This is the [`MaskWords`](wardround_proofs::MaskWords)
+/// that blame needs.
+pub fn mask_words(seed: &Seed, row: &Row, words: &mut [u64]) {
+    let width = Width::new(row.word_bits).expect("a layout has only valid widths");
+    let mut mask = Zeroizing::new(Words::zeros(width, words.len()));
+    mask.mask(&[(Stream::new(seed), Sign::Plus)], row.index, 0);
+    mask.read_signed(0, bytemuck::cast_slice_mut(words));
+}
+
 impl Masks {
-    /// Applies every mask to `words`, which begin at index `first_word` of the whole vector.
-    ///
-    /// Disjoint ranges are independent, so callers may split a vector over threads or machines at any offsets.
-    pub fn apply(&self, first_word: usize, words: &mut [u32]) {
-        let at_hand = first_word..first_word + words.len();
-        let ranges: BTreeSet<_> = self.0.iter().map(|mask| (mask.words.start, mask.words.end)).collect();
-        for range in ranges.into_iter().map(|(start, end)| start..end) {
-            let covered = overlap(&range, &at_hand);
-            if !covered.is_empty() {
-                let seeds =
-                    self.0.iter().filter(|mask| mask.words == range).map(|mask| (&mask.seed, mask.sign));
-                expand(seeds, covered.start, &mut words[covered.start - first_word..][..covered.len()]);
+    /// The seeds from which the row commitments get their blindings.
+    pub fn seeds(&self) -> Seeds {
+        let add = |seeds: Seeds, (mask, seed): (&Mask, &MaskSeed)| match mask {
+            Mask::Own => seeds.with_self_mask(seed.0),
+            Mask::Report => seeds.with_report_mask(seed.0),
+            Mask::Pair(neighbour) => seeds.with_pair_mask(neighbour.0, seed.0),
+        };
+        self.seeds.iter().fold(Seeds::new(self.context, self.ring_index.0), add)
+    }
+
+    /// What puts these masks on the rows of an upload that has this layout.
+    pub fn masker(&self, layout: &Layout) -> Masker {
+        Masker::new(layout, [self], Sign::Plus)
+    }
+
+    pub(crate) fn none(context: [u8; 32], ring_index: RingIndex) -> Self {
+        Self { context, ring_index, seeds: BTreeMap::new() }
+    }
+
+    pub(crate) fn insert(&mut self, mask: Mask, seed: MaskSeed) {
+        self.seeds.insert(mask, seed);
+    }
+
+    pub(crate) fn merge(&mut self, others: Self) {
+        self.seeds.extend(others.seeds);
+    }
+}
+
+impl Masker {
+    /// Applies every mask that covers this row to the whole row. Rows are independent, so callers may split an upload over
+    /// threads or machines. Rows after those of the layout are masked as its values are.
+    pub fn apply(&self, row: usize, words: &mut Words) {
+        let masks = if self.report_row == Some(row) { &self.on_report } else { &self.on_other_rows };
+        words.mask(masks, row, 0);
+    }
+
+    /// How many masks [`Self::apply`] expands for a row of values.
+    pub fn masks_on_values(&self) -> usize {
+        self.on_other_rows.len()
+    }
+
+    /// With `Sign::Minus` it takes the masks off.
+    pub(crate) fn new<'a>(layout: &Layout, sites: impl IntoIterator<Item = &'a Masks>, way: Sign) -> Self {
+        let (mut on_report, mut on_other_rows) = (Vec::new(), Vec::new());
+        for site in sites {
+            for (&mask, seed) in &site.seeds {
+                let site_adds = !matches!(mask, Mask::Pair(neighbour) if neighbour < site.ring_index);
+                let sign = if site_adds == (way == Sign::Plus) { Sign::Plus } else { Sign::Minus };
+                let stream = (Stream::new(&seed.0), sign);
+                if mask != Mask::Own {
+                    on_report.push(stream.clone());
+                }
+                if mask != Mask::Report {
+                    on_other_rows.push(stream);
+                }
             }
         }
-    }
-
-    /// These masks and `others`.
-    pub fn and(mut self, others: Self) -> Self {
-        self.0.extend(others.0);
-        self
-    }
-
-    /// The masks that do what these do to `words`, and leave all other words alone.
-    pub fn within(mut self, words: Range<usize>) -> Self {
-        self.0.iter_mut().for_each(|mask| mask.words = overlap(&mask.words, &words));
-        self.0.retain(|mask| !mask.words.is_empty());
-        self
-    }
-
-    /// The masks that cancel these.
-    pub fn negated(self) -> Self {
-        Self(self.0.into_iter().map(Mask::negated).collect())
-    }
-
-    /// How many masks there are. [`Self::apply`] expands each that covers its words.
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    /// Whether [`Self::apply`] does nothing.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        Self { report_row: layout.report_row(), on_report, on_other_rows }
     }
 }
 
 impl fmt::Debug for Masks {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Masks({} redacted)", self.len())
+        write!(f, "Masks({} redacted)", self.seeds.len())
     }
+}
+
+impl fmt::Debug for Masker {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Masker(redacted)")
+    }
+}
+
+/// One of the masks on a site's upload.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Mask {
+    /// The self mask, which the site adds to every row but the size report.
+    Own,
+    /// The mask that the site adds to the size report alone.
+    Report,
+    /// The mask with this neighbour, which covers all rows. The lower ring index adds it, and the higher subtracts it.
+    Pair(RingIndex),
 }
 
 #[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
-pub(crate) struct Mask {
-    seed: [u8; 16],
-    #[zeroize(skip)]
-    sign: Sign,
-    /// The words that it covers. Word `k` of an upload always gets word `k` of the seed's stream.
-    #[zeroize(skip)]
-    words: Range<usize>,
-}
+pub(crate) struct MaskSeed(pub Seed);
 
-const ALL_WORDS: Range<usize> = 0..usize::MAX;
-
-/// One end of an edge of the ring.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct End {
-    pub ring_index: RingIndex,
-    pub key: MaskKey,
-}
-
-impl Mask {
-    /// The self mask of the site at `ring_index`, which covers all words but the size histograms.
-    pub(crate) fn own(
-        context: &[u8; 32],
-        ring_index: RingIndex,
-        self_seed: &Scalar,
-        first_histogram: usize,
-    ) -> Self {
-        let seed = Label::SelfMask.bytes(&[context, &ring_index.to_le_bytes(), self_seed.as_bytes()]);
-        Self { seed, sign: Sign::Plus, words: 0..first_histogram }
+impl MaskSeed {
+    pub(crate) fn own(context: &[u8; 32], ring_index: RingIndex, self_seed: &Scalar) -> Self {
+        Self(Label::SelfMask.bytes(&[context, &ring_index.to_le_bytes(), self_seed.as_bytes()]))
     }
 
-    /// The histogram mask of the site at `ring_index`, which covers the size histograms.
-    pub(crate) fn histogram(
-        context: &[u8; 32],
-        ring_index: RingIndex,
-        histogram_seed: &Scalar,
-        first_histogram: usize,
-    ) -> Self {
-        let seed =
-            Label::HistogramMask.bytes(&[context, &ring_index.to_le_bytes(), histogram_seed.as_bytes()]);
-        Self { seed, sign: Sign::Plus, words: first_histogram..ALL_WORDS.end }
+    pub(crate) fn report(context: &[u8; 32], ring_index: RingIndex, report_seed: &Scalar) -> Self {
+        Self(Label::ReportMask.bytes(&[context, &ring_index.to_le_bytes(), report_seed.as_bytes()]))
     }
 
-    /// The secret words from which a site takes the noise and the rounding of its update. They are never added to an upload.
-    pub(crate) fn dither(seed: u32, update: &[u8]) -> Self {
-        Self { seed: Label::Dither.bytes(&[&seed.to_le_bytes(), update]), sign: Sign::Plus, words: ALL_WORDS }
-    }
-
-    /// The random words with which a site splits its values into two words. They are never added to an upload either.
-    pub(crate) fn split(key: &[u8; 32]) -> Self {
-        Self { seed: Label::Split.bytes(&[key]), sign: Sign::Plus, words: ALL_WORDS }
-    }
-
-    /// The mask of an edge as `own` applies it. The lower ring index adds it and the higher subtracts it.
-    pub(crate) fn pairwise(
-        context: &[u8; 32],
-        secret: &Scalar,
-        own: End,
-        other: End,
-    ) -> Result<Self, InvalidMaskKey> {
-        let point = other.key.point().ok_or(InvalidMaskKey { ring_index: other.ring_index })?;
-        Ok(Self::agreed(context, &Zeroizing::new((point * secret).compress()), own, other))
-    }
-
-    /// The same, from the point on which the two ends agree.
-    pub(crate) fn agreed(context: &[u8; 32], agreed: &CompressedRistretto, own: End, other: End) -> Self {
-        let (low, high, sign) =
-            if own < other { (own, other, Sign::Plus) } else { (other, own, Sign::Minus) };
-        let seed = Label::PairMask.bytes(&[
+    /// The seed of an edge, from the point on which its two ends agree.
+    pub(crate) fn agreed(context: &[u8; 32], agreed: &CompressedRistretto, one: End, other: End) -> Self {
+        let (low, high) = (one.min(other), one.max(other));
+        Self(Label::PairMask.bytes(&[
             context,
             &low.ring_index.to_le_bytes(),
             low.key.as_bytes(),
             &high.ring_index.to_le_bytes(),
             high.key.as_bytes(),
             agreed.as_bytes(),
-        ]);
-        Self { seed, sign, words: ALL_WORDS }
+        ]))
     }
-
-    pub(crate) fn seed(&self) -> &[u8; 16] {
-        &self.seed
-    }
-
-    pub(crate) fn is_added(&self) -> bool {
-        matches!(self.sign, Sign::Plus)
-    }
-
-    pub(crate) fn negated(mut self) -> Self {
-        self.sign = match self.sign {
-            Sign::Plus => Sign::Minus,
-            Sign::Minus => Sign::Plus,
-        };
-        self
-    }
-}
-
-fn overlap(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
-    one.start.max(other.start)..one.end.min(other.end)
 }

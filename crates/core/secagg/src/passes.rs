@@ -7,26 +7,26 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Secret {
-    /// The seed of the mask that covers all words but the size histograms, opened when the site is counted.
+    /// The seed of the mask that covers every row but the size report, opened when the site is counted.
     SelfSeed = 0,
     /// The secret half of the mask key, opened when the site is absent.
     MaskKey = 1,
-    /// The seed of the mask that covers the size histograms, opened when the site is counted.
-    HistogramSeed = 2,
+    /// The seed of the mask that covers the size report, opened when the site is counted.
+    ReportSeed = 2,
 }
 
-/// A sum is opened in two passes, so that a round whose size histograms ask for other scales can end with no update opened.
+/// A sum is opened in two passes, so that a round whose size reports ask for another plan can end with no update opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pass {
-    /// Opens the histogram seeds and the mask keys, which gives the sum of the size histograms.
-    Histograms = 0,
+    /// Opens the report seeds and the mask keys, which gives the sum of the size reports.
+    Reports = 0,
     /// Opens the self seeds, which gives the rest of the sum.
     Updates = 1,
 }
 
 impl Secret {
     /// The three secrets, in the order of their indices.
-    pub const ALL: [Self; 3] = [Self::SelfSeed, Self::MaskKey, Self::HistogramSeed];
+    pub const ALL: [Self; 3] = [Self::SelfSeed, Self::MaskKey, Self::ReportSeed];
 
     /// Whether this secret of a site may be opened, given whether the seal counts that site.
     pub fn may_open(self, counted: bool) -> bool {
@@ -35,7 +35,7 @@ impl Secret {
 
     /// The pass that opens this secret.
     pub fn pass(self) -> Pass {
-        if self == Self::SelfSeed { Pass::Updates } else { Pass::Histograms }
+        if self == Self::SelfSeed { Pass::Updates } else { Pass::Reports }
     }
 }
 

@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::deal::Dealing;
-use crate::inquest::{Edge, Probe};
 use crate::kdf::Label;
-use crate::masks::{End, Mask};
+use crate::masks::{End, Mask, MaskSeed};
 use crate::proof::Purpose;
 use crate::{
     ByHolderIndex, DealError, DealTerms, Disclosure, EncryptedShares, HolderIndex, InvalidMaskKey, KeyProof,
@@ -62,7 +61,7 @@ impl Secrets {
         Dealing::new(&self.seed, binding, holders, threshold)?.deal([
             &self.self_seed(),
             &self.mask_secret(),
-            &self.histogram_seed(),
+            &self.report_seed(),
         ])
     }
 
@@ -101,48 +100,39 @@ impl Secrets {
         Some(Disclosure::new(purpose, &self.share_secret(), terms.owned_key(binding)?))
     }
 
-    /// The masks that the site at `ring_index` shares with its neighbours. They cover its whole upload.
+    /// All the masks of the site at `ring_index`: its self mask, its report mask, and one for each of its neighbours.
     ///
     /// `context` must name all that sites have to agree on. Those shown different contexts sum to noise. One set
     /// of masks covers one update: two updates masked alike reveal their difference.
-    pub fn pairwise_masks(
+    pub fn masks(
         &self,
         context: &[u8; 32],
         ring_index: RingIndex,
         neighbours: &[(RingIndex, MaskKey)],
     ) -> Result<Masks, InvalidMaskKey> {
         let (secret, own) = (self.mask_secret(), End { ring_index, key: self.mask_key() });
-        let pairwise = neighbours
-            .iter()
-            .map(|&(ring_index, key)| Mask::pairwise(context, &secret, own, End { ring_index, key }));
-        pairwise.collect::<Result<_, _>>().map(Masks)
+        let mut masks = Masks::none(*context, ring_index);
+        masks.insert(Mask::Own, MaskSeed::own(context, ring_index, &self.self_seed()));
+        masks.insert(Mask::Report, MaskSeed::report(context, ring_index, &self.report_seed()));
+        for &(ring_index, key) in neighbours {
+            let point = key.point().filter(|_| ring_index != own.ring_index);
+            let agreed = Zeroizing::new((point.ok_or(InvalidMaskKey { ring_index })? * *secret).compress());
+            masks.insert(
+                Mask::Pair(ring_index),
+                MaskSeed::agreed(context, &agreed, own, End { ring_index, key }),
+            );
+        }
+        Ok(masks)
     }
 
-    /// The masks that the site adds beside the [pairwise](Self::pairwise_masks) ones: the self mask on the words before
-    /// `first_histogram`, and the histogram mask on the rest.
-    pub fn own_masks(&self, context: &[u8; 32], ring_index: RingIndex, first_histogram: usize) -> Masks {
-        Masks(vec![
-            Mask::own(context, ring_index, &self.self_seed(), first_histogram),
-            Mask::histogram(context, ring_index, &self.histogram_seed(), first_histogram),
-        ])
+    /// The secret from which the site draws its move marks in this round.
+    pub fn mark_key(&self) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(Label::MarkKey.bytes(&[&self.seed]))
     }
 
-    /// What the site at `ring_index` knows of its mask with `other`, in an inquest.
-    pub fn edge(
-        &self,
-        context: &[u8; 32],
-        probe: &Probe,
-        ring_index: RingIndex,
-        other: End,
-    ) -> Result<Edge, InvalidMaskKey> {
-        let mask =
-            Mask::pairwise(context, &self.mask_secret(), End { ring_index, key: self.mask_key() }, other)?;
-        Ok(Edge::of(mask, probe))
-    }
-
-    /// The secret with which the site splits its values into high words and low limbs in this round.
-    pub fn split_key(&self) -> Zeroizing<[u8; 32]> {
-        Zeroizing::new(Label::SplitKey.bytes(&[&self.seed]))
+    /// The secret with which the site rounds its update in this round, in a study with differential privacy.
+    pub fn rounding_key(&self) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(Label::RoundingKey.bytes(&[&self.seed]))
     }
 
     fn mask_secret(&self) -> Zeroizing<Scalar> {
@@ -157,8 +147,8 @@ impl Secrets {
         Label::SelfSeed.scalar(&[&self.seed])
     }
 
-    fn histogram_seed(&self) -> Zeroizing<Scalar> {
-        Label::HistogramSeed.scalar(&[&self.seed])
+    fn report_seed(&self) -> Zeroizing<Scalar> {
+        Label::ReportSeed.scalar(&[&self.seed])
     }
 }
 

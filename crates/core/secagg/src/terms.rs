@@ -14,7 +14,7 @@ pub struct DealTerms {
     holders: u8,
     threshold: u8,
     self_seed_commitment: [u8; 32],
-    histogram_seed_commitment: [u8; 32],
+    report_seed_commitment: [u8; 32],
     /// The root of [`shares_tree`].
     shares_root: Hash,
     pub(crate) ephemeral_key: ShareKey,
@@ -91,20 +91,20 @@ impl DealTerms {
             holders: encrypted_shares.size() as u8,
             threshold: threshold as u8,
             self_seed_commitment: commit(Secret::SelfSeed),
-            histogram_seed_commitment: commit(Secret::HistogramSeed),
+            report_seed_commitment: commit(Secret::ReportSeed),
             shares_root: encrypted_shares.root(),
             ephemeral_key: ShareKey::of(ephemeral),
             ownership: KeyProof::new(Purpose(Label::Ownership, binding), ephemeral, &[]),
         }
     }
 
-    /// Whether this is the dealer's self seed or histogram seed, as `which` says. The terms hold no commitment to the mask
+    /// Whether this is the dealer's self seed or report seed, as `which` says. The terms hold no commitment to the mask
     /// key's secret, because the public key is one.
     pub(crate) fn commits_to(&self, binding: &[u8; 32], which: Secret, seed: &Scalar) -> bool {
         let commitment = seed_commitment(binding, which, seed);
         match which {
             Secret::SelfSeed => self.self_seed_commitment == commitment,
-            Secret::HistogramSeed => self.histogram_seed_commitment == commitment,
+            Secret::ReportSeed => self.report_seed_commitment == commitment,
             Secret::MaskKey => false,
         }
     }

@@ -1,17 +1,22 @@
 //! From released shares to the masks that remain in the sum of the counted uploads.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use wardround_proofs::{Layout, Seeds};
+use wardround_words::Sign;
 use zeroize::Zeroizing;
 
-use crate::masks::{End, Mask};
+use crate::masks::{End, Mask, MaskSeed};
 use crate::shamir::Weights;
 use crate::{
-    ByRingIndex, DealTerms, HolderIndex, InvalidMaskKey, MaskKey, Masks, Pass, Ring, RingIndex, Secret, Share,
+    ByRingIndex, DealTerms, HolderIndex, InvalidMaskKey, MaskKey, Masker, Masks, Pass, Ring, RingIndex,
+    Secret, Share,
 };
 
 /// Waking a thread costs more than rebuilding fewer secrets than this.
@@ -24,9 +29,11 @@ pub struct Unmasker {
     pub context: [u8; 32],
     pub ring: Ring,
     pub threshold: u32,
-    /// The index of the first word of the size histograms, which are the last words of an upload.
-    pub first_histogram: usize,
 }
+
+/// The masks on each counted upload that do not cancel in the sum, as far as the passes have opened them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Opened(BTreeMap<RingIndex, Masks>);
 
 /// What is known about one site of the cohort once the holders have answered a pass.
 #[derive(Clone, Debug)]
@@ -68,22 +75,12 @@ pub enum UnmaskError {
 }
 
 impl Unmasker {
-    /// The masks that one pass takes off the sum of the counted uploads. Those of the first pass bare the sum of the
-    /// size histograms, and those of both bare the whole sum.
+    /// The masks that one pass opens. Those of the first pass bare the sum of the size reports, and those of
+    /// [both](Opened::and) bare the whole sum.
     ///
     /// `dealers` lists the whole cohort by ring index. An absent site with no counted neighbour left nothing in the sum,
     /// and needs no shares.
-    pub fn unmask(&self, pass: Pass, dealers: &ByRingIndex<Dealer>) -> Result<Masks, UnmaskError> {
-        Ok(self.unmask_each(pass, dealers)?.into_iter().fold(Masks::default(), Masks::and))
-    }
-
-    /// The same masks, by the ring index whose upload holds what they cancel. The first pass cancels masks with absent sites
-    /// on all words, so use [`Masks::within`] to have the size histograms alone.
-    pub fn unmask_each(
-        &self,
-        pass: Pass,
-        dealers: &ByRingIndex<Dealer>,
-    ) -> Result<ByRingIndex<Masks>, UnmaskError> {
+    pub fn unmask(&self, pass: Pass, dealers: &ByRingIndex<Dealer>) -> Result<Opened, UnmaskError> {
         if dealers.len() != self.ring.size() as usize {
             return Err(UnmaskError::WrongCohortSize {
                 dealers: dealers.len(),
@@ -111,14 +108,45 @@ impl Unmasker {
             .with_min_len(SECRETS_PER_THREAD)
             .map(|(which, quorum)| {
                 let secret = weights[&quorum.holder_indices].combine(quorum.shares.iter().copied());
-                cohort.cancel(quorum.ring_index, *which, &secret)
+                cohort.open(quorum.ring_index, *which, &secret)
             })
             .collect();
-        let mut by_ring_index = ByRingIndex::from(vec![Masks::default(); dealers.len()]);
-        for cancelling in masks {
-            cancelling?.into_iter().for_each(|(ring_index, mask)| by_ring_index[ring_index].0.push(mask));
+        let counted = self.ring.indices().filter(|&ring_index| dealers[ring_index].counted);
+        let mut opened = BTreeMap::from_iter(counted.map(|it| (it, Masks::none(self.context, it))));
+        for of_one_secret in masks {
+            for (site, mask, seed) in of_one_secret? {
+                opened.get_mut(&site).expect("only counted sites' masks are opened").insert(mask, seed);
+            }
         }
-        Ok(by_ring_index)
+        Ok(Opened(opened))
+    }
+}
+
+impl Opened {
+    /// These masks, and those of another pass of the same round.
+    pub fn and(mut self, other: Self) -> Self {
+        for (site, masks) in other.0 {
+            match self.0.entry(site) {
+                Entry::Occupied(known) => known.into_mut().merge(masks),
+                Entry::Vacant(place) => _ = place.insert(masks),
+            }
+        }
+        self
+    }
+
+    /// What takes these masks off the rows of the sum. A row other than the size report needs both passes.
+    pub fn masker(&self, layout: &Layout) -> Masker {
+        Masker::new(layout, self.0.values(), Sign::Minus)
+    }
+
+    /// The opened seeds of each counted site, with which the sum is checked against its commitments.
+    pub fn seeds(&self) -> Vec<Seeds> {
+        self.0.values().map(Masks::seeds).collect()
+    }
+
+    /// The opened seeds of one site, if it is counted.
+    pub fn seeds_of(&self, ring_index: RingIndex) -> Option<Seeds> {
+        self.0.get(&ring_index).map(Masks::seeds)
     }
 }
 
@@ -147,7 +175,7 @@ impl Dealer {
     fn committed_to(&self, which: Secret, secret: &Scalar) -> bool {
         match which {
             Secret::MaskKey => MaskKey::of(secret) == self.mask_key,
-            Secret::SelfSeed | Secret::HistogramSeed => self.terms.commits_to(&self.binding, which, secret),
+            Secret::SelfSeed | Secret::ReportSeed => self.terms.commits_to(&self.binding, which, secret),
         }
     }
 }
@@ -184,32 +212,32 @@ impl Cohort<'_> {
         self.dealer(ring_index).counted || self.counted_neighbours(ring_index).next().is_some()
     }
 
-    /// Checks a rebuilt secret, and returns the masks that cancel what it left in each counted upload.
-    fn cancel(
+    /// Checks a rebuilt secret, and returns each mask that it gives, with the counted site whose upload has that mask.
+    fn open(
         &self,
         ring_index: RingIndex,
         which: Secret,
         secret: &Scalar,
-    ) -> Result<Vec<(RingIndex, Mask)>, UnmaskError> {
-        let Unmasker { ref context, first_histogram, .. } = *self.round;
+    ) -> Result<Vec<(RingIndex, Mask, MaskSeed)>, UnmaskError> {
+        let context = &self.round.context;
         if !self.dealer(ring_index).committed_to(which, secret) {
             return Err(UnmaskError::WrongSecret { ring_index });
         }
         match which {
-            Secret::SelfSeed => {
-                Ok(vec![(ring_index, Mask::own(context, ring_index, secret, first_histogram).negated())])
+            Secret::SelfSeed => Ok(vec![(ring_index, Mask::Own, MaskSeed::own(context, ring_index, secret))]),
+            Secret::ReportSeed => {
+                Ok(vec![(ring_index, Mask::Report, MaskSeed::report(context, ring_index, secret))])
             }
-            Secret::HistogramSeed => Ok(vec![(
-                ring_index,
-                Mask::histogram(context, ring_index, secret, first_histogram).negated(),
-            )]),
             Secret::MaskKey => {
-                // Each counted neighbour's mask is cancelled by the one that the absent site would have added.
                 let neighbours = Vec::from_iter(self.counted_neighbours(ring_index));
                 let points =
                     neighbours.iter().map(|&other| self.point(other)).collect::<Result<Vec<_>, _>>()?;
                 let edge = |(other, agreed)| {
-                    (other, Mask::agreed(context, agreed, self.end(ring_index), self.end(other)))
+                    (
+                        other,
+                        Mask::Pair(ring_index),
+                        MaskSeed::agreed(context, agreed, self.end(ring_index), self.end(other)),
+                    )
                 };
                 Ok(neighbours.into_iter().zip(agree_with_all(secret, &points).iter()).map(edge).collect())
             }

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use self::site_set::SiteSet;
 pub use self::span::is_safe;
 use self::span::{is_safe_for, is_spanned};
-use crate::encoding::is_lopsided;
+use wardround_plan::is_lopsided;
 
 /// The most sets that one search tries, apart from the opened ones. It covers every subset of nine sites. Larger
 /// studies have few opened sets, and so few ways of choosing, or else have an allowed set among the first that are tried.

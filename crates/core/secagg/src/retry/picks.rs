@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Rule, is_safe};
-use crate::encoding::is_lopsided;
+use wardround_plan::is_lopsided;
 
 /// With up to this many sites, every pick is tried.
 const FEW_SITES: usize = 9;

@@ -136,7 +136,7 @@ fn a_wrong_share_names_its_holder() {
         |share| encrypted_shares[HolderIndex(2)].commits_to(binding, HolderIndex(2), Secret::MaskKey, &share);
     assert!(accepts(round.share(8, 2, Secret::MaskKey)));
     assert!(!accepts(round.share(8, 2, Secret::SelfSeed)));
-    assert!(!accepts(round.share(8, 2, Secret::HistogramSeed)));
+    assert!(!accepts(round.share(8, 2, Secret::ReportSeed)));
     assert!(!accepts(round.share(8, 3, Secret::MaskKey)));
     assert!(!accepts(round.share(9, 2, Secret::MaskKey)));
 }

@@ -114,7 +114,7 @@ impl Round {
 
     /// The masks of both passes for a seal of `counted`, once `edit` has changed each pass's shares.
     fn unmask_all(&self, counted: &[u32], mut edit: impl FnMut(&mut ByRingIndex<Dealer>)) -> Masks {
-        let [first, second] = [Pass::Histograms, Pass::Updates].map(|pass| {
+        let [first, second] = [Pass::Reports, Pass::Updates].map(|pass| {
             let mut dealers = self.release(pass, counted);
             edit(&mut dealers);
             self.unmask(pass, &dealers).unwrap()

@@ -38,7 +38,7 @@ fn without_pairwise_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
 fn own_masks(round: &Round, context: &[u8; 32]) -> Masks {
     Masks(vec![
         Mask::own(context, RingIndex(VICTIM), &secret(round, Secret::SelfSeed), FIRST_HISTOGRAM),
-        Mask::histogram(context, RingIndex(VICTIM), &secret(round, Secret::HistogramSeed), FIRST_HISTOGRAM),
+        Mask::histogram(context, RingIndex(VICTIM), &secret(round, Secret::ReportSeed), FIRST_HISTOGRAM),
     ])
 }
 
@@ -74,7 +74,7 @@ fn opening_one_secret_does_not_help_to_open_another() {
     for (one, other) in [(&seed, &key), (&key, &histogram), (&histogram, &seed)] {
         assert_ne!(one[0].1 - other[0].1, one[1].1 - other[1].1, "two polynomials share their coefficients");
     }
-    assert_ne!(secret(&round, Secret::SelfSeed), secret(&round, Secret::HistogramSeed));
+    assert_ne!(secret(&round, Secret::SelfSeed), secret(&round, Secret::ReportSeed));
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn a_counted_upload_stays_masked_once_its_seeds_are_opened() {
 #[test]
 fn the_first_pass_opens_the_sum_of_the_histograms_and_nothing_of_the_updates() {
     let (round, counted) = (Round::small(), [0, 2, 3, 6, 7, 9]);
-    let masks = round.unmask(Pass::Histograms, &round.release(Pass::Histograms, &counted)).unwrap();
+    let masks = round.unmask(Pass::Reports, &round.release(Pass::Reports, &counted)).unwrap();
     let (seen, truth) = (applied(&masks, round.masked_sum(&counted)), plain_sum(&counted));
     assert_eq!(seen[FIRST_HISTOGRAM..], truth[FIRST_HISTOGRAM..]);
     assert_noise(&seen[..FIRST_HISTOGRAM], &truth[..FIRST_HISTOGRAM]);

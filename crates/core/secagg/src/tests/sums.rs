@@ -62,7 +62,7 @@ fn a_holder_index_that_answers_twice_counts_once() {
 #[test]
 fn shares_of_the_wrong_secret_name_their_dealer() {
     let round = Round::small();
-    for (pass, ring_index) in [(Pass::Histograms, 1), (Pass::Histograms, 3), (Pass::Updates, 1)] {
+    for (pass, ring_index) in [(Pass::Reports, 1), (Pass::Reports, 3), (Pass::Updates, 1)] {
         let mut dealers = round.release(pass, &[0, 1, 2]);
         let right = pass.secret(dealers[RingIndex(ring_index)].counted);
         for wrong in Secret::ALL.into_iter().filter(|&secret| Some(secret) != right) {
@@ -79,7 +79,7 @@ fn shares_of_the_wrong_secret_name_their_dealer() {
 fn the_first_pass_leaves_each_sites_histograms_under_its_masks_with_counted_sites_alone() {
     let (round, counted) = (Round::small(), [0, 2, 3, 6, 7, 9]);
     let by_ring_index =
-        round.unmasker().unmask_each(Pass::Histograms, &round.release(Pass::Histograms, &counted)).unwrap();
+        round.unmasker().unmask_each(Pass::Reports, &round.release(Pass::Reports, &counted)).unwrap();
     for site in counted {
         let (upload, ring_index) = (round.upload(&CONTEXT, site), RingIndex(site));
         let stripped =
@@ -99,10 +99,10 @@ fn an_invalid_mask_key_names_its_site() {
         assert!(!key.is_valid());
         let refused = round.site(0).secrets.pairwise_masks(&CONTEXT, RingIndex(0), &[(RingIndex(2), key)]);
         assert_eq!(refused.unwrap_err(), InvalidMaskKey { ring_index: RingIndex(2) });
-        let mut dealers = round.release(Pass::Histograms, &[0, 1, 2]);
+        let mut dealers = round.release(Pass::Reports, &[0, 1, 2]);
         dealers[RingIndex(2)].mask_key = key;
         assert_eq!(
-            round.unmask(Pass::Histograms, &dealers).unwrap_err(),
+            round.unmask(Pass::Reports, &dealers).unwrap_err(),
             InvalidMaskKey { ring_index: RingIndex(2) }.into()
         );
     }
@@ -111,9 +111,9 @@ fn an_invalid_mask_key_names_its_site() {
 #[test]
 fn a_cohort_that_does_not_fill_the_ring_is_refused() {
     let round = Round::small();
-    let mut dealers = round.release(Pass::Histograms, &[0]);
+    let mut dealers = round.release(Pass::Reports, &[0]);
     dealers.truncate(9);
-    let refused = round.unmask(Pass::Histograms, &dealers);
+    let refused = round.unmask(Pass::Reports, &dealers);
     assert_eq!(refused.unwrap_err(), UnmaskError::WrongCohortSize { dealers: 9, ring_indices: 10 });
 }
 

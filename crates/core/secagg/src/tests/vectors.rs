@@ -23,7 +23,7 @@ fn round() -> Value {
     let counted = [0, 1, 3, 4];
     let masked_sum = round.masked_sum(&counted);
     let masks = round.unmask_all(&counted, |_| ());
-    let first_pass = round.unmask(Pass::Histograms, &round.release(Pass::Histograms, &counted)).unwrap();
+    let first_pass = round.unmask(Pass::Reports, &round.release(Pass::Reports, &counted)).unwrap();
     json!({
         "context": hex::encode(CONTEXT),
         "reach": round.ring.degree() / 2,
@@ -54,7 +54,7 @@ fn site(round: &Round, ring_index: u32) -> Value {
         "encrypted_shares": site.encrypted_shares.iter().map(wire).collect::<Value>(),
         "self_seed_shares": shares(Secret::SelfSeed),
         "mask_key_shares": shares(Secret::MaskKey),
-        "histogram_seed_shares": shares(Secret::HistogramSeed),
+        "report_seed_shares": shares(Secret::ReportSeed),
         "update": words(&update(ring_index)),
         "upload": words(&round.upload(&CONTEXT, ring_index)),
     })
