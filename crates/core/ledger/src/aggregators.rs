@@ -61,7 +61,7 @@ pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, k
             matches!(shares, ShareCheck::Stored { .. }) && verified_key(message, key).is_some()
         }
         SiteMessage::Confirm(confirm) => {
-            confirm.confirmation.verify(&key).is_ok() && confirm.histogram_seeds.verify(&key).is_ok()
+            confirm.confirmation.verify(&key).is_ok() && confirm.report_seeds.verify(&key).is_ok()
         }
         SiteMessage::Release(release) => release.verify(&key).is_ok(),
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use wardround_identity::{Digest, Name, PublicKey, Role, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
 use wardround_model::Metrics;
+use wardround_plan::Clipping;
 use wardround_protocol::{Charter, ClusterConfig, EncodingStatus, Participation, Return, Settings, Version};
-use wardround_secagg::encoding::{Calibration, Clipping};
 use wardround_secagg::retry::SiteSet;
 
 /// The whole ledger.
@@ -53,7 +53,8 @@ pub struct Study {
     pub archived_before: u64,
     pub kept_on_nodes: BTreeSet<u64>,
     pub optimizer_state: Option<Digest>,
-    pub calibration: Calibration,
+    /// How the next round is to clip. The forecast of units and widths starts anew.
+    pub clipping: Clipping,
     pub encoding_status: EncodingStatus,
     pub metrics: Option<Metrics>,
     pub records_counted_thousandths: Option<u32>,
@@ -66,8 +67,8 @@ pub struct Study {
     pub has_open_round: bool,
     pub opened_sums: OpenedSums,
     pub sites: BTreeMap<Name, SiteRecord>,
-    /// The sites that owed an answer to an inquest into sabotage, each with its round. They can no longer give one, so
-    /// they stay suspended until an operator reinstates them.
+    /// The sites that owed an answer to an inquest into sabotage, each with its round. They can no longer give one, and
+    /// their uploads are proven from now on, so the import excuses them.
     pub suspects: BTreeMap<Name, u64>,
     pub implicated: Implicated,
     /// By version.

@@ -9,7 +9,7 @@ use wardround_identity::{NodeAddress, codec};
 use wardround_protocol::release::formats;
 use wardround_protocol::{Line, NodeChange, Operation, Steering};
 
-use crate::{Command, Decision, Entry, NewVersion, Rejection};
+use crate::{Command, Decision, Entry, Rejection};
 
 /// Every node and site stores each address. This is four times the longest host name.
 const MAX_URL_BYTES: usize = 1024;
@@ -52,30 +52,24 @@ impl Command {
         ) {
             return Ok(());
         }
-        match serde_json::to_writer(Room(room), self.without_claims().as_ref().unwrap_or(self)) {
+        let written = match self {
+            // A forecast grows with the model, and an inquiry with the cohort. Neither is in any line.
+            Self::Decide {
+                decision: Decision::Open(_) | Decision::Repeat { .. } | Decision::Investigate(_),
+                ..
+            } => Ok(()),
+            Self::Decide { decision: Decision::Save(new), .. } => {
+                serde_json::to_writer(Room(room), &new.metrics)
+            }
+            _ => serde_json::to_writer(Room(room), self),
+        };
+        match written {
             // Any other error means that a part has no JSON, and such a part is in no line.
             Err(error) if error.is_io() => {
                 Err("the request is too long for the audit log; split it up".into())
             }
             _ => Ok(()),
         }
-    }
-
-    /// A decision, less the claims of the inquest that it opens. They are in no line, and in a large round none could hold them.
-    fn without_claims(&self) -> Option<Self> {
-        let mut copy = matches!(self, Self::Decide { .. }).then(|| self.clone())?;
-        if let Self::Decide {
-            decision:
-                Decision::Save(NewVersion { inquiry: Some(inquiry), .. })
-                | Decision::Recalibrate(.., inquiry)
-                | Decision::Investigate(inquiry)
-                | Decision::KeepClosed(inquiry),
-            ..
-        } = &mut copy
-        {
-            inquiry.claims.clear();
-        }
-        Some(copy)
     }
 }
 

@@ -136,4 +136,6 @@ pub enum Rejection {
     SameModel(Name),
     #[error("version {0} is in the archive already; give the command without `--except {0}`")]
     InArchive(u64),
+    #[error("spot checks are no longer needed, since every upload is now proven before it is counted")]
+    NoSpotChecks,
 }

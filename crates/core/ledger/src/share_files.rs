@@ -159,7 +159,7 @@ impl CohortShares {
     /// message names.
     pub fn check(&self, message: &SiteMessage) -> ShareCheck {
         let check = match message {
-            SiteMessage::Confirm(confirm) => self.check_release(&confirm.histogram_seeds.body),
+            SiteMessage::Confirm(confirm) => self.check_release(&confirm.report_seeds.body),
             SiteMessage::Release(release) => self.check_release(&release.body),
             SiteMessage::Complain(complaint) => self
                 .delivery(complaint.body.ring_index, complaint.body.holder_index)

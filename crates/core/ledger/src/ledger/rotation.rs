@@ -1,6 +1,6 @@
 //! The entry at which the cluster key changes.
 //!
-//! The key signs checkpoints and draws the inquest's challenge, and both must come out the same on every node. So all
+//! The key signs checkpoints and draws the rotations of noised rounds, and both must come out the same on every node. So all
 //! nodes change it at the same place in the log: each gives the next entry an [`Authority`](crate::Authority) with the
 //! key that [`Ledger::rotation`] names.
 

@@ -1,7 +1,7 @@
 //! The questions that nodes ask of the ledger about a study. Each is passed on to the study that it names.
 
 use wardround_identity::{Digest, Name, Signed, Time};
-use wardround_protocol::{InquestProof, Poll, Refusal, RoundId, SiteEvents, SiteMessage, Standing, Upload};
+use wardround_protocol::{Poll, Refusal, Reply, RoundId, SiteEvents, SiteMessage, Standing, Upload};
 
 use crate::{Admission, Enrolment, Examination, Ledger, Round, Study};
 
@@ -21,7 +21,7 @@ impl Ledger {
         self.round_of(id.study).filter(|round| round.number() == id.number)
     }
 
-    /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and list of pending proofs concerns it.
+    /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and list of pending questions concerns it.
     /// A holder's events are complete only after [`CohortShares::deliver`](crate::CohortShares::deliver).
     pub fn site_events(&self, site: &Name, poll: Poll) -> Option<SiteEvents> {
         self.studies.get(poll.study)?.site_events(&self.roster, site, poll)
@@ -51,9 +51,9 @@ impl Ledger {
     pub fn examination<'a>(
         &self,
         sender: &Name,
-        proof: &'a InquestProof,
+        reply: &'a Reply,
     ) -> Result<Option<Examination<'a>>, Refusal> {
-        self.study_of(proof.study())?.examination(sender, proof)
+        self.study_of(reply.study())?.examination(sender, reply)
     }
 
     /// How much longer than other messages an answer to an inquest may now be.

@@ -6,11 +6,10 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, Statement};
 use wardround_merkle::Tree;
+use wardround_plan::{OptimizerKind, Plan};
 use wardround_protocol::{
     CapPermit, Cohort, Context, Event, Exhibit, Graph, Holding, Invitation, Member, Placed, Placement,
 };
-use wardround_secagg::encoding::Calibration;
-use wardround_secagg::inquest::Challenge;
 use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex};
 
 use super::{Phase, Round};
@@ -30,7 +29,6 @@ pub(crate) struct Dealt {
     pub share_files: StoredShareFiles,
     pub context: Context,
     pub context_digest: Digest,
-    pub challenge: Challenge,
     #[serde(skip)]
     tree: OnceLock<Arc<Tree>>,
 }
@@ -38,7 +36,8 @@ pub(crate) struct Dealt {
 /// What the study puts into a round's [`Context`].
 pub(crate) struct CohortTerms {
     pub graph: Graph,
-    pub calibration: Calibration,
+    pub plan: Plan,
+    pub optimizer: OptimizerKind,
     pub weight_cap: Option<u32>,
     pub cap_permit: Option<Signed<CapPermit>>,
 }
@@ -172,13 +171,13 @@ impl Dealt {
         holders: Holders,
         setup: &Setup,
         invitation: &Invitation,
-        CohortTerms { graph, calibration, weight_cap, cap_permit }: CohortTerms,
+        CohortTerms { graph, plan, optimizer, weight_cap, cap_permit }: CohortTerms,
         authority: &Authority,
     ) -> Self {
         let (size, quorum, charter) =
             (cohort.members.len() as u32, invitation.quorum, &invitation.charter.body);
         let tree = cohort.tree();
-        let context = Context {
+        let mut context = Context {
             study: charter.digest(),
             round: invitation.round,
             invitation: invitation.digest(),
@@ -192,8 +191,11 @@ impl Dealt {
             weights: cohort.weights(weight_cap),
             weight_cap,
             cap_permit: cap_permit.map(Box::new),
-            calibration,
+            plan,
+            optimizer,
+            rotation: None,
         };
+        context.rotation = charter.privacy.map(|_| draw_rotation(context.digest(), authority));
         let sites = || cohort.members.iter().map(Member::site);
         Self {
             holders,
@@ -201,7 +203,6 @@ impl Dealt {
             share_places: sites().filter_map(|site| setup.shares_of(site)).collect(),
             share_files: setup.files.clone(),
             context_digest: context.digest(),
-            challenge: draw_challenge(context.digest(), authority),
             context,
             cohort: Arc::new(cohort),
             tree: Arc::new(tree).into(),
@@ -209,13 +210,15 @@ impl Dealt {
     }
 }
 
+/// The seed of a noised round's rotation, which no site may know before it has pledged its noise.
+///
 /// Applying an entry has no randomness. But every node makes the same signature, and no site can.
-fn draw_challenge(context: Digest, authority: &Authority) -> Challenge {
+fn draw_rotation(context: Digest, authority: &Authority) -> Digest {
     #[derive(Serialize)]
     struct Draw(Digest);
     impl Statement for Draw {
         const DOMAIN: &'static str = "wardround draw v1";
     }
     let unguessable = authority.cluster_key.sign(Draw(context)).signature;
-    Challenge(*Digest::of_value("wardround challenge v1", &unguessable).as_bytes())
+    Digest::of_value("wardround rotation seed v1", &unguessable)
 }

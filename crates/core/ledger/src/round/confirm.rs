@@ -25,15 +25,15 @@ impl Round {
     pub(super) fn take_confirmation(
         &mut self,
         sender: &Signed<Membership>,
-        Confirm { confirmation, histogram_seeds }: Confirm,
+        Confirm { confirmation, report_seeds }: Confirm,
         shares: ShareCheck,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
-        require(histogram_seeds.body.secret == Secret::HistogramSeed, Refusal::Malformed)?;
+        require(report_seeds.body.secret == Secret::HistogramSeed, Refusal::Malformed)?;
         let Phase::Confirm(Confirming { sealed, signatures }) = &mut self.phase else {
             // The seal needs no more signatures, but some of the shares that came with them may have been bad.
-            return self.take_release(sender, histogram_seeds, shares, roster, audit);
+            return self.take_release(sender, report_seeds, shares, roster, audit);
         };
         let holder_index = sealed.intake.dealt.holders.holder_index_of(&sender.body)?;
         require(confirmation.body == sealed.confirmation, Refusal::WrongContext)?;
@@ -41,14 +41,14 @@ impl Round {
         if signatures.contains_key(&holder_index) {
             return Ok(Outcome::Done);
         }
-        sealed.take_shares(sender, holder_index, histogram_seeds, shares, roster, audit)?;
+        sealed.take_shares(sender, holder_index, report_seeds, shares, roster, audit)?;
         signatures.insert(holder_index, confirmation.signature);
         if signatures.len() >= sealed.intake.dealt.holders.threshold as usize {
             audit.record(Event::Confirmed { round: self.number() });
             self.advance(|phase| match phase {
                 Phase::Confirm(Confirming { sealed, signatures }) => {
                     let endorsement = Arc::new(Endorsement { signatures: signatures.into_iter().collect() });
-                    Phase::Unmask(Releasing { sealed, endorsement, pass: Pass::Histograms })
+                    Phase::Unmask(Releasing { sealed, endorsement, pass: Pass::Reports })
                 }
                 other => other,
             });

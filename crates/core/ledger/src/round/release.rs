@@ -1,7 +1,7 @@
 //! Holders release their shares in two passes, each until every secret that it opens has a threshold of good ones.
 //!
-//! The first pass opens the sum of the size histograms. The leader reviews it, and only its decision to go on starts the second,
-//! which opens the sum of the updates. So a round that is repeated for its size histograms leaves nothing for the retry rule.
+//! The first pass opens the sum of the size reports. The leader reviews it, and only its decision to go on starts the second,
+//! which opens the sum of the updates. So a round that is repeated for its size reports leaves nothing for the retry rule.
 
 use std::sync::Arc;
 
@@ -44,7 +44,7 @@ impl Round {
     /// Starts the second pass if the first is complete, and returns the sites whose sum is thereby opened.
     pub(crate) fn open(&mut self) -> Option<Vec<Name>> {
         let Phase::Unmask(releasing) = &mut self.phase else { return None };
-        if releasing.pass != Pass::Histograms || !releasing.is_complete() {
+        if releasing.pass != Pass::Reports || !releasing.is_complete() {
             return None;
         }
         releasing.pass = Pass::Updates;

@@ -100,7 +100,12 @@ impl Sealed {
     fn new(intake: Intake) -> Self {
         let Intake { dealt, accepted, .. } = &intake;
         let seal = Seal {
-            uploads: dealt.cohort.members.iter().map(|member| accepted.get(member.site()).cloned()).collect(),
+            uploads: dealt
+                .cohort
+                .members
+                .iter()
+                .map(|member| accepted.get(member.site()).map(|it| it.upload().clone()))
+                .collect(),
         };
         let confirmation = Confirmation {
             study: dealt.context.study,

@@ -179,7 +179,7 @@ impl SchedulerContext<'_> {
             Phase::Upload(intake) => self.gather_uploads(round, intake),
             Phase::Confirm(_) => give_up(AbortReason::TooFewConfirmations, self.waits.abort_timeout),
             Phase::Unmask(_) if round.completed_pass().is_some() => None,
-            Phase::Unmask(_) if round.stage() == Stage::Histograms => {
+            Phase::Unmask(_) if round.stage() == Stage::Reports => {
                 give_up(AbortReason::TooFewShares, self.waits.abort_timeout)
             }
             // The sum counts as revealed by now, which constrains every retry, so finishing is worth a longer wait.

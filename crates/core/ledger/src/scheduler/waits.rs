@@ -35,10 +35,10 @@ pub(super) struct Waits {
     ///
     /// It runs from the end of the last round. A site has as long to prove as to train. A proof takes seconds however
     /// small the model is, so with a short time box it has 30 s, but no more than ten boxes.
-    pub proving: Duration,
+    pub answering: Duration,
     /// The most by which one answer lengthens that wait. Without a limit, each of a few accomplices could double the wait
     /// by answering at the last moment.
-    pub next_proof: Duration,
+    pub next_answer: Duration,
     /// The round's age until which the keys of further online sites are awaited, while the committee has room.
     pub keys: Duration,
     /// The most by which a busy machine or a slow network lengthens the waits for sites that have not answered. The
@@ -100,8 +100,8 @@ impl Waits {
         Self {
             gathering: timing.delayed_answer(),
             backoff: backoff(study.attempts.aborts).min(seconds(30)),
-            proving: (3 * timing.outage()).clamp(training, training.saturating_mul(LONGEST_STRETCH)),
-            next_proof: 3 * timing.outage(),
+            answering: (3 * timing.outage()).clamp(training, training.saturating_mul(LONGEST_STRETCH)),
+            next_answer: 3 * timing.outage(),
             keys: (training / 10).max(time_to_answer),
             after_the_quorum: timing.suspicion(),
             spread_of_holders: training / 100,

@@ -2,7 +2,7 @@
 
 use wardround_identity::Time;
 use wardround_protocol::numbering::{LAST_STEP_AFTER_A_RESTORE, round_after_restore, version_after_restore};
-use wardround_protocol::{AbortReason, Event, Return, Version};
+use wardround_protocol::{AbortReason, Event};
 
 use super::Study;
 use crate::audit::Audit;
@@ -66,8 +66,7 @@ impl Study {
         // A study that has no step left is given no waiver.
         let Some(number) = version_after_restore(newest.number, restored_at) else { return };
         audit.record(Event::VersionsLost { after: newest.number, version: number });
-        self.versions.push(Version { number, ..newest });
-        self.returns.push(Return { version: number, from_version: newest.number });
+        self.versions.add_copy(newest, number);
         self.opened_sums.note_renumbered();
     }
 }

@@ -1,8 +1,8 @@
 //! What a study remembers of its encoding, for those who watch it. No decision depends on any of it.
 
 use serde::{Deserialize, Serialize};
+use wardround_plan::RepeatCause;
 use wardround_protocol::{EncodingStatus, RECENT_VERSIONS, RepeatedRound};
-use wardround_secagg::encoding::RepeatCause;
 
 use crate::NewVersion;
 
@@ -14,7 +14,7 @@ pub(crate) struct EncodingRecord {
 }
 
 impl EncodingRecord {
-    pub fn note_saved(&mut self, &NewVersion { clipped_sites, clip_norm, width, .. }: &NewVersion) {
+    pub fn note_saved(&mut self, &NewVersion { clipped_sites, clip_norm, upload, .. }: &NewVersion) {
         let has_clipped = clipped_sites > 0;
         self.recently_clipped = (2 * self.recently_clipped + u32::from(has_clipped)) % (1 << RECENT_VERSIONS);
         self.status = EncodingStatus {
@@ -22,7 +22,7 @@ impl EncodingRecord {
             clipped_versions: self.status.clipped_versions + u64::from(has_clipped),
             recently_clipped_versions: self.recently_clipped.count_ones(),
             clip_norm,
-            upload: Some(width),
+            upload: Some(upload),
             ..self.status
         };
     }

@@ -1,22 +1,23 @@
 //! A study that goes on from an earlier release's.
 
+use wardround_plan::Forecast;
 use wardround_protocol::{AbortReason, Event};
 
-use super::Study;
 use super::weights::WeightRecord;
+use super::{Study, Versions};
 use crate::audit::Audit;
 use crate::import;
 
 impl Study {
     pub(crate) fn import(old: import::Study, audit: &mut Audit) -> Self {
         let opened = old.opened_sums.eras.iter().flat_map(|era| era.weights.clone()).collect();
+        let versions = Versions::import(old.versions, old.returns, old.spoiled_versions);
         let mut study = Self {
             weights: WeightRecord { opened, ..WeightRecord::default() },
-            returns: old.returns,
             archived_before: old.archived_before,
             kept_on_nodes: old.kept_on_nodes,
             optimizer_state: old.optimizer_state,
-            calibration: old.calibration,
+            forecast: Forecast::with_clipping(old.clipping),
             metrics: old.metrics,
             records_counted_thousandths: old.records_counted_thousandths,
             recent_rounds_ms: old.recent_rounds_ms,
@@ -27,8 +28,7 @@ impl Study {
             opened_sums: old.opened_sums.into(),
             participation: old.sites.into(),
             rejected_sums: old.implicated.into(),
-            spoiled_versions: old.spoiled_versions.into(),
-            ..Self::with_versions(old.charter, old.settings, old.versions)
+            ..Self::with_versions(old.charter, old.settings, versions)
         };
         study.encoding_record.status = old.encoding_status;
         if old.has_open_round {
@@ -37,8 +37,7 @@ impl Study {
             study.between_rounds(audit);
         }
         for (site, round) in old.suspects.into_iter().filter(|_| !study.finished) {
-            study.inquests.inherited_suspects.insert(site.clone());
-            audit.record(Event::Suspended { round, site });
+            audit.record(Event::Excused { round, site });
         }
         study
     }

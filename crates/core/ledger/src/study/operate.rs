@@ -1,7 +1,5 @@
 //! The operator's acts on one study. A restore lets two sums over one model be saved, so it also needs the root.
 
-use std::mem;
-
 use wardround_identity::{Name, Signed};
 use wardround_protocol::{AbortReason, Event, Restoration, Settings, Steering};
 
@@ -14,7 +12,7 @@ impl Study {
         match act {
             Steering::Pause { at_version } => self.pause(at_version, by, shared.audit),
             Steering::Resume => self.resume(by, shared.audit),
-            Steering::SpotCheck => self.request_spot_check(by, shared.audit),
+            Steering::SpotCheck => return Err(Rejection::NoSpotChecks),
             Steering::AbortRound { round } => _ = self.abort(round, AbortReason::Operator, shared),
             Steering::KeepOnNodes { version } => self.keep_on_nodes(version, by, shared.audit)?,
             Steering::Stop => self.stop(by, shared),
@@ -33,19 +31,12 @@ impl Study {
     }
 
     fn resume(&mut self, by: &Name, audit: &mut Audit) {
-        // Each order ends one wait. An operator who only ends a pause must not accept a spoiled version unawares, nor
-        // lose what a search has found.
-        let has_accepted = !self.paused() && self.accept_spoiled_versions();
+        // Each order ends one wait. An operator who only ends a pause must not accept a spoiled version unawares.
+        let has_accepted = !self.paused() && self.versions.accept_spoiled();
         // A study that has finished goes on naming the version that reached its target.
         let was_at_target = !self.finished && self.target_reached_by.take().is_some();
-        if has_accepted || self.pause_at_version.take().is_some() || was_at_target || self.search_again() {
+        if has_accepted || self.pause_at_version.take().is_some() || was_at_target {
             audit.record(Event::Resumed { by: by.clone() });
-        }
-    }
-
-    fn request_spot_check(&mut self, by: &Name, audit: &mut Audit) {
-        if !mem::replace(&mut self.strict_mode.spot_check_requested, true) {
-            audit.record(Event::SpotCheckRequested { by: by.clone() });
         }
     }
 

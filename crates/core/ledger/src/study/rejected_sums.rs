@@ -1,6 +1,6 @@
 //! Which sites may be the reason that `--validate` rejects versions.
 //!
-//! The masks hide whose update spoiled a sum, and an inquest cannot convict an update that is within its bounds. But a
+//! The masks hide whose update spoiled a sum, and no proof excludes an update that is within its bound. But a
 //! site that spoils sum after sum is in every one of them. The sites of which that is true are *implicated*. Half of
 //! them sit out each round, by turns, so every further rejected sum clears some, until one is left and sits out alone.
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name, PublicKey};
-use wardround_protocol::{AbortReason, Event, InquestCause, Mode, Refusal, SiteMessage};
-use wardround_secagg::encoding::Calibration;
+use wardround_plan::Forecast;
+use wardround_protocol::{AbortReason, Event, Refusal, SiteMessage};
 
 use super::{Shared, Study};
 use crate::participation::Part;
@@ -66,11 +66,10 @@ impl Study {
                 | Decision::Close
                 | Decision::Open(..)
                 | Decision::Save(..)
-                | Decision::Recalibrate(..)
+                | Decision::Repeat { .. }
                 | Decision::Abort(..)
                 | Decision::BlameDealers(..)
-                | Decision::Investigate(..)
-                | Decision::KeepClosed(..) => Outcome::NoOp,
+                | Decision::Investigate(..) => Outcome::NoOp,
             },
             _ => Outcome::NoOp,
         }
@@ -97,24 +96,19 @@ impl Study {
             Decision::Close => round.close(&rule),
             Decision::Open(held) => self.open(held, shared),
             Decision::Save(new) => self.save(new, shared),
-            Decision::Recalibrate(_, _, inquiry)
-            | Decision::Investigate(inquiry)
-            | Decision::KeepClosed(inquiry)
-                if round.completed_pass() != Some(inquiry.after) =>
+            Decision::Repeat { after, .. } | Decision::Investigate(Inquiry { after, .. })
+                if round.completed_pass() != Some(after) =>
             {
                 Outcome::NoOp
             }
-            Decision::Recalibrate(cause, calibration, inquiry) => {
+            Decision::Repeat { cause, next, .. } => {
                 shared.audit.record(Event::Recalibrated { round: number, cause });
                 self.encoding_record.note_repeated(number, cause);
-                self.calibration = calibration;
-                self.abort_with(number, AbortReason::Recalibrate, Some(inquiry), shared)
+                self.forecast = next;
+                self.abort(number, AbortReason::Recalibrate, shared)
             }
             Decision::Investigate(inquiry) => {
                 self.abort_with(number, AbortReason::Garbage, Some(inquiry), shared)
-            }
-            Decision::KeepClosed(inquiry) => {
-                self.abort_with(number, AbortReason::TooFewMoved, Some(inquiry), shared)
             }
             Decision::BlameDealers(evidence) => {
                 round.convict_wrong_dealers(evidence, shared.roster, shared.audit);
@@ -139,13 +133,6 @@ impl Study {
             return Outcome::NoOp;
         }
         let invitation = self.invitation(number);
-        let needed: Vec<_> =
-            self.suspended().into_iter().filter(|site| sites.contains(*site)).cloned().collect();
-        for site in needed {
-            self.inquests.excuse_if_harmless(&site);
-            audit.record(Event::Excused { site });
-        }
-        self.settle_inquests(roster, audit);
         self.inquests.suspend(self.last_round, audit);
         audit.record(Event::Invited {
             round: number,
@@ -162,40 +149,37 @@ impl Study {
         self.lower_cap_for(self.round.as_ref().map(Round::dealers_weights).unwrap_or_default(), shared);
         let terms = CohortTerms {
             graph: self.settings.graph,
-            calibration: self.next_calibration(shared.roster),
+            plan: self.next_plan(shared.roster),
+            optimizer: self.settings.optimizer.kind(),
             weight_cap: self.weight_cap(),
             cap_permit: self.needed_permit(),
         };
         let Some(round) = &mut self.round else { return Outcome::NoOp };
         let outcome = round.form_cohort(terms, shared.authority, shared.audit);
         if outcome == Outcome::Done {
-            round.follows_failed_inquest = self.strict_mode.has_failed_inquest();
             let weights = round.weights(&round.invited, shared.roster);
             self.opened_sums.compare_weights(&weights);
             self.weights.dealt.extend(weights);
-        }
-        if outcome == Outcome::Done && self.mode() == Mode::Strict {
-            shared.audit.record(Event::Strict { round: self.last_round });
         }
         outcome
     }
 
     /// Asks the holders for the shares that open the sum of the updates. From this entry on, it counts as opened.
-    fn open(&mut self, held: Calibration, shared: &mut Shared) -> Outcome {
+    fn open(&mut self, held: Forecast, shared: &mut Shared) -> Outcome {
         let Some(sites) = self.round.as_mut().and_then(Round::open) else { return Outcome::NoOp };
         let cap = self.weight_cap();
-        self.opened_sums.note_opened(&sites, held.clipping(), shared.roster);
+        self.opened_sums.note_opened(&sites, held.plan.clipping, shared.roster);
         if let Some(round) = &self.round {
             let weights = round.weights(&sites, shared.roster);
             self.weights.opened.extend(&weights);
             self.opened_sums.note_weights(weights, cap);
         }
-        self.calibration = held;
+        self.forecast = held;
         shared.audit.record(Event::Opened { round: self.last_round });
         Outcome::Done
     }
 
-    fn save(&mut self, mut new: NewVersion, shared: &mut Shared) -> Outcome {
+    fn save(&mut self, new: NewVersion, shared: &mut Shared) -> Outcome {
         let follows = new.version.number == self.newest().number + 1;
         let sites = self.round.as_ref().and_then(Round::unmaskable_sites);
         let Some(sites) = sites.filter(|_| follows) else { return Outcome::NoOp };
@@ -204,17 +188,9 @@ impl Study {
         self.note_participation(&ended, &sites, shared);
         self.participation.note_version(&sites, new.version.number);
         self.records_counted_thousandths = ended.records_counted_thousandths();
-        let inquiry = new.inquiry.take();
-        // The inquest's own line would not do, since none follows the last version.
-        if inquiry.as_ref().is_some_and(|inquiry| inquiry.cause == InquestCause::Understated) {
-            shared.audit.record(Event::Understated { round: ended.number() });
-        }
-        if inquiry.is_some() {
-            self.spoiled_versions.note_examined(ended.number(), new.version.number);
-        }
         self.note_round_length(shared.audit.at.since(ended.began));
         self.add_version(ended.number(), sites, new, kept, shared.audit);
-        self.after_round(ended, inquiry, shared)
+        self.after_round(shared)
     }
 
     fn abort_with(
@@ -230,7 +206,10 @@ impl Study {
             self.lower_cap_for(ended.accepted_weights(), shared);
         }
         self.note_abort(&ended, why, shared.audit);
-        self.after_round(ended, inquiry, shared)
+        if let Some(inquiry) = inquiry {
+            self.open_inquest(ended, inquiry, shared.audit);
+        }
+        self.after_round(shared)
     }
 
     /// `counted` is sorted, and empty if the round aborted.
@@ -251,10 +230,7 @@ impl Study {
     }
 
     /// What follows every round, saved or aborted.
-    fn after_round(&mut self, ended: Round, inquiry: Option<Inquiry>, shared: &mut Shared) -> Outcome {
-        if let Some(inquiry) = inquiry {
-            self.open_inquest(ended, inquiry, shared.audit);
-        }
+    fn after_round(&mut self, shared: &mut Shared) -> Outcome {
         self.settle_inquests(shared.roster, shared.audit);
         shared.audit.checkpoint(shared.authority);
         Outcome::Done

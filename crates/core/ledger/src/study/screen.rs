@@ -54,13 +54,11 @@ impl Round {
             (SiteMessage::Keys(keys), Phase::Setup(setup)) => return Ok(setup.wants_keys(sender, keys)),
             (SiteMessage::Deal(deal), Phase::Setup(setup)) => return setup.wants_deal(sender, deal),
             (SiteMessage::Confirm(confirm), Phase::Confirm(confirming)) => {
-                of_length(&confirm.histogram_seeds.body.shares, confirming.sealed.seal.uploads.len())?;
+                of_length(&confirm.report_seeds.body.shares, confirming.sealed.seal.uploads.len())?;
                 return Ok(!confirming.signatures.contains_key(&holder_index()?));
             }
-            (SiteMessage::Confirm(confirm), Phase::Unmask(releasing))
-                if releasing.pass == Pass::Histograms =>
-            {
-                return wants(&releasing.sealed, holder_index()?, &confirm.histogram_seeds.body);
+            (SiteMessage::Confirm(confirm), Phase::Unmask(releasing)) if releasing.pass == Pass::Reports => {
+                return wants(&releasing.sealed, holder_index()?, &confirm.report_seeds.body);
             }
             (SiteMessage::Release(release), Phase::Unmask(releasing))
                 if release.body.secret.pass() == releasing.pass =>
@@ -75,8 +73,8 @@ impl Round {
             (SiteMessage::Keys(_), _) => Stage::Keys,
             (SiteMessage::Deal(_), _) => Stage::Deal,
             (SiteMessage::Confirm(_), _) => Stage::Confirm,
-            (SiteMessage::Release(release), _) if release.body.secret.pass() == Pass::Histograms => {
-                Stage::Histograms
+            (SiteMessage::Release(release), _) if release.body.secret.pass() == Pass::Reports => {
+                Stage::Reports
             }
             (SiteMessage::Release(_), _) => Stage::Unmask,
         };

@@ -35,7 +35,7 @@ impl Study {
         match round.stage() {
             Stage::Upload => _ = round.leave_out(sites, &mut self.participation, shared.audit),
             // A holder confirms only one set in a round, so a sealed round cannot do without a site.
-            Stage::Confirm | Stage::Histograms => {
+            Stage::Confirm | Stage::Reports => {
                 _ = self.abort(self.last_round, AbortReason::SiteShutOut, shared)
             }
             Stage::Keys | Stage::Deal | Stage::Unmask | Stage::Ended => {}

@@ -19,21 +19,23 @@ impl Study {
         Cursor { round: self.last_round, stage, voidings }
     }
 
-    /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and list of pending proofs concerns it.
+    /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and list of pending questions concerns it.
     pub(crate) fn site_events(
         &self,
         roster: &Roster,
         site: &Name,
-        Poll { after, pending_proofs: heard, .. }: Poll,
+        Poll { after, pending_questions: heard, .. }: Poll,
     ) -> Option<SiteEvents> {
         let cursor = self.cursor();
         let finished = self.finished;
-        let pending_proofs = self.inquests.pending_proofs(site, heard);
-        let is_asked_for_a_proof =
-            pending_proofs.digest != heard && (cursor.round, cursor.stage) >= (after.round, after.stage);
+        let pending_questions = self.inquests.pending_questions(site, heard);
+        let is_asked =
+            pending_questions.digest != heard && (cursor.round, cursor.stage) >= (after.round, after.stage);
         if cursor <= after && !finished {
-            return is_asked_for_a_proof
-                .then(|| SiteEvents { pending_proofs: Some(pending_proofs), ..SiteEvents::nothing(cursor) });
+            return is_asked.then(|| SiteEvents {
+                pending_questions: Some(pending_questions),
+                ..SiteEvents::nothing(cursor)
+            });
         }
         let heard = (after.round == cursor.round).then_some(after.stage);
         let round = self.round.as_ref().filter(|round| round.invited.contains(site));
@@ -43,15 +45,13 @@ impl Study {
         };
         let ends_a_round = after.stage != Stage::Ended && (heard.is_none() || cursor.stage == Stage::Ended);
         let voided = round.is_some() && cursor.voidings > after.voidings;
-        (finished || is_asked_for_a_proof || ends_a_round || voided || !events.is_empty()).then_some(
-            SiteEvents {
-                cursor,
-                events,
-                finished,
-                pending_proofs: Some(pending_proofs),
-                ..SiteEvents::nothing(cursor)
-            },
-        )
+        (finished || is_asked || ends_a_round || voided || !events.is_empty()).then_some(SiteEvents {
+            cursor,
+            events,
+            finished,
+            pending_questions: Some(pending_questions),
+            ..SiteEvents::nothing(cursor)
+        })
     }
 
     /// Invitations go by turns, so where at least half are invited, a site sits out one round at a time. Two steps are
@@ -100,8 +100,8 @@ impl Round {
             let endorsement = releasing.endorsement.clone();
             match releasing.pass {
                 // With no site absent there is nothing to ask, and the holder's poll stays held for the second pass.
-                Pass::Histograms if releasing.sealed.has_enough(Secret::MaskKey) => {}
-                Pass::Histograms => events.push(SiteEvent::Endorsed(endorsement)),
+                Pass::Reports if releasing.sealed.has_enough(Secret::MaskKey) => {}
+                Pass::Reports => events.push(SiteEvent::Endorsed(endorsement)),
                 Pass::Updates => events.push(SiteEvent::Opened(endorsement)),
             }
         }

@@ -8,7 +8,7 @@ use wardround_protocol::{Refusal, Upload};
 
 use super::{Shared, Study};
 use crate::round::require;
-use crate::{Admission, Batch, Outcome, Roster, Verdict};
+use crate::{Admission, Batch, Outcome, ProvenUpload, Roster, Verdict};
 
 impl Study {
     /// Nodes ask this before they take the bytes.
@@ -49,22 +49,17 @@ impl Study {
 
     pub(crate) fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {
         let (roster, now) = (&*shared.roster, shared.audit.at);
-        let admit = |upload: &Signed<Upload>| match batch.were_admitted {
-            true => self.admit_again(&upload.body, roster, now),
-            false => self.admit(upload, roster, now),
-        };
-        let judge = |upload| match admit(upload) {
+        let judge = |proven: &ProvenUpload| match self.admit_again(&proven.upload().body, roster, now) {
             Ok(Admission::Welcome) => Verdict::Again,
             Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
             Err(_) if is_planted(Bug::BatchNotJudgedAgain) => Verdict::Again,
             Err(reason) => Verdict::Refused(reason),
         };
         let verdicts: Vec<_> = batch.uploads.iter().map(judge).collect();
-        let sites: BTreeSet<_> = batch.uploads.iter().map(|upload| &upload.body.site).collect();
+        let sites: BTreeSet<_> = batch.uploads.iter().map(ProvenUpload::site).collect();
         let whole = verdicts.iter().all(|verdict| *verdict == Verdict::Again)
             && !sites.is_empty()
             && sites.len() == batch.uploads.len()
-            && sites.len() == batch.projections.len()
             && shared.nodes.outlast_minority(&batch.storing_nodes);
         let round = self.round.as_mut().filter(|round| round.number() == batch.round);
         let accepted =

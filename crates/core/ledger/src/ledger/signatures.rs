@@ -32,7 +32,7 @@ impl Ledger {
 
     /// Lets a command go ahead, and has its proof written with the lines that it makes. The error is its outcome otherwise.
     #[deny(clippy::wildcard_enum_match_arm)]
-    pub(super) fn check_proof(
+    pub(super) fn check_signature(
         &mut self,
         command: &Command,
         proof: Option<Proof>,
@@ -69,6 +69,7 @@ impl Ledger {
             | Command::Join { .. }
             | Command::RequireValidation
             | Command::Batch(_)
+            | Command::FalseProof { .. }
             | Command::Stored { .. }
             | Command::Examined { .. }
             | Command::Refuse { .. }

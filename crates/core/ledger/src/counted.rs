@@ -1,0 +1,61 @@
+//! The uploads of a sealed round, and the sum of their commitments.
+
+use std::collections::BTreeMap;
+
+use wardround_identity::{Digest, Name};
+use wardround_proofs::Total;
+use wardround_protocol::UploadFormat;
+use wardround_secagg::RingIndex;
+
+use crate::{ProvenUpload, Round};
+
+/// What a sealed round counts. A node can add it up while the holders answer.
+#[derive(Clone, Debug)]
+pub struct Counted {
+    /// Each batch with its sites, in the order in which they joined it.
+    pub batches: Vec<(Digest, Vec<Name>)>,
+    /// Each site's declared weight and upload.
+    pub(crate) uploads: BTreeMap<RingIndex, (u32, ProvenUpload)>,
+    context: Digest,
+}
+
+/// This node has no commitments for the site that match the hash in the log.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this node's copy of the commitments of {site} is missing or damaged")]
+pub struct WrongCommitments {
+    pub site: Name,
+}
+
+impl Round {
+    /// Known once the round is sealed.
+    pub fn counted(&self) -> Option<Counted> {
+        let intake = &self.sealed()?.intake;
+        let upload = |(site, upload): (&Name, &ProvenUpload)| {
+            (intake.dealt.ring_indices[site], (intake.dealt.weight_of(site), upload.clone()))
+        };
+        Some(Counted {
+            batches: self.batches().map(|(id, kept)| (*id, kept.sites.clone())).collect(),
+            uploads: intake.accepted.iter().map(upload).collect(),
+            context: intake.dealt.context_digest,
+        })
+    }
+}
+
+impl Counted {
+    /// Adds up the sites' commitments, each of which must match the hash that its site signed.
+    pub fn total<B: AsRef<[u8]>>(
+        &self,
+        format: &UploadFormat,
+        commitments: impl Fn(&Name) -> Option<B>,
+    ) -> Result<Total, WrongCommitments> {
+        let mut total = Total::new(format.layout(), *self.context.as_bytes());
+        for (weight, upload) in self.uploads.values() {
+            let restore =
+                |bytes: B| upload.trailer().body.restore(&format.statement(*weight), bytes.as_ref());
+            (commitments(upload.site()).and_then(restore))
+                .and_then(|verified| total.add(&verified).ok())
+                .ok_or_else(|| WrongCommitments { site: upload.site().clone() })?;
+        }
+        Ok(total)
+    }
+}
