@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::hash::Label;
 
 /// Consecutive values that share a word width and a weight. A run begins a new row, so tensors that are alike should
 /// share one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     pub values: u64,
     /// The values are masked, sent and added modulo `2^word_bits`. It is from 1 to 64.
@@ -23,7 +25,8 @@ pub struct Run {
 ///
 /// An upload has one or more *parts*, each with its own bound on its norm. A part is a list of [runs](Run). The size
 /// report, if there is one, is the last row.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Recipe", try_from = "Recipe")]
 pub struct Layout {
     digest: [u8; 32],
     columns: usize,
@@ -31,6 +34,7 @@ pub struct Layout {
     values: u64,
     runs: Arc<[PlacedRun]>,
     parts: Arc<[Range<usize>]>,
+    runs_in_parts: Arc<[usize]>,
 }
 
 /// One row of a [`Layout`].
@@ -101,7 +105,16 @@ impl Layout {
         let report = Run { values: classes as u64, word_bits: Self::REPORT_BITS, value_bits: 1, weight: 1 };
         runs.push(PlacedRun { run: report, first_row, first_value });
         let digest = hasher.finalize().into();
-        Ok(Self { digest, columns, classes, values, runs: runs.into(), parts: part_rows.into() })
+        let runs_in_parts = parts.iter().map(Vec::len).collect();
+        Ok(Self {
+            digest,
+            columns,
+            classes,
+            values,
+            runs: runs.into(),
+            parts: part_rows.into(),
+            runs_in_parts,
+        })
     }
 
     /// The length of a full row. It is a power of two that follows from the number of values alone.
@@ -189,6 +202,29 @@ struct PlacedRun {
     run: Run,
     first_row: usize,
     first_value: u64,
+}
+
+/// A layout is sent as the arguments of [`Layout::new`], which checks them again.
+#[derive(Serialize, Deserialize)]
+struct Recipe {
+    parts: Vec<Vec<Run>>,
+    classes: usize,
+}
+
+impl From<Layout> for Recipe {
+    fn from(layout: Layout) -> Self {
+        let mut runs = layout.runs.iter().map(|placed| placed.run);
+        let parts = layout.runs_in_parts.iter().map(|&count| runs.by_ref().take(count).collect()).collect();
+        Self { parts, classes: layout.classes }
+    }
+}
+
+impl TryFrom<Recipe> for Layout {
+    type Error = LayoutError;
+
+    fn try_from(recipe: Recipe) -> Result<Self, LayoutError> {
+        Self::new(&recipe.parts, recipe.classes)
+    }
 }
 
 fn checked_values(parts: &[Vec<Run>], classes: usize) -> Result<u64, LayoutError> {

@@ -1,5 +1,7 @@
 //! What one site must prove. All of it is public.
 
+use serde::{Deserialize, Serialize};
+
 use crate::hash::Label;
 use crate::layout::{Layout, Row};
 
@@ -8,7 +10,7 @@ pub const MAX_LIMIT: u128 = 1 << 124;
 
 /// One site's limits. A *limit* is the most that the squares of a part's weighted integers may add up to, so it must
 /// include the room for rounding.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Limits {
     /// For a layout with a size report: the first part's limit under each class, and the limit of each further part.
     Reported { classes: Vec<u128>, further: Vec<u128> },
@@ -19,7 +21,8 @@ pub enum Limits {
 }
 
 /// A layout with one site's limits. The site and the nodes each make it for themselves, from what the round has agreed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "(Layout, Limits)", try_from = "(Layout, Limits)")]
 pub struct Statement {
     layout: Layout,
     limits: Limits,
@@ -93,7 +96,8 @@ impl Statement {
         if let Limits::Noised { noise, .. } = self.limits { Some(noise) } else { None }
     }
 
-    pub(crate) fn digest(&self) -> [u8; 32] {
+    /// A hash of the layout and the limits.
+    pub fn digest(&self) -> [u8; 32] {
         let (kind, limits) = match &self.limits {
             Limits::Reported { classes, further } => (0, [&classes[..], further].concat()),
             Limits::Public(parts) => (1, parts.clone()),
@@ -101,5 +105,19 @@ impl Statement {
         };
         let limits = Vec::from_iter(limits.into_iter().flat_map(u128::to_le_bytes));
         Label::Statement.digest(&[self.layout.digest(), &[kind], &limits])
+    }
+}
+
+impl From<Statement> for (Layout, Limits) {
+    fn from(statement: Statement) -> Self {
+        (statement.layout, statement.limits)
+    }
+}
+
+impl TryFrom<(Layout, Limits)> for Statement {
+    type Error = LimitsError;
+
+    fn try_from((layout, limits): (Layout, Limits)) -> Result<Self, LimitsError> {
+        Self::new(&layout, limits)
     }
 }

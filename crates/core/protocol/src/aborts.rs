@@ -57,7 +57,7 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::SharesLost => "every node that held some of its encrypted shares was lost",
         AbortReason::BatchLost => "every disk that held some of its uploads was lost",
         AbortReason::Recalibrate => "its encoding did not fit the updates",
-        AbortReason::Garbage => "its sum was not one that honest sites could have made",
+        AbortReason::Garbage => "its sum did not match what the sites had committed to",
         AbortReason::RejectedByValidation => "the validation command rejected its model",
         AbortReason::SiteShutOut => "one of its sites was revoked or convicted before its sum was opened",
         AbortReason::TooFewMoved => {

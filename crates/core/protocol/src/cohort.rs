@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, codec};
 use wardround_merkle::{Hash, Tree};
-use wardround_secagg::encoding::Weights;
+use wardround_plan::Weights;
 use wardround_secagg::{ByRingIndex, End, RingIndex};
 
 use crate::{Context, Dealing, capped};

@@ -3,7 +3,7 @@
 //! `wardround status` and the dashboard both show the sentences that are made here.
 
 use serde::{Deserialize, Serialize};
-use wardround_secagg::encoding::{Doubled, RepeatCause, Width};
+use wardround_plan::RepeatCause;
 
 /// How many of the latest versions count as recent.
 pub const RECENT_VERSIONS: u32 = 10;
@@ -20,9 +20,18 @@ pub struct EncodingStatus {
     /// The L2 norm to which that round clipped every update, if the charter asks for that.
     pub clip_norm: Option<f32>,
     /// The length of that round's uploads.
-    pub upload: Option<Width>,
+    pub upload: Option<UploadSize>,
     pub repeated_rounds: u64,
     pub last_repeat: Option<RepeatedRound>,
+}
+
+/// How much each site sent in one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadSize {
+    /// The [length of the words](crate::UploadFormat::word_bytes), without the trailer.
+    pub bytes: u64,
+    /// The number of averaged parameters.
+    pub parameters: u64,
 }
 
 /// A round that was aborted because its encoding did not fit the updates.
@@ -62,27 +71,19 @@ impl EncodingStatus {
 
     pub fn describe_uploads(&self) -> Option<String> {
         let upload = self.upload?;
-        let size = match upload.bytes() as f64 {
+        let size = match upload.bytes as f64 {
             bytes @ ..1e6 => format!("{:.0} kB", bytes / 1e3),
             bytes => format!("{:.1} MB", bytes / 1e6),
         };
-        let start = format!("Each site sent {size} for the last version");
-        Some(match upload.doubled {
-            None => format!("{start}, about four bytes for each parameter."),
-            Some(Doubled::SmallModel) => {
-                format!("{start}, about eight bytes for each parameter, as in any small model.")
-            }
-            Some(why @ (Doubled::Precision | Doubled::Clipping)) => {
-                let times = upload.words as f64 / upload.parameters as f64;
-                format!("{start}, {times:.1} times the usual size, because {why}.")
-            }
-            Some(Doubled::AfterRepeat { versions_left, .. }) => {
-                let rest = counted(versions_left.saturating_sub(1).into(), "more version");
-                format!(
-                    "{start}, twice the usual size, because of the repeated round. That lasts for {rest}."
-                )
-            }
-            Some(why) => format!("{start}, twice the usual size, because {why}."),
+        let start = format!("Each site sent {size} and a proof for the last version");
+        // The size reports and the metrics are much of a small model's upload.
+        Some(if upload.parameters < 10_000 {
+            format!("{start}.")
+        } else {
+            format!(
+                "{start}, which is {:.0} bits for each parameter.",
+                8.0 * upload.bytes as f64 / upload.parameters as f64
+            )
         })
     }
 }

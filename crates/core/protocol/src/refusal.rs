@@ -58,6 +58,10 @@ pub enum Refusal {
         "no such study has started, or its charter does not name this site or reader; ask the alliance which studies are yours"
     )]
     NotInStudy,
+    #[error(
+        "the upload's proof does not hold; check this machine's memory, and tell the alliance's operator"
+    )]
+    FalseProof,
 }
 
 /// Why a round ended without a version.
@@ -79,9 +83,9 @@ pub enum AbortReason {
     BatchLost,
     /// No node that answers has some of the cohort's encrypted shares, so the holders cannot be given theirs.
     SharesLost,
-    /// The scales did not fit the updates. The next round uses better ones.
+    /// The plan did not suit the updates. The next round has a better one.
     Recalibrate,
-    /// The sum is not one that honest sites could have made.
+    /// The sum did not open the sites' commitments, and no wrap explains that.
     Garbage,
     /// The operator's validation command rejected the model.
     RejectedByValidation,

@@ -4,8 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
-use wardround_model::{Evaluation, Layout};
-use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, UploadFormat, Weights};
+use wardround_plan::{Plan, Weights};
+use wardround_proofs::NoisePledge;
 use wardround_secagg::{
     ByHolderIndex, ByRingIndex, DealTerms, EncryptedShares, HolderIndex, KeyProof, MaskKey, Ring, Secret,
     Share, ShareKey,
@@ -85,6 +85,8 @@ pub struct Dealing {
     /// The site's sample count, capped by the charter.
     pub weight: u32,
     pub terms: DealTerms,
+    /// With differential privacy: the digest of the site's commitments to its noise, made before the rotation is known.
+    pub noise: Option<NoisePledge>,
 }
 
 /// A dealing with its encrypted shares, by holder index.
@@ -112,7 +114,10 @@ pub struct Context {
     pub weight_cap: Option<u32>,
     /// The root's permit for that cap, if the charter alone does not allow it.
     pub cap_permit: Option<Box<Signed<CapPermit>>>,
-    pub calibration: Calibration,
+    /// How updates are clipped and encoded. A study with differential privacy has the default plan.
+    pub plan: Plan,
+    /// With differential privacy: the seed of the rotation, which nobody could know until the cohort was logged.
+    pub rotation: Option<Digest>,
 }
 
 /// A site's word that the bytes with this hash are its masked update in this context.
@@ -122,7 +127,7 @@ pub struct Upload {
     pub round: u64,
     pub site: Name,
     pub context: Digest,
-    /// BLAKE3 of the masked words, little-endian.
+    /// BLAKE3 of the masked words. The trailer, which follows them, has [its own signature](crate::UploadProof).
     pub hash: Digest,
 }
 
@@ -152,12 +157,12 @@ pub struct Confirmation {
 
 /// A holder's answer to the seal.
 ///
-/// The shares of the histogram seeds need no endorsement. A holder confirms one seal only, so any `t` shares of a site's
-/// histogram seed come from holders that will never release its mask key, and too few others are left to open that.
+/// The shares of the report seeds need no endorsement. A holder confirms one seal only, so any `t` shares of a site's
+/// report seed come from holders that will never release its mask key, and too few others are left to open that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Confirm {
     pub confirmation: Signed<Confirmation>,
-    pub histogram_seeds: Signed<Release>,
+    pub report_seeds: Signed<Release>,
 }
 
 /// A threshold of holders' signatures, by ascending holder index, over one [`Confirmation`].
@@ -285,25 +290,7 @@ impl Context {
     }
 
     pub fn digest(&self) -> Digest {
-        Digest::of_value("wardround context v1", self)
-    }
-
-    /// How this round's uploads are encoded.
-    pub fn format(&self, layout: &Layout, charter: &Charter) -> Result<UploadFormat, EncodingError> {
-        Ok(match charter.privacy {
-            Some(terms) => {
-                let layout = charter.tensors.averaged_layout(layout);
-                UploadFormat::Noised(layout.noised_encoding(terms, &charter.limits)?)
-            }
-            None => UploadFormat::Learned(self.encoding(layout, charter)?),
-        })
-    }
-
-    /// The same for a study that is also known to have no differential privacy.
-    pub fn encoding(&self, layout: &Layout, charter: &Charter) -> Result<Encoding, EncodingError> {
-        let layout = charter.tensors.averaged_layout(layout);
-        let encoding = layout.encoding(&charter.limits, &self.calibration, self.weights)?;
-        Ok(encoding.with_extra_words(Evaluation::WORDS + charter.metrics.named_words()))
+        Digest::of_value("wardround context v2", self)
     }
 }
 
@@ -339,7 +326,7 @@ impl Statement for Keys {
 }
 
 impl Statement for Dealing {
-    const DOMAIN: &'static str = "wardround dealing v1";
+    const DOMAIN: &'static str = "wardround dealing v2";
 }
 
 impl Statement for Upload {

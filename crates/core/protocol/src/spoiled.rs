@@ -1,4 +1,6 @@
 //! What people see of a version that has the update of a site which an inquest then convicted for that very upload.
+//!
+//! Only a study that was migrated from an earlier release has one. Today no such update is saved.
 
 use std::fmt;
 

@@ -7,9 +7,7 @@ use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
-use crate::{
-    Aborts, CapWait, Coverage, EncodingStatus, Mode, RetryWait, SearchWait, Spoiled, Stage, Standing,
-};
+use crate::{Aborts, CapWait, Coverage, EncodingStatus, RetryWait, Spoiled, Stage, Standing};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,7 +38,6 @@ pub struct Status {
     pub privacy: Option<PrivacySpent>,
     pub finished: bool,
     pub paused: bool,
-    pub mode: Mode,
     /// The rounds aborted since the newest version, if any.
     pub aborts: Option<Aborts>,
     #[serde(default)]
@@ -52,8 +49,6 @@ pub struct Status {
     /// Whose records and training the saved versions hold, or `None` before the first version. It names sites, so only
     /// operators and auditors are told.
     pub coverage: Option<Coverage>,
-    /// Set while the study waits for an operator, because it cannot find the site that sends garbage.
-    pub search_wait: Option<SearchWait>,
     /// Set if the study has lowered the charter's cap on weights.
     pub weight_cap: Option<u32>,
     /// Set if the online sites' weights call for a lower cap, which the study may not take.

@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Statement};
-use wardround_secagg::encoding::is_lopsided;
+use wardround_plan::is_lopsided;
 
 use crate::{Charter, Risk};
 

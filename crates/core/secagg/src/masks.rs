@@ -16,7 +16,7 @@ use crate::{MaskKey, RingIndex};
 /// The masks on one site's upload. The site has them all, and a node has those that unmasking has [opened](crate::Opened).
 ///
 /// The same seeds give the words of the masks and the blindings of the commitments, so both cancel alike in a sum.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Masks {
     context: [u8; 32],
     ring_index: RingIndex,
@@ -129,7 +129,7 @@ impl fmt::Debug for Masker {
 }
 
 /// One of the masks on a site's upload.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Mask {
     /// The self mask, which the site adds to every row but the size report.
     Own,
@@ -139,7 +139,7 @@ pub(crate) enum Mask {
     Pair(RingIndex),
 }
 
-#[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
+#[derive(Clone, Zeroize, ZeroizeOnDrop)]
 pub(crate) struct MaskSeed(pub Seed);
 
 impl MaskSeed {

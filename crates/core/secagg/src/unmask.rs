@@ -7,7 +7,6 @@ use std::sync::OnceLock;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use wardround_proofs::{Layout, Seeds};
 use wardround_words::Sign;
 use zeroize::Zeroizing;
@@ -32,7 +31,7 @@ pub struct Unmasker {
 }
 
 /// The masks on each counted upload that do not cancel in the sum, as far as the passes have opened them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Opened(BTreeMap<RingIndex, Masks>);
 
 /// What is known about one site of the cohort once the holders have answered a pass.

@@ -1,0 +1,280 @@
+//! Where everything lies in the body of a round's uploads.
+//!
+//! A body is the *words* and then the [trailer](crate::Trailer). The words are the rows of the proofs' layout, of which the
+//! size report is the last, and then two rows that nothing commits to: the move marks and the metrics. Each row is packed
+//! in its own width and begins a new byte.
+
+use std::ops::Range;
+
+use wardround_encoding::{Encoding, EncodingError, MARK_WIDTH, NoisedEncoding, width_of};
+use wardround_model::Evaluation;
+use wardround_proofs::{Layout, Rotation, Row, Rows, Statement};
+use wardround_secagg::Masker;
+use wardround_words::{Width, Words};
+use zeroize::Zeroize;
+
+use crate::trailer::trailer_bytes;
+use crate::{Charter, Context, capped};
+
+/// The width of the metrics' words.
+const METRIC_WIDTH: Width = Width::new(32).unwrap();
+
+/// The format of one round's uploads. Sites and nodes each derive it from the [`Context`].
+#[derive(Clone, Debug)]
+pub struct UploadFormat {
+    encoder: Encoder,
+    weight_cap: Option<u32>,
+    marks: usize,
+    metrics: usize,
+    /// The offset of each row, and then the end of the last.
+    offsets: Vec<u64>,
+}
+
+/// How a round's updates become integers.
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a round has only one")]
+pub enum Encoder {
+    Planned(Encoding),
+    /// For a study with differential privacy. Its uploads have no size report, marks or metrics.
+    Noised(NoisedEncoding, Rotation),
+}
+
+/// One row of an upload's words.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WordRow {
+    pub width: Width,
+    /// The number of words.
+    pub len: usize,
+    /// Where the row lies in the body.
+    pub bytes: Range<u64>,
+}
+
+/// Why a context has no format. Every cause is public.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum FormatError {
+    #[error(transparent)]
+    Encoding(#[from] EncodingError),
+    #[error(
+        "a round must have a rotation if the study adds noise, and only then; tell the coordinator's operator"
+    )]
+    Rotation,
+}
+
+impl Context {
+    /// The format of this round's uploads. `layout` is that of the whole model.
+    pub fn format(
+        &self,
+        layout: &wardround_model::Layout,
+        charter: &Charter,
+    ) -> Result<UploadFormat, FormatError> {
+        let (encoder, marks, metrics) = match (charter.noised_encoding(layout)?, self.rotation) {
+            (Some(noised), Some(seed)) => (Encoder::Noised(noised, Rotation::new(*seed.as_bytes())), 0, 0),
+            (None, None) => {
+                let terms = charter.terms(layout);
+                let encoding = Encoding::new(&terms, &self.plan, self.weights)?;
+                (
+                    Encoder::Planned(encoding),
+                    terms.tensors.len(),
+                    Evaluation::WORDS + charter.metrics.named_words(),
+                )
+            }
+            _ => return Err(FormatError::Rotation),
+        };
+        let mut format =
+            UploadFormat { encoder, weight_cap: self.weight_cap, marks, metrics, offsets: vec![0] };
+        for row in 0..=format.metrics_row() {
+            let (width, len) = format.shape(row);
+            format.offsets.push(format.offsets[row] + width.bytes(len) as u64);
+        }
+        Ok(format)
+    }
+}
+
+impl UploadFormat {
+    pub fn encoder(&self) -> &Encoder {
+        &self.encoder
+    }
+
+    /// The encoding, unless the study adds noise.
+    pub fn planned(&self) -> Option<&Encoding> {
+        match &self.encoder {
+            Encoder::Planned(encoding) => Some(encoding),
+            Encoder::Noised(..) => None,
+        }
+    }
+
+    /// The rows that sites commit to.
+    pub fn layout(&self) -> &Layout {
+        match &self.encoder {
+            Encoder::Planned(encoding) => encoding.layout(),
+            Encoder::Noised(encoding, _) => encoding.layout(),
+        }
+    }
+
+    /// What a site that dealt this weight must prove. This applies the round's cap on weights.
+    pub fn statement(&self, weight: u32) -> Statement {
+        match &self.encoder {
+            Encoder::Planned(encoding) => encoding.statement(capped(weight, self.weight_cap)),
+            Encoder::Noised(encoding, _) => encoding.statement().clone(),
+        }
+    }
+
+    /// The indices of all rows, with the marks and the metrics.
+    pub fn rows(&self) -> Range<usize> {
+        0..self.metrics_row() + 1
+    }
+
+    pub fn marks_row(&self) -> usize {
+        self.layout().row_count()
+    }
+
+    pub fn metrics_row(&self) -> usize {
+        self.marks_row() + 1
+    }
+
+    /// # Panics
+    /// If there is no such row.
+    pub fn row(&self, index: usize) -> WordRow {
+        let (width, len) = self.shape(index);
+        WordRow { width, len, bytes: self.bytes_of(index..index + 1) }
+    }
+
+    /// Where these rows lie in the body.
+    pub fn bytes_of(&self, rows: Range<usize>) -> Range<u64> {
+        self.offsets[rows.start]..self.offsets[rows.end]
+    }
+
+    /// The length of all rows, which is what [`Upload::hash`](crate::Upload::hash) covers.
+    pub fn word_bytes(&self) -> u64 {
+        self.bytes_of(self.rows()).end
+    }
+
+    /// The length of a site's commitments, which is the same for every weight.
+    pub fn commitment_bytes(&self) -> u64 {
+        self.statement(1).commitment_bytes() as u64
+    }
+
+    /// The length of the trailer of a site that dealt this weight.
+    pub fn trailer_bytes(&self, weight: u32) -> u64 {
+        trailer_bytes(&self.statement(weight)) as u64
+    }
+
+    /// The length of that site's whole body.
+    pub fn body_bytes(&self, weight: u32) -> u64 {
+        self.word_bytes() + self.trailer_bytes(weight)
+    }
+
+    /// Cuts `rows` into consecutive ranges. Each is the shortest that has `about_bytes`, and the last takes what is left.
+    pub fn split(&self, rows: Range<usize>, about_bytes: u64) -> Vec<Range<usize>> {
+        let (mut ranges, mut start) = (Vec::new(), rows.start);
+        for end in rows.start + 1..=rows.end {
+            if end == rows.end || self.offsets[end] - self.offsets[start] >= about_bytes {
+                ranges.push(start..end);
+                start = end;
+            }
+        }
+        ranges
+    }
+
+    /// Reads one row from its bytes. The bits after its last word are ignored, so any body of the right length can be added.
+    ///
+    /// # Panics
+    /// If `bytes` are not as long as the row.
+    pub fn words(&self, row: usize, bytes: &[u8]) -> Words {
+        let (width, len) = self.shape(row);
+        Words::from_bytes(width, len, bytes).unwrap_or_else(|_| {
+            let (mut bytes, spare_bits) = (bytes.to_vec(), 8 * width.bytes(len) - len * width.bits());
+            if let Some(last) = bytes.last_mut() {
+                *last &= u8::MAX >> spare_bits;
+            }
+            Words::from_bytes(width, len, &bytes).expect("the bytes are as long as the row")
+        })
+    }
+
+    /// Adds `other` to `sum`, word by word.
+    ///
+    /// # Panics
+    /// Unless both are as long as these rows.
+    pub fn add(&self, rows: Range<usize>, sum: &mut [u8], other: &[u8]) {
+        assert_eq!(sum.len(), other.len(), "the two are equally long");
+        self.change(rows, sum, |row, within, words| words.add(&self.words(row, &other[within])));
+    }
+
+    /// Applies a site's masks to the bytes of these rows, or takes the opened ones off a sum.
+    ///
+    /// # Panics
+    /// Unless `bytes` are as long as these rows.
+    pub fn mask(&self, masker: &Masker, rows: Range<usize>, bytes: &mut [u8]) {
+        self.change(rows, bytes, |row, _, words| masker.apply(row, words));
+    }
+
+    /// The bytes of these rows as signed integers, for checking a sum. It stops at any other row.
+    ///
+    /// # Panics
+    /// Unless `bytes` are as long as these rows.
+    pub fn integers<'a>(&'a self, rows: Range<usize>, bytes: &'a [u8]) -> impl Rows + use<'a> {
+        self.assert_fits(&rows, bytes);
+        move |row: &Row, values: &mut [i64]| {
+            if !rows.contains(&row.index) {
+                return Err(wardround_proofs::Stopped);
+            }
+            self.words(row.index, &bytes[self.within(&rows, row.index)]).read_signed(0, values);
+            Ok(())
+        }
+    }
+
+    fn change(&self, rows: Range<usize>, bytes: &mut [u8], edit: impl Fn(usize, Range<usize>, &mut Words)) {
+        self.assert_fits(&rows, bytes);
+        for row in rows.clone() {
+            let within = self.within(&rows, row);
+            let mut words = self.words(row, &bytes[within.clone()]);
+            edit(row, within.clone(), &mut words);
+            bytes[within].copy_from_slice(words.as_bytes());
+        }
+    }
+
+    /// Where one of `rows` lies in their bytes.
+    fn within(&self, rows: &Range<usize>, row: usize) -> Range<usize> {
+        let first = self.offsets[rows.start];
+        (self.offsets[row] - first) as usize..(self.offsets[row + 1] - first) as usize
+    }
+
+    fn assert_fits(&self, rows: &Range<usize>, bytes: &[u8]) {
+        let Range { start, end } = self.bytes_of(rows.clone());
+        assert_eq!(bytes.len() as u64, end - start, "the bytes are those of the rows {rows:?}");
+    }
+
+    fn shape(&self, row: usize) -> (Width, usize) {
+        if row == self.marks_row() {
+            (MARK_WIDTH, self.marks)
+        } else if row == self.metrics_row() {
+            (METRIC_WIDTH, self.metrics)
+        } else {
+            let row = self.layout().row(row);
+            (width_of(&row), row.len)
+        }
+    }
+}
+
+/// Where a committed row lies in the body of any upload that has this layout.
+///
+/// # Panics
+/// If the layout has no such row.
+pub fn bytes_of_row(layout: &Layout, row: usize) -> Range<u64> {
+    let bytes = |row: Row| width_of(&row).bytes(row.len) as u64;
+    let start = layout.rows().take(row).map(bytes).sum();
+    start..start + bytes(layout.row(row))
+}
+
+/// The row that carries these words of a site's metrics.
+pub fn metric_row(words: &[u32]) -> Words {
+    let mut values = Vec::from_iter(words.iter().map(|&word| i64::from(word)));
+    let row = Words::from_signed(METRIC_WIDTH, &values);
+    values.zeroize();
+    row
+}
+
+/// The inverse of [`metric_row`].
+pub fn metric_words(row: &Words) -> Vec<u32> {
+    row.to_signed().into_iter().map(|word| word as u32).collect()
+}
