@@ -14,7 +14,7 @@ use wardround_words::{Width, Words};
 use zeroize::Zeroize;
 
 use crate::trailer::trailer_bytes;
-use crate::{Charter, Context, capped};
+use crate::{Charter, Context, UploadSize, capped};
 
 /// The width of the metrics' words.
 const METRIC_WIDTH: Width = Width::new(32).unwrap();
@@ -24,6 +24,7 @@ const METRIC_WIDTH: Width = Width::new(32).unwrap();
 pub struct UploadFormat {
     encoder: Encoder,
     weight_cap: Option<u32>,
+    parameters: usize,
     marks: usize,
     metrics: usize,
     /// The offset of each row, and then the end of the last.
@@ -80,8 +81,15 @@ impl Context {
             }
             _ => return Err(FormatError::Rotation),
         };
-        let mut format =
-            UploadFormat { encoder, weight_cap: self.weight_cap, marks, metrics, offsets: vec![0] };
+        let parameters = charter.tensors.averaged_layout(layout).parameters();
+        let mut format = UploadFormat {
+            encoder,
+            weight_cap: self.weight_cap,
+            parameters,
+            marks,
+            metrics,
+            offsets: vec![0],
+        };
         for row in 0..=format.metrics_row() {
             let (width, len) = format.shape(row);
             format.offsets.push(format.offsets[row] + width.bytes(len) as u64);
@@ -147,6 +155,11 @@ impl UploadFormat {
     /// The length of all rows, which is what [`Upload::hash`](crate::Upload::hash) covers.
     pub fn word_bytes(&self) -> u64 {
         self.bytes_of(self.rows()).end
+    }
+
+    /// What the status says of these uploads.
+    pub fn size(&self) -> UploadSize {
+        UploadSize { bytes: self.word_bytes(), parameters: self.parameters as u64 }
     }
 
     /// The length of a site's commitments, which is the same for every weight.
