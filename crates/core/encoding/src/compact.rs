@@ -70,6 +70,12 @@ pub fn most_bytes(values: usize) -> usize {
     values.div_ceil(BLOCK) + 8 * values
 }
 
+/// About the bytes that so many normally distributed values take, if they are rounded within `error`.
+pub fn likely_bytes(values: usize, error: f64) -> usize {
+    let bits = 1 + Width::holding((1.0 / error) as u64).bits() as usize;
+    values.div_ceil(BLOCK) * (1 + UNIT_BYTES) + (values * bits).div_ceil(8)
+}
+
 const ZEROS: u8 = 0;
 const UNROUNDED: u8 = 64;
 const UNIT_BYTES: usize = 3;

@@ -22,6 +22,8 @@ pub enum EncodingError {
     Plan { planned: usize, found: usize },
     #[error("the charter's noise and updates do not fit in words of 64 bits; sign the study again")]
     NoiseScale,
+    #[error("the charter's noise is for {signed} values, and the model has {found}; sign the study again")]
+    NoiseLength { signed: u64, found: u64 },
     #[error(transparent)]
     Layout(#[from] LayoutError),
 }

@@ -38,7 +38,7 @@ pub(crate) fn power_of_two_in(value: f64) -> f64 {
 
 /// The largest magnitude, which is not finite if any value is not.
 #[inline(always)]
-pub(crate) fn peak(values: &[f64]) -> f64 {
+pub fn peak(values: &[f64]) -> f64 {
     // Without their signs, floats order as integers do, with NaN above infinity.
     let magnitudes = values.iter().map(|value| value.to_bits().cast_signed() & i64::MAX);
     f64::from_bits(magnitudes.fold(0, i64::max).cast_unsigned())

@@ -158,7 +158,7 @@ pub(crate) fn place_of_digit(index: usize) -> f64 {
 }
 
 /// The minor tensors are the smallest that are forecast, up to 1/128 of the model together.
-fn roles(terms: &Terms) -> Vec<Role> {
+pub(crate) fn roles(terms: &Terms) -> Vec<Role> {
     let values: usize = terms.tensors.iter().map(|tensor| tensor.len).sum();
     let role = |(tensor, extent): (usize, &Extent)| match extent {
         _ if extent.is_fixed() || extent.len == 0 => Role::Fixed,

@@ -33,6 +33,7 @@ mod upload;
 pub use encoding::Encoding;
 pub use error::{EncodingError, UpdateError};
 pub use few_values::few_valued_tensors;
+pub use floats::peak;
 pub use noised::NoisedEncoding;
 pub use opening::{Accepted, Array, Decoded, Exposure, Opening, Repeat, Review};
 pub use placement::{bytes_of, width_of, words_of};

@@ -119,7 +119,9 @@ pub fn check(extents: &[Extent], noises: &[Noise], trained: Trained) -> Result<(
 
 /// The expected norm of the noise in an update's floating-point tensors, over their own norm. It is `None` if none of them
 /// moved.
-pub fn relative_size(extents: &[Extent], noises: &[Noise], trained: Trained) -> Option<f64> {
+pub fn relative_size(extents: &[Extent], trained: Trained) -> Option<f64> {
+    let noises =
+        for_update(extents, trained, |tensor| is_finer_than_float32(trained, tensor, extents[tensor].len));
     let mut total = Sizes::default();
     for (tensor, (extent, noise)) in extents.iter().zip(noises).enumerate() {
         if extent.is_real() {

@@ -3,13 +3,15 @@
 //! Epsilon assumes that the coordinator cannot choose the unit, and a repeated round would cost budget. So the charter fixes
 //! the unit, every site has the same weight, and the width holds all the proven bounds, noise included.
 
-use wardround_plan::{Extent, NoiseScale, Tensors};
+use wardround_plan::{Extent, NoiseScale, Tensors, Terms};
 use wardround_proofs::{Layout, Limits, Rotation, Rows, Run, Statement, Stopped, noise_limit};
 use wardround_words::Width;
 use zeroize::Zeroizing;
 
+use crate::budget::left_for_download;
 use crate::error::EncodingError;
 use crate::floats::{nearest, squares};
+use crate::grid::roles;
 use crate::room::Room;
 use crate::rounding::{offset_of, stream_of};
 use crate::scan::chunks;
@@ -21,13 +23,15 @@ pub struct NoisedEncoding {
     scale: NoiseScale,
     tensors: Vec<Extent>,
     statement: Statement,
+    download_errors: Vec<f64>,
 }
 
 /// Up to this many units, a float64 has enough fractional digits for unbiased rounding.
 const MOST_UPDATE_UNITS: u64 = 1 << 40;
 
 impl NoisedEncoding {
-    pub fn new(scale: NoiseScale, tensors: Vec<Extent>) -> Result<Self, EncodingError> {
+    pub fn new(scale: NoiseScale, terms: &Terms) -> Result<Self, EncodingError> {
+        let tensors = terms.tensors.clone();
         let has_unit = scale.clip.is_normal() && scale.clip > 0.0;
         if !has_unit || !(1..=MOST_UPDATE_UNITS).contains(&scale.update_units) {
             return Err(EncodingError::NoiseScale);
@@ -47,7 +51,15 @@ impl NoisedEncoding {
             weight: 1,
         };
         let statement = Statement::new(&Layout::new(&[vec![run]], 0)?, Limits::Noised { update, noise });
-        Ok(Self { scale, tensors, statement: statement.map_err(|_| EncodingError::NoiseScale)? })
+        let statement = statement.map_err(|_| EncodingError::NoiseScale)?;
+        let error = |is_forecast: bool| if is_forecast { left_for_download(terms, 0.0) } else { 0.0 };
+        let download_errors = roles(terms).into_iter().map(|role| error(role.is_forecast())).collect();
+        Ok(Self { scale, tensors, statement, download_errors })
+    }
+
+    /// For each tensor, the share of its step's norm by which [`compact::round`](crate::compact::round) may move it.
+    pub fn download_errors(&self) -> &[f64] {
+        &self.download_errors
     }
 
     pub fn layout(&self) -> &Layout {

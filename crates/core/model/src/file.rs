@@ -230,6 +230,11 @@ impl Model {
         &self.bytes[self.ranges[index].clone()]
     }
 
+    /// Where a tensor lies in the file.
+    pub(crate) fn tensor_range(&self, index: usize) -> Range<usize> {
+        self.ranges[index].clone()
+    }
+
     pub(crate) fn into_parts(self) -> (Bytes, Layout, Vec<Range<usize>>) {
         (self.bytes, self.layout, self.ranges)
     }

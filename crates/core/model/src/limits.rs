@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
-use wardround_secagg::encoding::{ClipNorm, LIMIT_TOLERANCE};
+use wardround_plan::{ClipNorm, LIMIT_TOLERANCE};
 
-use crate::{Layout, Tensor};
+use crate::{Layout, Tensor, Update};
 
-/// The signed limits on one site's update. [`Layout::encoding`] turns them into a round's encoding.
+/// The signed limits on one site's update. [`Layout::terms`] hands them to the encoding.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UpdateLimits {
     /// A site whose update moves any weight further than this withdraws from the round.
@@ -88,13 +87,13 @@ impl UpdateLimits {
     }
 
     /// Checks an update as the encoding will, but finds every tensor that moved too far. It passes over NaN.
-    pub fn check(&self, layout: &Layout, mut update: &[f32]) -> Result<(), BeyondLimits> {
+    pub fn check(&self, layout: &Layout, update: &Update) -> Result<(), BeyondLimits> {
         let (mut steps, mut tensors) = (Vec::new(), Vec::new());
-        for tensor in layout.tensors() {
-            let values = update.split_off(..tensor.elements()).unwrap_or_default();
-            let (largest, limit) = (largest_magnitude(values), self.of(tensor));
+        for (tensor, change) in layout.tensors().iter().zip(update.changes()) {
+            let (peak, limit) = (change.peak(), self.of(tensor));
+            let largest = peak as f32;
             steps.push((tensor, largest));
-            if largest > limit * LIMIT_TOLERANCE {
+            if peak > f64::from(limit) * f64::from(LIMIT_TOLERANCE) {
                 tensors.push(Excess { name: tensor.name.clone(), largest, limit });
             }
         }
@@ -186,13 +185,6 @@ pub(crate) fn matches(pattern: &str, name: &str) -> bool {
     let (middle, end) = rest.rsplit_once('*').unwrap_or(("", rest));
     let Some(inner) = name.strip_prefix(start).and_then(|name| name.strip_suffix(end)) else { return false };
     middle.split('*').try_fold(inner, |text, part| Some(text.split_once(part)?.1)).is_some()
-}
-
-#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn largest_magnitude(values: &[f32]) -> f32 {
-    // Without their signs, floats order as integers do. Unlike floats, those are compared with vector instructions.
-    let magnitudes = values.iter().map(|value| value.to_bits().cast_signed() & i32::MAX);
-    f32::from_bits(magnitudes.fold(0, i32::max).cast_unsigned())
 }
 
 /// A pattern for one running statistic in all layers.

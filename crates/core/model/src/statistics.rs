@@ -42,9 +42,7 @@ impl Model {
     /// study's updates. If there is nothing to note, the file stays as it is.
     pub(crate) fn with_statistics_noted(self, averaged: &Layout) -> Self {
         let mut notes = self.stated_or_found();
-        // Only a note takes a variance out of the packing. If its name did, the rounds of a study that an earlier
-        // release began would change their layout half way.
-        let variances = averaged.packable_tensors().filter(|tensor| tensor.is_variance());
+        let variances = large_tensors(averaged).filter(|tensor| tensor.is_variance());
         notes.extend(variances.map(|tensor| (tensor.name.clone(), Statistic::Variance)));
         if notes == self.notes() { self } else { self.with_notes(&notes) }
     }
@@ -91,6 +89,20 @@ impl Floor {
             Self::BeyondRounding(rounding) => crosses_zero && old + mean >= -rounding,
         }
     }
+}
+
+/// The floating-point tensors of a model of more than 2^20 values, but for the smallest that make up 1/128 of it.
+///
+/// A variance among these is noted even if its name shows it. Nothing needs that note, but charters have signed the hashes of
+/// first models that have it, and `study start` must arrive at the same file.
+fn large_tensors(layout: &Layout) -> impl Iterator<Item = &Tensor> {
+    let mut smallest_first = Vec::from_iter(layout.tensors().iter().filter(|tensor| tensor.dtype.is_float()));
+    smallest_first.sort_by_key(|tensor| tensor.elements());
+    let (parameters, mut used) = (layout.parameters(), 0);
+    smallest_first.into_iter().filter(move |tensor| {
+        used += tensor.elements();
+        parameters > 1 << 20 && used > parameters / 128
+    })
 }
 
 /// The statistics that a first model's shapes and values show, among the tensors whose names say nothing.

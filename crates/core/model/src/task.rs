@@ -1,11 +1,10 @@
 //! What a site's trainer is given in a round, and what it gives back.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wardround_privacy::Privacy;
 
-use crate::{Evaluation, MetricTerms, Model};
+use crate::{Evaluation, MetricTerms, Model, Update};
 
 /// One round's work.
 pub struct Task {
@@ -30,8 +29,6 @@ pub struct Task {
     pub privacy: Option<Privacy>,
     /// The metrics that the trainer should report.
     pub metrics: MetricTerms,
-    /// Capacity to leave after the update, so that it can be encoded without being copied.
-    pub spare_words: usize,
 }
 
 impl Task {
@@ -45,14 +42,10 @@ impl Task {
 
 /// One site's result, still unmasked. It has no `Debug`, so it cannot end up in a log.
 pub struct Trained {
-    /// New weights minus old, in layout order. Every value is finite.
-    pub update: Vec<f32>,
-    pub remainders: Remainders,
+    /// Every value is finite.
+    pub update: Update,
     /// How the task's model, before training, did on this site's records.
     pub evaluation: Option<Evaluation>,
     /// The new bytes of the task's local tensors, in layout order. Without them, their part of `update` has to do.
     pub local: Option<Vec<u8>>,
 }
-
-/// What rounding to float32 took off each element of an update, by the names of its float64 tensors.
-pub type Remainders = BTreeMap<String, Vec<f32>>;

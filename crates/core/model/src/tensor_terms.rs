@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::matches;
-use crate::{Layout, Model, Tensor};
+use crate::{Layout, Model, Tensor, Update};
 
 /// The signed choice of tensors, by patterns of names in which `*` matches any text. By default all are averaged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,20 +71,11 @@ impl TensorTerms {
 
     /// Splits a trainer's change to the [unfrozen](Self::unfrozen) view into the update and the change to the local
     /// tensors, which it returns. The update keeps its memory.
-    pub fn take_local(&self, unfrozen: &Layout, change: &mut Vec<f32>) -> Vec<f32> {
-        let (mut local, mut read, mut written) = (Vec::new(), 0, 0);
-        for tensor in unfrozen.tensors() {
-            let values = read..read + tensor.elements();
-            read = values.end;
-            if self.is_averaged(tensor) {
-                change.copy_within(values, written);
-                written += tensor.elements();
-            } else {
-                local.extend_from_slice(&change[values]);
-            }
-        }
-        change.truncate(written);
-        local
+    pub fn take_local(&self, unfrozen: &Layout, update: &mut Update) -> Update {
+        let changes = unfrozen.tensors().iter().zip(std::mem::take(update).into_changes());
+        let (averaged, local): (Vec<_>, Vec<_>) = changes.partition(|(tensor, _)| self.is_averaged(tensor));
+        *update = averaged.into_iter().map(|(_, change)| change).collect();
+        local.into_iter().map(|(_, change)| change).collect()
     }
 
     /// Makes a study's first model, whose file has the averaged tensors last, and sets [`Self::fixed_bytes`]. A site

@@ -17,6 +17,6 @@ pub use size::{LIFT, PieceSize, Size, power_of_two};
 pub use tensors::Tensors;
 pub use terms::{
     ClipNorm, DEFAULT_PRECISION, Extent, Format, LIMIT_TOLERANCE, NamedSum, NoiseScale, OptimizerKind,
-    PRECISIONS, Terms,
+    PRECISIONS, SMALL_MODEL, Terms,
 };
 pub use weights::{MAX_SITES, Weights, is_lopsided};

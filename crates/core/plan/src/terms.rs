@@ -10,6 +10,9 @@ pub const DEFAULT_PRECISION: f64 = 0.001;
 /// The values of `precision` that a study may sign. Below these, the rounding of an update to float32 would matter.
 pub const PRECISIONS: RangeInclusive<f64> = 1e-5..=0.3;
 
+/// The most values of a model in which all tensors have 64 bits.
+pub const SMALL_MODEL: usize = 100_000;
+
 /// A trainer that keeps to the limit can still pass it by the rounding of `new - old`, so this much is allowed.
 pub const LIMIT_TOLERANCE: f32 = 1.0001;
 
@@ -28,8 +31,10 @@ pub struct Terms {
     /// The indices, in order, of the tensors in which every element matters, such as running variances. They have 64 bits
     /// whatever their size, and their steps are not rounded.
     pub exact_tensors: Vec<usize>,
-    /// The most values of a model in which all tensors have 64 bits. Tests lower it, to plan a model that is quick to encode.
+    /// [`SMALL_MODEL`]. Tests lower it, to plan a model that is quick to encode.
     pub small_model: usize,
+    /// A sum may be opened even if one site outweighs the rest. Three sites must still have moved.
+    pub allows_dominant_site: bool,
 }
 
 /// An array that is summed as it is, with no weights, clipping or noise.
@@ -112,7 +117,8 @@ impl Terms {
             precision: DEFAULT_PRECISION,
             optimizer: OptimizerKind::Plain,
             exact_tensors: Vec::new(),
-            small_model: 100_000,
+            small_model: SMALL_MODEL,
+            allows_dominant_site: false,
         }
     }
 }

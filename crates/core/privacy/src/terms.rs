@@ -43,7 +43,6 @@ pub struct StudySize {
     pub invite: u32,
     /// The least quorum, less the colluders.
     pub honest_sites: u32,
-    pub colluders: u32,
     pub max_samples: u32,
 }
 
@@ -86,7 +85,7 @@ pub enum BadPrivacy {
     #[error("in [privacy], uploads must be from 1 to 100000; leave it out for one in each round")]
     Uploads,
     #[error(
-        "the noise for this budget does not fit in 32-bit words beside the update; train fewer parameters or \
+        "the noise for this budget is too large to be sent beside the update; train fewer parameters or \
          fewer rounds, raise the quorum, or lower max_samples"
     )]
     DoesNotFit,
@@ -109,29 +108,17 @@ const ROUNDING_DEVIATIONS: f64 = 12.0;
 /// Twice the relative error of the 32-bit floats in which a trainer hands over its sum, with room for our own arithmetic.
 const FLOAT_ERROR: f64 = 1.0 / (1u32 << 22) as f64;
 
-/// The updates of all sites get half of a word's range, and their noise gets the other half.
-const HALF_RANGE: f64 = (1u32 << 30) as f64;
-/// The noise of a sum never reaches this many deviations.
-const NOISE_DEVIATIONS: f64 = 10.0;
-/// One value of an update can be at least this many times the root mean square of the longest update.
-const LEAST_CREST: f64 = 32.0;
-
-/// The largest norm of a site's words that an inquest can tell from garbage.
-const INQUEST_NORM: f64 = (1u32 << 27) as f64;
-/// Neighbours who collude can pool their bounds in an inquest. If their norms add up to no more than this, they cannot
-/// share random words out among them. A strict round keeps to the same limit.
-const POOLED_NORM: f64 = (1u32 << 28) as f64;
-/// The scale is made coarser for that limit only while the sensitivity, and so the noise, stays within this many clips.
-const MOST_SENSITIVITY_FOR_POOLING: f64 = 1.05;
-/// An inquest allows for this many times the longest update. A coordinator could then not find a challenge on which a
-/// guessed update fails, however many it tries.
-const INQUEST_ROOM: f64 = 3.0;
-/// An inquest also allows for this many times the usual norm of the noise, which then fails with a probability below 1e-20.
-const INQUEST_NOISE_ROOM: f64 = 1.25;
+/// Up to this many steps in an update, a float64 has enough fractional digits for unbiased rounding.
+const MOST_UPDATE_STEPS: u64 = 1 << 40;
+/// A site keeps its noise in 32 bits, which then hold 32 deviations.
+const MOST_NOISE_STEPS: u32 = 1 << 26;
+/// The most that the proven norms of all sites' updates and noise may add up to. A word of 64 bits holds four times that.
+const MOST_TOTAL_NORM: f64 = (1u64 << 61) as f64;
+/// A site proves that the norm of its noise is at most this many deviations above the usual one.
+const NOISE_DEVIATIONS: f64 = 12.0;
 
 impl Privacy {
     /// Chooses the scale and the noise. The scale is the coarsest that costs no accuracy, if that fits in a word.
-    /// If it costs little, the scale is also so coarse that an inquest convicts the colluders of random words.
     pub fn new(request: Request, size: StudySize) -> Result<Self, BadPrivacy> {
         let usual_uploads = size.versions.saturating_add(size.versions.div_ceil(20));
         let terms = Self {
@@ -157,23 +144,11 @@ impl Privacy {
             let noise_steps = (noise_per_step * terms.sensitivity_steps()).ceil() as u32;
             Self { noise_steps: noise_steps.max(LEAST_NOISE_STEPS), ..terms }
         };
-        let fitting = |most_sensitivity: f64| {
-            iter::successors(Some(fine), |steps| Some(0.98 * steps))
-                .map(with_steps)
-                .take_while(move |it| it.sensitivity_steps() <= most_sensitivity * f64::from(it.clip_steps))
-                .filter(Self::fits)
-        };
-        let is_cheap = |it: &Self| it.noise_steps > LEAST_NOISE_STEPS;
-        (fitting(MOST_SENSITIVITY_FOR_POOLING)
-            .find(|it| it.withstands_pooling(size.colluders))
-            .filter(is_cheap))
-        .or_else(|| fitting(MOST_SENSITIVITY).next())
-        .ok_or(BadPrivacy::DoesNotFit)
-    }
-
-    /// Whether an inquest convicts so many colluding neighbours if one of them sends random words.
-    pub fn withstands_pooling(&self, colluders: u32) -> bool {
-        f64::from(colluders) * self.inquest_norm() <= POOLED_NORM
+        iter::successors(Some(fine), |steps| Some(0.98 * steps))
+            .map(with_steps)
+            .take_while(|it| it.sensitivity_steps() <= MOST_SENSITIVITY * f64::from(it.clip_steps))
+            .find(Self::fits)
+            .ok_or(BadPrivacy::DoesNotFit)
     }
 
     /// Whether the terms keep their promise if `honest_sites` are in every sum. A site checks this at each invitation.
@@ -217,45 +192,21 @@ impl Privacy {
         f64::from(self.noise_steps) * f64::from(sites).sqrt() / f64::from(self.clip_steps)
     }
 
-    /// The most poison that a patched agent can hope to get past an inquest, in longest honest updates. Words of twice the
-    /// allowed norm pass about once in 100,000 times.
-    pub fn poison_room(&self) -> f64 {
-        2.0 * self.inquest_norm() / self.update_steps()
-    }
-
     /// How far one unit can move a sum after rounding (Kairouz et al., proposition 22).
     pub fn sensitivity_steps(&self) -> f64 {
-        let clip = f64::from(self.clip_steps) + FLOAT_ERROR * self.update_steps();
+        let clip = f64::from(self.clip_steps) + FLOAT_ERROR * self.update_steps() as f64;
         let spread = self.root() / 2.0;
         (clip * clip + spread * spread + ROUNDING_DEVIATIONS * (clip + spread)).sqrt()
     }
 
     /// The steps for each unit of a site's update.
     pub fn scale(&self) -> f64 {
-        self.update_steps() / self.clip
-    }
-
-    /// The norm that an inquest allows a site's words. It does not depend on the records.
-    pub fn inquest_norm(&self) -> f64 {
-        let noise = f64::from(self.noise_steps) * (self.root() + 4.0);
-        INQUEST_ROOM * (self.update_steps() + self.root()) + INQUEST_NOISE_ROOM * noise
-    }
-
-    /// The largest norm of the sum of so many honest sites' words.
-    pub fn sum_norm(&self, sites: u32) -> f64 {
-        let sites = f64::from(sites);
-        let noise = f64::from(self.noise_steps) * sites.sqrt() * (self.root() + NOISE_DEVIATIONS);
-        sites * (self.update_steps() + self.root()) + noise
-    }
-
-    /// The largest magnitude of one value of a site's update, in steps. So no sum wraps.
-    pub(crate) fn value_steps(&self) -> f64 {
-        HALF_RANGE / f64::from(self.most_sites) - 1.0
+        self.update_steps() as f64 / self.clip
     }
 
     /// The largest norm of a site's update before rounding, in steps.
-    fn update_steps(&self) -> f64 {
-        f64::from(self.clips_per_site) * f64::from(self.clip_steps)
+    pub fn update_steps(&self) -> u64 {
+        u64::from(self.clips_per_site) * u64::from(self.clip_steps)
     }
 
     fn own_cost(&self) -> Rho {
@@ -268,11 +219,11 @@ impl Privacy {
     }
 
     fn fits(&self) -> bool {
-        let largest_noise =
-            NOISE_DEVIATIONS * f64::from(self.noise_steps) * f64::from(self.most_sites).sqrt();
-        self.inquest_norm() <= INQUEST_NORM
-            && largest_noise <= HALF_RANGE
-            && self.update_steps() * (LEAST_CREST / self.root()).min(1.0) <= self.value_steps()
+        let noise = f64::from(self.noise_steps) * (self.root() + NOISE_DEVIATIONS);
+        let of_site = self.update_steps() as f64 + self.root() + noise;
+        self.update_steps() <= MOST_UPDATE_STEPS
+            && self.noise_steps <= MOST_NOISE_STEPS
+            && f64::from(self.most_sites) * of_site <= MOST_TOTAL_NORM
     }
 
     fn check_ranges(&self) -> Result<(), BadPrivacy> {

@@ -1,6 +1,6 @@
 //! The studies that are refused because the nodes could never save one of their files.
 
-use wardround_model::Optimizer;
+use wardround_model::{Layout, Optimizer};
 
 use crate::MAX_MODEL_BYTES;
 
@@ -26,13 +26,13 @@ pub fn check_model_size(bytes: u64) -> Result<(), TooLarge> {
     if bytes > MAX_BYTES { Err(TooLarge::Model { bytes }) } else { Ok(()) }
 }
 
-/// Checks both files that make a version. Only the averaged `parameters` have optimizer state.
-pub fn check_file_sizes(model_bytes: u64, parameters: u64, optimizer: &Optimizer) -> Result<(), TooLarge> {
+/// Checks both files that make a version. Only the `averaged` tensors have optimizer state.
+pub fn check_file_sizes(model_bytes: u64, averaged: &Layout, optimizer: &Optimizer) -> Result<(), TooLarge> {
     check_model_size(model_bytes)?;
-    match MAX_BYTES.checked_div(optimizer.state_size() as u64) {
-        Some(most) if parameters > most => {
-            Err(TooLarge::OptimizerState { optimizer: optimizer.name(), parameters, most })
-        }
-        _ => Ok(()),
+    let (parameters, state_bytes) = (averaged.parameters() as u64, optimizer.state_len(averaged) as u64);
+    if state_bytes <= MAX_BYTES {
+        return Ok(());
     }
+    let most = MAX_BYTES / state_bytes.div_ceil(parameters);
+    Err(TooLarge::OptimizerState { optimizer: optimizer.name(), parameters, most })
 }

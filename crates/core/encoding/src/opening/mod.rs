@@ -8,6 +8,7 @@ mod verdict;
 pub use decode::{Array, Decoded};
 pub use verdict::Accepted;
 use wardround_plan::{Forecast, RepeatCause, Weights, is_lopsided};
+use wardround_proofs::Layout;
 
 use crate::encoding::Encoding;
 use histogram::Histogram;
@@ -70,7 +71,7 @@ impl Encoding {
         let mut opening = Opening { encoding: self, forecast: forecast.clone(), histogram, counted };
         if let Some(repeat) = opening.repeat_for_clipping() {
             Review::Repeat(repeat)
-        } else if let Some(exposure) = exposure(weights, opening.histogram.above(0) as usize) {
+        } else if let Some(exposure) = self.exposure(weights, opening.histogram.above(0) as usize) {
             Review::KeepClosed(exposure)
         } else if let Some(next) = opening.after_jump() {
             Review::Repeat(Repeat { cause: RepeatCause::SizeJumped, next })
@@ -79,12 +80,32 @@ impl Encoding {
             Review::Open(opening)
         }
     }
+
+    fn exposure(&self, weights: &[u32], movers: usize) -> Option<Exposure> {
+        let mut weights =
+            if self.terms.allows_dominant_site { vec![1; weights.len()] } else { weights.to_vec() };
+        // The holders would not open such a sum, and cannot know whether it is zero.
+        if is_lopsided(weights.iter().copied()) {
+            return Some(Exposure::OneSiteOutweighs);
+        }
+        // A sum of zeros shows nothing.
+        let other_movers = movers.checked_sub(1)?;
+        // Nobody knows which sites moved. At worst they are the heaviest one and the lightest ones.
+        weights.sort_unstable();
+        let at_worst = weights[..other_movers].iter().chain(weights.last()).copied();
+        is_lopsided(at_worst).then_some(Exposure::TooFewMoved)
+    }
 }
 
 impl Opening<'_> {
     /// The forecast to commit with the decision to open. Any later attempt on this model then clips as this one did.
     pub fn forecast(&self) -> &Forecast {
         &self.forecast
+    }
+
+    /// The rows of the sum.
+    pub fn layout(&self) -> &Layout {
+        self.encoding.layout()
     }
 
     /// How many sites were clipped as outliers.
@@ -116,19 +137,4 @@ impl Opening<'_> {
         };
         Some(Repeat { cause, next })
     }
-}
-
-/// A sum of zeros shows nothing.
-fn exposure(weights: &[u32], movers: usize) -> Option<Exposure> {
-    if movers == 0 {
-        return None;
-    }
-    if is_lopsided(weights.iter().copied()) {
-        return Some(Exposure::OneSiteOutweighs);
-    }
-    // Nobody knows which sites moved. At worst they are the heaviest one and the lightest ones.
-    let mut weights = weights.to_vec();
-    weights.sort_unstable();
-    let at_worst = weights[..movers - 1].iter().chain(weights.last()).copied();
-    is_lopsided(at_worst).then_some(Exposure::TooFewMoved)
 }

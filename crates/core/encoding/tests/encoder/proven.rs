@@ -218,9 +218,9 @@ const SCALE: NoiseScale = NoiseScale { clip: 2.0, update_units: 100_000, noise_u
 
 /// A thousand weights and a counter.
 fn noised_encoding() -> NoisedEncoding {
-    let mut tensors = Terms::uniform([1000, 1], 1.0).tensors;
-    tensors[1].format = Format::Integer;
-    NoisedEncoding::new(SCALE, tensors).unwrap()
+    let mut terms = Terms::uniform([1000, 1], 1.0);
+    terms.tensors[1].format = Format::Integer;
+    NoisedEncoding::new(SCALE, &terms).unwrap()
 }
 
 #[test]
@@ -257,7 +257,10 @@ fn no_update_gives_noised_integers_beyond_the_clip_and_a_tiny_one_is_kept() {
     let mean = encoding.decode(&encode([2e-6; 4]), 1, &rotation).unwrap();
     assert!((mean.iter().sum::<f64>() / 1000.0 / 2e-6 - 1.0).abs() < 0.3);
     assert!(
-        NoisedEncoding::new(NoiseScale { update_units: 1 << 40, most_sites: u32::MAX, ..SCALE }, Vec::new())
-            .is_err()
+        NoisedEncoding::new(
+            NoiseScale { update_units: 1 << 40, most_sites: u32::MAX, ..SCALE },
+            &Terms::uniform([], 1.0)
+        )
+        .is_err()
     );
 }

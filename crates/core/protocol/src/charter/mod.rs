@@ -9,8 +9,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use wardround_encoding::{EncodingError, NoisedEncoding};
 use wardround_identity::{Digest, Name, Signed, Statement, Time};
-use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
+use wardround_model::{Disclosure, Layout, MetricTerms, TensorTerms, UpdateLimits, noised_encoding};
+use wardround_plan::Terms;
 use wardround_privacy::{BadPrivacy, Privacy};
 
 pub use self::old::OldCharter;
@@ -47,6 +49,8 @@ pub struct Charter {
     pub least_weight_cap: Option<u32>,
     /// How far one site may move the model in one round.
     pub limits: UpdateLimits,
+    /// The relative error that the encoding may cause in each tensor's step. A larger one makes uploads and downloads smaller.
+    pub precision: f64,
     /// The most versions that the study may save. The more sums there are, the more they reveal of each site.
     pub max_rounds: u64,
     /// The least training time. No trainer is asked to stop before it has had this long. Otherwise a coordinator could
@@ -131,6 +135,18 @@ impl Charter {
     /// a refusal would have it send only noise in every round, unseen.
     pub fn needs_noted_ties(&self) -> bool {
         self.privacy.is_none() && self.hyperparameters.may_magnify_differences()
+    }
+
+    /// What the encoding must know of this study. `layout` is that of the whole model, or of its averaged tensors.
+    pub fn terms(&self, layout: &Layout) -> Terms {
+        let averaged = self.tensors.averaged_layout(layout);
+        let terms = averaged.terms(&self.limits, self.precision, &self.hyperparameters.optimizer);
+        Terms { allows_dominant_site: !self.forbids_lopsided_sums(), ..terms }
+    }
+
+    /// The encoding of every round, if the study has differential privacy.
+    pub fn noised_encoding(&self, layout: &Layout) -> Result<Option<NoisedEncoding>, EncodingError> {
+        self.privacy.map(|privacy| noised_encoding(&privacy, &self.terms(layout))).transpose()
     }
 
     /// Whether its noise, if it has any, gives the privacy that it promises.

@@ -76,6 +76,7 @@ impl OldCharter {
 
             disclosure: Disclosure { least_cell: 5 },
             least_weight_cap: None,
+            precision: 0.001,
         }
     }
 

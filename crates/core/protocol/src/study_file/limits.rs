@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use toml::Value;
 use wardround_model::UpdateLimits;
-use wardround_secagg::encoding::ClipNorm;
+use wardround_plan::ClipNorm;
 
 use super::{StudyFile, dotted_entries};
 

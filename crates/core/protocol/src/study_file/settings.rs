@@ -7,7 +7,6 @@ use crate::{Settings, Target};
 
 /// An even trade of time for records, which counts the most records in an hour.
 pub const DEFAULT_INCLUSION: f64 = 1.0;
-const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;
 const WEEK_S: f64 = 7.0 * 24.0 * 3600.0;
 const MAX_INCLUSION: f64 = 1000.0;
 const MAX_TRAINER_SETTINGS_BYTES: usize = 64 << 10;
@@ -17,10 +16,6 @@ impl StudyFile {
     pub fn operator_settings(&self) -> Result<Settings, StudyFileError> {
         if !(0.0..=WEEK_S).contains(&self.expected_training_s) {
             return Err(StudyFileError::TrainingTime);
-        }
-        let spot_check_rate = self.spot_check_rate.unwrap_or(DEFAULT_SPOT_CHECK_RATE);
-        if !(0.0..=1.0).contains(&spot_check_rate) {
-            return Err(StudyFileError::SpotCheckRate);
         }
         let inclusion = self.inclusion.unwrap_or(DEFAULT_INCLUSION);
         if !(0.0..=MAX_INCLUSION).contains(&inclusion) {
@@ -35,7 +30,6 @@ impl StudyFile {
             invite: self.invite,
             quorum: self.quorum,
             expected_training_ms: (self.expected_training_s * 1e3).round() as u64,
-            spot_check_millionths: (spot_check_rate * 1e6).round() as u32,
             inclusion_hundredths: (inclusion * 100.0).round() as u32,
             compact_steps: self.compact_steps.unwrap_or(true),
             graph: self.graph,
@@ -65,7 +59,6 @@ impl Settings {
     pub fn check_ranges(&self) -> Result<(), StudyFileError> {
         let rules = [
             (self.expected_training_ms as f64 <= WEEK_S * 1e3, StudyFileError::TrainingTime),
-            (self.spot_check_millionths <= 1_000_000, StudyFileError::SpotCheckRate),
             (f64::from(self.inclusion_hundredths) <= MAX_INCLUSION * 100.0, StudyFileError::Inclusion),
             (self.trainer_settings.len() <= MAX_TRAINER_SETTINGS_BYTES, StudyFileError::SettingsTooLarge),
         ];
