@@ -206,7 +206,7 @@ fn summarize(alliance: &import::Alliance, files: &BTreeSet<Digest>) -> Result<BT
         let summary = StudySummary {
             version: newest.number,
             aborted_round: study.has_open_round.then_some(study.last_round),
-            suspects: study.suspects.keys().cloned().collect(),
+            excused: study.suspects.keys().filter(|_| !study.finished).cloned().collect(),
             missing_versions: study
                 .versions
                 .iter()

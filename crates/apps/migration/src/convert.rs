@@ -1,7 +1,8 @@
 //! Turns the old ledger into the data from which today's starts. No other code knows both.
 //!
-//! What is not named here ends with the migration: the rounds under way, the open inquests, strict mode, the search for a
-//! sender of garbage, and the count of failed attempts at the next version.
+//! What is not named here ends with the migration: the rounds under way, the open inquests with their debts and strikes,
+//! strict mode, the search for a sender of garbage, the packing of tensors, and the count of failed attempts at the next
+//! version.
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -9,7 +10,9 @@ use serde::de::DeserializeOwned;
 use wardround_identity::Signed;
 use wardround_ledger::import;
 use wardround_legacy::ledger as old;
-use wardround_protocol::Charter;
+use wardround_protocol::{Charter, EncodingStatus, RepeatedRound, UploadSize};
+
+use crate::clipping::OldClipping;
 
 pub(crate) fn alliance(mut old: old::Ledger) -> Result<import::Alliance> {
     let from_format =
@@ -66,8 +69,8 @@ fn study(old: &old::Study) -> Result<import::Study> {
         archived_before: old.archived_before,
         kept_on_nodes: old.kept_on_nodes.clone(),
         optimizer_state: old.optimizer_state,
-        calibration: by_field_names(&old.calibration)?,
-        encoding_status: by_field_names(&old.encoding_record.status)?,
+        clipping: by_field_names::<OldClipping>(&old.calibration.clipping())?.converted(),
+        encoding_status: encoding_status(old),
         metrics: by_field_names(&old.metrics)?,
         records_counted_thousandths: old.records_counted_thousandths,
         recent_rounds_ms: old.recent_rounds_ms,
@@ -88,13 +91,29 @@ fn study(old: &old::Study) -> Result<import::Study> {
     })
 }
 
+fn encoding_status(old: &old::Study) -> EncodingStatus {
+    let old = old.encoding_record.status;
+    EncodingStatus {
+        clipped_sites: old.clipped_sites,
+        clipped_versions: old.clipped_versions,
+        recently_clipped_versions: old.recently_clipped_versions,
+        clip_norm: old.clip_norm,
+        upload: old.upload.map(|it| UploadSize { bytes: 4 * it.words, parameters: it.parameters }),
+        repeated_rounds: old.repeated_rounds,
+        // A cause that no longer exists is left to the audit log.
+        last_repeat: old.last_repeat.and_then(|it| by_field_names::<RepeatedRound>(&it).ok()),
+    }
+}
+
 fn opened_sums(old: &old::Study) -> Result<import::OpenedSums> {
     let eras = old.opened_sums.eras.iter().map(|era| {
+        let clipping: Option<OldClipping> = by_field_names(&era.clipping)?;
+        let can_be_repeated = !clipping.as_ref().is_some_and(OldClipping::may_have_cut_a_tensor);
         Ok(import::Era {
             opened: by_field_names(&era.opened)?,
-            outdated: era.outdated,
+            outdated: if can_be_repeated { era.outdated } else { era.opened.len() as u32 },
             weights: era.weights.clone(),
-            clipping: by_field_names(&era.clipping)?,
+            clipping: clipping.as_ref().map(OldClipping::converted),
             exempt: by_field_names(&era.exempt)?,
         })
     });

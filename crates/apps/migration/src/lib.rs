@@ -11,6 +11,7 @@
 
 pub mod backup;
 mod choice;
+mod clipping;
 mod convert;
 mod folder;
 pub mod old_log;

@@ -45,8 +45,8 @@ pub struct StudySummary {
     /// The newest version.
     pub version: u64,
     pub aborted_round: Option<u64>,
-    /// The sites that stay suspended until an operator reinstates them.
-    pub suspects: Vec<Name>,
+    /// The sites that owed an inquest their answers, and are invited again.
+    pub excused: Vec<Name>,
     /// The versions that no folder had, although they were not archived.
     pub missing_versions: Vec<u64>,
 }

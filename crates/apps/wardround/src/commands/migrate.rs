@@ -129,10 +129,10 @@ fn describe(summary: &Summary, here: &BTreeSet<u64>) -> String {
             study.version,
             aborted.unwrap_or_default()
         ));
-        if !study.suspects.is_empty() {
+        if !study.excused.is_empty() {
             lines.push(format!(
-                "  These sites owed an inquest their answers, and stay suspended until `wardround roster reinstate`: {}.",
-                list(&study.suspects)
+                "  These sites owed an inquest their answers, and are invited again, since every upload is now proven: {}.",
+                list(&study.excused)
             ));
         }
         if !study.missing_versions.is_empty() {

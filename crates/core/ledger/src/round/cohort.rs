@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, Statement};
 use wardround_merkle::Tree;
-use wardround_plan::{OptimizerKind, Plan};
+use wardround_plan::Plan;
 use wardround_protocol::{
     CapPermit, Cohort, Context, Event, Exhibit, Graph, Holding, Invitation, Member, Placed, Placement,
 };
@@ -37,7 +37,6 @@ pub(crate) struct Dealt {
 pub(crate) struct CohortTerms {
     pub graph: Graph,
     pub plan: Plan,
-    pub optimizer: OptimizerKind,
     pub weight_cap: Option<u32>,
     pub cap_permit: Option<Signed<CapPermit>>,
 }
@@ -171,7 +170,7 @@ impl Dealt {
         holders: Holders,
         setup: &Setup,
         invitation: &Invitation,
-        CohortTerms { graph, plan, optimizer, weight_cap, cap_permit }: CohortTerms,
+        CohortTerms { graph, plan, weight_cap, cap_permit }: CohortTerms,
         authority: &Authority,
     ) -> Self {
         let (size, quorum, charter) =
@@ -192,7 +191,6 @@ impl Dealt {
             weight_cap,
             cap_permit: cap_permit.map(Box::new),
             plan,
-            optimizer,
             rotation: None,
         };
         context.rotation = charter.privacy.map(|_| draw_rotation(context.digest(), authority));

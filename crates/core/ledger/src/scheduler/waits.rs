@@ -30,10 +30,10 @@ pub(super) struct Waits {
     pub gathering: Duration,
     /// The pause after two or more aborts in a row. Rounds that fail at once must not fill the audit log.
     pub backoff: Duration,
-    /// The wait for the proofs that online sites owe to an inquest. Without this wait, a site that answers at once with
-    /// a false proof could spoil a second round.
+    /// The wait for the answers that online sites owe to an inquest. Without this wait, a site that gives a false
+    /// answer at once could spoil a second round.
     ///
-    /// It runs from the end of the last round. A site has as long to prove as to train. A proof takes seconds however
+    /// It runs from the end of the last round. A site has as long to answer as to train. An answer takes seconds however
     /// small the model is, so with a short time box it has 30 s, but no more than ten boxes.
     pub answering: Duration,
     /// The most by which one answer lengthens that wait. Without a limit, each of a few accomplices could double the wait

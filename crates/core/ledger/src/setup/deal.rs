@@ -41,6 +41,7 @@ impl Setup {
             Refusal::WrongContext,
         )?;
         let well_formed = (1..=charter.max_weight).contains(&dealing.weight)
+            && dealing.noise.is_some() == charter.privacy.is_some()
             && (is_verified || dealing.mask_key.is_valid());
         require(well_formed, Refusal::Malformed)?;
         let ShareCheck::Stored { place, storing_nodes } = shares else { return Err(Refusal::Malformed) };

@@ -150,7 +150,6 @@ impl Study {
         let terms = CohortTerms {
             graph: self.settings.graph,
             plan: self.next_plan(shared.roster),
-            optimizer: self.settings.optimizer.kind(),
             weight_cap: self.weight_cap(),
             cap_permit: self.needed_permit(),
         };
