@@ -21,10 +21,7 @@ mod tests;
 mod transcript;
 mod verifier;
 
-pub use blame::{
-    Answer, Case, Edge, Inquest, Judged, MaskWords, NoAnswer, NotEvidence, Offence, OpenedMasks, Question,
-    TrueEdge, Verdict,
-};
+pub use blame::{Answer, Case, Edge, Judged, MaskWords, NoAnswer, NotEvidence, OpenedMasks, Question};
 pub use commit::Engine;
 pub use commit::ProveError;
 pub use layout::{Layout, LayoutError, Row, Run};

@@ -35,11 +35,11 @@ pub struct Case<'a> {
     pub counted_neighbours: &'a BTreeSet<u32>,
 }
 
-/// A site's reply. It signs `bytes`, and each edge by itself so that the other end can be shown it.
+/// A site's reply. It signs `bytes`, and its edges apart so that their other ends can be shown them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
     pub bytes: Vec<u8>,
-    /// One for each counted neighbour, in order. They are also in `bytes`, and need not be sent again.
+    /// One for each counted neighbour, in order. They are also in `bytes`.
     pub edges: Vec<Edge>,
 }
 
@@ -57,12 +57,9 @@ pub enum NoAnswer {
     WordsDiffer,
 }
 
-/// An answer that has been checked, for an [`Inquest`](crate::Inquest) to record.
+/// An answer that has been checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Judged {
-    pub(super) context: [u8; 32],
-    pub(super) row: u32,
-    pub(super) ring_index: u32,
     edges: Option<Vec<Edge>>,
 }
 
@@ -88,8 +85,7 @@ impl Question {
         if !answer.starts_with(&self.digest(case)) {
             return Err(NotEvidence);
         }
-        let edges = self.proven_edges(case, known, answer);
-        Ok(Judged { context: self.context, row: self.row.index as u32, ring_index: case.ring_index, edges })
+        Ok(Judged { edges: self.proven_edges(case, known, answer) })
     }
 
     /// The exact length of the answer of a site with so many counted neighbours.
@@ -157,8 +153,7 @@ impl Question {
             limit_blinding: Scalar::ZERO,
         };
 
-        let mut bytes =
-            Vec::from_iter(self.digest(case).into_iter().chain(edges.iter().flat_map(|edge| edge.point)));
+        let mut bytes = Vec::from_iter(self.digest(case).into_iter().chain(edges.iter().flatten().copied()));
         let mut writer = Writer::new(Label::CarryProof.hasher(&[&bytes]));
         let prepared = norm::Prepared::new(engine, self.shape(neighbours.len()), rng);
         prepared.prove(&mut writer, &witness, rng).expect("a vector never stops");
@@ -182,9 +177,7 @@ impl Question {
             (Reader::new(Label::CarryProof.hasher(&[head]), proof), Equations::new(&[answer]));
         norm::verify(&self.shape(neighbours.len()), &claim, &mut reader, &mut equations).ok()?;
         reader.finish().ok()?;
-        let edge = |(&other, &point): (&u32, &[u8; 32])| self.encoded_edge([own, other], point);
-        Equations::all_hold([&equations])
-            .then(|| neighbours.iter().zip(encoded.as_chunks().0).map(edge).collect())
+        Equations::all_hold([&equations]).then(|| encoded.as_chunks().0.to_vec())
     }
 
     /// `<q, G> - O - C_r`.

@@ -13,35 +13,13 @@ use crate::hash::Label;
 use crate::rows::{group, in_ranges};
 use crate::seeds::{Seed, Seeds, derived};
 
-/// A hiding commitment to one row of an edge. Two honest ends make equal values, and each signs its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Edge {
-    #[serde(with = "hex")]
-    pub context: [u8; 32],
-    pub row: u32,
-    /// The ring indices of the ends, the lower first.
-    pub ends: [u32; 2],
-    #[serde(with = "hex")]
-    pub point: [u8; 32],
-}
+/// A hiding commitment to one row of an edge. Two honest ends make the same point, and each signs it.
+pub type Edge = [u8; 32];
 
-/// An edge as its disclosed seed makes it, which settles a dispute.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TrueEdge(pub(super) Edge);
-
-/// The point `O`, which commits to one row of those masks of a site that unmasking opened. The log keeps it, so that an
-/// auditor needs no seeds.
+/// The point `O`, which commits to one row of those masks of a site that unmasking opened. The log keeps it, so that
+/// an inquest needs no seeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenedMasks(#[serde(with = "hex")] pub(super) [u8; 32]);
-
-impl Edge {
-    /// Whether a site that made this edge may disclose its seed, given that the other end has signed `theirs`. Honest ends
-    /// never dispute, even if they were asked about different rows.
-    pub fn is_disputed_by(&self, theirs: &Self) -> bool {
-        (self.context, self.row, self.ends) == (theirs.context, theirs.row, theirs.ends)
-            && self.point != theirs.point
-    }
-}
 
 impl Question {
     /// For a node. `opened` has the seeds of one counted site that unmasking opened. There is no result if they are of
@@ -67,9 +45,9 @@ impl Question {
         self.edges_with(Engine::portable(), seeds, counted_neighbours, mask_words)
     }
 
-    /// For a node or an auditor, who must have checked that `seed` is the one on which these two sites' keys agree.
-    pub fn true_edge(&self, ends: [u32; 2], seed: &Seed, mask_words: MaskWords) -> TrueEdge {
-        TrueEdge(self.edge(ends, seed, public_row(&self.mask_row(seed, mask_words))))
+    /// For a node or an auditor, who must have checked that `seed` is the one on which the two ends' keys agree.
+    pub fn true_edge(&self, seed: &Seed, mask_words: MaskWords) -> Edge {
+        self.edge(seed, public_row(&self.mask_row(seed, mask_words)))
     }
 
     /// The sum of some masks modulo the words, as signed integers.
@@ -93,19 +71,15 @@ impl Question {
     ) -> Option<Vec<Edge>> {
         /// The widest kernel has this many lanes.
         const GROUP: usize = 8;
-        let pairs: Option<Vec<_>> =
-            neighbours.iter().map(|&other| Some((other, seeds.pair(other)?.seed))).collect();
+        let pairs: Option<Vec<_>> = neighbours.iter().map(|&other| Some(seeds.pair(other)?.seed)).collect();
         let pairs = pairs.filter(|_| seeds.context == self.context)?;
         let columns = self.layout.columns();
         let edges = |index: usize| {
             let pairs = &pairs[group(index, GROUP, pairs.len())];
             let mut rows = Zeroizing::new(Vec::with_capacity(GROUP * columns));
-            pairs.iter().for_each(|(_, seed)| rows.extend(self.mask_row(seed, mask_words).iter()));
+            pairs.iter().for_each(|seed| rows.extend(self.mask_row(seed, mask_words).iter()));
             let points = engine.committer(columns).random_rows(&rows, self.row.word_bits.into());
-            pairs
-                .iter()
-                .zip(points)
-                .map(|(&(other, seed), point)| self.edge([seeds.ring_index, other], seed, point))
+            pairs.iter().zip(points).map(|(seed, point)| self.edge(seed, point))
         };
         let ranges: Vec<Vec<_>> = in_ranges(pairs.len().div_ceil(GROUP), GROUP * columns, |groups| {
             groups.flat_map(edges).collect()
@@ -114,19 +88,10 @@ impl Question {
     }
 
     /// `E = <μ, G> - ρ H + ρ′ J`, with the signs of the lower end. `words` is its first term.
-    fn edge(&self, ends: [u32; 2], seed: &Seed, words: Point) -> Edge {
+    fn edge(&self, seed: &Seed, words: Point) -> Edge {
         let [row_blinding, edge_blinding] =
             [Label::RowBlinding, Label::EdgeBlinding].map(|label| derived(label, seed, self.row.index));
         let point = words - Blinder::H.times(&row_blinding) + Blinder::J.times(&edge_blinding);
-        self.encoded_edge(ends, point.compress().0)
-    }
-
-    pub(super) fn encoded_edge(&self, [one, other]: [u32; 2], point: [u8; 32]) -> Edge {
-        Edge {
-            context: self.context,
-            row: self.row.index as u32,
-            ends: [one.min(other), one.max(other)],
-            point,
-        }
+        point.compress().0
     }
 }

@@ -1,12 +1,10 @@
-//! Blame, which examines one row of a spoiled sum and names the site or the node at fault.
+//! The mathematics of blame, which examines one row of a spoiled sum. The ledger keeps the replies, and draws the verdict.
 
 mod answer;
 mod edge;
-mod inquest;
 
 pub use answer::{Answer, Case, Judged, NoAnswer};
-pub use edge::{Edge, OpenedMasks, TrueEdge};
-pub use inquest::{Inquest, Offence, Verdict};
+pub use edge::{Edge, OpenedMasks};
 
 use zeroize::Zeroizing;
 

@@ -13,11 +13,12 @@ fn safe_round(word_bits: u8) -> Round {
     Round::honest(reported(&[run(300, word_bits, 2)], &[0, 1 << 26]), |site| values(300, 100, site.into()))
 }
 
-/// An inquest on the row that the sum check names.
+/// The sites' answers about the row that the sum check names.
 pub struct Hearing<'a> {
     round: &'a Round,
     question: Question,
-    pub inquest: Inquest,
+    neighbours: BTreeMap<u32, BTreeSet<u32>>,
+    answers: BTreeMap<u32, Judged>,
 }
 
 impl<'a> Hearing<'a> {
@@ -28,7 +29,13 @@ impl<'a> Hearing<'a> {
 
     fn on(round: &'a Round, row: usize) -> Self {
         let question = Question::new(round.layout(), CONTEXT, row).unwrap();
-        Self { round, inquest: Inquest::new(&question, &round.counted(), are_neighbours), question }
+        let of = |site: u32| {
+            let is_neighbour =
+                |&other: &u32| other != site && are_neighbours(site.min(other), site.max(other));
+            (site, round.counted().into_iter().filter(is_neighbour).collect())
+        };
+        let neighbours = round.counted().into_iter().map(of).collect();
+        Self { round, question, neighbours, answers: BTreeMap::new() }
     }
 
     fn case(&self, site: u32) -> Case<'_> {
@@ -39,7 +46,7 @@ impl<'a> Hearing<'a> {
             commitments: &sent.proven.commitments,
             words: &sent.words[row.first_value as usize..][..row.len],
             opened: self.question.opened_masks(&self.round.opened(site), &mask_words).unwrap(),
-            counted_neighbours: self.inquest.counted_neighbours(site).unwrap(),
+            counted_neighbours: &self.neighbours[&site],
         }
     }
 
@@ -59,37 +66,33 @@ impl<'a> Hearing<'a> {
         let answer =
             self.question.unchecked_answer(&self.case(site), &seeds(site), &shifted, &mut rng(1)).unwrap();
         let judged = self.question.judge(&self.case(site), &answer.bytes).unwrap();
-        self.inquest.record_answer(&judged).unwrap();
+        self.answers.insert(site, judged);
     }
 
     pub fn all_answer_but(&mut self, others: &[u32]) {
         self.round.sent.keys().filter(|site| !others.contains(site)).for_each(|&site| self.answer(site, &[]));
     }
 
+    pub fn false_answers(&self) -> Vec<u32> {
+        self.answers.iter().filter(|(_, judged)| judged.edges().is_none()).map(|(&site, _)| site).collect()
+    }
+
+    /// The edges of true answers that are not what their seeds make, each by its signer and then its other end.
+    fn false_edges(&self) -> Vec<(u32, u32)> {
+        let edges = self.answers.iter().flat_map(|(&site, judged)| {
+            let edges = self.neighbours[&site].iter().zip(judged.edges().unwrap_or_default());
+            edges.map(move |(&other, edge)| (site, other, edge))
+        });
+        let truth = |site, other| self.question.true_edge(&pair_seed(site, other), &mask_words);
+        edges
+            .filter(|&(site, other, edge)| *edge != truth(site, other))
+            .map(|edge| (edge.0, edge.1))
+            .collect()
+    }
+
     fn edges(&self, site: u32) -> Vec<Edge> {
-        self.question
-            .edges(&seeds(site), self.inquest.counted_neighbours(site).unwrap(), &mask_words)
-            .unwrap()
+        self.question.edges(&seeds(site), &self.neighbours[&site], &mask_words).unwrap()
     }
-
-    /// Settles each dispute that has a willing end, and returns those edges.
-    fn disclose(&mut self, is_willing: impl Fn(u32) -> bool) -> Vec<[u32; 2]> {
-        let mut disclosed = Vec::new();
-        loop {
-            let Some(ends) = self.inquest.disputes().find(|ends| ends.iter().any(|&end| is_willing(end)))
-            else {
-                return disclosed;
-            };
-            self.inquest
-                .record_disclosure(&self.question.true_edge(ends, &pair_seed(ends[0], ends[1]), &mask_words))
-                .unwrap();
-            disclosed.push(ends);
-        }
-    }
-}
-
-pub fn only_convicts(site: u32, offence: Offence) -> Verdict {
-    Verdict { convicted: BTreeMap::from([(site, offence)]), ..Verdict::default() }
 }
 
 #[test]
@@ -111,22 +114,9 @@ fn a_site_whose_words_differ_from_its_commitments_is_convicted_by_its_answer() {
             let mut hearing = Hearing::new(&round, round.unmasked());
             assert_eq!(hearing.honest_answer(&hearing.case(3)), Err(NoAnswer::WordsDiffer));
             hearing.all_answer_but(&[]);
-            assert_eq!(hearing.inquest.verdict(), only_convicts(3, Offence::FalseAnswer));
-            assert_eq!(hearing.inquest.disputes().count(), 0);
+            assert_eq!((hearing.false_answers(), hearing.false_edges()), (vec![3], vec![]));
         }
     }
-}
-
-#[test]
-fn a_silent_culprit_is_suspended_even_if_it_signs_its_edges() {
-    let mut round = safe_round(16);
-    round.change_word(3, 0, 1);
-    let mut hearing = Hearing::new(&round, round.unmasked());
-    hearing.all_answer_but(&[3]);
-    let suspended = Verdict { suspended: [3].into(), ..Verdict::default() };
-    assert_eq!(hearing.inquest.verdict(), Verdict { unmatched: [1, 2, 4].into(), ..suspended.clone() });
-    hearing.inquest.record_edges(3, &hearing.edges(3)).unwrap();
-    assert_eq!(hearing.inquest.verdict(), suspended);
 }
 
 #[test]
@@ -138,99 +128,35 @@ fn a_flipped_bit_in_a_node_blames_no_site() {
             words[index] ^= 1 << bit;
             let mut hearing = Hearing::new(&round, words);
             for site in round.counted() {
-                assert!(!hearing.inquest.verdict().blames_a_node());
                 let answer = hearing.honest_answer(&hearing.case(site)).unwrap();
                 assert_eq!(answer.bytes.len(), hearing.question.answer_bytes(answer.edges.len()));
                 let judged = hearing.question.judge(&hearing.case(site), &answer.bytes).unwrap();
-                hearing.inquest.record_answer(&judged).unwrap();
+                hearing.answers.insert(site, judged);
             }
-            assert!(hearing.inquest.verdict().blames_a_node());
+            assert_eq!((hearing.false_answers(), hearing.false_edges()), (vec![], vec![]));
         }
     }
 }
 
 #[test]
-fn an_error_hidden_in_an_edge_with_an_honest_site_convicts_the_cheat() {
+fn an_error_can_be_hidden_only_in_a_false_edge() {
     let mut round = safe_round(16);
     round.change_word(3, 0, 7);
     for other in [2, 4] {
         let mut hearing = Hearing::new(&round, round.unmasked());
         hearing.answer(3, &[(other, 7)]);
         hearing.all_answer_but(&[3]);
-        assert_eq!(hearing.inquest.verdict().suspended, [3, other].into());
-        assert_eq!(hearing.disclose(|site| site != 3), [[other.min(3), other.max(3)]]);
-        assert_eq!(hearing.inquest.verdict(), only_convicts(3, Offence::FalseEdge));
+        assert_eq!((hearing.false_answers(), hearing.false_edges()), (vec![], vec![(3, other)]));
     }
 }
 
 #[test]
-fn an_error_relayed_to_a_site_that_lost_its_upload_is_exposed_by_that_sites_edges() {
-    let mut round = safe_round(16);
-    round.change_word(0, 0, 7);
-    let mut hearing = Hearing::new(&round, round.unmasked());
-    hearing.answer(0, &[(2, 7)]);
-    hearing.answer(2, &[(0, -7), (4, 7)]);
-    hearing.all_answer_but(&[0, 2, 4]);
-    let verdict = hearing.inquest.verdict();
-    assert_eq!(verdict, Verdict { suspended: [4].into(), unmatched: [2, 3, 6].into(), ..Verdict::default() });
-
-    hearing.inquest.record_edges(4, &hearing.edges(4)).unwrap();
-    assert_eq!(hearing.disclose(|site| site == 4), [[2, 4]]);
-    hearing.answer(4, &[]);
-    assert_eq!(hearing.inquest.verdict(), only_convicts(2, Offence::FalseEdge));
-}
-
-#[test]
-fn a_site_whose_masks_are_all_faulty_loses_only_one_edge() {
-    let mut round = safe_round(16);
-    round.change_word(1, 0, 4);
-    for is_first in [true, false] {
-        let mut hearing = Hearing::new(&round, round.unmasked());
-        if !is_first {
-            hearing.all_answer_but(&[1]);
-        }
-        hearing.answer(1, &[(0, 1), (2, 1), (3, 1), (7, 1)]);
-        hearing.all_answer_but(&[1]);
-        assert_eq!(hearing.inquest.disputes().count(), 1);
-        assert_eq!(hearing.disclose(|_| true).len(), 1);
-        assert_eq!(hearing.inquest.verdict(), only_convicts(1, Offence::FalseEdge));
-    }
-}
-
-#[test]
-fn a_site_cannot_sign_true_edges_and_then_answer_with_false_ones() {
-    let mut round = safe_round(16);
-    round.change_word(3, 0, 7);
-    let mut hearing = Hearing::new(&round, round.unmasked());
-    hearing.all_answer_but(&[3]);
-    hearing.inquest.record_edges(3, &hearing.edges(3)).unwrap();
-    hearing.answer(3, &[(4, 7)]);
-    assert_eq!(hearing.inquest.verdict(), only_convicts(3, Offence::FalseEdge));
-}
-
-#[test]
-fn honest_ends_never_dispute_even_when_asked_about_different_rows() {
+fn a_site_makes_the_edges_of_its_answer_without_its_upload_and_others_for_another_row() {
     let round = safe_round(16);
     let [one, other] = [0, 1].map(|row| Hearing::on(&round, row));
-    let (own, theirs, elsewhere) = (one.edges(0)[0], one.edges(1)[0], other.edges(1)[0]);
-    assert_eq!(own, theirs);
-    assert_ne!(own.point, elsewhere.point);
-    assert!(
-        !own.is_disputed_by(&theirs)
-            && !own.is_disputed_by(&elsewhere)
-            && !own.is_disputed_by(&one.edges(1)[1])
-    );
-    assert!(own.is_disputed_by(&Edge { point: elsewhere.point, ..own }));
-
-    let mut inquest = one.inquest.clone();
-    assert_eq!(inquest.record_edges(1, &other.edges(1)), Err(NotEvidence));
-    assert_eq!(inquest.record_edges(1, &one.edges(1)[1..]), Err(NotEvidence));
-    assert_eq!(inquest.record_edges(ABSENT, &[]), Err(NotEvidence));
-    [0, 1].into_iter().for_each(|site| inquest.record_edges(site, &one.edges(site)).unwrap());
-    assert_eq!(
-        inquest.record_disclosure(&one.question.true_edge([0, 1], &[9; 16], &mask_words)),
-        Err(NotEvidence)
-    );
+    assert_eq!(one.edges(0), one.honest_answer(&one.case(0)).unwrap().edges);
+    assert_eq!(one.edges(0)[0], one.edges(1)[0]);
+    assert_ne!(one.edges(0)[0], other.edges(1)[0]);
 }
 
 #[test]
@@ -268,7 +194,7 @@ fn a_site_refuses_a_narrow_row_whether_or_not_its_values_fit() {
 }
 
 #[test]
-fn no_honest_site_is_convicted_or_exposed_whatever_colluders_do() {
+fn colluders_who_relay_an_error_end_with_a_false_answer_or_an_edge_that_its_other_end_denies() {
     let honest = safe_round(16);
     for seed in 0..40 {
         let (mut round, mut dice) = (honest.clone(), rng(seed));
@@ -281,37 +207,16 @@ fn no_honest_site_is_convicted_or_exposed_whatever_colluders_do() {
         // The error is passed along edges for as long as it is in a cheat's hands, or until one keeps it.
         let (mut shifts, mut holder) = (vec![Vec::new(); SITES as usize], cheats[0]);
         while cheats.contains(&holder) && dice.random_ratio(5, 6) {
-            let next = **Vec::from_iter(hearing.inquest.counted_neighbours(holder).unwrap())
-                .choose(&mut dice)
-                .unwrap();
+            let next = **Vec::from_iter(&hearing.neighbours[&holder]).choose(&mut dice).unwrap();
             shifts[holder as usize].push((next, 7));
             shifts[next as usize].extend(cheats.contains(&next).then_some((holder, -7)));
             holder = next;
         }
-        sites.shuffle(&mut dice);
-        let mut answered = BTreeSet::new();
-        for site in sites {
-            match dice.random_range(0..8) {
-                0 => {}
-                1 => hearing.inquest.record_edges(site, &hearing.edges(site)).unwrap(),
-                _ => {
-                    hearing.answer(site, &shifts[site as usize]);
-                    answered.insert(site);
-                }
-            }
-            let disclosed = hearing.disclose(|site| !cheats.contains(&site));
-            assert!(disclosed.iter().all(|ends| ends.iter().any(|end| cheats.contains(end))), "seed {seed}");
-            hearing.inquest = postcard::from_bytes(&postcard::to_stdvec(&hearing.inquest).unwrap()).unwrap();
-        }
-        let Verdict { convicted, suspended, unmatched } = hearing.inquest.verdict();
-        assert!(convicted.keys().all(|site| cheats.contains(site)), "seed {seed}");
-        assert!(
-            suspended.iter().all(|site| cheats.contains(site) || !answered.contains(site)),
-            "seed {seed}"
-        );
-        assert!(
-            convicted.keys().chain(&suspended).chain(&unmatched).any(|site| cheats.contains(site)),
-            "seed {seed}"
-        );
+        sites.iter().for_each(|&site| hearing.answer(site, &shifts[site as usize]));
+        let (answers, edges) = (hearing.false_answers(), hearing.false_edges());
+        let liars = answers.iter().chain(edges.iter().map(|(signer, _)| signer));
+        assert!(liars.into_iter().all(|site| cheats.contains(site)), "seed {seed}");
+        let is_denied = |&(signer, other): &(u32, u32)| !edges.contains(&(other, signer));
+        assert!(!answers.is_empty() || edges.iter().any(is_denied), "seed {seed}");
     }
 }

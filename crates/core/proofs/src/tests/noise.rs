@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand_distr::StandardNormal;
 
-use super::blame::{Hearing, only_convicts};
+use super::blame::Hearing;
 use super::cheat::{commit, scalar};
 use super::round::*;
 use crate::group::{Blinder, Point, Scalar, decode_points, public_row};
@@ -67,7 +67,7 @@ fn a_site_that_masks_other_noise_than_it_pledged_is_convicted() {
     noise(3).into_iter().enumerate().for_each(|(index, noise)| round.change_word(3, index, 1000 - noise));
     let mut hearing = Hearing::new(&round, round.unmasked());
     hearing.all_answer_but(&[]);
-    assert_eq!(hearing.inquest.verdict(), only_convicts(3, Offence::FalseAnswer));
+    assert_eq!(hearing.false_answers(), [3]);
 }
 
 #[test]
