@@ -1,220 +1,211 @@
-//! What is asked and answered in an inquest. `docs/inquest.md` is the specification.
+//! What is asked and answered in an inquest, which follows a sum that does not open its commitments. `docs/proofs.md` is the
+//! specification.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, PublicKey, Signature, Signed, Statement};
-use wardround_secagg::inquest::{
-    Challenge, Claim, Commitments, Edge, Probe, Projection, Projector, Scope, Shape, Smallness,
-};
-use wardround_secagg::{Disclosure, End, RingIndex};
+use wardround_encoding::width_of;
+use wardround_identity::{Digest, Signed, Statement};
+use wardround_proofs::{self as proofs, Edge, Judged, Layout, OpenedMasks};
+use wardround_secagg::{Disclosure, End, RingIndex, mask_words};
 
-use crate::{Committee, Endorsement, Placement, SealSummary};
-
-/// Why a round's sites must answer for their uploads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum InquestCause {
-    /// The round aborted on a sum that honest sites cannot make.
-    Garbage,
-    /// The size histograms moved a bound far, or had the round repeated. Honest updates can do that, and so can forged size histograms.
-    SizeChange,
-    /// The round was saved, and drawn by lot or asked for by an operator.
-    SpotCheck,
-    /// The round was saved with a sum that is within the sites' bounds, but larger than their size reports allow.
-    Understated,
-}
+use crate::upload_format::words_of;
+use crate::{Committee, Endorsement, Placement, SealSummary, Slice, bytes_of_row};
 
 /// The inquests that concern one site, as of the site events that bring it.
 ///
-/// A site keeps a round's secrets until a list of pending proofs from after that round leaves it out.
+/// A site keeps a round's secrets until a list from after that round leaves it out.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PendingProofs {
+pub struct PendingQuestions {
     /// Names what the site is asked to do. It is the default if there is nothing to say.
     pub digest: Digest,
     pub rounds: Vec<u64>,
-    /// A request for each round in which there is something to do. They are left out if the site's poll had this
-    /// digest.
-    pub proof_requests: Vec<ProofRequest>,
+    /// One for each round in which there is something to do. They are left out if the site's poll had this digest.
+    pub questions: Vec<SiteQuestion>,
 }
 
 /// An inquest's question to one site. It repeats all that the site once heard of the round, so that a site need keep
 /// only a few hashes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ProofRequest {
+pub struct SiteQuestion {
     pub placement: Placement,
     pub committee: Arc<Committee>,
     pub seal: Arc<SealSummary>,
     pub endorsement: Arc<Endorsement>,
-    pub challenge: Challenge,
-    pub scope: Scope,
-    pub residue: Projection,
+    /// What the site's upload proved.
+    pub statement: proofs::Statement,
+    pub row: u32,
+    pub opened: OpenedMasks,
     /// False once the log has the site's answer.
     pub wants_answer: bool,
-    /// What neighbours signed that differs from what this site did, by their ring indices.
-    pub disputes: Vec<(RingIndex, Attestation)>,
+    /// The edges of one neighbour, whose edge with this site differs from the site's own.
+    pub dispute: Option<Arc<Signed<Edges>>>,
 }
 
-/// What all the sites of one inquest are asked.
+/// The row that all the sites of one inquest are asked about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
     pub study: Digest,
     pub round: u64,
     pub context: Digest,
-    pub challenge: Challenge,
-    pub shape: Shape,
-    pub scope: Scope,
-}
-
-/// A site's word on the projection of the mask that it shares with one neighbour.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EdgeClaim {
-    pub question: Question,
-    pub own: End,
-    pub other: End,
-    pub commitments: Digest,
-}
-
-/// A signed [`EdgeClaim`], less what its reader knows already.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attestation {
-    pub commitments: Digest,
-    pub signature: Signature,
+    /// The digest of the layout of the round's uploads.
+    pub layout: [u8; 32],
+    pub row: u32,
 }
 
 /// What a site sends to an inquest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum InquestProof {
-    Answer(Box<Signed<Answer>>),
-    Opening(EdgeOpening),
+pub enum Reply {
+    Answer(Box<FullAnswer>),
+    /// From a site that cannot answer. Its edges still keep a neighbour from hiding an error behind it.
+    Edges(Signed<Edges>),
+    Disclosure(EdgeDisclosure),
 }
 
-/// A site's word that its upload hid nothing large and no forged size histogram. It can be checked without anything else.
+/// An answer, with what ties it to the site's upload and to its neighbours' answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FullAnswer {
+    pub answer: Signed<Answer>,
+    /// The edges that the answer's proof is about. They are signed apart, so that a neighbour can be shown them.
+    pub edges: Signed<Edges>,
+    /// Shows that the answer's words are those of the upload.
+    pub slice: Slice,
+}
+
+/// A site's word that one row of its masked words holds what it committed to. It can be checked without anything else.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     pub question: Question,
+    pub ring_index: RingIndex,
+    pub statement: proofs::Statement,
+    /// All the commitments of the upload.
+    pub commitments: Bytes,
+    /// The row's masked words.
+    pub words: Vec<u64>,
+    pub opened: OpenedMasks,
+    pub counted_neighbours: BTreeSet<u32>,
+    pub proof: Bytes,
+}
+
+/// A site's commitments to one row of each mask that it shares with a counted neighbour. They hide the masks, and two
+/// honest ends sign the same point.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Edges {
+    pub question: Question,
     pub own: End,
-    pub claim: Claim,
-    /// One for each counted neighbour, by ring index.
-    pub edges: Vec<AnsweredEdge>,
-    pub proof: Smallness,
+    /// The other end of each edge with its point, by ascending ring index.
+    pub points: Vec<(End, Edge)>,
 }
 
+/// Makes the seed of one disputed edge public, so that anyone can see which end lied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AnsweredEdge {
-    pub other: End,
-    pub commitments: Commitments,
-    /// The signature of the [`EdgeClaim`].
-    pub signature: Signature,
-}
-
-/// Makes one disputed mask public, so that anyone can see which end lied.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EdgeOpening {
-    pub study: Digest,
-    pub round: u64,
+pub struct EdgeDisclosure {
+    pub question: Question,
     pub other: RingIndex,
     pub disclosure: Disclosure,
 }
 
-/// A signed claim, with the opening that shows it to be false.
+/// Signed edges, with the disclosure that shows one of them to be false.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FalseEdge {
-    pub claim: Signed<EdgeClaim>,
+    pub edges: Signed<Edges>,
+    /// The other end of the false edge.
+    pub other: RingIndex,
+    pub layout: Layout,
     pub disclosure: Disclosure,
-    /// Whether the claim's signer opened the edge, and not the other end.
+    /// Whether the edges' signer made the disclosure, and not the other end.
     pub by_signer: bool,
 }
 
-impl InquestCause {
-    /// Whether honest sites alone can have brought the inquest about.
-    pub fn may_be_harmless(self) -> bool {
-        matches!(self, Self::SizeChange | Self::SpotCheck)
-    }
-}
-
-impl InquestProof {
-    pub fn study(&self) -> Digest {
+impl Reply {
+    pub fn question(&self) -> &Question {
         match self {
-            Self::Answer(answer) => answer.body.question.study,
-            Self::Opening(opening) => opening.study,
+            Self::Answer(full) => &full.answer.body.question,
+            Self::Edges(edges) => &edges.body.question,
+            Self::Disclosure(disclosure) => &disclosure.question,
         }
+    }
+
+    pub fn study(&self) -> Digest {
+        self.question().study
     }
 
     pub fn round(&self) -> u64 {
-        match self {
-            Self::Answer(answer) => answer.body.question.round,
-            Self::Opening(opening) => opening.round,
-        }
+        self.question().round
     }
 }
 
 impl Question {
-    pub fn probe(&self) -> Probe {
-        Projector::new(&self.challenge, self.shape).probe(self.scope)
+    /// The question as the mathematics needs it. There is none unless `layout` is the one named, and has the row.
+    pub fn in_layout(&self, layout: &Layout) -> Option<proofs::Question> {
+        let question = proofs::Question::new(layout, *self.context.as_bytes(), self.row as usize);
+        question.filter(|_| *layout.digest() == self.layout)
     }
 
-    /// What one site's [`Smallness`] proof is bound to.
-    pub fn binding(&self, site: End) -> Digest {
-        Digest::of_value("wardround answer binding v1", &(self, site))
-    }
-
-    pub fn edge_claim(&self, own: End, other: End, commitments: &Commitments) -> EdgeClaim {
-        EdgeClaim { question: *self, own, other, commitments: digest_of(commitments) }
-    }
-
-    /// What both ends should have signed, if `ends.0` has truly opened their edge.
-    pub fn true_edge(&self, ends: (End, End), disclosure: &Disclosure) -> Option<Digest> {
-        let edge = Edge::opened(self.context.as_bytes(), &self.probe(), ends, disclosure)?;
-        Some(digest_of(&edge.commitments()))
-    }
-}
-
-impl Attestation {
-    pub fn signed(&self, question: Question, own: End, other: End) -> Signed<EdgeClaim> {
-        Signed {
-            body: EdgeClaim { question, own, other, commitments: self.commitments },
-            signature: self.signature,
-        }
+    /// The row's words, if the slice shows them to be those of the upload with this hash.
+    ///
+    /// # Panics
+    /// If `layout` lacks the row.
+    pub fn words_in(&self, layout: &Layout, slice: &Slice, upload: &Digest) -> Option<Vec<u64>> {
+        let row = layout.row(self.row as usize);
+        let bytes = slice.open(upload, bytes_of_row(layout, row.index))?;
+        let values = words_of(width_of(&row), row.len, &bytes).to_signed();
+        Some(values.into_iter().map(|value| row.word(value)).collect())
     }
 }
 
 impl Answer {
-    /// Whether `signer` signed each edge, and the proof holds. It takes some tens of milliseconds.
-    pub fn holds(&self, signer: &PublicKey) -> bool {
-        let is_signed = |edge: &AnsweredEdge| {
-            edge.attestation().signed(self.question, self.own, edge.other).verify(signer).is_ok()
-        };
-        let edges = self.edges.iter().map(|edge| (&edge.commitments, self.own < edge.other));
-        self.edges.iter().all(is_signed)
-            && self.proof.holds(self.question.binding(self.own).as_bytes(), &self.claim, edges)
+    /// The facts that the answer is about.
+    pub fn case(&self) -> proofs::Case<'_> {
+        proofs::Case {
+            statement: &self.statement,
+            ring_index: self.ring_index.0,
+            commitments: &self.commitments,
+            words: &self.words,
+            opened: self.opened,
+            counted_neighbours: &self.counted_neighbours,
+        }
+    }
+
+    /// Checks the proof, which takes up to a second. There is no result if it is about other facts than the answer's.
+    pub fn judge(&self) -> Option<Judged> {
+        self.question.in_layout(self.statement.layout())?.judge(&self.case(), &self.proof).ok()
+    }
+
+    pub fn is_false(&self) -> bool {
+        self.judge().is_some_and(|judged| judged.edges().is_none())
     }
 }
 
-impl AnsweredEdge {
-    pub fn attestation(&self) -> Attestation {
-        Attestation { commitments: digest_of(&self.commitments), signature: self.signature }
+impl Edges {
+    /// The edge with this neighbour: its other end, and its point.
+    pub fn with(&self, other: RingIndex) -> Option<(End, Edge)> {
+        let index = self.points.binary_search_by_key(&other, |(end, _)| end.ring_index).ok()?;
+        Some(self.points[index])
     }
 }
 
 impl FalseEdge {
-    /// Whether the claim is not what the opened mask gives. It expands that mask.
+    /// Whether the signed point is not the one that the disclosed seed makes.
     pub fn is_shown(&self) -> bool {
-        let EdgeClaim { question, own, other, commitments } = self.claim.body;
+        self.points().is_some_and(|(signed, truth)| signed != truth)
+    }
+
+    fn points(&self) -> Option<(Edge, Edge)> {
+        let Edges { question, own, .. } = self.edges.body;
+        let (other, signed) = self.edges.body.with(self.other)?;
         let ends = if self.by_signer { (own, other) } else { (other, own) };
-        question.shape.is_plausible()
-            && question.true_edge(ends, &self.disclosure).is_some_and(|truth| truth != commitments)
+        let seed = self.disclosure.edge_seed(question.context.as_bytes(), ends)?;
+        Some((signed, question.in_layout(&self.layout)?.true_edge(&seed, &mask_words)))
     }
 }
 
-impl Statement for EdgeClaim {
-    const DOMAIN: &'static str = "wardround edge v1";
+impl Statement for Edges {
+    const DOMAIN: &'static str = "wardround edges v1";
 }
 
 impl Statement for Answer {
-    const DOMAIN: &'static str = "wardround answer v1";
-}
-
-fn digest_of(commitments: &Commitments) -> Digest {
-    Digest::of_value("wardround commitments v1", commitments)
+    const DOMAIN: &'static str = "wardround answer v2";
 }

@@ -5,7 +5,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use wardround_identity::{Membership, PublicKey, Signed, codec};
 use wardround_secagg::Culprit;
 
-use crate::{Answer, Charter, Context, Dealing, FalseEdge, Grievance, Question, WrongSecret, WrongShare};
+use crate::{
+    Answer, Charter, Context, Dealing, FalseEdge, Grievance, Line, Question, Trailer, WrongSecret, WrongShare,
+};
 
 /// A charge against one site, with all that is needed to check it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,9 +25,11 @@ pub struct Conviction {
 pub enum Offence {
     /// A dealing whose mask key the site has not shown to be its own.
     UnownedKey(Packed<Signed<Dealing>>),
+    /// An upload's proof that does not hold.
+    FalseProof(Packed<Trailer>),
     /// An answer to an inquest that does not prove what it says.
-    FailedProof(Packed<Signed<Answer>>),
-    /// Commitments to a mask that are not those of the mask.
+    FalseAnswer(Packed<Signed<Answer>>),
+    /// A commitment to a mask that is not that of the mask.
     FalseEdge(Packed<FalseEdge>),
     /// A holder released a share that was not dealt to it.
     WrongShare(Packed<WrongShare>),
@@ -42,6 +46,19 @@ pub enum Offence {
 pub struct Packed<T>(pub Box<T>);
 
 impl Conviction {
+    /// The most bytes of evidence. An audit line spells each as two digits, and needs a little room for its other fields.
+    pub const MAX_EVIDENCE_BYTES: usize = (Line::MAX_BYTES - (128 << 10)) / 2;
+
+    /// The charge against the member that signed this trailer.
+    pub fn false_proof(membership: Signed<Membership>, trailer: Trailer) -> Self {
+        Self { round: trailer.signed.body.round, membership, offence: Offence::FalseProof(trailer.into()) }
+    }
+
+    /// Whether an audit line can hold the evidence. If not, the offence is refused, and convicts nobody.
+    pub fn fits_a_line(&self) -> bool {
+        codec::encode(&self.offence).len() <= Self::MAX_EVIDENCE_BYTES
+    }
+
     /// Whether the evidence shows that this site committed the offence, in this round of this study.
     pub fn is_proved(&self, root: &PublicKey, charter: &Charter) -> bool {
         let Ok(accused) = self.membership.verify(root) else { return false };
@@ -51,11 +68,17 @@ impl Conviction {
             |context: &Context| (context.study, context.round) == (charter.digest(), self.round);
         let has_dealt = |dealing| self.dealing_of(accused, dealing, charter).is_some();
         match &self.offence {
-            Offence::FailedProof(Packed(answer)) => answer
-                .verify(&accused.key)
-                .is_ok_and(|answer| is_here(&answer.question) && !answer.holds(&accused.key)),
+            Offence::FalseProof(Packed(trailer)) => {
+                let signed = &trailer.signed.body;
+                (signed.study, signed.round, &signed.site) == (charter.digest(), self.round, &accused.name)
+                    && trailer.is_signed_by(&accused.key)
+                    && trailer.verify().is_err()
+            }
+            Offence::FalseAnswer(Packed(answer)) => {
+                answer.verify(&accused.key).is_ok_and(|answer| is_here(&answer.question) && answer.is_false())
+            }
             Offence::FalseEdge(Packed(edge)) => {
-                edge.claim.verify(&accused.key).is_ok_and(|claim| is_here(&claim.question)) && edge.is_shown()
+                edge.edges.verify(&accused.key).is_ok_and(|edges| is_here(&edges.question)) && edge.is_shown()
             }
             Offence::WrongShare(Packed(wrong)) => {
                 is_this_round(&wrong.exhibit.context) && wrong.convicts(accused)

@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Name, codec};
 use wardround_secagg::{ByRingIndex, Delivery};
 
 use crate::{
-    Charter, Cohort, Committee, Context, Endorsement, Invitation, PendingProofs, Placement, Seal,
+    Charter, Cohort, Committee, Context, Endorsement, Invitation, PendingQuestions, Placement, Seal,
     TrainingKept, Version,
 };
 
@@ -31,8 +31,8 @@ pub enum Stage {
     Upload,
     /// The holders' confirmations of the seal.
     Confirm,
-    /// The shares that open the sum of the size histograms, and then the leader's review of it.
-    Histograms,
+    /// The shares that open the sum of the size reports, and then the leader's review of it.
+    Reports,
     /// The shares that open the sum of the updates, and then the new version.
     Unmask,
     #[default]
@@ -63,8 +63,8 @@ pub struct Poll {
     pub after: Cursor,
     /// The node answers or sends a heartbeat by then, even if nothing happened, so that silence means trouble.
     pub hold_ms: u32,
-    /// The digest of the last [`PendingProofs`] heard.
-    pub pending_proofs: Digest,
+    /// The digest of the last [`PendingQuestions`] heard.
+    pub pending_questions: Digest,
     /// How far the site has got in the round of `after`.
     pub work: Work,
     /// How long the site trained in the round before the latest one that invited it.
@@ -92,7 +92,7 @@ pub struct SiteEvents {
     /// The node is sick, and the answer says nothing else. The site should move its poll and its transfers to another.
     pub stepped_aside: bool,
     /// `None` if there are no site events, and `cursor` may be only the poll's own.
-    pub pending_proofs: Option<PendingProofs>,
+    pub pending_questions: Option<PendingQuestions>,
     /// The revision of the list of nodes. When it grows, the nodes have changed, and the site should ask for the
     /// [`ClusterConfig`](crate::ClusterConfig).
     pub cluster_config_revision: u64,
@@ -119,7 +119,7 @@ impl SiteEvents {
             finished: false,
             behind: false,
             stepped_aside: false,
-            pending_proofs: None,
+            pending_questions: None,
             cluster_config_revision: 0,
             round_age_ms: None,
             other_studies: Vec::new(),
@@ -139,11 +139,11 @@ pub enum SiteEvent {
     Holding(Holding),
     /// No upload from this site can be accepted any more, so it should stop training and sending.
     Closed,
-    /// For a holder: confirm this set, and release the shares of its histogram seeds.
+    /// For a holder: confirm this set, and release the shares of its report seeds.
     Sealed(Arc<Seal>),
     /// For a holder: release the shares of the absent sites' mask keys.
     Endorsed(Arc<Endorsement>),
-    /// For a holder: the size histograms let the round go on, so release the shares of the self seeds.
+    /// For a holder: the size reports let the round go on, so release the shares of the self seeds.
     Opened(Arc<Endorsement>),
     /// For a site that is not invited, and whose turn comes soon.
     KeepUp(KeepUp),

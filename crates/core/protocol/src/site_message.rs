@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::Signed;
 
-use crate::{Complaint, Confirm, Deal, InquestProof, Keys, Release, RoundId, Withdrawal};
+use crate::{Complaint, Confirm, Deal, Keys, Release, Reply, RoundId, Withdrawal};
 
 /// All that a site sends in a round, other than its upload. Sending one twice is harmless.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,7 +14,7 @@ pub enum SiteMessage {
     Release(Signed<Release>),
     Withdraw(Withdrawal),
     /// The only kind that belongs to a round that has ended.
-    Prove(InquestProof),
+    Reply(Reply),
     Complain(Signed<Complaint>),
 }
 
@@ -27,7 +27,7 @@ impl SiteMessage {
             Self::Release(release) => release.body.study,
             Self::Complain(complaint) => complaint.body.study,
             Self::Withdraw(withdrawal) => withdrawal.study,
-            Self::Prove(proof) => proof.study(),
+            Self::Reply(reply) => reply.study(),
         };
         RoundId { study, number: self.round() }
     }
@@ -40,7 +40,7 @@ impl SiteMessage {
             Self::Release(release) => release.body.round,
             Self::Complain(complaint) => complaint.body.round,
             Self::Withdraw(withdrawal) => withdrawal.round,
-            Self::Prove(proof) => proof.round(),
+            Self::Reply(reply) => reply.round(),
         }
     }
 }

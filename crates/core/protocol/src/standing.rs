@@ -1,4 +1,4 @@
-//! How far a study trusts each of its sites, and its sites as a whole. The ledger works both out.
+//! How far a study trusts each of its sites. The ledger works it out.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,15 +12,12 @@ pub enum Standing {
     Clear,
     /// The site was in every sum that `--validate` rejected. It takes turns with other such sites to sit out.
     BenchedForValidation,
-    /// The site was in every sum of garbage that no inquest could explain. It takes turns with other such sites to sit out.
-    BenchedForGarbage,
-    /// The site's proofs for two lost rounds rest on masks that no neighbour has confirmed. It sits out while the study
-    /// has sites to spare.
+    /// The site's answers to two inquests rest on edges that a silent neighbour has not confirmed. It sits out while the
+    /// study has sites to spare.
     BenchedForStrikes,
-    /// The site owes a proof to an inquest that honest sites can bring about. It is invited only if the study cannot go
-    /// on without it.
+    /// The site owes one inquest a reply. It is invited only if the study cannot go on without it.
     Suspended,
-    /// The site owes a proof to an inquest into sabotage, and is not invited until it gives one.
+    /// The site owes two inquests or more a reply, and is not invited.
     Suspect,
     /// The site's membership has ended.
     Expired,
@@ -28,17 +25,6 @@ pub enum Standing {
     Convicted,
     /// An operator has removed it.
     Revoked,
-}
-
-/// How a study runs its rounds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Mode {
-    #[default]
-    Normal,
-    /// A round was lost to garbage, and nobody has been convicted for it. Updates are encoded more coarsely, so that
-    /// garbage either convicts its sender or starts a search for it.
-    Strict,
 }
 
 impl Standing {
@@ -50,15 +36,14 @@ impl Standing {
             Self::Revoked => Some(Refusal::Revoked),
             Self::Clear
             | Self::BenchedForValidation
-            | Self::BenchedForGarbage
             | Self::BenchedForStrikes
             | Self::Suspended
             | Self::Suspect => None,
         }
     }
 
-    /// Whether the site is late with a proof for an inquest.
-    pub fn owes_proof(self) -> bool {
+    /// Whether the site is late with a reply to an inquest.
+    pub fn owes_answer(self) -> bool {
         matches!(self, Self::Suspended | Self::Suspect)
     }
 
@@ -73,7 +58,6 @@ impl Standing {
         match self {
             Self::Clear => "clear",
             Self::BenchedForValidation => "benched_for_validation",
-            Self::BenchedForGarbage => "benched_for_garbage",
             Self::BenchedForStrikes => "benched_for_strikes",
             Self::Suspended => "suspended",
             Self::Suspect => "suspect",

@@ -195,13 +195,7 @@ impl UploadFormat {
     /// If `bytes` are not as long as the row.
     pub fn words(&self, row: usize, bytes: &[u8]) -> Words {
         let (width, len) = self.shape(row);
-        Words::from_bytes(width, len, bytes).unwrap_or_else(|_| {
-            let (mut bytes, spare_bits) = (bytes.to_vec(), 8 * width.bytes(len) - len * width.bits());
-            if let Some(last) = bytes.last_mut() {
-                *last &= u8::MAX >> spare_bits;
-            }
-            Words::from_bytes(width, len, &bytes).expect("the bytes are as long as the row")
-        })
+        words_of(width, len, bytes)
     }
 
     /// Adds `other` to `sum`, word by word.
@@ -290,4 +284,15 @@ pub fn metric_row(words: &[u32]) -> Words {
 /// The inverse of [`metric_row`].
 pub fn metric_words(row: &Words) -> Vec<u32> {
     row.to_signed().into_iter().map(|word| word as u32).collect()
+}
+
+/// Reads a row's bytes, whatever the bits after its last word are.
+pub(crate) fn words_of(width: Width, len: usize, bytes: &[u8]) -> Words {
+    Words::from_bytes(width, len, bytes).unwrap_or_else(|_| {
+        let (mut bytes, spare_bits) = (bytes.to_vec(), 8 * width.bytes(len) - len * width.bits());
+        if let Some(last) = bytes.last_mut() {
+            *last &= u8::MAX >> spare_bits;
+        }
+        Words::from_bytes(width, len, &bytes).expect("the bytes are as long as the row")
+    })
 }
