@@ -1,6 +1,6 @@
 """From a script's new weights to an update: new minus old, as float32, with tensors sorted by name.
 
-Frozen tensors are not part of it.
+Frozen tensors are not part of it. A float64 tensor's part is also sent in float64.
 """
 
 from __future__ import annotations
@@ -92,16 +92,16 @@ def no_update(model: Model, given: Mapping[str, Any]) -> list[NDArray[np.float32
     return update(model, {}, partial=True)
 
 
-def remainders(model: Model, new: Mapping[str, Any]) -> Iterator[tuple[str, NDArray[np.float32]]]:
-    """What rounding to float32 takes off the update of each float64 tensor, if anything."""
+def in_float64(model: Model, new: Mapping[str, Any]) -> Iterator[tuple[str, NDArray[np.float64]]]:
+    """The update of each float64 tensor that float32 cannot hold exactly."""
     new = _with_ties(model, new)
     for name, old in model.unfrozen().items():
         if old.dtype == np.float64 and name in new and name not in model.local:
             with np.errstate(all="ignore"):
-                exact = np.subtract(to_array(new[name]), old, dtype=np.float64)
-                remainder = np.ascontiguousarray(exact - exact.astype(np.float32), np.float32)
-            if remainder.any():
-                yield name, remainder
+                exact = np.ascontiguousarray(np.subtract(to_array(new[name]), old, dtype=np.float64))
+                loses_digits = (exact != exact.astype(np.float32)).any()
+            if loses_digits:
+                yield name, exact
 
 
 def _difference(name: str, old: NDArray[Any], value: object) -> NDArray[np.float32]:

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use std::{fmt, iter};
 
 use serde::{Deserialize, Serialize};
+use wardround_plan::NoiseScale;
 
 use crate::Rho;
 
@@ -204,8 +205,18 @@ impl Privacy {
         self.update_steps() as f64 / self.clip
     }
 
+    /// What the encoding must know of these terms. Its units are the steps.
+    pub fn noise_scale(&self) -> NoiseScale {
+        NoiseScale {
+            clip: self.clip,
+            update_units: self.update_steps(),
+            noise_units: self.noise_steps,
+            most_sites: self.most_sites,
+        }
+    }
+
     /// The largest norm of a site's update before rounding, in steps.
-    pub fn update_steps(&self) -> u64 {
+    fn update_steps(&self) -> u64 {
         u64::from(self.clips_per_site) * u64::from(self.clip_steps)
     }
 

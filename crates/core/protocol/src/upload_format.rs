@@ -7,7 +7,10 @@
 use std::ops::Range;
 
 use wardround_encoding::{Encoding, EncodingError, MARK_WIDTH, NoisedEncoding, width_of};
+use wardround_identity::Digest;
 use wardround_model::Evaluation;
+use wardround_plan::classes::TOP_CLASS;
+use wardround_plan::{Clipping, Forecast, Median, Plan, Weights};
 use wardround_proofs::{Layout, Rotation, Row, Rows, Statement};
 use wardround_secagg::Masker;
 use wardround_words::{Width, Words};
@@ -68,11 +71,44 @@ impl Context {
         layout: &wardround_model::Layout,
         charter: &Charter,
     ) -> Result<UploadFormat, FormatError> {
-        let (encoder, marks, metrics) = match (charter.noised_encoding(layout)?, self.rotation) {
+        let format = UploadFormat::new(layout, charter, &self.plan, self.weights, self.rotation)?;
+        Ok(UploadFormat { weight_cap: self.weight_cap, ..format })
+    }
+}
+
+impl Charter {
+    /// The format of a first round among so many sites of equal weight, for estimates of size. Later rounds send less.
+    pub fn first_format(
+        &self,
+        layout: &wardround_model::Layout,
+        sites: u32,
+    ) -> Result<UploadFormat, FormatError> {
+        // Under a median, the very first attempt sends only zeros.
+        let median = Some(Median { class: TOP_CLASS, position: u8::MAX });
+        let plan = Forecast::with_clipping(Clipping { median, ..Clipping::default() }).plan;
+        let weights = Weights { sites, total: sites.into(), heaviest: 1 };
+        UploadFormat::new(layout, self, &plan, weights, self.privacy.map(|_| Digest::of(&[])))
+    }
+
+    /// About the length of an upload's body, for a site that has not been told a round's format yet.
+    pub fn likely_upload_bytes(&self, layout: &wardround_model::Layout) -> u64 {
+        self.first_format(layout, self.least_quorum).map_or(self.model_bytes, |format| format.body_bytes(1))
+    }
+}
+
+impl UploadFormat {
+    fn new(
+        layout: &wardround_model::Layout,
+        charter: &Charter,
+        plan: &Plan,
+        weights: Weights,
+        rotation: Option<Digest>,
+    ) -> Result<Self, FormatError> {
+        let (encoder, marks, metrics) = match (charter.noised_encoding(layout)?, rotation) {
             (Some(noised), Some(seed)) => (Encoder::Noised(noised, Rotation::new(*seed.as_bytes())), 0, 0),
             (None, None) => {
                 let terms = charter.terms(layout);
-                let encoding = Encoding::new(&terms, &self.plan, self.weights)?;
+                let encoding = Encoding::new(&terms, plan, weights)?;
                 (
                     Encoder::Planned(encoding),
                     terms.tensors.len(),
@@ -82,23 +118,15 @@ impl Context {
             _ => return Err(FormatError::Rotation),
         };
         let parameters = charter.tensors.averaged_layout(layout).parameters();
-        let mut format = UploadFormat {
-            encoder,
-            weight_cap: self.weight_cap,
-            parameters,
-            marks,
-            metrics,
-            offsets: vec![0],
-        };
+        let mut format =
+            UploadFormat { encoder, weight_cap: None, parameters, marks, metrics, offsets: vec![0] };
         for row in 0..=format.metrics_row() {
             let (width, len) = format.shape(row);
             format.offsets.push(format.offsets[row] + width.bytes(len) as u64);
         }
         Ok(format)
     }
-}
 
-impl UploadFormat {
     pub fn encoder(&self) -> &Encoder {
         &self.encoder
     }

@@ -217,8 +217,7 @@ impl Supervisor {
         let unit = task.privacy.map(|terms| terms.unit);
         let local = task.local.iter().filter_map(|name| task.model.tensor(name));
         let local_bytes = local.map(|(_, bytes)| bytes.len()).sum();
-        let answer =
-            running.reader.answer(task.round, &layout, &metrics, task.spare_words, local_bytes, unit);
+        let answer = running.reader.answer(task.round, &layout, &metrics, local_bytes, unit);
         let instruct = async {
             // If a write fails, the reading side finds out why.
             let _ = running.writer.task(task, given).await;

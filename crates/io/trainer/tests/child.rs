@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, timeout};
-use wardround_model::{DType, Evaluation, Measurement, MetricKind, Model, Tensor};
+use wardround_model::{Change, DType, Evaluation, Measurement, MetricKind, Model, Tensor};
 use wardround_privacy::{Privacy, Request, StudySize, Unit};
 use wardround_trainer::{ChildTrainer, Failure, Task, Timeouts, Trained, Trainer};
 
@@ -34,12 +34,11 @@ const PATIENT: Timeouts =
 const HASTY: Timeouts = Timeouts { least_grace: Duration::ZERO, wind_up: Duration::ZERO, ..PATIENT };
 
 #[tokio::test]
-async fn a_task_reaches_the_trainer_and_its_update_comes_back_with_room_to_spare() {
+async fn a_task_reaches_the_trainer_and_its_update_comes_back() {
     let (mut trainer, dir) = start(r#"while next; do signal task "$line"; submit $ONE; done"#, PATIENT);
     assert_eq!(trainer.samples().await, Ok(7));
     let trained = train(&mut trainer).await.unwrap();
-    assert_eq!(trained.update, [1.0]);
-    assert!(trained.update.capacity() > task().spare_words);
+    assert_eq!(trained.update.to_flat(), [1.0]);
     assert_eq!(std::fs::read(dir.path().join("model")).unwrap(), task().model.bytes().to_vec());
     assert!(signalled(&dir, "task").await.contains(r#""study":"sepsis","version":3,"round":5"#));
 }
@@ -67,7 +66,7 @@ async fn scores_become_histograms_and_a_bad_evaluation_costs_only_itself() {
     let expected = Evaluation::new(1, Some(0.5)).unwrap().with_scores([(1.0, true)]).unwrap();
     assert_eq!(train(&mut trainer).await.unwrap().evaluation, Some(expected));
     let second = train(&mut trainer).await.unwrap();
-    assert_eq!((second.update, second.evaluation), (vec![2.0], Evaluation::new(1, Some(0.5)).ok()));
+    assert_eq!((second.update.to_flat(), second.evaluation), (vec![2.0], Evaluation::new(1, Some(0.5)).ok()));
 }
 
 #[tokio::test]
@@ -82,7 +81,7 @@ async fn a_figure_that_is_sent_twice_is_left_out_and_the_update_still_counts() {
     let mut expected = Evaluation::default();
     expected.report(&task.metrics, "once".into(), Measurement { value: 1.0, ..Default::default() }).unwrap();
     let trained = soon(trainer.train(task)).await.unwrap();
-    assert_eq!((trained.update, trained.evaluation), (vec![1.0], Some(expected)));
+    assert_eq!((trained.update.to_flat(), trained.evaluation), (vec![1.0], Some(expected)));
 }
 
 #[tokio::test]
@@ -91,6 +90,7 @@ async fn all_that_names_another_task_is_refused_and_the_trainer_goes_on() {
         late() {
             say '{"kind":"evaluation","round":4,"records":1,"loss":1,"positives":1,"negatives":0,"float64":true}\n'$ONE$ONE
             say '{"kind":"remainders","round":4,"tensor":"w","values":1}\n'$ONE
+            say '{"kind":"float64","round":4,"tensor":"w","values":1}\n'$ONE$ONE
             say '{"kind":"local","round":4,"bytes":4}\n'$ONE
             say '{"kind":"wrong_shape","round":6,"message":"no"}\n'
             say '{"kind":"update","round":4,"values":1}\n'$TWO
@@ -100,10 +100,34 @@ async fn all_that_names_another_task_is_refused_and_the_trainer_goes_on() {
         next; late; submit $ONE; next"#;
     let (mut trainer, dir) = start(script, PATIENT);
     let named = train(&mut trainer).await.unwrap();
-    assert_eq!((named.update, named.evaluation, named.local), (vec![1.0], None, None));
+    assert_eq!((named.update.to_flat(), named.evaluation, named.local), (vec![1.0], None, None));
     assert_eq!(update(&mut trainer).await, Err(Failure::Skipped));
     assert_eq!(update(&mut trainer).await, Ok(vec![1.0]), "an update that names no task is the latest's");
     assert_eq!(starts(&dir), 1);
+}
+
+#[tokio::test]
+async fn a_float64_tensor_keeps_the_digits_that_the_trainer_sends_for_it() {
+    let script = r#"
+        wide() { say '{"kind":"float64","tensor":"w","values":1}\n'"$1"; }
+        next; wide '\000\000\000\000\000\000\020\000'; submit $ONE
+        next; say '{"kind":"remainders","tensor":"w","values":1}\n\000\000\200\060'; submit $ONE
+        next; submit $ONE
+        next; wide '\000\000\000\000\000\000\370\177'; submit $ONE
+        next; wide $ONE$ONE; submit $ONE; next"#;
+    let (mut trainer, _dir) = start(script, PATIENT);
+    let model = Model::from_tensors([(Tensor::new("w", [1], DType::F64), [0; 8])]).unwrap();
+    let mut change = async || soon(trainer.train(Task { model: model.clone(), ..task() })).await;
+    for expected in [
+        Change::Float64(vec![f64::MIN_POSITIVE]),
+        Change::Float64(vec![1.0 + 0.5f64.powi(30)]),
+        Change::Float32(vec![1.0]),
+    ] {
+        assert!(change().await.unwrap().update.changes() == [expected]);
+    }
+    assert!(matches!(change().await, Err(Failure::NotFinite(_))));
+    let of_float32 = update(&mut trainer).await.unwrap_err().to_string();
+    assert!(of_float32.contains("not those of a float64 tensor"), "{of_float32}");
 }
 
 /// A process died while it waited for a task, and its launcher started another, which asks again.
@@ -115,7 +139,7 @@ async fn a_trainer_that_asked_twice_does_not_stay_a_task_behind() {
         while read -r line; do case $line in *'"round":6'*) say '{"kind":"update","round":6,"values":1}\n'$ONE;; esac; done"#;
     let (mut trainer, _dir) = start(script, PATIENT);
     assert_eq!(update(&mut trainer).await, Err(Failure::Skipped));
-    assert_eq!(soon(trainer.train(Task { round: 6, ..task() })).await.unwrap().update, [1.0]);
+    assert_eq!(soon(trainer.train(Task { round: 6, ..task() })).await.unwrap().update.to_flat(), [1.0]);
 }
 
 #[tokio::test]
@@ -313,7 +337,6 @@ fn task() -> Task {
         time_left: None,
         least_time: Duration::ZERO,
         needs_noted_ties: false,
-        spare_words: 100,
     }
 }
 
@@ -322,7 +345,7 @@ async fn train(trainer: &mut ChildTrainer) -> Result<Trained, Failure> {
 }
 
 async fn update(trainer: &mut ChildTrainer) -> Result<Vec<f32>, Failure> {
-    train(trainer).await.map(|trained| trained.update)
+    train(trainer).await.map(|trained| trained.update.to_flat())
 }
 
 async fn cancel_when(trainer: &mut ChildTrainer, moment: impl Future) {
