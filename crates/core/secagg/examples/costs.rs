@@ -8,16 +8,18 @@ use std::time::Instant;
 
 use rand::prelude::*;
 use rayon::prelude::*;
+use wardround_proofs::{Layout, Run};
 use wardround_secagg::{
     ByHolderIndex, ByRingIndex, DealTerms, Dealer, Delivery, EncryptedShares, HolderIndex, MAX_HOLDERS,
-    Masks, Pass, Ring, RingIndex, Secret, Secrets, Unmasker, default_colluders, retry, shares_tree,
+    Opened, Pass, Ring, RingIndex, Secret, Secrets, Unmasker, default_colluders, retry, shares_tree,
     threshold,
 };
+use wardround_words::{Width, Words};
 
 const CONTEXT: [u8; 32] = [1; 32];
 const BINDING: [u8; 32] = [2; 32];
-const UPDATE_WORDS: usize = 20_000_000;
-const PIECE_WORDS: usize = 1 << 15;
+const UPDATE_WORDS: u64 = 20_000_000;
+const WORD_BITS: u8 = 32;
 
 fn main() {
     let mask_s = masking();
@@ -41,15 +43,22 @@ fn main() {
 fn masking() -> f64 {
     let neighbours: Vec<_> =
         (1..=48).map(|ring_index| (RingIndex(ring_index), site(ring_index).mask_key())).collect();
-    let masks = site(0).pairwise_masks(&CONTEXT, RingIndex(0), &neighbours).expect("the keys are honest");
-    let mut update = vec![1; UPDATE_WORDS];
-    let mask_s = best_s(|| masks.apply(0, black_box(&mut update))) / masks.len() as f64;
-    println!(
-        "{:8.2} ms  one 80 MB mask: {:.1} GB/s",
-        mask_s * 1e3,
-        size_of_val(&update[..]) as f64 / mask_s / 1e9
-    );
+    let masks = site(0).masks(&CONTEXT, RingIndex(0), &neighbours).expect("the keys are honest");
+    let (layout, mut rows) = update();
+    let masker = masks.masker(&layout);
+    let apply = || rows.iter_mut().enumerate().for_each(|(row, words)| masker.apply(row, black_box(words)));
+    let mask_s = best_s(apply) / masker.masks_on_values() as f64;
+    println!("{:8.2} ms  one 80 MB mask: {:.1} GB/s", mask_s * 1e3, 0.08 / mask_s);
     mask_s
+}
+
+/// An update of 80 MB, as rows of zeros.
+fn update() -> (Layout, Vec<Words>) {
+    let run = Run { values: UPDATE_WORDS, word_bits: WORD_BITS, value_bits: 64, weight: 1 };
+    let layout = Layout::new(&[vec![run]], 0).expect("the update is not too large");
+    let width = Width::new(WORD_BITS).expect("the width is valid");
+    let rows = layout.rows().map(|row| Words::zeros(width, row.len)).collect();
+    (layout, rows)
 }
 
 fn steps() {
@@ -103,20 +112,17 @@ fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
     let size = cohort.deals.len() as u32;
     let ring = Ring::for_cohort(size, size - size / 3, default_colluders(size));
     let passes = [Pass::Reports, Pass::Updates].map(|pass| (pass, cohort.release(pass, absent)));
-    let unmasker =
-        Unmasker { context: CONTEXT, ring, threshold: cohort.threshold, first_histogram: UPDATE_WORDS };
+    let unmasker = Unmasker { context: CONTEXT, ring, threshold: cohort.threshold };
     let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread starts");
     let unmask = |(pass, dealers): &(Pass, ByRingIndex<Dealer>)| {
         unmasker.unmask(*pass, dealers).expect("the dealers are honest")
     };
-    let rebuild = || one_core.install(|| passes.iter().map(unmask).fold(Masks::default(), Masks::and));
-    let masks = rebuild().within(0..UPDATE_WORDS);
-    let mut sum = vec![1; UPDATE_WORDS];
+    let rebuild = || one_core.install(|| passes.iter().map(unmask).fold(Opened::default(), Opened::and));
+    let (layout, mut sum) = update();
+    let masker = rebuild().masker(&layout);
     let began = Instant::now();
-    sum.par_chunks_mut(PIECE_WORDS)
-        .enumerate()
-        .for_each(|(index, piece)| masks.apply(index * PIECE_WORDS, piece));
-    let (strip_s, masks) = (began.elapsed().as_secs_f64(), masks.len());
+    sum.par_iter_mut().enumerate().for_each(|(row, words)| masker.apply(row, words));
+    let (strip_s, masks) = (began.elapsed().as_secs_f64(), masker.masks_on_values());
     let complete = (size - absent) * (1 + absent);
     println!(
         "| {size} | {absent} | {} | {masks} | {:.3} | {strip_s:.2} | {complete} | {:.1} |",

@@ -78,6 +78,12 @@ impl Masks {
         self.seeds.insert(mask, seed);
     }
 
+    #[cfg(test)]
+    pub(crate) fn only(mut self, is_kept: impl Fn(Mask) -> bool) -> Self {
+        self.seeds.retain(|&mask, _| is_kept(mask));
+        self
+    }
+
     pub(crate) fn merge(&mut self, others: Self) {
         self.seeds.extend(others.seeds);
     }

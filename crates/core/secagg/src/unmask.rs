@@ -147,6 +147,11 @@ impl Opened {
     pub fn seeds_of(&self, ring_index: RingIndex) -> Option<Seeds> {
         self.0.get(&ring_index).map(Masks::seeds)
     }
+
+    #[cfg(test)]
+    pub(crate) fn of_one(&self, site: RingIndex) -> Self {
+        Self([(site, self.0[&site].clone())].into())
+    }
 }
 
 /// The index of each dealer whose `threshold` lowest holder indices give another secret than the one that it committed to.

@@ -1,27 +1,31 @@
 //! Tests that play whole rounds. They live inside the crate so that they can act as a coordinator that does more
 //! with its shares than the public interface allows.
 
+mod commitments;
 mod deals;
 mod privacy;
 mod sums;
 mod vectors;
 
+use wardround_proofs::{Layout, Run};
+use wardround_words::{Width, Words};
+
 use crate::{
-    ByHolderIndex, ByRingIndex, DealTerms, Dealer, EncryptedShares, HolderIndex, MaskKey, Masks, Pass, Ring,
-    RingIndex, Secret, Secrets, Share, UnmaskError, Unmasker,
+    ByHolderIndex, ByRingIndex, DealTerms, Dealer, EncryptedShares, End, HolderIndex, MaskKey, Masker, Masks,
+    Opened, Pass, Ring, RingIndex, Secret, Secrets, Share, UnmaskError, Unmasker,
 };
 
 const CONTEXT: [u8; 32] = [0xc0; 32];
-const WORDS: usize = 2004;
-/// It lies inside an AES block.
-const FIRST_HISTOGRAM: usize = 1001;
+
+/// The rows of an upload: those of a layout, and then one that nothing commits to.
+type Rows = Vec<Words>;
 
 /// A cohort that has dealt. Its first sites are also the committee's holders, so the methods take plain numbers for both.
 struct Round {
     ring: Ring,
     holders: u32,
     threshold: u32,
-    first_histogram: usize,
+    layout: Layout,
     sites: Vec<Site>,
 }
 
@@ -46,7 +50,7 @@ impl Round {
             ring,
             holders,
             threshold,
-            first_histogram: FIRST_HISTOGRAM,
+            layout: layout(1001, Layout::MAX_CLASSES),
             sites: (0..ring.size()).map(site).collect(),
         }
     }
@@ -63,12 +67,28 @@ impl Round {
         self.site(ring_index.0).secrets.mask_key()
     }
 
-    fn upload(&self, context: &[u8; 32], site: u32) -> Vec<u32> {
-        let (secrets, update, ring_index) = (&self.site(site).secrets, update(site), RingIndex(site));
-        let neighbours: Vec<_> =
-            self.ring.neighbours(ring_index).map(|other| (other, self.mask_key(other))).collect();
-        let own = secrets.own_masks(context, ring_index, self.first_histogram);
-        applied(&own.and(secrets.pairwise_masks(context, ring_index, &neighbours).unwrap()), update)
+    fn end(&self, site: u32) -> End {
+        End { ring_index: RingIndex(site), key: self.mask_key(RingIndex(site)) }
+    }
+
+    fn masks(&self, context: &[u8; 32], site: u32) -> Masks {
+        let neighbours = self.ring.neighbours(RingIndex(site)).map(|other| (other, self.mask_key(other)));
+        self.site(site).secrets.masks(context, RingIndex(site), &Vec::from_iter(neighbours)).unwrap()
+    }
+
+    fn update(&self, site: u32) -> Rows {
+        let shapes =
+            self.layout.rows().map(|row| (row.word_bits, row.len)).chain([(32, self.layout.classes())]);
+        let row = |(bits, len): (u8, usize)| {
+            let values =
+                Vec::from_iter((0..len as i64).map(|index| i64::from(site + 1) * 1000 - 3000 + index));
+            Words::from_signed(Width::new(bits).unwrap(), &values)
+        };
+        shapes.map(row).collect()
+    }
+
+    fn upload(&self, context: &[u8; 32], site: u32) -> Rows {
+        applied(&self.masks(context, site).masker(&self.layout), self.update(site))
     }
 
     fn share(&self, ring_index: u32, holder: u32, which: Secret) -> Share {
@@ -100,20 +120,15 @@ impl Round {
     }
 
     fn unmasker(&self) -> Unmasker {
-        Unmasker {
-            context: CONTEXT,
-            ring: self.ring,
-            threshold: self.threshold,
-            first_histogram: self.first_histogram,
-        }
+        Unmasker { context: CONTEXT, ring: self.ring, threshold: self.threshold }
     }
 
-    fn unmask(&self, pass: Pass, dealers: &ByRingIndex<Dealer>) -> Result<Masks, UnmaskError> {
+    fn unmask(&self, pass: Pass, dealers: &ByRingIndex<Dealer>) -> Result<Opened, UnmaskError> {
         self.unmasker().unmask(pass, dealers)
     }
 
     /// The masks of both passes for a seal of `counted`, once `edit` has changed each pass's shares.
-    fn unmask_all(&self, counted: &[u32], mut edit: impl FnMut(&mut ByRingIndex<Dealer>)) -> Masks {
+    fn unmask_all(&self, counted: &[u32], mut edit: impl FnMut(&mut ByRingIndex<Dealer>)) -> Opened {
         let [first, second] = [Pass::Reports, Pass::Updates].map(|pass| {
             let mut dealers = self.release(pass, counted);
             edit(&mut dealers);
@@ -122,37 +137,56 @@ impl Round {
         first.and(second)
     }
 
-    fn masked_sum(&self, counted: &[u32]) -> Vec<u32> {
-        sum(counted.iter().map(|&ring_index| self.upload(&CONTEXT, ring_index)))
+    fn masked_sum(&self, counted: &[u32]) -> Rows {
+        self.sum(counted.iter().map(|&site| self.upload(&CONTEXT, site)))
+    }
+
+    fn plain_sum(&self, counted: &[u32]) -> Rows {
+        self.sum(counted.iter().map(|&site| self.update(site)))
+    }
+
+    fn sum(&self, uploads: impl IntoIterator<Item = Rows>) -> Rows {
+        let mut total = Vec::from_iter(self.update(0).iter().map(|row| Words::zeros(row.width(), row.len())));
+        for upload in uploads {
+            total.iter_mut().zip(&upload).for_each(|(sum, row)| sum.add(row));
+        }
+        total
+    }
+
+    fn without(&self, opened: &Opened, rows: Rows) -> Rows {
+        applied(&opened.masker(&self.layout), rows)
     }
 }
 
-fn update(ring_index: u32) -> Vec<u32> {
-    (0..WORDS as u32).map(|index| (ring_index + 1) * 1000 + index).collect()
+/// So many words of 17 bits, as many of 64 bits, and a size report.
+fn layout(values: u64, classes: usize) -> Layout {
+    let runs = [17, 64].map(|word_bits| Run { values, word_bits, value_bits: 64, weight: 1 });
+    Layout::new(&[runs.to_vec()], classes).unwrap()
 }
 
-fn plain_sum(counted: &[u32]) -> Vec<u32> {
-    sum(counted.iter().copied().map(update))
+fn applied(masker: &Masker, mut rows: Rows) -> Rows {
+    rows.iter_mut().enumerate().for_each(|(index, words)| masker.apply(index, words));
+    rows
 }
 
-fn sum(vectors: impl IntoIterator<Item = Vec<u32>>) -> Vec<u32> {
-    let add =
-        |total: Vec<u32>, vector| total.into_iter().zip(vector).map(|(a, b)| a.wrapping_add(b)).collect();
-    vectors.into_iter().fold(vec![0; WORDS], add)
-}
-
-fn applied(masks: &Masks, mut words: Vec<u32>) -> Vec<u32> {
-    masks.apply(0, &mut words);
-    words
-}
-
-/// Every bit of the difference must be set about half of the time: within six standard deviations.
+/// Every bit of the difference must be set about half of the time, in each row and in all rows of one width together:
+/// within six standard deviations. No two rows may differ from the truth alike.
 #[track_caller]
-fn assert_noise(seen: &[u32], truth: &[u32]) {
-    for bit in 0..32 {
-        let set =
-            seen.iter().zip(truth).filter(|(seen, truth)| seen.wrapping_sub(**truth) >> bit & 1 == 1).count();
-        let words = seen.len();
-        assert!(set.abs_diff(words / 2) < 3 * words.isqrt(), "bit {bit} is set in {set} of {words} words");
+fn assert_noise(seen: &[Words], truth: &[Words]) {
+    let mut differences = seen.to_vec();
+    differences.iter_mut().zip(truth).for_each(|(seen, truth)| seen.subtract(truth));
+    for (index, row) in differences.iter().enumerate() {
+        assert!(!differences[..index].contains(row), "row {index} has the mask of an earlier row");
+        let alike =
+            differences.iter().filter(|other| other.width() == row.width()).flat_map(Words::to_signed);
+        for words in [row.to_signed(), alike.collect()] {
+            for bit in 0..row.width().bits() {
+                let (set, words) = (words.iter().filter(|&word| word >> bit & 1 == 1).count(), words.len());
+                assert!(
+                    set.abs_diff(words / 2) < 3 * words.isqrt(),
+                    "bit {bit} is set in {set} of {words} words"
+                );
+            }
+        }
     }
 }

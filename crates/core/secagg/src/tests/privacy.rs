@@ -2,13 +2,14 @@
 
 use curve25519_dalek::Scalar;
 use vsss_rs::{PrimeFieldShare, ReadableShareSet};
+use wardround_words::Sign;
 
-use super::{CONTEXT, FIRST_HISTOGRAM, Round, applied, assert_noise, plain_sum, sum, update};
-use crate::masks::{End, Mask};
+use super::{CONTEXT, Round, Rows, applied, assert_noise};
+use crate::masks::{Mask, MaskSeed};
 use crate::shamir::Weights;
-use crate::{HolderIndex, Masks, Pass, Ring, RingIndex, Secret, Share};
+use crate::{HolderIndex, Masker, Masks, Pass, Ring, RingIndex, Secret, Share};
 
-const VICTIM: u32 = 4;
+pub(super) const VICTIM: u32 = 4;
 
 /// The value at `x` of the lowest polynomial through `points`, by the library rather than by our own weights.
 fn interpolate(points: &[(Scalar, Scalar)], x: Scalar) -> Scalar {
@@ -27,23 +28,36 @@ fn secret(round: &Round, which: Secret) -> Scalar {
     interpolate(&points(round, which, 0..round.threshold), Scalar::ZERO)
 }
 
-fn without_pairwise_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
-    let secret = secret(round, Secret::MaskKey);
-    let end = |ring_index| End { ring_index, key: round.mask_key(ring_index) };
-    let edge =
-        |other| Mask::pairwise(&CONTEXT, &secret, end(RingIndex(VICTIM)), end(other)).unwrap().negated();
-    applied(&Masks(round.ring.neighbours(RingIndex(VICTIM)).map(edge).collect()), upload)
+/// What the victim's mask key gives.
+pub(super) fn pairwise_masks(round: &Round) -> Masks {
+    let (secret, mut masks) = (secret(round, Secret::MaskKey), Masks::none(CONTEXT, RingIndex(VICTIM)));
+    for other in round.ring.neighbours(RingIndex(VICTIM)) {
+        let agreed = (round.mask_key(other).point().unwrap() * secret).compress();
+        masks.insert(
+            Mask::Pair(other),
+            MaskSeed::agreed(&CONTEXT, &agreed, round.end(VICTIM), round.end(other.0)),
+        );
+    }
+    masks
 }
 
+/// What its two seeds give.
 fn own_masks(round: &Round, context: &[u8; 32]) -> Masks {
-    Masks(vec![
-        Mask::own(context, RingIndex(VICTIM), &secret(round, Secret::SelfSeed), FIRST_HISTOGRAM),
-        Mask::histogram(context, RingIndex(VICTIM), &secret(round, Secret::ReportSeed), FIRST_HISTOGRAM),
-    ])
+    let mut masks = Masks::none(*context, RingIndex(VICTIM));
+    masks.insert(Mask::Own, MaskSeed::own(context, RingIndex(VICTIM), &secret(round, Secret::SelfSeed)));
+    masks.insert(
+        Mask::Report,
+        MaskSeed::report(context, RingIndex(VICTIM), &secret(round, Secret::ReportSeed)),
+    );
+    masks
 }
 
-fn without_own_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
-    applied(&own_masks(round, &CONTEXT).negated(), upload)
+fn without(round: &Round, masks: &Masks, upload: Rows) -> Rows {
+    applied(&Masker::new(&round.layout, [masks], Sign::Minus), upload)
+}
+
+fn without_own_masks(round: &Round, upload: Rows) -> Rows {
+    without(round, &own_masks(round, &CONTEXT), upload)
 }
 
 #[test]
@@ -70,8 +84,8 @@ fn one_share_short_of_the_threshold_recovers_nothing() {
 #[test]
 fn opening_one_secret_does_not_help_to_open_another() {
     let round = Round::small();
-    let [seed, key, histogram] = Secret::ALL.map(|which| points(&round, which, 0..2));
-    for (one, other) in [(&seed, &key), (&key, &histogram), (&histogram, &seed)] {
+    let [seed, key, report] = Secret::ALL.map(|which| points(&round, which, 0..2));
+    for (one, other) in [(&seed, &key), (&key, &report), (&report, &seed)] {
         assert_ne!(one[0].1 - other[0].1, one[1].1 - other[1].1, "two polynomials share their coefficients");
     }
     assert_ne!(secret(&round, Secret::SelfSeed), secret(&round, Secret::ReportSeed));
@@ -80,24 +94,30 @@ fn opening_one_secret_does_not_help_to_open_another() {
 #[test]
 fn an_upload_that_arrives_after_its_mask_key_was_opened_stays_masked() {
     let round = Round::small();
-    let stripped = without_pairwise_masks(&round, round.upload(&CONTEXT, VICTIM));
-    assert_noise(&stripped, &update(VICTIM));
-    assert_eq!(without_own_masks(&round, stripped), update(VICTIM), "the attack works given all secrets");
+    let stripped = without(&round, &pairwise_masks(&round), round.upload(&CONTEXT, VICTIM));
+    assert_noise(&stripped, &round.update(VICTIM));
+    assert_eq!(
+        without_own_masks(&round, stripped),
+        round.update(VICTIM),
+        "the attack works given all secrets"
+    );
 }
 
 #[test]
 fn a_counted_upload_stays_masked_once_its_seeds_are_opened() {
     let round = Round::small();
-    assert_noise(&without_own_masks(&round, round.upload(&CONTEXT, VICTIM)), &update(VICTIM));
+    assert_noise(&without_own_masks(&round, round.upload(&CONTEXT, VICTIM)), &round.update(VICTIM));
 }
 
 #[test]
-fn the_first_pass_opens_the_sum_of_the_histograms_and_nothing_of_the_updates() {
+fn the_first_pass_opens_the_sum_of_the_size_reports_and_nothing_of_the_updates() {
     let (round, counted) = (Round::small(), [0, 2, 3, 6, 7, 9]);
     let masks = round.unmask(Pass::Reports, &round.release(Pass::Reports, &counted)).unwrap();
-    let (seen, truth) = (applied(&masks, round.masked_sum(&counted)), plain_sum(&counted));
-    assert_eq!(seen[FIRST_HISTOGRAM..], truth[FIRST_HISTOGRAM..]);
-    assert_noise(&seen[..FIRST_HISTOGRAM], &truth[..FIRST_HISTOGRAM]);
+    let (mut seen, mut truth) =
+        (round.without(&masks, round.masked_sum(&counted)), round.plain_sum(&counted));
+    let report = round.layout.report_row().unwrap();
+    assert_eq!(seen.remove(report), truth.remove(report));
+    assert_noise(&seen, &truth);
 }
 
 #[test]
@@ -110,26 +130,30 @@ fn the_window_rule_refuses_a_seal_that_would_bare_a_site() {
     let masks = round.unmask_all(&counted, |dealers| {
         [0, 1, 7, 8, 9].into_iter().for_each(|ring_index| dealers[RingIndex(ring_index)].counted = false);
     });
-    assert_eq!(applied(&masks, round.upload(&CONTEXT, VICTIM)), update(VICTIM));
+    assert_eq!(round.without(&masks, round.upload(&CONTEXT, VICTIM)), round.update(VICTIM));
 }
 
 #[test]
 fn a_site_shown_another_context_turns_the_sum_into_noise() {
     let (round, counted) = (Round::small(), [2, 3, VICTIM, 5]);
-    let masked = sum([round.masked_sum(&[2, 3, 5]), round.upload(&[0xc1; 32], VICTIM)]);
-    let stripped = applied(&round.unmask_all(&counted, |_| ()), masked);
-    assert_noise(&stripped, &plain_sum(&counted));
+    let masked = round.sum([round.masked_sum(&[2, 3, 5]), round.upload(&[0xc1; 32], VICTIM)]);
+    let stripped = round.without(&round.unmask_all(&counted, |_| ()), masked);
+    assert_noise(&stripped, &round.plain_sum(&counted));
 
     // The coordinator knows which context it showed, so it can correct the own masks, but not the pairwise ones.
-    let correction = own_masks(&round, &CONTEXT).and(own_masks(&round, &[0xc1; 32]).negated());
-    assert_noise(&applied(&correction, stripped), &plain_sum(&counted));
+    let restored = applied(&own_masks(&round, &CONTEXT).masker(&round.layout), stripped);
+    assert_noise(&without(&round, &own_masks(&round, &[0xc1; 32]), restored), &round.plain_sum(&counted));
 }
 
 #[test]
 fn secrets_print_redacted() {
     let round = Round::small();
     let secrets = &round.site(0).secrets;
-    let masks = secrets.own_masks(&CONTEXT, RingIndex(0), FIRST_HISTOGRAM);
-    let printed = format!("{secrets:?} {:?} {masks:?}", round.share(0, 0, Secret::SelfSeed));
-    assert_eq!(printed, "Secrets(redacted) Share(redacted) Masks(2 redacted)");
+    let masks = round.masks(&CONTEXT, 0);
+    let printed = format!(
+        "{secrets:?} {:?} {masks:?} {:?}",
+        round.share(0, 0, Secret::SelfSeed),
+        masks.masker(&round.layout)
+    );
+    assert_eq!(printed, "Secrets(redacted) Share(redacted) Masks(6 redacted) Masker(redacted)");
 }

@@ -1,10 +1,13 @@
 //! The unmasked sum is exact, or the error names who is at fault.
 
 use rand::prelude::*;
+use wardround_words::Words;
 
-use super::{CONTEXT, FIRST_HISTOGRAM, Round, WORDS, applied, plain_sum, update};
+use super::{CONTEXT, Round, applied};
+use crate::masks::Mask;
 use crate::{
-    HolderIndex, InvalidMaskKey, MaskKey, Pass, Ring, RingIndex, Secret, UnmaskError, wrong_dealers,
+    End, HolderIndex, InvalidMaskKey, MaskKey, Pass, Ring, RingIndex, Secret, UnmaskError, mask_words,
+    wrong_dealers,
 };
 
 #[test]
@@ -16,8 +19,8 @@ fn the_sum_is_exact_for_every_set_of_dropouts() {
                 (0..ring.size()).filter(|ring_index| pattern >> ring_index & 1 == 1).collect();
             let masks = round.unmask_all(&counted, |_| ());
             assert_eq!(
-                applied(&masks, round.masked_sum(&counted)),
-                plain_sum(&counted),
+                round.without(&masks, round.masked_sum(&counted)),
+                round.plain_sum(&counted),
                 "{ring:?} {counted:?}"
             );
         }
@@ -35,7 +38,7 @@ fn any_threshold_of_holders_will_do_and_they_may_differ_between_dealers() {
                 dealer.shares.truncate(round.threshold as usize);
             }
         });
-        assert_eq!(applied(&masks, round.masked_sum(&counted)), plain_sum(&counted));
+        assert_eq!(round.without(&masks, round.masked_sum(&counted)), round.plain_sum(&counted));
     }
 }
 
@@ -43,8 +46,12 @@ fn any_threshold_of_holders_will_do_and_they_may_differ_between_dealers() {
 fn an_absent_site_with_no_counted_neighbour_needs_no_shares_and_costs_no_mask() {
     let (round, counted) = (Round::small(), [0, 1, 2, 3, 4]);
     let masks = round.unmask_all(&counted, |dealers| dealers[RingIndex(7)].shares.clear());
-    assert_eq!(masks.len(), 2 * counted.len() + 6, "three edges cross each end of the gap");
-    assert_eq!(applied(&masks, round.masked_sum(&counted)), plain_sum(&counted));
+    assert_eq!(
+        masks.masker(&round.layout).masks_on_values(),
+        counted.len() + 6,
+        "three edges cross each end of the gap"
+    );
+    assert_eq!(round.without(&masks, round.masked_sum(&counted)), round.plain_sum(&counted));
 }
 
 #[test]
@@ -76,19 +83,17 @@ fn shares_of_the_wrong_secret_name_their_dealer() {
 }
 
 #[test]
-fn the_first_pass_leaves_each_sites_histograms_under_its_masks_with_counted_sites_alone() {
+fn a_sites_opened_masks_leave_its_upload_under_its_masks_with_counted_sites_alone() {
     let (round, counted) = (Round::small(), [0, 2, 3, 6, 7, 9]);
-    let by_ring_index =
-        round.unmasker().unmask_each(Pass::Reports, &round.release(Pass::Reports, &counted)).unwrap();
+    let opened = round.unmask_all(&counted, |_| ());
     for site in counted {
-        let (upload, ring_index) = (round.upload(&CONTEXT, site), RingIndex(site));
-        let stripped =
-            applied(&by_ring_index[ring_index].clone().within(FIRST_HISTOGRAM..WORDS), upload.clone());
-        let neighbours = round.ring.neighbours(ring_index).filter(|other| counted.contains(&other.0));
-        let keys: Vec<_> = neighbours.map(|other| (other, round.mask_key(other))).collect();
-        let closed = round.site(site).secrets.pairwise_masks(&CONTEXT, ring_index, &keys).unwrap();
-        assert_eq!(stripped[FIRST_HISTOGRAM..], applied(&closed, update(site))[FIRST_HISTOGRAM..]);
-        assert_eq!(stripped[..FIRST_HISTOGRAM], upload[..FIRST_HISTOGRAM]);
+        let closed = round
+            .masks(&CONTEXT, site)
+            .only(|mask| matches!(mask, Mask::Pair(it) if counted.contains(&it.0)));
+        assert_eq!(
+            round.without(&opened.of_one(RingIndex(site)), round.upload(&CONTEXT, site)),
+            applied(&closed.masker(&round.layout), round.update(site))
+        );
     }
 }
 
@@ -97,7 +102,7 @@ fn an_invalid_mask_key_names_its_site() {
     let round = Round::small();
     for key in [[0; 32], [0xff; 32]].map(MaskKey::from_bytes) {
         assert!(!key.is_valid());
-        let refused = round.site(0).secrets.pairwise_masks(&CONTEXT, RingIndex(0), &[(RingIndex(2), key)]);
+        let refused = round.site(0).secrets.masks(&CONTEXT, RingIndex(0), &[(RingIndex(2), key)]);
         assert_eq!(refused.unwrap_err(), InvalidMaskKey { ring_index: RingIndex(2) });
         let mut dealers = round.release(Pass::Reports, &[0, 1, 2]);
         dealers[RingIndex(2)].mask_key = key;
@@ -118,14 +123,21 @@ fn a_cohort_that_does_not_fill_the_ring_is_refused() {
 }
 
 #[test]
-fn a_vector_may_be_masked_in_pieces_cut_anywhere() {
+fn either_end_discloses_the_seed_whose_words_are_their_mask_and_no_other_seed() {
     let round = Round::small();
-    let masks = round.unmask_all(&[0, 1], |_| ());
-    let whole = applied(&masks, vec![0; 9000]);
-    let cuts = [0, 1, 2, 3, 4, 5, 7, 1000, FIRST_HISTOGRAM, 1002, 1023, 1024, 1025, 1027, 2049, 8999, 9000];
-    for (start, end) in cuts.iter().flat_map(|&start| cuts.map(|end| (start, end))).filter(|(a, b)| a <= b) {
-        let mut piece = vec![0; end - start];
-        masks.apply(start, &mut piece);
-        assert_eq!(piece, whole[start..end], "{start}..{end}");
+    let [low, high, third] = [2, 3, 4].map(|site| round.end(site));
+    let disclose =
+        |own: End, other: End| round.site(own.ring_index.0).secrets.open_edge(&CONTEXT, &other.key).unwrap();
+    let seed = disclose(low, high).edge_seed(&CONTEXT, (low, high)).unwrap();
+    assert_eq!(disclose(high, low).edge_seed(&CONTEXT, (high, low)), Some(seed));
+    assert_eq!(disclose(low, high).edge_seed(&CONTEXT, (low, third)), None);
+    assert_eq!(disclose(low, high).edge_seed(&[0xc1; 32], (low, high)), None);
+
+    let mask = round.masks(&CONTEXT, 2).only(|mask| mask == Mask::Pair(RingIndex(3)));
+    let masked = applied(&mask.masker(&round.layout), round.plain_sum(&[]));
+    for (row, masked) in round.layout.rows().zip(masked) {
+        let mut words = vec![0; row.len];
+        mask_words(&seed, &row, &mut words);
+        assert_eq!(Words::from_signed(masked.width(), bytemuck::cast_slice(&words)), masked);
     }
 }

@@ -1,25 +1,31 @@
 //! The test vectors that `docs/protocol.md` publishes. If they change, so has the protocol.
+//!
+//! After a deliberate change, write them anew with `WRITE_VECTORS=1 cargo test -p wardround-secagg vectors`.
+
+use std::{env, fs};
 
 use serde::Serialize;
 use serde_json::{Value, json};
+use wardround_words::Words;
 
-use super::{CONTEXT, Round, applied, update};
+use super::{CONTEXT, Round, layout};
 use crate::{Pass, Ring, Secret};
 
-const PUBLISHED: &str = include_str!("../../../../../docs/vectors/secagg.json");
-/// Enough to end inside a third AES block.
-const WORDS_SHOWN: usize = 9;
-const FIRST_HISTOGRAM_SHOWN: usize = 6;
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/vectors/secagg.json");
 
 #[test]
 fn the_published_vectors_are_what_the_code_computes() {
     let computed = json!({ "round": round(), "rings": rings() });
-    let published: Value = serde_json::from_str(PUBLISHED).unwrap();
+    if env::var_os("WRITE_VECTORS").is_some() {
+        fs::write(FILE, format!("{computed:#}\n")).unwrap();
+    }
+    let published: Value = serde_json::from_str(&fs::read_to_string(FILE).unwrap()).unwrap();
     assert!(computed == published, "the code now computes:\n{computed:#}");
 }
 
 fn round() -> Value {
-    let round = Round { first_histogram: FIRST_HISTOGRAM_SHOWN, ..Round::new(Ring::with_reach(6, 2), 4, 3) };
+    // Nine words of 17 bits end inside a byte of the second AES block.
+    let round = Round { layout: layout(9, 3), ..Round::new(Ring::with_reach(6, 2), 4, 3) };
     let counted = [0, 1, 3, 4];
     let masked_sum = round.masked_sum(&counted);
     let masks = round.unmask_all(&counted, |_| ());
@@ -29,12 +35,13 @@ fn round() -> Value {
         "reach": round.ring.degree() / 2,
         "holders": round.holders,
         "threshold": round.threshold,
-        "first_histogram": round.first_histogram,
+        "rows": masked_sum.iter().map(|row| json!({ "bits": row.width().bits(), "words": row.len() })).collect::<Value>(),
+        "report_row": round.layout.report_row(),
         "sites": (0..round.ring.size()).map(|ring_index| site(&round, ring_index)).collect::<Value>(),
         "counted": counted,
         "masked_sum": words(&masked_sum),
-        "sum_after_first_pass": words(&applied(&first_pass, masked_sum.clone())),
-        "sum": words(&applied(&masks, masked_sum)),
+        "sum_after_first_pass": words(&round.without(&first_pass, masked_sum.clone())),
+        "sum": words(&round.without(&masks, masked_sum)),
     })
 }
 
@@ -55,7 +62,7 @@ fn site(round: &Round, ring_index: u32) -> Value {
         "self_seed_shares": shares(Secret::SelfSeed),
         "mask_key_shares": shares(Secret::MaskKey),
         "report_seed_shares": shares(Secret::ReportSeed),
-        "update": words(&update(ring_index)),
+        "update": words(&round.update(ring_index)),
         "upload": words(&round.upload(&CONTEXT, ring_index)),
     })
 }
@@ -73,6 +80,6 @@ fn wire(value: &impl Serialize) -> String {
     hex::encode(postcard::to_stdvec(value).unwrap())
 }
 
-fn words(words: &[u32]) -> String {
-    words[..WORDS_SHOWN].iter().map(|word| hex::encode(word.to_le_bytes())).collect()
+fn words(rows: &[Words]) -> Value {
+    rows.iter().map(|row| hex::encode(row.as_bytes())).collect()
 }
