@@ -31,6 +31,6 @@ pub use rotation::Rotation;
 pub use rows::{Rows, Stopped};
 pub use seeds::{Seed, Seeds};
 pub use statement::{Limits, LimitsError, MAX_LIMIT, Statement};
-pub use sum::{AddError, CheckedRange, CheckedRows, CheckedSum, SumError, Total};
+pub use sum::{AddError, CheckRecord, CheckedRange, CheckedRows, CheckedSum, SumError, Total};
 pub use transcript::FalseProof;
 pub use verifier::{NoisePledge, Upload, Verified, verify_batch};

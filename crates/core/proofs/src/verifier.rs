@@ -1,6 +1,7 @@
 //! A node's check of an upload, which an auditor can repeat. It uses no randomness, and never runs the vector kernel.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,8 @@ pub struct Verified {
     pub(crate) ring_index: u32,
     /// A hash of all these fields.
     pub(crate) digest: [u8; 32],
-    /// For each row, the commitment to what was masked, which includes any noise.
+    pub(crate) first_row: usize,
+    /// For each row from that one on, the commitment to what was masked, which includes any noise.
     pub(crate) rows: Vec<Point>,
 }
 
@@ -71,7 +73,15 @@ impl Upload<'_> {
     /// Takes the commitments **without** looking at the proof or the pledge. This is only for an upload that the log
     /// records as verified, after a restart or on another replica. The caller must match them against the logged hash.
     pub fn verified_earlier(&self) -> Result<Verified, FalseProof> {
-        self.points().map(|points| self.witness(points))
+        self.verified_earlier_in(0..self.statement.layout().row_count())
+    }
+
+    /// Like [`Self::verified_earlier`], for a [total of these rows](crate::Total::of_rows). It decodes only their points.
+    ///
+    /// # Panics
+    /// If the layout has no such rows.
+    pub fn verified_earlier_in(&self, rows: Range<usize>) -> Result<Verified, FalseProof> {
+        self.points(rows.clone()).map(|points| self.witness(rows, points))
     }
 
     /// The hash of all that the update's proof is about.
@@ -90,7 +100,7 @@ impl Upload<'_> {
         if self.proof.len() != statement.proof_bytes() {
             return Err(FalseProof::Malformed);
         }
-        let points = self.points()?;
+        let points = self.points(0..layout.row_count())?;
         let (rows, noise_rows) = points.split_at(layout.row_count());
         let weights = Vec::from_iter(layout.rows().map(|row| row.weight));
         let public = |limit: u128| Point::mul_base(&limit.into());
@@ -122,19 +132,25 @@ impl Upload<'_> {
             norm::verify(&statement.shape(part, largest), &claim, &mut reader, equations)?;
         }
         reader.finish()?;
-        Ok(self.witness(points))
+        Ok(self.witness(0..layout.row_count(), points))
     }
 
-    fn points(&self) -> Result<Vec<Point>, FalseProof> {
+    /// The commitments to these rows of the update, and then to those of any noise.
+    fn points(&self, rows: Range<usize>) -> Result<Vec<Point>, FalseProof> {
         if self.commitments.len() != self.statement.commitment_bytes() {
             return Err(FalseProof::Malformed);
         }
-        decode_points(self.commitments).ok_or(FalseProof::Malformed)
+        let mut points = Vec::new();
+        for all in self.commitments.chunks((ITEM_BYTES * self.statement.layout().row_count()).max(1)) {
+            let some = &all[ITEM_BYTES * rows.start..ITEM_BYTES * rows.end];
+            points.extend(decode_points(some).ok_or(FalseProof::Malformed)?);
+        }
+        Ok(points)
     }
 
     /// The update's commitments never leave here apart from the noise's, so no sum without noise can be tested.
-    fn witness(&self, mut rows: Vec<Point>) -> Verified {
-        let noise = rows.split_off(self.statement.layout().row_count());
+    fn witness(&self, range: Range<usize>, mut rows: Vec<Point>) -> Verified {
+        let noise = rows.split_off(range.len());
         rows.iter_mut().zip(noise).for_each(|(row, noise)| *row += noise);
         let digest = self.hasher().finalize().into();
         Verified {
@@ -142,6 +158,7 @@ impl Upload<'_> {
             context: self.context,
             ring_index: self.ring_index,
             digest,
+            first_row: range.start,
             rows,
         }
     }

@@ -9,6 +9,7 @@ use std::fmt;
 use std::ops::Range;
 
 use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
 
 use crate::group::Point;
 use crate::hash::Label;
@@ -24,6 +25,8 @@ pub struct Total {
     context: [u8; 32],
     /// The digest of each site's verified upload.
     sites: BTreeMap<u32, [u8; 32]>,
+    /// The rows whose commitments are added up.
+    range: Range<usize>,
     rows: Vec<Point>,
     /// For each part, the sum of the sites' proven bounds on its norm.
     bounds: Vec<u128>,
@@ -32,7 +35,7 @@ pub struct Total {
 /// Why an upload cannot be added. Each is the caller's mistake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AddError {
-    #[error("the upload was verified for another round or layout")]
+    #[error("the upload was verified for another round, layout or range of rows")]
     OtherRound,
     #[error("the site at ring index {0} is in the total already")]
     Twice(u32),
@@ -61,13 +64,20 @@ pub enum SumError {
 /// repaired. It stops at a row outside its range, or one that is no longer what was checked.
 pub struct CheckedRows<R> {
     words: R,
-    hashes: source::Hashes,
+    record: CheckRecord,
+}
+
+/// What a check found, without the words. It travels with them to the node that decodes them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CheckRecord {
     range: CheckedRange,
+    /// The hash of each row's true integers, so it covers the repairs too.
+    hashes: Vec<[u8; 32]>,
     repairs: wraps::Repairs,
 }
 
 /// The fact that some rows of one total were checked.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckedRange {
     total: [u8; 32],
     rows: Range<usize>,
@@ -83,19 +93,26 @@ pub struct CheckedSum {
 impl Total {
     /// The total of no sites.
     pub fn new(layout: &Layout, context: [u8; 32]) -> Self {
-        let (rows, bounds) = (vec![Point::default(); layout.row_count()], vec![0; layout.parts().len()]);
-        Self { layout: layout.clone(), context, sites: BTreeMap::new(), rows, bounds }
+        Self::of_rows(layout, context, 0..layout.row_count())
+    }
+
+    /// A total that can check only these rows, for a node that unmasks no others. It has the digest of the whole.
+    pub fn of_rows(layout: &Layout, context: [u8; 32], range: Range<usize>) -> Self {
+        let (rows, bounds) = (vec![Point::default(); range.len()], vec![0; layout.parts().len()]);
+        Self { layout: layout.clone(), context, sites: BTreeMap::new(), range, rows, bounds }
     }
 
     pub fn add(&mut self, upload: &Verified) -> Result<(), AddError> {
         if (upload.context, upload.statement.layout()) != (self.context, &self.layout) {
             return Err(AddError::OtherRound);
         }
+        let skipped = self.range.start.checked_sub(upload.first_row).ok_or(AddError::OtherRound)?;
+        let rows = upload.rows.get(skipped..skipped + self.rows.len()).ok_or(AddError::OtherRound)?;
         if self.sites.contains_key(&upload.ring_index) {
             return Err(AddError::Twice(upload.ring_index));
         }
         self.sites.insert(upload.ring_index, upload.digest);
-        self.rows.iter_mut().zip(&upload.rows).for_each(|(sum, row)| *sum += row);
+        self.rows.iter_mut().zip(rows).for_each(|(sum, row)| *sum += row);
         self.bounds.iter_mut().enumerate().for_each(|(part, sum)| *sum += upload.statement.norm_bound(part));
         Ok(())
     }
@@ -118,7 +135,7 @@ impl Total {
     /// values that wrapped once, or one that wrapped up to 64 times. It names a spoiled row before one that may have wrapped.
     ///
     /// # Panics
-    /// If the layout has no such rows.
+    /// If this total has no such rows.
     pub fn check<R: Rows>(
         &self,
         rows: Range<usize>,
@@ -127,8 +144,8 @@ impl Total {
         rng: &mut dyn CryptoRng,
     ) -> Result<CheckedRows<R>, SumError> {
         assert!(
-            rows.start <= rows.end && rows.end <= self.layout.row_count(),
-            "the layout has no rows {rows:?}"
+            self.range.start <= rows.start && rows.start <= rows.end && rows.end <= self.range.end,
+            "the total has no rows {rows:?}"
         );
         let mut sites = Vec::from_iter(opened.iter().map(|seeds| seeds.ring_index));
         sites.sort_unstable();
@@ -137,8 +154,9 @@ impl Total {
             return Err(SumError::WrongSeeds);
         }
         let (hashes, repairs) = search::check(self, rows.clone(), &words, opened, rng)?;
-        let range = CheckedRange { total: self.digest(), rows };
-        Ok(CheckedRows { words, hashes, range, repairs })
+        let hashes = hashes.into_values().map(Into::into).collect();
+        let record = CheckRecord { range: CheckedRange { total: self.digest(), rows }, hashes, repairs };
+        Ok(CheckedRows { words, record })
     }
 
     /// The witness for the whole sum, if `ranges` of this total cover every row, the size report included.
@@ -153,32 +171,43 @@ impl Total {
 }
 
 impl<R> CheckedRows<R> {
+    /// Takes another replica's word that it checked these rows. Reading stops at a row that has changed on the way.
+    pub fn checked_elsewhere(record: CheckRecord, words: R) -> Self {
+        Self { words, record }
+    }
+
+    pub fn into_record(self) -> CheckRecord {
+        self.record
+    }
+
     pub fn range(&self) -> &CheckedRange {
-        &self.range
+        &self.record.range
     }
 
     /// The rows in which wraps were repaired, which shows that their words are becoming too narrow.
     pub fn repaired_rows(&self) -> impl ExactSizeIterator<Item = usize> {
-        self.repairs.keys().copied()
+        self.record.repairs.keys().copied()
     }
 }
 
 impl<R: Rows> Rows for CheckedRows<R> {
     fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
-        source::read_again(&self.words, &self.hashes, row, values).map_err(|_| Stopped)?;
-        for &(column, value) in self.repairs.get(&row.index).into_iter().flatten() {
-            values[column] = value;
-        }
-        Ok(())
+        let CheckRecord { range, hashes, repairs } = &self.record;
+        let hash =
+            row.index.checked_sub(range.rows.start).and_then(|index| hashes.get(index)).ok_or(Stopped)?;
+        source::read_signed(&self.words, row, values)?;
+        source::repair(values, repairs.get(&row.index).map_or(&[], Vec::as_slice))?;
+        if source::hash_of(values) == *hash { Ok(()) } else { Err(Stopped) }
+    }
+}
+
+impl CheckRecord {
+    pub fn range(&self) -> &CheckedRange {
+        &self.range
     }
 }
 
 impl CheckedRange {
-    /// Takes another replica's word that it checked these rows of the total with this [digest](Total::digest).
-    pub fn checked_elsewhere(total: [u8; 32], rows: Range<usize>) -> Self {
-        Self { total, rows }
-    }
-
     pub fn rows(&self) -> Range<usize> {
         self.rows.clone()
     }
@@ -203,6 +232,6 @@ impl fmt::Debug for Total {
 
 impl<R> fmt::Debug for CheckedRows<R> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "CheckedRows({:?}, redacted)", self.range.rows)
+        write!(f, "CheckedRows({:?}, redacted)", self.record.range.rows)
     }
 }

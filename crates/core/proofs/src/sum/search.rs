@@ -6,7 +6,7 @@ use curve25519_dalek::traits::IsIdentity;
 use rand::{CryptoRng, RngExt};
 use zeroize::Zeroizing;
 
-use super::source::{Hashes, read_again, read_first};
+use super::source::{self, Hashes, read_again, read_first};
 use super::wraps::{Repairs, Unwrapper};
 use super::{SumError, Total};
 use crate::group::{Blinder, Point, Scalar, bases, public_sum};
@@ -44,7 +44,7 @@ pub(super) fn check(
     // The search goes from left to right. A cheat must not escape blame by also wrapping an earlier row.
     rows.sort_by_key(|tested| total.can_wrap(&tested.row));
 
-    let (error, hashes) = error_of(total, &rows, words)?;
+    let (error, mut hashes) = error_of(total, &rows, words)?;
     let (mut repairs, mut unwrapper) = (Repairs::new(), None);
     let mut suspects = vec![(&rows[..], error)];
     while let Some((rows, error)) = suspects.pop() {
@@ -69,7 +69,10 @@ pub(super) fn check(
         let unwrapper = unwrapper.get_or_insert_with(|| Unwrapper::new(layout.columns()));
         let repair = unwrapper.repair(row, &values, error * Scalar::from(*factor).invert());
         let repair = repair.filter(|_| repairs.len() < MOST_REPAIRED_ROWS);
-        repairs.insert(row.index, repair.ok_or(SumError::MayHaveWrapped { row: row.index })?);
+        let repair = repair.ok_or(SumError::MayHaveWrapped { row: row.index })?;
+        source::repair(&mut values, &repair)?;
+        hashes.insert(row.index, source::hash_of(&values));
+        repairs.insert(row.index, repair);
     }
     Ok((hashes, repairs))
 }
@@ -93,8 +96,9 @@ fn error_of(total: &Total, rows: &[Tested], words: &dyn Rows) -> Result<(Point, 
     let (sums, hashes) = ranges?;
     let opened =
         Vec::from_iter(Combination::total(sums).into_iter().map(|sum| sum.scalar()).zip(bases(columns)));
-    let committed =
-        Vec::from_iter(rows.iter().map(|tested| (tested.factor.into(), &total.rows[tested.row.index])));
+    let committed = Vec::from_iter(
+        rows.iter().map(|tested| (tested.factor.into(), &total.rows[tested.row.index - total.range.start])),
+    );
     let error = public_sum(&committed) - public_sum(&opened) - Blinder::H.times(&dot(&factors, &blindings));
     Ok((error, hashes.into_iter().flatten().collect()))
 }

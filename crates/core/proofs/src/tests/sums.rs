@@ -117,9 +117,6 @@ fn ranges_are_checked_apart_and_saving_needs_them_all() {
     let [first, second, report] = [0..2, 2..4, 4..5].map(|rows| check(rows, round.unmasked()).unwrap());
     assert!(total.checked_sum([first.range(), second.range(), report.range()]).is_some());
     assert!(total.checked_sum([first.range(), second.range()]).is_none());
-    assert!(
-        total.checked_sum([first.range(), &CheckedRange::checked_elsewhere(total.digest(), 2..5)]).is_some()
-    );
     assert!(narrow(&[(0, 1)]).total().checked_sum([first.range(), second.range(), report.range()]).is_none());
     assert_eq!(first.read(&round.layout().row(3), &mut [0; 50]), Err(Stopped));
 
@@ -127,6 +124,27 @@ fn ranges_are_checked_apart_and_saving_needs_them_all() {
     damaged[310] ^= 4;
     assert!(check(0..2, damaged.clone()).is_ok() && check(3..3, damaged.clone()).is_ok());
     assert_eq!(check(2..4, damaged).unwrap_err(), SumError::Spoiled { row: 3 });
+}
+
+#[test]
+fn a_replica_checks_its_rows_alone_and_no_bit_can_flip_on_their_way_to_the_leader() {
+    let round = narrow(&[(130, 400)]);
+    let mut total = Total::of_rows(round.layout(), CONTEXT, 1..3);
+    let of_rows = |site, rows| round.upload(site).verified_earlier_in(rows).unwrap();
+    assert_eq!(total.add(&of_rows(0, 2..5)), Err(AddError::OtherRound));
+    round.sent.keys().for_each(|&site| total.add(&of_rows(site, 1..3)).unwrap());
+    assert_eq!(total.digest(), round.total().digest());
+
+    let record = total.check(1..3, round.unmasked(), &round.all_opened(), &mut rng(1)).unwrap().into_record();
+    let read = |words| {
+        let mut values = [0; 128];
+        let checked = CheckedRows::checked_elsewhere(record.clone(), words);
+        checked.read(&round.layout().row(1), &mut values).map(|()| values.to_vec())
+    };
+    assert_eq!(read(round.unmasked()).unwrap(), round.true_sum()[128..256]);
+    let mut damaged = round.unmasked();
+    damaged[129] ^= 1;
+    assert_eq!(read(damaged), Err(Stopped));
 }
 
 #[test]
