@@ -37,6 +37,8 @@ pub struct Forecast {
     pub plan: Plan,
     /// For each tensor, what the last saved sums that moved it needed, oldest first and without headroom.
     pub history: Vec<Vec<Span>>,
+    /// For each tensor, how many sums in a row have been saved without moving it.
+    pub idle_versions: Vec<u8>,
     /// The size reports of the last saved sum in which a site moved.
     pub reported: Option<Reported>,
     pub misfits: Misfits,

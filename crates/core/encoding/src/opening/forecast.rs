@@ -9,7 +9,7 @@ use wardround_plan::{
 
 use super::Opening;
 use crate::budget;
-use crate::grid::Role;
+use crate::grid::{DIGIT_BITS, Grid, Grids, Role};
 
 /// How many saved sums a tensor's history holds.
 const WINDOW: usize = 8;
@@ -34,6 +34,9 @@ const CLEAN_VERSIONS: u32 = 16;
 /// tensor for each version.
 const LEVEL_OF_FINE_HOLDS: u8 = 2;
 
+/// An idle tensor's history is forgotten if it asks for this many times the bits of a tensor that has never moved.
+const COSTLY: f64 = 1.25;
+
 /// What gives a tensor the finest unit that a site accepts.
 const FINEST: Span = Span { error: Size::ZERO, peak: Size::ZERO };
 
@@ -50,6 +53,12 @@ impl Opening<'_> {
             past.extend(needed);
             past.drain(..past.len().saturating_sub(WINDOW));
         }
+        let mut idle_versions = self.forecast.idle_versions.clone();
+        idle_versions.resize(needed.len(), 0);
+        for (idle, needed) in idle_versions.iter_mut().zip(needed) {
+            *idle = if needed.is_some() { 0 } else { idle.saturating_add(1) };
+        }
+        self.forget_costly_idlers(&mut history, &idle_versions);
         let span = |(tensor, past): (usize, &Vec<Span>)| {
             let mut span = expected(past);
             if backoff.fine_versions > 0 {
@@ -64,7 +73,27 @@ impl Opening<'_> {
             has_safe_widths: backoff.safe_versions > 0 || backoff.fine_versions > 0,
         };
         let reported = self.reported().or(self.forecast.reported);
-        Forecast { plan, history, reported, misfits: Misfits::default(), backoff }
+        Forecast { plan, history, idle_versions, reported, misfits: Misfits::default(), backoff }
+    }
+
+    /// Only sums that move a tensor push its history out. So one false mark or tiny step in a frozen tensor would keep
+    /// uploads long for good. A cheap history stays, since the tensor may be one that moves now and then.
+    fn forget_costly_idlers(&self, history: &mut [Vec<Span>], idle_versions: &[u8]) {
+        let is_stale =
+            |&tensor: &usize| usize::from(idle_versions[tensor]) >= WINDOW && !history[tensor].is_empty();
+        let stale = Vec::from_iter((0..history.len()).filter(is_stale));
+        if stale.is_empty() {
+            return;
+        }
+        let span = |(tensor, past): (usize, &Vec<Span>)| Some(self.with_headroom(tensor, expected(past)?, 0));
+        let [kept, forgotten] = [history.iter().enumerate().map(span).collect(), Vec::new()].map(|tensors| {
+            let plan = Plan { tensors, ..Plan::default() };
+            Grids::new(&self.encoding.terms, &plan, self.encoding.cohort, self.encoding.bound).arrays
+        });
+        let bits = |grid: &Grid| (grid.width.bits() + DIGIT_BITS as usize * grid.depth) as f64;
+        for tensor in stale.into_iter().filter(|&it| bits(&kept[it]) > COSTLY * bits(&forgotten[it])) {
+            history[tensor].clear();
+        }
     }
 
     /// The first time, each tensor gets what this sum needed. A hostile site could pick another tensor for each attempt, so

@@ -192,3 +192,41 @@ fn a_site_that_swings_the_median_report_buys_ever_fewer_repeats() {
         alliance.assert_accurate(12);
     }
 }
+
+/// A frozen tensor of zeros has the finest floor that there is.
+#[test]
+fn one_false_mark_or_tiny_step_in_a_frozen_tensor_makes_uploads_long_for_only_a_few_versions() {
+    for (small_model, tiny_step) in [(0, 0.0), (0, 1e-40), (100_000, 0.0), (100_000, 1e-40)] {
+        let mut alliance = Alliance::new(&[100; 4], &[1100, 20_000], 1.0);
+        alliance.terms.small_model = small_model;
+        let honest = alliance.trainers(|_, tensor| [1e-3, 0.0][tensor]);
+        let hostile = alliance.trainers(|task, tensor| [1e-3, tiny_step * f64::from(task.site == 0)][tensor]);
+        let usual = (0..3).map(|_| alliance.save(&honest).bits_up).last().unwrap();
+        let raised = alliance.save_with(&hostile, |_, _, sent| sent.marks[1] = 1).bits_up;
+        let later = (0..9).map(|_| alliance.save(&honest).bits_up).last().unwrap();
+        assert!(raised > 2.0 * usual && later < usual + 1.0, "{usual}, then {raised}, then {later} bits");
+        assert!(alliance.repeats.len() <= 2, "{:?}", alliance.repeats);
+    }
+}
+
+/// It sends the mark again as soon as the last one has been forgotten.
+#[test]
+fn a_false_mark_that_is_renewed_buys_ever_fewer_repeats() {
+    for period in [9, 10, 18, 19] {
+        let mut alliance = Alliance::new(&[100; 4], &[1100, 1200], 1.0);
+        let trainers = alliance.trainers(|_, tensor| [1e-3, 0.0][tensor]);
+        for _ in 0..200 {
+            alliance
+                .save_with(&trainers, |task, _, sent| sent.marks[1] = i64::from(task.version % period == 0));
+        }
+        alliance.assert_accurate(200 / 17 + 1);
+    }
+}
+
+#[test]
+fn a_tensor_that_moves_only_now_and_then_keeps_its_plan_in_between() {
+    let mut alliance = Alliance::new(&UNEVEN, &[1100, 1200], 1.0);
+    let moves = |task: crate::alliance::Task| task.version % 20 == 1;
+    alliance.run(100, |task, tensor| [1e-3, 1e-9 * f64::from(moves(task))][tensor]);
+    assert!(alliance.repeats.iter().all(|&(version, _)| version == 1), "{:?}", alliance.repeats);
+}

@@ -3,6 +3,7 @@
 mod accuracy;
 mod alliance;
 mod clipping;
+mod colluders;
 mod compact;
 mod hostile;
 mod plans;
