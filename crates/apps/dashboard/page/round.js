@@ -3,7 +3,7 @@
 import { Chart, integers, times } from "./chart.js";
 import { byId, byName, count, duration, fill, html, words } from "./dom.js";
 
-const STAGE_LABELS = { keys: "keys", deal: "shares", upload: "upload", confirm: "confirm", histograms: "sizes", unmask: "unmask" };
+const STAGE_LABELS = { keys: "keys", deal: "shares", upload: "upload", confirm: "confirm", reports: "sizes", unmask: "unmask" };
 const STAGES = Object.keys(STAGE_LABELS);
 const STATES = {
   accepted: "update accepted",

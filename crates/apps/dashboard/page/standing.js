@@ -30,26 +30,25 @@ export function drawCredentials({ now, nodes, sites }, member) {
   );
 }
 
-export function drawInquests({ history, sites, status }) {
+export function drawInquests({ history, sites }) {
   const newest = history.inquests.toSorted((a, b) => b.open - a.open || b.round - a.round).slice(0, MOST_ROWS);
-  const outcome = ({ open, convicted }) => {
+  const outcome = ({ open, convicted, node_at_fault }) => {
+    if (node_at_fault) return dot("warning", "a node was at fault");
     if (convicted) return dot("barred", `${convicted} convicted`);
     return open ? dot("warning", "open") : dot("healthy", "closed");
   };
-  const row = (inquest) => [count(inquest.round), words(inquest.cause), `${count(inquest.answered)} of ${count(inquest.asked)}`, outcome(inquest)];
+  const row = (inquest) => [count(inquest.round), `${count(inquest.answered)} of ${count(inquest.asked)}`, outcome(inquest)];
   const list = (label, those) => {
     const names = those.slice(0, MOST_ROWS).map((site) => site.name).join(", ");
     return those.length ? [note(`${label}: ${names}${those.length > MOST_ROWS ? ` and ${count(those.length - MOST_ROWS)} more` : ""}.`)] : [];
   };
   fill(
     "inquests",
-    table(["Round", "Cause", "Answered", "Outcome"], newest.map(row), "None has been held."),
+    table(["Round", "Answered", "Outcome"], newest.map(row), "None has been held."),
     ...list("Convicted", sites.filter((site) => site.standing === "convicted")),
     ...list("Suspended until they answer", sites.filter((site) => ["suspect", "suspended"].includes(site.standing))),
-    ...list("In every sum of garbage", sites.filter((site) => site.standing === "benched_for_garbage")),
     ...list("Benched after strikes", sites.filter((site) => site.standing === "benched_for_strikes")),
     ...list("In every rejected sum", sites.filter((site) => site.standing === "benched_for_validation")),
-    ...(status.mode === "strict" ? [note("Rounds are strict, because one was lost and nobody has been convicted for it.")] : []),
   );
 }
 

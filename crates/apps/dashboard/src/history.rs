@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::Serialize;
 use wardround_audit::{Logged, Retired, RetiredEvent};
 use wardround_identity::{Digest, Name, Time};
-use wardround_protocol::{AbortReason, AllianceEvent, Event, InquestCause, Line, Refusal};
+use wardround_protocol::{AbortReason, AllianceEvent, Event, Line, Refusal};
 
 use crate::thinned::Thinned;
 
@@ -69,11 +69,11 @@ pub struct Round {
 #[derive(Clone, Serialize)]
 pub struct Inquest {
     pub round: u64,
-    pub cause: InquestCause,
     pub open: bool,
     asked: usize,
-    answered: u64,
+    answered: usize,
     convicted: u64,
+    node_at_fault: bool,
 }
 
 impl Histories {
@@ -179,27 +179,27 @@ impl History {
     }
 
     fn follow_inquests(&mut self, event: &Event) {
-        let mut change = |round, change: fn(&mut Inquest)| {
+        let mut change = |round, change: &dyn Fn(&mut Inquest)| {
             self.inquests.iter_mut().filter(|inquest| inquest.round == round).for_each(change);
         };
         match *event {
-            Event::Answered { round, .. } => change(round, |inquest| inquest.answered += 1),
+            Event::Answered { round, .. } => change(round, &|it| it.answered = it.asked.min(it.answered + 1)),
             Event::Convicted { ref conviction, .. } => {
-                change(conviction.round, |inquest| inquest.convicted += 1)
+                change(conviction.round, &|inquest| inquest.convicted += 1)
             }
-            Event::InquestClosed { round } => change(round, |inquest| inquest.open = false),
-            Event::InquestOpened { round, cause } => {
+            Event::InquestClosed { round, node_at_fault } => change(round, &|it| (it.open, it.node_at_fault) = (false, node_at_fault)),
+            Event::InquestOpened { round, .. } => {
                 if self.inquests.len() == MAX_INQUESTS {
                     self.inquests.remove(self.inquests.iter().position(|inquest| !inquest.open).unwrap_or(0));
                 }
                 let asked = self.rounds.back().map_or(0, |round| round.accepted);
                 self.inquests.push_back(Inquest {
                     round,
-                    cause,
                     open: true,
                     asked,
                     answered: 0,
                     convicted: 0,
+ node_at_fault: false,
                 });
             }
             _ => {}
@@ -226,8 +226,8 @@ mod tests {
             json!({"kind": "from_a_later_release"}),
             json!({"kind": "saved", "version": round, "hash": zeros, "parent": zeros, "sites": sites,
                 "clipped_sites": 0, "metrics": metrics}),
-            json!({"kind": "inquest_opened", "cause": "spot_check"}),
-            json!({"kind": if closes_inquest { "inquest_closed" } else { "opened" }}),
+            json!({"kind": "inquest_opened", "row": 0}),
+            json!({"kind": if closes_inquest { "inquest_closed" } else { "opened" }, "node_at_fault": false}),
         ];
         for (step, mut line) in (0..).zip(events) {
             (line["seq"], line["round"]) = (history.lines_read.into(), round.into());

@@ -50,7 +50,7 @@ pub fn describe(sites: &[SiteStatus], progress: Option<&Progress>) -> Vec<Site> 
         name if withdrawn.contains(name) => State::Withdrew,
         name if invited.contains(name) && setting_up => State::Ready,
         name if invited.contains(name) => State::Missed,
-        _ if site.standing.owes_proof() => State::Barred,
+        _ if site.standing.owes_answer() => State::Barred,
         _ if site.online => State::Idle,
         _ => State::Offline,
     };

@@ -72,7 +72,7 @@ pub fn most_bytes(values: usize) -> usize {
 
 /// About the bytes that so many normally distributed values take, if they are rounded within `error`.
 pub fn likely_bytes(values: usize, error: f64) -> usize {
-    let bits = 1 + Width::holding((1.0 / error) as u64).bits() as usize;
+    let bits = Width::holding((0.9 / error) as u64).bits();
     values.div_ceil(BLOCK) * (1 + UNIT_BYTES) + (values * bits).div_ceil(8)
 }
 

@@ -1,4 +1,4 @@
-//! Turns real-valued updates into rows of integers, and their sum back into the weighted mean. The crate's README is the
+//! Turns real-valued updates into rows of integers, and their sum back into the weighted mean. `docs/encoding.md` is the
 //! specification. There is no I/O, clock or source of randomness here.
 //!
 //! Everyone derives a round's [`Encoding`] from the charter's terms, the plan and the cohort.
@@ -18,6 +18,7 @@ mod budget;
 pub mod compact;
 mod encoding;
 mod error;
+pub mod estimate;
 mod few_values;
 mod floats;
 mod grid;

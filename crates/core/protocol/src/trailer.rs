@@ -161,6 +161,7 @@ impl wardround_identity::Statement for UploadProof {
     const DOMAIN: &'static str = "wardround upload proof v1";
 }
 
-pub(crate) fn trailer_bytes(statement: &Statement) -> usize {
+/// The length of the trailer of an upload that proves this statement.
+pub fn trailer_bytes(statement: &Statement) -> usize {
     statement.commitment_bytes() + statement.proof_bytes() + SIGNATURE_BYTES
 }

@@ -6,11 +6,11 @@
 
 use std::ops::Range;
 
+use wardround_encoding::estimate::first_plan;
 use wardround_encoding::{Encoding, EncodingError, MARK_WIDTH, NoisedEncoding, width_of};
 use wardround_identity::Digest;
 use wardround_model::Evaluation;
-use wardround_plan::classes::TOP_CLASS;
-use wardround_plan::{Clipping, Forecast, Median, Plan, Weights};
+use wardround_plan::{Plan, Weights};
 use wardround_proofs::{Layout, Rotation, Row, Rows, Statement};
 use wardround_secagg::Masker;
 use wardround_words::{Width, Words};
@@ -83,11 +83,8 @@ impl Charter {
         layout: &wardround_model::Layout,
         sites: u32,
     ) -> Result<UploadFormat, FormatError> {
-        // Under a median, the very first attempt sends only zeros.
-        let median = Some(Median { class: TOP_CLASS, position: u8::MAX });
-        let plan = Forecast::with_clipping(Clipping { median, ..Clipping::default() }).plan;
         let weights = Weights { sites, total: sites.into(), heaviest: 1 };
-        UploadFormat::new(layout, self, &plan, weights, self.privacy.map(|_| Digest::of(&[])))
+        UploadFormat::new(layout, self, &first_plan(), weights, self.privacy.map(|_| Digest::of(&[])))
     }
 
     /// About the length of an upload's body, for a site that has not been told a round's format yet.

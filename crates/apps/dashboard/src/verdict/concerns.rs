@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_identity::{RENEWAL_NOTICE, Time};
-use wardround_protocol::{CannotValidate, InquestCause, RECENT_VERSIONS, Standing};
+use wardround_protocol::{CannotValidate, RECENT_VERSIONS, Standing};
 
 use super::Level::{Critical, Warning};
 use super::{Concern, Level, Scene, names, some};
@@ -17,7 +17,7 @@ impl Scene<'_> {
     pub(super) fn concerns(&self) -> Vec<Concern> {
         let stall = self.no_majority().or_else(|| self.version_spoiled());
         let stall = stall.or_else(|| self.retry_blocked()).or_else(|| self.too_few_sites());
-        let stall = stall.or_else(|| self.search_failed()).or_else(|| self.overdue());
+        let stall = stall.or_else(|| self.overdue());
         let others = [
             self.aborts(),
             self.unequal_weights(),
@@ -46,11 +46,6 @@ impl Scene<'_> {
     fn retry_blocked(&self) -> Option<Concern> {
         let wait = self.look.status.retry_wait.as_ref()?;
         concern(true, Critical, "RetryBlocked", wait.to_string())
-    }
-
-    fn search_failed(&self) -> Option<Concern> {
-        let wait = self.look.status.search_wait.as_ref()?;
-        concern(true, Critical, "GarbageUnexplained", wait.to_string())
     }
 
     fn too_few_sites(&self) -> Option<Concern> {
@@ -143,7 +138,7 @@ impl Scene<'_> {
 
     fn inquests(&self) -> Option<Concern> {
         let mut inquests = self.history.inquests.iter();
-        let inquest = inquests.rfind(|inquest| inquest.open && inquest.cause != InquestCause::SpotCheck)?;
+        let inquest = inquests.rfind(|inquest| inquest.open)?;
         let text = format!("An inquest is seeking the site that spoiled round {}.", inquest.round);
         concern(true, Warning, "SitesShutOut", text)
     }

@@ -91,7 +91,7 @@ impl Scene<'_> {
             _ if !status.in_touch => "Waiting for a majority of the replicas.".into(),
             Some(round) => self.round_waits_for(round),
             None if status.retry_blocked => "Waiting until a retry would expose no site.".into(),
-            None if status.search_wait.is_some() || status.spoiled_wait().is_some() => {
+            None if status.spoiled_wait().is_some() => {
                 "Waiting for an operator.".into()
             }
             None if let Some(wait) = status.target_wait() => format!("Waiting, because {wait}."),
@@ -112,7 +112,7 @@ impl Scene<'_> {
             Stage::Deal => "more answer",
             Stage::Upload => "more update",
             Stage::Confirm => "more confirmation",
-            Stage::Histograms | Stage::Unmask | Stage::Ended => "more unmasking answer",
+            Stage::Reports | Stage::Unmask | Stage::Ended => "more unmasking answer",
         };
         match needed.saturating_sub(arrived) {
             0 if stage > Stage::Upload => format!("Round {round} is unmasking the sum and saving the model."),

@@ -24,7 +24,6 @@ impl Summary {
             _ if status.spoiled_wait().is_some() => (Level::Critical, "version spoiled"),
             Status { paused: true, .. } => (Level::Neutral, "paused"),
             Status { retry_blocked: true, .. } => (Level::Critical, "retry blocked"),
-            Status { search_wait: Some(_), .. } => (Level::Critical, "garbage unexplained"),
             _ if status.weights_wait().is_some() => (Level::Critical, "unequal weights"),
             _ if status.sites_online < status.quorum => (Level::Critical, "too few sites"),
             _ if keeps_aborting => (Level::Warning, "rounds abort"),

@@ -18,7 +18,7 @@ fn healthy() -> Look {
         "version": 6, "rounds": 9, "round": 7,
         "stage": "upload", "invited": 5, "accepted": 2, "quorum": 3, "finished": false, "paused": false,
         "retry_blocked": false, "silent_nodes": [], "sites_enrolled": 6,
-        "sites_online": 6, "mode": "normal", "standings": {"clear": 6}, "node": 1, "leader": 1, "in_touch": true,
+        "sites_online": 6, "standings": {"clear": 6}, "node": 1, "leader": 1, "in_touch": true,
         "term": 1, "sick_nodes": []});
     let progress = json!({"study": "sepsis", "round": 7, "base_version": 6, "began": 0, "time_box_ms": 600_000,
         "stage": "upload", "arrived": 2, "needed": 3, "awaited": ["c", "d"], "invited": ["a", "b", "c", "d", "e"],

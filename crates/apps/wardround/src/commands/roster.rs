@@ -162,7 +162,6 @@ async fn list(session: &Session, output: Output) -> Result<()> {
         let standing = match standing {
             Standing::Clear => format!("until {not_after}"),
             Standing::BenchedForValidation => "in every rejected sum".into(),
-            Standing::BenchedForGarbage => "in every sum of garbage".into(),
             Standing::BenchedForStrikes => "benched after strikes".into(),
             Standing::Suspended => "suspended by an inquest".into(),
             Standing::Suspect => "suspended as a suspect".into(),

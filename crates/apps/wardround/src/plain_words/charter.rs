@@ -6,7 +6,7 @@ use std::time::Duration;
 use wardround_identity::{Digest, Name};
 use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
 use wardround_protocol::{Charter, Hyperparameters, Members, Risk, Series};
-use wardround_secagg::encoding::ClipNorm;
+use wardround_plan::ClipNorm;
 
 use super::privacy;
 
@@ -26,6 +26,7 @@ pub fn describe(charter: &Charter) -> String {
         max_weight,
         least_weight_cap,
         limits: UpdateLimits { max_abs_update, by_name, clip_norm },
+        precision,
         max_rounds,
         least_training_ms,
         hyperparameters: Hyperparameters { optimizer, trainer_settings, amendable },
@@ -92,7 +93,8 @@ pub fn describe(charter: &Charter) -> String {
                 "- It may move a weight by at most {max_abs_update} in one round.{exceptions}\n\
                  - If its update moves further, it withdraws from that round. The coordinator sees that it withdrew, but not which weight moved. \
                  A coordinator that lies could craft a model so that this depends on one patient.\n\
-                 - {clipping}"
+                 - {clipping}\n\
+                 - It proves that its update is within the round's bound on size, and no sum is saved unless it matches those proofs."
             ),
         ),
     };
@@ -124,6 +126,7 @@ pub fn describe(charter: &Charter) -> String {
          {tensors}\
          - Every trainer gets these settings: {trainer_settings}\n\
          - The average update is applied with {optimizer} ({hyperparameters}).\n\
+         - Rounding for transport changes each tensor's step by at most {precision} times its size (the precision).\n\
          - {changes}\n\
          - A trainer is given at least {least_training} in each round.\n\
          \n\

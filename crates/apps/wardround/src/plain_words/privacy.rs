@@ -40,9 +40,8 @@ pub fn describe(charter: &Charter, terms: &Privacy) -> String {
          - The agent sends no metrics and no number of samples, and uploads at a fixed time. If the trainer fails or is late, \
          it sends zeros. The coordinator still sees that this hospital takes part, and when it is online.\n\
          - The promise fails if more than {colluders} hospital(s) side with the coordinator, since they need add no noise.\n\
-         - A hospital that changes its agent can hide poison in its noise, up to about {:.0} times the largest honest \
-         update, and no check finds it. That can spoil the model, but does not weaken privacy.",
-        terms.poison_room(),
+         - Each hospital proves that its update is within the clip. It commits to its noise before it could aim that, so a \
+         hospital that changes its agent can steer the model only as far as the largest honest update does.",
     )
 }
 

@@ -15,7 +15,7 @@ use crate::grid::{DIGIT_BITS, Grid, Grids, Role};
 const WINDOW: usize = 8;
 
 /// By how many times a tensor's norm may fall below the least in its history, and its peak rise above the largest.
-const HEADROOM: f64 = 11.0;
+pub(crate) const HEADROOM: f64 = 11.0;
 
 /// Both are this many times more where that costs next to nothing.
 const CHEAP_HEADROOM: f64 = 16.0;

@@ -6,6 +6,7 @@ mod histogram;
 mod verdict;
 
 pub use decode::{Array, Decoded};
+pub(crate) use forecast::HEADROOM;
 pub use verdict::Accepted;
 use wardround_plan::{Forecast, RepeatCause, Weights, is_lopsided};
 use wardround_proofs::Layout;

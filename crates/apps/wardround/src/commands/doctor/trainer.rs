@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::time::timeout;
-use wardround_model::FewValues;
+use wardround_model::{Change, FewValues};
 use wardround_protocol::Definition;
 use wardround_protocol::Risk;
 use wardround_trainer::{ChildTrainer, Task, Timeouts, Trainer};
@@ -68,7 +68,6 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
         least_time: Duration::from_millis(charter.least_training_ms),
         privacy: charter.privacy,
         metrics: charter.metrics.clone(),
-        spare_words: 0,
     }
 }
 
@@ -90,7 +89,7 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
     };
     charter.tensors.take_local(&unfrozen, &mut update);
     let (took, largest) =
-        (began.elapsed(), update.iter().fold(0.0, |largest, value| value.abs().max(largest)));
+        (began.elapsed(), update.changes().iter().map(Change::peak).fold(0.0, f64::max));
     let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
     let verdict = if charter.privacy.is_some() && time_left.is_some_and(|time_box| took > time_box) {
         let fix = "This site would send zeros in every round. Stop training when `task.should_stop` says so.";

@@ -9,18 +9,18 @@ use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 use wardround_ledger::{AtWork, ClosingRule, Tally};
 use wardround_protocol::{Timing, Work};
-use wardround_secagg::encoding::{ClipNorm, SMALL_MODEL};
 use wardround_secagg::{MAX_HOLDERS, Ring, threshold};
 
 use super::Args;
 use super::sites::{Site, transfer_s};
+use super::sizes::Sizes;
 
 pub const TRIALS: usize = 2_000;
 
-/// Of a download, for a site that has the version before.
-const COMPACT_SAVING: f64 = 0.525;
 /// One core, with room to spare on the processors that we have measured.
 const MASKING_BYTES_PER_S: f64 = 10e9;
+/// Checking a sum against its commitments, on one core.
+const SUM_CHECK_S_PER_VALUE: f64 = 8e-9;
 const DISK_BYTES_PER_S: f64 = 0.4e9;
 /// Checking signatures and shares between the seal and the save.
 const CHECKING_S_PER_SITE: f64 = 1e-3;
@@ -43,6 +43,8 @@ pub struct Forecast {
     /// An aborted round counts as taking as long as one that saves.
     pub versions_per_hour: f64,
     pub abort_chance: f64,
+    pub site_first_up_mb: f64,
+    /// From the third version on, if the steps keep their size.
     pub site_up_mb: f64,
     pub site_down_mb: f64,
     pub coordinator_in_gb: f64,
@@ -66,8 +68,8 @@ struct Saved {
 }
 
 impl Forecast {
-    pub fn of(args: &Args) -> Self {
-        let (model, mut rng) = (Model::new(args), StdRng::seed_from_u64(0));
+    pub fn of(args: &Args, sizes: &Sizes) -> Self {
+        let (model, mut rng) = (Model::new(args, sizes), StdRng::seed_from_u64(0));
         let saved: Vec<_> = (0..TRIALS).filter_map(|_| model.round(&mut rng)).collect();
         let mean =
             |figure: fn(&Saved) -> f64| saved.iter().map(figure).sum::<f64>() / saved.len().max(1) as f64;
@@ -84,6 +86,7 @@ impl Forecast {
             training_kept: mean(|round| round.training_kept),
             versions_per_hour: if saved.is_empty() { 0.0 } else { 3600.0 * (1.0 - abort_chance) / round_s },
             abort_chance,
+            site_first_up_mb: sizes.first_upload / 1e6,
             site_up_mb: model.up_bytes / 1e6,
             site_down_mb: model.down_bytes / 1e6,
             coordinator_in_gb: counted * model.up_bytes / 1e9,
@@ -93,21 +96,17 @@ impl Forecast {
 }
 
 impl<'a> Model<'a> {
-    fn new(args: &'a Args) -> Self {
+    fn new(args: &'a Args, sizes: &Sizes) -> Self {
         let (colluders, holders) = (args.colluders(), args.invite.min(MAX_HOLDERS));
-        let bytes = 4.0 * args.parameters as f64;
         let model_bytes = args.model_bytes() as f64;
-        let step_bytes = model_bytes.min(bytes * (1.0 - COMPACT_SAVING));
-        let is_packed = args.parameters as usize > SMALL_MODEL
-            && matches!(args.clip_norm, ClipNorm::Outliers | ClipNorm::None);
         let ring = Ring::for_cohort(args.invite, args.quorum, colluders);
         Self {
             args,
             ring,
             holders,
             threshold: threshold(holders, colluders),
-            up_bytes: if is_packed { bytes } else { 2.0 * bytes },
-            down_bytes: model_bytes - (model_bytes - step_bytes) * args.invited_twice_running(),
+            up_bytes: sizes.upload,
+            down_bytes: model_bytes - (model_bytes - sizes.step) * args.invited_twice_running(),
         }
     }
 
@@ -185,6 +184,7 @@ impl<'a> Model<'a> {
         FINISHING_ROUND_TRIPS * slowest_rtt_s
             + CHECKING_S_PER_SITE * invited
             + masks * self.up_bytes / (MASKING_BYTES_PER_S * f64::from(node_cores))
+            + SUM_CHECK_S_PER_VALUE * self.args.parameters as f64 / f64::from(node_cores)
             + 2.0 * transfer_s(self.up_bytes, node_mbit)
             + self.up_bytes / DISK_BYTES_PER_S
     }
@@ -203,7 +203,8 @@ mod tests {
 
     fn forecast(flags: &str) -> Forecast {
         let command = Args::augment_args(clap::Command::new("plan").no_binary_name(true));
-        Forecast::of(&Args::from_arg_matches(&command.get_matches_from(flags.split_whitespace())).unwrap())
+        let args = Args::from_arg_matches(&command.get_matches_from(flags.split_whitespace())).unwrap();
+        Forecast::of(&args, &Sizes::of(&args).unwrap())
     }
 
     /// The 200th of 270 lognormal draws is the 0.74 quantile: 10 min x 20^(0.64 / 2.33) = 23 min.
@@ -217,16 +218,23 @@ mod tests {
     }
 
     #[test]
-    fn a_small_model_is_uploaded_with_two_words_for_each_parameter() {
-        assert_eq!(forecast("--parameters 1000000").site_up_mb, 8.0);
-        assert_eq!(forecast("--parameters 3000000").site_up_mb, 12.0);
+    fn a_small_model_is_uploaded_with_64_bits_for_each_parameter() {
+        let [small, large] = [100_000, 100_001].map(|it| forecast(&format!("--parameters {it}")).site_up_mb);
+        assert!((0.8..0.95).contains(&small) && large < 0.5, "{small} {large}");
     }
 
+    /// The example `consortium_bits` of the encoding measures these widths.
     #[test]
-    fn so_is_a_large_model_whose_updates_are_all_clipped() {
-        let up_mb =
-            |clip_norm| forecast(&format!("--invite 4 --quorum 4 --clip-norm {clip_norm}")).site_up_mb;
-        assert_eq!(["outliers", "none", "median", "0.5", "2"].map(up_mb), [80.0, 80.0, 160.0, 160.0, 160.0]);
+    fn a_large_model_takes_the_bits_that_its_precision_needs_however_it_is_clipped() {
+        for clip_norm in ["outliers", "none", "median", "0.5"] {
+            for (precision, up, down) in [(0.001, 23.0, 11.0), (0.1, 16.0, 5.0)] {
+                let flags = "--sites 12 --invite 12 --quorum 9 --parameters 8000000";
+                let it = forecast(&format!("{flags} --clip-norm {clip_norm} --precision {precision}"));
+                let bits = [it.site_first_up_mb, it.site_up_mb, it.site_down_mb];
+                let is_near = bits.iter().zip([32.0, up, down]).all(|(bits, wanted)| (bits - wanted).abs() < 1.0);
+                assert!(is_near, "{bits:?} under {clip_norm} at {precision}");
+            }
+        }
     }
 
     #[test]

@@ -3,21 +3,23 @@
 mod forecast;
 mod noise;
 mod sites;
+mod sizes;
 
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use wardround_model::{Optimizer, OptimizerSettings};
+use wardround_model::{DType, Layout, Optimizer, OptimizerSettings, Tensor};
 use wardround_program::output::Output;
 use wardround_protocol::privacy::StudySize;
 use wardround_protocol::{
     DEFAULT_INCLUSION, MAX_COLLUDERS, MAX_INVITED, check_file_sizes, read_clip_norm, usual_colluders,
 };
-use wardround_secagg::encoding::ClipNorm;
+use wardround_plan::{ClipNorm, DEFAULT_PRECISION, PRECISIONS};
 
 use self::forecast::Forecast;
 use self::noise::{NoiseArgs, NoisePlan};
+use self::sizes::Sizes;
 use crate::plain_words::weight_cap::{HeaviestSite, TypicalSite};
 
 #[derive(Clone, clap::Args)]
@@ -54,9 +56,12 @@ pub struct Args {
     /// The server's optimizer, as in study.toml: FedAvg, FedAvgM, FedAdam or FedYogi
     #[arg(long, default_value = "FedAvg", value_name = "NAME", value_parser = parse_optimizer)]
     optimizer: Optimizer,
-    /// As in study.toml: outliers, median, none or a number. With median or a number, uploads are taken at twice the size
+    /// As in study.toml: outliers, median, none or a number
     #[arg(long, default_value = "outliers", value_parser = parse_clip_norm)]
     clip_norm: ClipNorm,
+    /// As in study.toml: the relative error of each tensor's step. A larger one makes uploads and downloads smaller
+    #[arg(long, default_value_t = DEFAULT_PRECISION)]
+    precision: f64,
     /// The median site's training time
     #[arg(long, default_value_t = 600.0)]
     training_s: f64,
@@ -110,13 +115,12 @@ pub fn run(args: &Args, output: Output) -> Result<()> {
     args.check()?;
     let heaviest = args.max_samples.map(|cap| args.typical_site.beside_the_heaviest(cap, args.quorum));
     heaviest.iter().for_each(HeaviestSite::warn_if_it_carries_most);
-    let forecast = Forecast::of(args);
+    let forecast = Forecast::of(args, &Sizes::of(args)?);
     let size = StudySize {
         values: args.parameters,
         versions: 0,
         invite: args.invite,
         honest_sites: args.quorum - args.colluders(),
-        colluders: args.colluders(),
         max_samples: args.max_samples.unwrap_or(0),
     };
     let sites = args.sites.unwrap_or(args.invite + args.invite / 3);
@@ -132,6 +136,12 @@ impl Args {
 
     fn model_bytes(&self) -> u64 {
         self.parameters.saturating_mul(self.parameter_bytes)
+    }
+
+    /// The model as one tensor. Only a float64 one differs from the others in its uploads and its optimizer's state.
+    fn layout(&self) -> Layout {
+        let dtype = if self.parameter_bytes == 8 { DType::F64 } else { DType::F32 };
+        Layout::new(vec![Tensor::new("all", [self.parameters as usize], dtype)])
     }
 
     /// The share of a round's invited sites that were invited to the round before, since invitations go by turns.
@@ -158,9 +168,10 @@ impl Args {
         ensure!((0.0..=1000.0).contains(&self.inclusion), "--inclusion must be from 0 to 1000");
         ensure!((0.0..=10.0).contains(&self.samples_sigma), "--samples-sigma must be from 0 to 10");
         ensure!((0.0..=1.0).contains(&self.samples_correlation), "--samples-correlation must be from 0 to 1");
+        ensure!(PRECISIONS.contains(&self.precision), "--precision must be from 0.00001 to 0.3");
         ensure!(self.p99_over_median >= 1.0, "--p99-over-median must be at least 1");
         ensure!(self.nodes > 0 && self.node_cores > 0 && self.node_mbit > 0.0, "nodes need cores and a link");
-        check_file_sizes(self.model_bytes(), self.parameters, &self.optimizer).with_context(|| {
+        check_file_sizes(self.model_bytes(), &self.layout(), &self.optimizer).with_context(|| {
             format!("such a study cannot be signed, with --parameter-bytes {}", self.parameter_bytes)
         })
     }
@@ -193,7 +204,7 @@ fn parse_clip_norm(text: &str) -> Result<ClipNorm> {
 fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
     let Forecast { colluders, neighbours, holders, threshold, counted, round_s, versions_per_hour, .. } =
         forecast;
-    let Forecast { site_up_mb, site_down_mb, coordinator_in_gb, coordinator_out_gb, abort_chance, .. } =
+    let Forecast { site_first_up_mb, site_up_mb, site_down_mb, coordinator_in_gb, coordinator_out_gb, abort_chance, .. } =
         forecast;
     let (records, training) = (100.0 * forecast.records_counted, 100.0 * forecast.training_kept);
     let aborts = match abort_chance {
@@ -213,6 +224,7 @@ fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
          versions     {versions_per_hour:.1} an hour\n\
          aborts       {aborts}\n\
          a site       {site_up_mb:.1} MB up and {site_down_mb:.1} MB down for each round\n\
+         uploads      {site_first_up_mb:.1} MB in the first round; steps that swing in size add about a tenth to later ones\n\
          coordinator  {coordinator_in_gb:.2} GB in and {coordinator_out_gb:.2} GB out for each round\n\
          {}",
         noise.describe()

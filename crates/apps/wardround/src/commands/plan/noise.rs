@@ -4,6 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use wardround_protocol::privacy::{BadPrivacy, Privacy, Request, Rho, StudySize, Unit};
 
+use super::sizes::noised_upload;
 use crate::plain_words::privacy::LEAST_SITES_FOR_HOSPITAL_UNIT;
 
 #[derive(Clone, clap::Args)]
@@ -45,8 +46,7 @@ struct Figures {
     noise_in_clips: f64,
     /// The most that a usual round's updates add up to.
     signal_in_clips: f64,
-    /// See [`Privacy::poison_room`].
-    poison_room: f64,
+    upload_mb: f64,
 }
 
 /// The patients of a site, if the cap is not given.
@@ -63,7 +63,7 @@ impl NoiseArgs {
         {
             let request = Request { unit, epsilon, delta: self.delta, clip: 1.0, uploads: self.uploads };
             noise.push(match Privacy::new(request, size) {
-                Ok(terms) => UnitPlan { unit, figures: Some(Figures::of(terms, counted)), problem: None },
+                Ok(terms) => UnitPlan { unit, figures: Some(Figures::of(terms, counted)?), problem: None },
                 Err(problem @ BadPrivacy::DoesNotFit) => {
                     UnitPlan { unit, figures: None, problem: Some(problem.to_string()) }
                 }
@@ -77,14 +77,14 @@ impl NoiseArgs {
 }
 
 impl Figures {
-    fn of(terms: Privacy, counted: u32) -> Self {
-        Self {
+    fn of(terms: Privacy, counted: u32) -> Result<Self> {
+        Ok(Self {
             sensitivity_steps: terms.sensitivity_steps(),
             noise_in_clips: terms.noise_in_clips(counted),
             signal_in_clips: f64::from(counted) * f64::from(terms.clips_per_site),
-            poison_room: terms.poison_room(),
+            upload_mb: noised_upload(&terms)? / 1e6,
             terms,
-        }
+        })
     }
 }
 
@@ -118,7 +118,7 @@ impl NoisePlan {
 impl UnitPlan {
     fn describe(&self) -> String {
         let label = format!("by {}", self.unit);
-        let Some(Figures { terms, noise_in_clips, signal_in_clips, poison_room, .. }) = &self.figures else {
+        let Some(Figures { terms, noise_in_clips, signal_in_clips, upload_mb, .. }) = &self.figures else {
             return format!("{label:<12} {}\n", self.problem.as_deref().unwrap_or_default());
         };
         let patients = match self.unit {
@@ -127,7 +127,7 @@ impl UnitPlan {
         };
         format!(
             "{label:<12} noise of {noise_in_clips:.2} clips in each value of a sum, whose updates reach {signal_in_clips:.0} clips \
-             in norm{patients}; a patched agent can hide poison {poison_room:.0} times an honest update\n",
+             in norm{patients}; each upload then has {upload_mb:.1} MB\n",
         )
     }
 }

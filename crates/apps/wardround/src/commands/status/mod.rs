@@ -12,7 +12,7 @@ use wardround_identity::Name;
 use wardround_model::Metrics;
 use wardround_program::output::{self, Output};
 use wardround_protocol::privacy::Privacy;
-use wardround_protocol::{ClusterStatus, Coverage, Mode, NodeStatus, PrivacySpent, Stage, Standing, Status};
+use wardround_protocol::{ClusterStatus, Coverage, NodeStatus, PrivacySpent, Stage, Standing, Status};
 
 use self::waiting::Waiting;
 use crate::commands::{cluster, metrics};
@@ -43,8 +43,6 @@ struct Look {
     status: Option<Status>,
     waits_for_operator: Option<Waiting>,
 }
-
-const STRICT: &str = "strict, because a round was lost and nobody has been convicted for it";
 
 pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
     let StudySession { session, study } = session;
@@ -178,7 +176,6 @@ fn describe(status: &Status) -> String {
         ("now", status.study.is_some().then(|| activity(status))),
         ("spoiled", status.spoiled.as_ref().map(ToString::to_string)),
         ("aborts", status.aborts.as_ref().filter(|_| !status.finished).map(ToString::to_string)),
-        ("mode", (status.mode == Mode::Strict).then(|| STRICT.into())),
         ("model", quality(status)),
         ("metrics", named_metrics(status)),
         ("privacy", status.privacy.as_ref().map(privacy)),
@@ -206,11 +203,11 @@ pub fn activity(status: &Status) -> String {
         _ if let Some(standstill) = standstill(status) => standstill,
         Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
         Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
-        Stage::Confirm | Stage::Histograms | Stage::Unmask => status
+        Stage::Confirm | Stage::Reports | Stage::Unmask => status
             .validation_wait()
             .unwrap_or_else(|| format!("round {round}: unmasking the sum of {accepted} updates")),
         Stage::Ended if debtors > 0 => format!(
-            "between rounds; {debtors} site(s) owe an inquest a proof. An online one is awaited once, for one time box \
+            "between rounds; {debtors} site(s) owe an inquest an answer. An online one is awaited once, for one time box \
              or up to 30 s if that is longer, and the study then goes on by itself. `wardround roster list` names them"
         ),
         Stage::Ended => "between rounds".into(),
@@ -231,7 +228,6 @@ pub fn standstill(status: &Status) -> Option<String> {
             None => "held by the retry rule, since a retry could expose a site; an operator can see for whom"
                 .into(),
         },
-        _ if let Some(wait) = &status.search_wait => format!("waiting for an operator. {wait}"),
         Stage::Ended if let Some(wait) = status.spoiled_wait() => format!("waiting for an operator. {wait}"),
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
         _ if let Some(wait) = status.weights_wait() => format!("waiting. {wait}"),

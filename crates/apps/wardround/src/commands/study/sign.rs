@@ -8,7 +8,7 @@ use wardround_identity::{Name, Root, Time};
 use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{CapPermit, Definition, Restoration, RetryWaiver};
-use wardround_secagg::encoding::ClipNorm;
+use wardround_plan::ClipNorm;
 
 use super::series::Run;
 use crate::plain_words::weight_cap::TypicalSite;
