@@ -18,8 +18,8 @@ use wardround_client::Error;
 use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::{
-    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, Refusal, SiteEvent, SiteEvents,
-    SiteMessage, SpeedTest, Upload, UploadQuery, Version, WithdrawalCause,
+    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Refusal, SiteEvent, SiteEvents, SiteMessage,
+    SpeedTest, Upload, UploadQuery, Version, WithdrawalCause,
 };
 
 use crate::{Link, ModelPieces, UploadPieces};
@@ -50,6 +50,7 @@ pub enum Act {
     Keys,
     /// Encrypted shares for the holders or, as a holder, a confirmation, released shares or a complaint.
     Shares,
+    /// A reply to an inquest. An upload's proof counts as part of the upload.
     Proof,
     Withdrew {
         cause: WithdrawalCause,
@@ -129,7 +130,7 @@ impl<L: Link> Link for Recorded<L> {
             | SiteMessage::Release(_)
             | SiteMessage::Complain(_) => Act::Shares,
             SiteMessage::Withdraw(withdrawal) => Act::Withdrew { cause: withdrawal.cause },
-            SiteMessage::Prove(_) => Act::Proof,
+            SiteMessage::Reply(_) => Act::Proof,
         };
         self.activity.note(Some(message.round()), act, codec::encode(message).len() as u64);
         self.link.send(message).await
@@ -140,7 +141,7 @@ impl<L: Link> Link for Recorded<L> {
         self.activity.note_refusal(upload.body.round, self.link.offer(upload).await)
     }
 
-    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
         let mut meter = Meter { activity: self.activity.clone(), round: query.round, bytes: 0 };
         let rest = rest.inspect_ok(move |piece| meter.add(piece.len())).boxed();
         self.activity.note_refusal(query.round, self.link.upload(query, rest).await)

@@ -1,14 +1,17 @@
 //! What goes into the state machine, and what comes out.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use wardround_identity::{Digest, Name, Signed};
-use wardround_model::{Model, Trained};
-use wardround_protocol::privacy::Noised;
+use wardround_model::{Model, Trained, Update};
 use wardround_protocol::{KeepUp, Refusal, SiteEvents, SiteMessage, Upload, WithdrawalCause};
 
-use super::{MaskJob, Masked, Memory, Misbehaviour, ProofJob, TrainJob};
+use super::{
+    Committed, MaskJob, Masked, Memory, Misbehaviour, NoiseJob, PrepareJob, Prepared, ProveJob, Proven,
+    ReplyJob, TrainJob,
+};
 
 /// Something that happened. An input for a round that the site has left is ignored.
 pub enum Input {
@@ -18,10 +21,17 @@ pub enum Input {
     SiteEvents(SiteEvents),
     /// The result of [`Effect::Train`]. `base` is the model that was trained on.
     Trained { round: u64, base: Model, trained: Trained },
-    /// The same in a study with differential privacy, in which nothing else is masked.
-    Noised { round: u64, base: Model, noised: Noised },
+    /// The same in a study with differential privacy. There is no `update` if the site sends noise alone, and `delay`
+    /// becomes the mask job's [fixed delay](MaskJob::fixed_delay).
+    Noised { round: u64, base: Model, update: Option<Update>, delay: Duration },
+    /// The result of [`Effect::DrawNoise`].
+    Noise(Committed),
+    /// The result of [`Effect::Prepare`].
+    Prepared(Prepared),
     /// The result of [`Effect::Mask`].
     Masked(Masked),
+    /// The result of [`Effect::Prove`].
+    Proven(Proven),
     /// Training gave no update, or a node asked for bytes that the site no longer has.
     Failed { round: u64, cause: WithdrawalCause },
     /// The coordinator refused a message.
@@ -39,18 +49,26 @@ pub enum Effect {
     Train(TrainJob),
     /// Fetch this step, if the site holds the version before. Nothing is trained on it, so nothing rests on its truth.
     KeepUp(KeepUp),
+    /// Run this job to its end, whatever rounds end meanwhile. A site with noise deals only once it has the result.
+    DrawNoise(NoiseJob),
+    /// Run this job. The site proves only once it has the result.
+    Prepare(PrepareJob),
     /// Run this job, which takes a while. If it has a [`Charge`](crate::Charge), record that on the disk first.
     Mask(MaskJob),
-    /// Offer this until it is accepted or refused, in place of any offer under way. Keep its bytes on disk first, for
-    /// as long as [`Site::needs_upload`](crate::Site::needs_upload).
+    /// Offer this until it is accepted or refused, in place of any offer under way. Keep its words on disk, for as long
+    /// as [`Site::needs_upload`](crate::Site::needs_upload).
     Upload(Outgoing),
+    /// Run this job, which takes a while, as the words are sent.
+    Prove(ProveJob),
+    /// Put `record` on disk after the words of this round's upload, and then send `bytes` after them.
+    Trailer { round: u64, bytes: Bytes, record: Bytes },
     /// Warn the hospital that this is upload number `uploads` on one model. Honest retries cause that too, but two
     /// sums on one model can expose an update, and a site cannot see which sums were opened.
     UploadedAgain { round: u64, version: u64, uploads: u32 },
     /// Run this job, which takes a while, and send what it makes until that is answered, whatever rounds end meanwhile.
-    Prove(Box<ProofJob>),
+    Reply(Box<ReplyJob>),
     /// An inquest asks about a round of which the site has kept nothing. Only an operator can excuse it.
-    CannotProve { round: u64 },
+    CannotAnswer { round: u64 },
     /// Cancel the download, the training and the upload.
     StopWork,
     /// Stop work as well, and drop the messages not yet answered.
@@ -68,21 +86,15 @@ pub enum Effect {
 #[derive(Clone)]
 pub struct Outgoing {
     pub upload: Signed<Upload>,
+    /// The bytes of the words and the trailer together.
     pub size: u64,
-    /// `None` if a reboot has lost them. If a node then asks for any, report [`WithdrawalCause::UpdateLost`].
-    pub bytes: Option<Bytes>,
+    /// `None` if a reboot has lost them or the trailer. If a node then asks for any bytes, report
+    /// [`WithdrawalCause::UpdateLost`].
+    pub words: Option<Bytes>,
+    /// `None` until the proof is made. It then comes as [`Effect::Trailer`].
+    pub trailer: Option<Bytes>,
     /// Whether it was signed before the last boot, so that a node may have accepted it already.
     pub predates_boot: bool,
-}
-
-impl Outgoing {
-    /// The bytes from `offset` on, if the site has them. It always has none at all.
-    pub fn rest(&self, offset: u64) -> Option<Bytes> {
-        if offset >= self.size {
-            return Some(Bytes::new());
-        }
-        self.bytes.as_ref().map(|bytes| bytes.slice(offset as usize..))
-    }
 }
 
 impl fmt::Debug for Outgoing {

@@ -1,23 +1,29 @@
-//! The one heavy computation of a round: encode, mask and hash the update, all in the trainer's buffer.
+//! Encodes, masks and hashes an update, a row at a time.
+//!
+//! All words are masked before the first leaves, so the pace at which they are sent says nothing of their values.
 
-use std::{fmt, thread};
+use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
+use wardround_encoding::{Clipped, Contribution, Encoding, MARK_WIDTH, UpdateError};
 use wardround_identity::{Digest, Name};
-use wardround_model::{Model, Reporter, Trained};
-use wardround_planted::{Bug, is_planted};
-use wardround_protocol::WithdrawalCause;
-use wardround_protocol::privacy::{Noised, Privacy};
-use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding, NoisedEncoding, Rounding};
-use wardround_secagg::inquest::{Bounds, Shape};
+use wardround_model::{Model, Reporter, Trained, Update};
+use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
+use wardround_protocol::privacy::{Noise, Privacy};
+use wardround_protocol::{Encoder, UploadFormat, WithdrawalCause, metric_row};
+use wardround_words::Words;
+use zeroize::Zeroizing;
 
-use super::placement::CheckedMasks;
+use crate::{Body, Input};
 
 /// An unmasked update with all that it takes to mask it, so that it can be run on any thread.
 pub struct MaskJob {
     pub(super) round: u64,
-    pub(super) masks: CheckedMasks,
+    pub(super) body: Body,
     pub(super) work: Work,
+    pub(super) charge: Option<Charge>,
+    pub(super) fixed_delay: Option<Duration>,
 }
 
 /// What an upload costs in a study with differential privacy.
@@ -33,70 +39,105 @@ pub struct Charge {
     pub holds_update: bool,
 }
 
-/// What a site's training has made.
-pub(super) enum Contents {
-    Plain(Trained),
-    Noised(Noised),
-}
-
-pub(super) enum Work {
-    Learned {
-        encoding: Encoding,
-        weight: u32,
-        rounding: Rounding,
-        base: Model,
-        trained: Trained,
-        reporter: Reporter,
-    },
-    Noised {
-        encoding: NoisedEncoding,
-        noised: Noised,
-        charge: Charge,
-    },
-}
-
 /// What [`MaskJob::run`] made. Its bytes are out of reach until the state machine has recorded them.
 pub struct Masked {
     round: u64,
-    pub(super) shape: Shape,
-    pub(super) bounds: Bounds,
-    result: Result<Body, EncodeError>,
+    result: Result<(MaskedWords, Clipped), UpdateError>,
 }
 
-struct Body {
-    hash: Digest,
-    bytes: Bytes,
-    clipped: Clipped,
+pub(super) struct MaskedWords {
+    pub hash: Digest,
+    pub words: Bytes,
+    pub witness: Witness,
 }
 
-/// The most threads that apply masks. Beyond this, encoding and hashing take most of the time anyway.
-const MOST_THREADS: usize = 4;
-/// The fewest words that are worth a thread.
-const LEAST_PART_WORDS: usize = 1 << 16;
+/// The integers under an upload's masks, and those masks. The prover needs both.
+pub(super) struct Witness {
+    pub body: Body,
+    pub integers: Integers,
+}
+
+pub(super) enum Work {
+    Planned { update: PlannedUpdate, reporter: Reporter, mark_key: Zeroizing<[u8; 32]> },
+    Unrounded { update: Update, noise: CommittedNoise<Noise>, key: Zeroizing<[u8; 32]> },
+    Rounded(Noised<Noise, Rounded>),
+}
+
+pub(super) enum Integers {
+    Planned(PlannedUpdate),
+    Noised(Noised<Noise, Rounded>),
+}
+
+/// An update whose integers are worked out whenever a row is read. They are the same each time.
+pub(super) struct PlannedUpdate {
+    pub base: Model,
+    pub trained: Trained,
+    pub weight: u32,
+    pub seed: u32,
+}
+
+/// A clipped, rotated and rounded update.
+pub(super) struct Rounded(Zeroizing<Vec<i64>>);
 
 impl MaskJob {
     /// What the hospital's budget must record before this job is run, if its study has differential privacy.
     pub fn charge(&self) -> Option<Charge> {
-        match self.work {
-            Work::Learned { .. } => None,
-            Work::Noised { charge, .. } => Some(charge),
-        }
+        self.charge
     }
 
-    pub fn run(self) -> Masked {
-        let (shape, bounds, encoded) = match self.work {
-            Work::Learned { encoding, weight, rounding, base, trained, reporter } => {
-                let metrics = reporter.words(trained.evaluation.as_ref());
-                let base = base.with_remainders(&trained.remainders);
-                let encoded = encoding.encode(trained.update, &base, weight, &metrics, &rounding);
-                (encoding.shape(), encoding.bounds(weight), encoded)
+    /// With differential privacy, how long [`Self::round_update`] must seem to take.
+    pub fn fixed_delay(&self) -> Option<Duration> {
+        self.fixed_delay
+    }
+
+    /// Clips, rotates and rounds a noised study's update. It is the only step whose time may depend on that update.
+    pub fn round_update(self) -> Self {
+        let work = match (self.work, self.body.format.encoder()) {
+            (Work::Unrounded { update, noise, key }, Encoder::Noised(encoding, rotation)) => {
+                Work::Rounded(noise.with_update(Rounded(encoding.encode(&update, rotation, &key).into())))
             }
-            Work::Noised { encoding, noised, .. } => {
-                let encoded = Encoded { words: encoding.encode(noised), clipped: Clipped::NOTHING };
-                (encoding.shape(), encoding.bounds(), Ok(encoded))
-            }
+            (work, _) => work,
         };
-        Masked { round: self.round, shape, bounds, result: encoded.map(|encoded| mask(encoded, &self.masks)) }
+        Self { work, ..self }
+    }
+
+    pub fn run(self) -> Input {
+        let Self { round, body, work, .. } = self.round_update();
+        let masked = match work {
+            Work::Planned { update, reporter, mark_key } => {
+                let metrics = metric_row(&reporter.words(update.trained.evaluation.as_ref()));
+                let masked = update.encode(&body.format).map(|upload| {
+                    (body.words(&upload, &upload.marks(&mark_key), &metrics), upload.clipped())
+                });
+                masked.map(|(words, clipped)| (words, clipped, Integers::Planned(update)))
+            }
+            Work::Rounded(noised) => {
+                let words = body.words(&noised, &Words::zeros(MARK_WIDTH, 0), &metric_row(&[]));
+                Ok((words, Clipped { factor: 1.0, is_outlier: false }, Integers::Noised(noised)))
+            }
+            Work::Unrounded { .. } => unreachable!("only a noised format is given noise"),
+        };
+        let result = masked.map(|(words, clipped, integers)| {
+            (MaskedWords { hash: Digest::of(&words), words, witness: Witness { body, integers } }, clipped)
+        });
+        Input::Masked(Masked { round, result })
+    }
+}
+
+impl PlannedUpdate {
+    pub fn encode<'a>(
+        &'a self,
+        format: &'a UploadFormat,
+    ) -> Result<wardround_encoding::Upload<'a>, UpdateError> {
+        let encoding: &Encoding = format.planned().expect("an update without noise has a plan");
+        let trained = wardround_encoding::Trained { update: &self.trained.update, base: &self.base };
+        encoding.encode(Contribution { trained, sums: &[], weight: self.weight, seed: self.seed })
+    }
+}
+
+impl Rows for Rounded {
+    fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
+        self.0.read(row, values)
     }
 }
 
@@ -109,18 +150,18 @@ pub(super) fn rounding_seed(site: &Name, base_version: u64) -> u32 {
 
 impl Masked {
     /// How the update was clipped, or why it could not be encoded. For the site's own log only.
-    pub fn report(&self) -> Result<&Clipped, &EncodeError> {
-        self.result.as_ref().map(|masked| &masked.clipped)
+    pub fn report(&self) -> Result<Clipped, &UpdateError> {
+        self.result.as_ref().map(|(_, clipped)| *clipped)
     }
 
     pub(super) fn round(&self) -> u64 {
         self.round
     }
 
-    pub(super) fn into_result(self) -> Result<(Digest, Bytes), WithdrawalCause> {
+    pub(super) fn into_result(self) -> Result<MaskedWords, WithdrawalCause> {
         match self.result {
-            Ok(masked) => Ok((masked.hash, masked.bytes)),
-            Err(EncodeError::NotFinite { .. } | EncodeError::BeyondLimit { .. }) => {
+            Ok((masked, _)) => Ok(masked),
+            Err(UpdateError::NotFinite { .. } | UpdateError::BeyondLimit { .. }) => {
                 Err(WithdrawalCause::OutOfRange)
             }
             Err(_) => Err(WithdrawalCause::WrongShape),
@@ -131,39 +172,5 @@ impl Masked {
 impl fmt::Debug for MaskJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "MaskJob(round {}, redacted)", self.round)
-    }
-}
-
-/// The last site's masking is time that the whole round waits for, so a large update is masked in parts, side by side.
-fn mask(Encoded { mut words, clipped }: Encoded, masks: &CheckedMasks) -> Body {
-    let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
-    let part_words = words.len().div_ceil(threads).next_multiple_of(LEAST_PART_WORDS);
-    let mut hasher = blake3::Hasher::new();
-    thread::scope(|scope| {
-        let mut parts = (0..).step_by(part_words).zip(words.chunks_mut(part_words));
-        let first = parts.next();
-        let others: Vec<_> = parts.map(|part| scope.spawn(move || mask_part(masks, part))).collect();
-        let others = others.into_iter().map(|other| other.join().expect("masking does not panic"));
-        for bytes in first.map(|part| mask_part(masks, part)).into_iter().chain(others) {
-            hasher.update(bytes);
-        }
-    });
-    Body { hash: hasher.finalize().into(), bytes: Bytes::from_owner(Words(words)), clipped }
-}
-
-fn mask_part<'a>(masks: &CheckedMasks, (first_word, words): (usize, &'a mut [u32])) -> &'a [u8] {
-    if !is_planted(Bug::UploadNotMasked) {
-        masks.apply(first_word, words);
-    }
-    words.iter_mut().for_each(|word| *word = word.to_le());
-    bytemuck::cast_slice(words)
-}
-
-/// Lends words to [`Bytes`] without copying them.
-struct Words(Vec<u32>);
-
-impl AsRef<[u8]> for Words {
-    fn as_ref(&self) -> &[u8] {
-        bytemuck::cast_slice(&self.0)
     }
 }

@@ -1,24 +1,18 @@
 //! Phase 3, for a member of the cohort: check its ring index and its neighbours, and agree on masks with them.
 
-use wardround_protocol::{Context, Placed, Placement};
-use wardround_secagg::encoding::UploadFormat;
-use wardround_secagg::{Masks, RingIndex, Secrets};
+use wardround_protocol::{Placement, UploadFormat};
+use wardround_secagg::Masks;
 
+use super::body::{Body, masks_of};
 use super::memory::WriteAheadRecord;
 use super::misbehaviour::{SitOut, require};
 use super::peers::{Peers, check_members, distinct};
 use super::{Identity, Misbehaviour};
 
-/// A site's ring index, with the masks that it has agreed with its real neighbours.
-pub(super) struct CheckedRingIndex {
-    ring_index: RingIndex,
-    pairwise: Masks,
-}
+/// The masks that a site has agreed with its real neighbours, and its own. Nothing else may cover an update.
+pub(super) struct CheckedPlacement(Masks);
 
-/// All the masks of a site with a [`CheckedRingIndex`]. Nothing else may cover an update.
-pub(super) struct CheckedMasks(Masks);
-
-impl CheckedRingIndex {
+impl CheckedPlacement {
     /// The round must have adopted the placement's context first.
     pub fn check(
         placement: &Placement,
@@ -48,24 +42,12 @@ impl CheckedRingIndex {
             return Err(SitOut::KeysLost);
         }
 
-        let key = |placed: &Placed| (placed.ring_index, placed.member.dealing.body.mask_key);
-        let keys: Vec<_> = neighbours.iter().map(key).collect();
-        let pairwise = secrets
-            .pairwise_masks(context.digest().as_bytes(), own.ring_index, &keys)
+        let masks = masks_of(placement, secrets)
             .map_err(|invalid| Misbehaviour::InvalidMaskKey { ring_index: invalid.ring_index })?;
-        Ok(Self { ring_index: own.ring_index, pairwise })
+        Ok(Self(masks))
     }
 
-    /// Adds the site's own masks. Where one ends and the other begins is known only with the round's encoding.
-    pub fn masks(self, secrets: &Secrets, context: &Context, encoding: &UploadFormat) -> CheckedMasks {
-        let own =
-            secrets.own_masks(context.digest().as_bytes(), self.ring_index, encoding.histogram_words().start);
-        CheckedMasks(self.pairwise.and(own))
-    }
-}
-
-impl CheckedMasks {
-    pub fn apply(&self, first_word: usize, words: &mut [u32]) {
-        self.0.apply(first_word, words);
+    pub fn body(self, format: UploadFormat) -> Body {
+        Body { format, masks: self.0 }
     }
 }

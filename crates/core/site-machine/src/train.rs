@@ -29,7 +29,6 @@ impl TrainJob {
         let (Self(invitation), layout) = (self, model.layout());
         require(layout_digest(layout) == invitation.charter.body.layout, Misbehaviour::WrongLayout)?;
         let model = invitation.charter.body.tensors.averaged(model);
-        let layout = model.layout();
         Ok(Task {
             study: invitation.charter.body.name.to_string(),
             version: invitation.base.number,
@@ -40,9 +39,6 @@ impl TrainJob {
             needs_noted_ties: invitation.charter.body.needs_noted_ties(),
             privacy: invitation.charter.body.privacy,
             metrics: invitation.charter.body.metrics.clone(),
-            // The round's encoding is not known yet. Room that is never written takes no memory.
-            spare_words: layout.most_upload_words() + invitation.charter.body.metrics.named_words()
-                - layout.parameters(),
             model,
             local: Vec::new(),
         })

@@ -24,8 +24,8 @@ use crate::Error;
 use wardround_protocol::{
     Act, AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ListedVersion, MessageQuery,
     ModelQuery, NewStudy, Offer, Operation, Order, OrderQuery, PADDING_BYTES, PADDING_HEADER, Poll, Problem,
-    Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus, SpeedTest, Status, StatusQuery,
-    Steering, StudyQuery, Timing, Upload, UploadQuery, Version, VersionQuery, route,
+    Progress, Recovery, SiteEvents, SiteMessage, SiteStatus, SpeedTest, Status, StatusQuery, Steering,
+    StudyQuery, Timing, Upload, UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
@@ -159,8 +159,9 @@ impl Node {
         self.post(route::OFFER, upload).await
     }
 
-    /// Sends the rest of the upload that was just offered here, and waits until its batch is accepted.
-    pub async fn upload(&self, query: UploadQuery, rest: impl Into<Body>) -> Result<Receipt, Error> {
+    /// Sends the rest of the upload that was just offered here, and waits until its batch is accepted. `rest` may also end
+    /// with the words, and the node then says where to go on once the site has its trailer.
+    pub async fn upload(&self, query: UploadQuery, rest: impl Into<Body>) -> Result<Offer, Error> {
         let request = self.http.put(self.at(route::UPLOAD)).query(&query).body(rest);
         codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
     }

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use tokio::sync::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
@@ -14,7 +15,6 @@ use tracing::{Instrument, error, info, warn};
 use wardround_client::failover::{Link, Nodes, Route, upkeep};
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Name, Time};
-use wardround_model::Layout;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
@@ -37,8 +37,11 @@ use super::training::Training;
 use super::training::uplink::Uplink;
 use super::training::used_models::UsedModels;
 use super::update_log;
-use super::upload::Uploader;
-use crate::machine::{Charge, Effect, Input, MaskJob, Misbehaviour, Outgoing, ProofJob, Site, TrainJob};
+use super::upload::{Trailer, Uploader};
+use crate::machine::{
+    Charge, Effect, Input, MaskJob, Misbehaviour, NoiseJob, Outgoing, ProveJob, ReplyJob, Site, TrainJob,
+};
+use crate::proving_time::prove;
 
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
@@ -90,7 +93,7 @@ struct RoundTasks {
     /// Cancelled when the message last queued has its answer.
     last_message: Option<CancellationToken>,
     upload: Option<AbortHandle>,
-    layout: Layout,
+    trailer: Trailer,
 }
 
 impl<T: Trainer, L: Link> Driver<T, L> {
@@ -147,8 +150,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     async fn take_part(&mut self, mut site: Site) -> Result<(), Stopped> {
         self.await_trainer(site.name().clone());
-        // An upload, shares or a proof that the site still owes need no trainer. Otherwise it has no reason to poll yet.
-        let polls_at_once = site.open_round().is_some() || site.may_owe_proofs();
+        // An upload, shares or an answer that the site still owes need no trainer. Otherwise it has no reason to poll yet.
+        let polls_at_once = site.open_round().is_some() || site.may_owe_answers();
         if polls_at_once {
             self.poll(&site, Duration::ZERO);
         }
@@ -168,14 +171,12 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                     pause = self.hold;
                 }
             }
-            if let Input::Trained { round, base, .. } | Input::Noised { round, base, .. } = &input {
+            if let Input::Trained { round, .. } | Input::Noised { round, .. } = &input {
                 self.nodes.note_work(*round, Work::Trained);
-                self.round.layout = base.layout().clone();
             }
             let was_masked = matches!(input, Input::Masked(_));
             let effects;
             (site, effects) = self.step(site, input).await;
-            self.keep_upload(&effects).await;
             for effect in effects {
                 match effect {
                     Effect::Persist(_) if is_planted(Bug::UnsyncedWriteAhead) && was_masked => continue,
@@ -269,8 +270,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Effect::Send(message) => self.send(message),
             Effect::Train(job) => self.train(job),
             Effect::KeepUp(advice) => self.keep_up(advice),
+            Effect::DrawNoise(job) => self.draw_noise(job),
+            Effect::Prepare(job) => {
+                _ = self.spawn(prove(|| job.run(&mut rand::rng())).map(|it| Ok(Some(it))))
+            }
             Effect::Mask(job) => self.mask(job),
             Effect::Upload(outgoing) => self.upload(outgoing),
+            Effect::Prove(job) => self.prove(job),
+            Effect::Trailer { round, bytes, record } => self.send_trailer(round, bytes, record),
             Effect::UploadedAgain { round, version, uploads } => warn!(
                 round,
                 version,
@@ -279,8 +286,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                  a coordinator that lies could use two such sums to work out this site's update. If it keeps \
                  happening, ask the alliance's auditor why"
             ),
-            Effect::Prove(job) => self.prove(*job),
-            Effect::CannotProve { round } => warn!(
+            Effect::Reply(job) => self.reply(*job),
+            Effect::CannotAnswer { round } => warn!(
                 round,
                 "an inquest asks about a round whose upload or secrets the state folder lacks; ask the operator to reinstate the site"
             ),
@@ -374,8 +381,15 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         });
     }
 
-    fn mask(&mut self, job: MaskJob) {
-        let (layout, spending) = (mem::take(&mut self.round.layout), self.spending.clone());
+    fn draw_noise(&mut self, job: NoiseJob) {
+        self.spawn_until(self.study_over.clone(), async move {
+            let drawn = blocking(|| job.draw(wardround_gaussian::sample)).await;
+            Ok(Some(prove(|| drawn.commit(&mut rand::rng())).await))
+        });
+    }
+
+    fn mask(&mut self, mut job: MaskJob) {
+        let spending = self.spending.clone();
         self.spawn(async move {
             if let Some(charge @ Charge { round, .. }) = job.charge()
                 && blocking(move || spending.charge(&charge)).await?.is_err()
@@ -383,26 +397,46 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 warn!(round, "withdrawing from the round: its masks may have been used before the last boot");
                 return Ok(Some(Input::Failed { round, cause: WithdrawalCause::UpdateLost }));
             }
+            if let Some(delay) = job.fixed_delay() {
+                (_, job) = tokio::join!(sleep(delay), blocking(|| job.round_update()));
+            }
             let masked = blocking(|| job.run()).await;
-            update_log::report(&masked, &layout);
-            Ok(Some(Input::Masked(masked)))
+            update_log::report(&masked);
+            Ok(Some(masked))
         });
     }
 
-    /// Puts a new upload on disk before the record that names it. A site that stopped between the two in the other order
-    /// would have to withdraw, since it may neither send the lost bytes nor mask others.
-    async fn keep_upload(&mut self, effects: &[Effect]) {
-        for effect in effects {
-            if let Effect::Upload(Outgoing { upload, bytes: Some(bytes), .. }) = effect {
-                self.kept_upload.keep(upload.body.round, bytes.clone()).await;
-            }
-        }
+    fn prove(&mut self, job: ProveJob) {
+        let (uplink, began) = (self.uplink.clone(), Instant::now());
+        self.spawn_until(self.study_over.clone(), async move {
+            let proven = prove(|| job.run(&mut rand::rng())).await;
+            uplink.note_proof(began.elapsed(), matches!(&proven, Input::Proven(it) if it.is_made()));
+            update_log::report(&proven);
+            Ok(Some(proven))
+        });
+    }
+
+    /// The trailer leaves only once the whole upload is on disk, so that a site which is counted can answer an inquest.
+    fn send_trailer(&mut self, round: u64, bytes: Bytes, record: Bytes) {
+        let (keeping, trailer) = (self.kept_upload.keep_trailer(round, record), self.round.trailer.clone());
+        self.spawn(async move {
+            keeping.await;
+            trailer.send_replace(Some(bytes));
+            Ok(None)
+        });
     }
 
     fn upload(&mut self, outgoing: Outgoing) {
-        self.nodes.note_work(outgoing.upload.body.round, Work::Uploading);
+        let round = outgoing.upload.body.round;
+        self.nodes.note_work(round, Work::Uploading);
+        if let Some(keeping) =
+            outgoing.words.clone().and_then(|words| self.kept_upload.keep_words(round, words))
+        {
+            self.spawn(keeping.map(|()| Ok(None)));
+        }
         let stopwatch = self.uplink.time_upload(outgoing.size);
-        let uploader = Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing);
+        let uploader =
+            Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing, self.round.trailer.clone());
         let closed = self.round.work_stopped.clone();
         let task = self.spawn(uploader.run(closed, stopwatch));
         if let Some(replaced) = self.round.upload.replace(task) {
@@ -416,12 +450,11 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         }
     }
 
-    fn prove(&mut self, job: ProofJob) {
+    fn reply(&mut self, job: ReplyJob) {
         let (nodes, round) = (self.nodes.clone(), job.round());
         info!(round, "answering an inquest");
         self.spawn_until(self.study_over.clone(), async move {
-            let prove = || crate::proving_time::count_as_proving(|| job.run(&mut rand::rng()));
-            match blocking(prove).await.map(SiteMessage::Prove) {
+            match prove(|| job.run(&mut rand::rng())).await.map(SiteMessage::Reply) {
                 Ok(message) => {
                     let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
                     verdict.unwrap_or_else(|reason| warn!(round, "the inquest refused the answer: {reason}"));

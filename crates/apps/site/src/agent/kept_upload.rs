@@ -1,8 +1,8 @@
 //! The site's masked upload on its disk, so that a reboot costs no training.
 //!
-//! The file holds only the masked bytes that the site is about to send. It has no checksum of its own, because the state machine
-//! takes the bytes back only if they have the hash that it signed. The site can do without the file, so a failure to
-//! write or read it is only a warning.
+//! The file holds only the masked words and the trailer that the site sends. It has no checksum of its own, because the
+//! state machine takes them back only if they have the hashes that it signed. The site can do without the file, so a
+//! failure to write or read it is only a warning.
 
 use std::io;
 use std::sync::Arc;
@@ -19,11 +19,17 @@ pub(super) struct KeptUpload(Arc<Shared>);
 
 struct Shared {
     disk: Disk,
-    /// The round and the bytes that the file should hold. Writes run on other threads in any order, so each of them
-    /// writes what is wanted by then.
-    wanted: Mutex<Option<(u64, Bytes)>>,
-    /// The file, and the round whose upload it holds.
-    written: Mutex<(File, Option<u64>)>,
+    /// What the file should hold. Writes run on other threads in any order, so each of them writes what is wanted by then.
+    wanted: Mutex<Option<Wanted>>,
+    /// The file, with the round whose upload it holds and how many of that upload's parts.
+    written: Mutex<(File, Option<(u64, usize)>)>,
+}
+
+#[derive(Clone)]
+struct Wanted {
+    round: u64,
+    /// The words, and then the record of the trailer.
+    parts: Vec<Bytes>,
 }
 
 pub(super) const FILE: &str = "masked-upload";
@@ -44,13 +50,27 @@ impl KeptUpload {
         if round.is_none() && !bytes.is_empty() {
             file.set_len(0)?;
         }
-        let wanted = Mutex::new(round.map(|round| (round, bytes)));
-        Ok(Self(Arc::new(Shared { disk: disk.clone(), wanted, written: Mutex::new((file, round)) })))
+        let wanted = Mutex::new(round.map(|round| Wanted { round, parts: vec![bytes] }));
+        let written = Mutex::new((file, round.map(|round| (round, 1))));
+        Ok(Self(Arc::new(Shared { disk: disk.clone(), wanted, written })))
     }
 
-    /// Replaces the kept upload. The future ends when the bytes would outlast a power cut.
-    pub fn keep(&self, round: u64, bytes: Bytes) -> impl Future<Output = ()> + use<> {
-        *self.0.wanted.lock() = Some((round, bytes));
+    /// Replaces the kept upload with this round's words, unless it has them. They are of no use without their trailer, so
+    /// nothing has to wait for the future.
+    pub fn keep_words(&self, round: u64, words: Bytes) -> Option<impl Future<Output = ()> + use<>> {
+        let mut wanted = self.0.wanted.lock();
+        let is_new = wanted.as_ref().is_none_or(|wanted| wanted.round != round);
+        is_new.then(|| {
+            *wanted = Some(Wanted { round, parts: vec![words] });
+            self.write()
+        })
+    }
+
+    /// Adds the record of the trailer. The future ends when the whole upload would outlast a power cut.
+    pub fn keep_trailer(&self, round: u64, record: Bytes) -> impl Future<Output = ()> + use<> {
+        if let Some(wanted) = self.0.wanted.lock().as_mut().filter(|wanted| wanted.round == round) {
+            wanted.parts.push(record);
+        }
         self.write()
     }
 
@@ -76,19 +96,31 @@ impl Shared {
     fn write_wanted(&self) -> io::Result<()> {
         let (file, written) = &mut *self.written.lock();
         let wanted = self.wanted.lock().clone();
-        if wanted.as_ref().is_some_and(|(round, _)| Some(*round) == *written) {
-            return Ok(());
+        let Some(Wanted { round, parts }) = wanted else {
+            *written = None;
+            return file.set_len(0);
+        };
+        let whole = written.take().filter(|&(kept, _)| kept == round).map_or(0, |(_, parts)| parts);
+        if whole == 0 {
+            file.set_len(0)?;
+            let words = parts[0].len() as u64;
+            let needed = words + SPARE_BYTES.min(SPARE_UPLOADS * words);
+            if self.disk.free_bytes()? < needed {
+                return Err(io::Error::other(format!(
+                    "the state folder needs {} MB free",
+                    needed / 1_000_000
+                )));
+            }
         }
-        *written = None;
-        file.set_len(0)?;
-        let Some((round, bytes)) = wanted else { return Ok(()) };
-        let needed = bytes.len() as u64 + SPARE_BYTES.min(SPARE_UPLOADS * bytes.len() as u64);
-        if self.disk.free_bytes()? < needed {
-            return Err(io::Error::other(format!("the state folder needs {} MB free", needed / 1_000_000)));
+        if whole < parts.len() {
+            let mut offset = parts[..whole].iter().map(|part| part.len() as u64).sum();
+            for part in &parts[whole..] {
+                file.write_at(offset, part)?;
+                offset += part.len() as u64;
+            }
+            file.sync()?;
         }
-        file.write_at(0, &bytes)?;
-        file.sync()?;
-        *written = Some(round);
+        *written = Some((round, parts.len()));
         Ok(())
     }
 }

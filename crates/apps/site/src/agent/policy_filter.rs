@@ -34,7 +34,7 @@ impl PolicyFilter {
             if let Err(refusal) = self.policy.check(charter)
                 && charter.digest() == self.approved
             {
-                if self.refusal.replace(refusal.clone()).is_none() && site.may_owe_proofs() {
+                if self.refusal.replace(refusal.clone()).is_none() && site.may_owe_answers() {
                     warn!("{refusal}. The agent stays until no inquest can ask about its earlier rounds");
                 }
                 return false;
@@ -47,9 +47,9 @@ impl PolicyFilter {
         self.policy.check(charter).is_ok()
     }
 
-    /// Ends the agent if the study is refused. Leaving while it owes a proof would make the site a suspect.
+    /// Ends the agent if the study is refused. Leaving while it owes an answer would make the site a suspect.
     pub fn check(&self, site: &Site) -> Result<(), Stopped> {
-        self.refusal.clone().filter(|_| !site.may_owe_proofs()).map_or(Ok(()), |refusal| Err(refusal.into()))
+        self.refusal.clone().filter(|_| !site.may_owe_answers()).map_or(Ok(()), |refusal| Err(refusal.into()))
     }
 
     /// Whether the next poll should ask not to be invited.

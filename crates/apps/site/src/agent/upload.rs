@@ -1,11 +1,16 @@
 //! Gets one masked update accepted. Every try starts with an offer, whose answer says what is left to send.
+//!
+//! The site proves while its words go out. If the trailer is not ready soon after them, the request ends there, and a later
+//! one brings the trailer. So no connection stays silent for a proxy to cut.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
@@ -21,9 +26,13 @@ pub(super) struct Uploader<L> {
     nodes: Arc<Nodes<L>>,
     receipts: Receipts,
     outgoing: Outgoing,
+    trailer: Trailer,
     /// Whether some node may have every byte, and so may have accepted them.
     all_sent: Arc<AtomicBool>,
 }
+
+/// The bytes of the round's trailer, once they are made and on disk.
+pub(super) type Trailer = watch::Sender<Option<Bytes>>;
 
 enum Ending {
     Accepted(Box<Receipt>),
@@ -35,9 +44,12 @@ enum Ending {
 const PIECE_BYTES: usize = 64 * 1024;
 
 impl<L: Link> Uploader<L> {
-    pub fn new(nodes: Arc<Nodes<L>>, receipts: Receipts, outgoing: Outgoing) -> Self {
+    pub fn new(nodes: Arc<Nodes<L>>, receipts: Receipts, outgoing: Outgoing, trailer: Trailer) -> Self {
         let all_sent = Arc::new(outgoing.predates_boot.into());
-        Self { nodes, receipts, outgoing, all_sent }
+        if outgoing.predates_boot {
+            trailer.send_replace(outgoing.trailer.clone());
+        }
+        Self { nodes, receipts, outgoing, trailer, all_sent }
     }
 
     /// Sends the upload, and keeps its receipt. Once `closed`, it sends no more bytes. It still waits a while for the
@@ -102,7 +114,7 @@ impl<L: Link> Uploader<L> {
         route: &mut Route<'_, L>,
         closed: &CancellationToken,
     ) -> Result<Option<Ending>, Stopped> {
-        let Outgoing { upload, .. } = &self.outgoing;
+        let Outgoing { upload, size, words, .. } = &self.outgoing;
         let next_offer = Instant::now() + OFFER_HOLD / 10;
         let offset = match route.attempt(|link, _| link.offer(upload)).await? {
             Outcome::Answered(Offer::Accepted(receipt)) => return Ok(Some(Ending::Accepted(receipt))),
@@ -117,27 +129,65 @@ impl<L: Link> Uploader<L> {
             Outcome::Again => return Ok(None),
             Outcome::Refused(reason) => return Ok(Some(Ending::Refused(reason))),
         };
-        let Some(rest) = self.outgoing.rest(offset).filter(|rest| rest.is_empty() || !closed.is_cancelled())
-        else {
-            return Ok(Some(Ending::BytesLost));
-        };
+        let is_whole = offset >= *size;
+        let words =
+            if is_whole { Some(Bytes::new()) } else { words.clone().filter(|_| !closed.is_cancelled()) };
+        let Some(words) = words else { return Ok(Some(Ending::BytesLost)) };
         route.activity().reached(offset);
+        // Offering again now and then finds a node that has failed meanwhile, so that another gets the words in time.
+        if !is_whole && offset >= words.len() as u64 && self.trailer.borrow().is_none() {
+            _ = trailer_within(&self.trailer, self.nodes.timing.silence()).await;
+            return Ok(None);
+        }
         let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
-        Ok(match route.attempt(|link, activity| link.upload(query, self.pieces(rest, activity))).await? {
-            Outcome::Answered(receipt) => Some(Ending::Accepted(receipt.into())),
+        let pieces =
+            |activity| if is_whole { self.no_pieces() } else { self.pieces(&words, offset, activity) };
+        Ok(match route.attempt(|link, activity| link.upload(query, pieces(activity))).await? {
+            Outcome::Answered(Offer::Accepted(receipt)) => Some(Ending::Accepted(receipt)),
+            Outcome::Answered(Offer::SendFrom(next))
+                if next == words.len() as u64 && !self.all_sent.load(Relaxed) =>
+            {
+                route.activity().reached(next);
+                _ = trailer_within(&self.trailer, self.nodes.timing.silence()).await;
+                None
+            }
+            // No honest node answers so, and it must not keep the site sending.
+            Outcome::Answered(_) => Some(Ending::Refused(Refusal::WrongSize)),
             Outcome::Refused(reason) => Some(Ending::Refused(reason)),
             Outcome::Again => None,
         })
     }
 
-    fn pieces(&self, mut rest: Bytes, activity: Activity) -> UploadPieces {
-        let all_sent = self.all_sent.clone();
-        let next = move || {
-            let piece = rest.split_to(rest.len().min(PIECE_BYTES));
-            all_sent.fetch_or(rest.is_empty(), Relaxed);
-            activity.sent();
-            (!piece.is_empty()).then_some(Ok(piece))
+    /// The words from `offset` on, and then the trailer if it is ready in time.
+    fn pieces(&self, words: &Bytes, offset: u64, activity: Activity) -> UploadPieces {
+        let skipped = words.len().min(offset as usize);
+        let (trailer, pause) = (self.trailer.clone(), self.nodes.timing.suspicion());
+        let rest_of_trailer = async move {
+            let trailer = trailer_within(&trailer, pause).await.unwrap_or_default();
+            trailer.slice(trailer.len().min(offset as usize - skipped)..)
         };
-        stream::iter(std::iter::from_fn(next)).boxed()
+        let (all_sent, mut left) = (self.all_sent.clone(), self.outgoing.size - offset);
+        let note = move |piece: Bytes| {
+            left = left.saturating_sub(piece.len() as u64);
+            all_sent.fetch_or(left == 0, Relaxed);
+            activity.sent();
+            Ok(piece)
+        };
+        let parts = stream::iter([words.slice(skipped..)]).chain(stream::once(rest_of_trailer));
+        parts.flat_map(|part| stream::iter(in_pieces(part))).map(note).boxed()
     }
+
+    /// The body of a request that only waits for the verdict on bytes that the node has.
+    fn no_pieces(&self) -> UploadPieces {
+        self.all_sent.store(true, Relaxed);
+        stream::empty().boxed()
+    }
+}
+
+async fn trailer_within(trailer: &Trailer, limit: Duration) -> Option<Bytes> {
+    timeout(limit, trailer.subscribe().wait_for(Option::is_some)).await.ok()?.ok()?.clone()
+}
+
+fn in_pieces(mut rest: Bytes) -> impl Iterator<Item = Bytes> {
+    std::iter::from_fn(move || (!rest.is_empty()).then(|| rest.split_to(rest.len().min(PIECE_BYTES))))
 }

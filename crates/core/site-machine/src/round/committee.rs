@@ -3,6 +3,7 @@
 //! A site deals to one committee only. A second could be made to release the secret that the first keeps back.
 
 use wardround_identity::{Digest, PublicKey, Signed};
+use wardround_proofs::NoisePledge;
 use wardround_protocol::{Committee, Deal, Dealing, Holder, SiteMessage, Stage, binding};
 use wardround_secagg::{ByHolderIndex, HolderIndex, MAX_HOLDERS};
 
@@ -42,11 +43,22 @@ impl Round {
         if checked.own_holder_index.is_some_and(|holder_index| !is_own(&committee.holders[holder_index])) {
             return Err(SitOut::KeysLost);
         }
-        if turn.stage <= Stage::Deal && turn.write_ahead.contribution.is_none() {
-            let deal = self.deal(turn, committee, &checked)?;
+        (self.committee, self.undealt) = (Some(checked), Some(committee.clone()));
+        Ok(self.deal_if_ready(turn)?)
+    }
+
+    /// With differential privacy the dealing pledges the site's noise, so it waits until that is committed to.
+    pub fn deal_if_ready(&mut self, turn: &mut Turn) -> Result<(), Misbehaviour> {
+        let noise = turn.noise.pledge();
+        if turn.stage > Stage::Deal || turn.write_ahead.contribution.is_some() {
+            self.undealt = None;
+        } else if self.invited.charter().privacy.is_some() == noise.is_some()
+            && let Some(committee) = self.undealt.take()
+        {
+            let deal = self.deal(turn, &committee, noise)?;
+            self.has_pledged = noise.is_some();
             turn.send(SiteMessage::Deal(deal));
         }
-        self.committee = Some(checked);
         Ok(())
     }
 
@@ -54,8 +66,9 @@ impl Round {
         &self,
         turn: &Turn,
         committee: &Committee,
-        checked: &CheckedCommittee,
+        noise: Option<NoisePledge>,
     ) -> Result<Deal, Misbehaviour> {
+        let checked = self.checked_committee()?;
         let (study, round, site) = (self.invited.study(), self.number(), turn.me.name.clone());
         let signer = turn.me.key.public();
         let binding = binding(&study, round, &checked.digest, &site, &signer);
@@ -65,7 +78,8 @@ impl Round {
             .map_err(|_| Misbehaviour::UnusableCommittee)?;
         let (mask_key, weight) = (secrets.mask_key(), turn.write_ahead.weight);
         let (committee, possession) = (checked.digest, secrets.prove_mask_key(binding.as_bytes()));
-        let dealing = Dealing { study, round, site, signer, committee, mask_key, possession, weight, terms };
+        let dealing =
+            Dealing { study, round, site, signer, committee, mask_key, possession, weight, noise, terms };
         Ok(Deal { dealing: turn.me.key.sign(dealing), encrypted_shares })
     }
 }

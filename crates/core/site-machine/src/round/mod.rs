@@ -7,14 +7,17 @@ mod update;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use wardround_protocol::{Context, Endorsement, Keys, SiteMessage, Stage};
+use wardround_model::Layout;
+use wardround_protocol::{Committee, Context, Endorsement, Keys, SiteMessage, Stage};
 
 use self::committee::CheckedCommittee;
 use self::holder::{CheckedCohort, CheckedSeal};
+pub(crate) use self::update::Contents;
 use self::update::Update;
 use crate::invitation::Invited;
+use crate::kept::Kept;
 use crate::memory::WriteAheadRecord;
+use crate::noise::NoiseStock;
 use crate::peers::Peers;
 use crate::{Effect, Identity, Misbehaviour};
 
@@ -22,6 +25,10 @@ use crate::{Effect, Identity, Misbehaviour};
 pub(crate) struct Round {
     pub invited: Invited,
     pub committee: Option<CheckedCommittee>,
+    /// The committee, while the site has yet to deal to it because its noise is not ready.
+    pub undealt: Option<Committee>,
+    /// Whether the site has dealt with the pledge of its oldest noise.
+    pub has_pledged: bool,
     /// The same for both roles.
     pub context: Option<Context>,
     pub update: Update,
@@ -38,8 +45,11 @@ pub(crate) struct Turn<'a> {
     /// The round's write-ahead record. Any change is durable before any of `effects` happens.
     pub write_ahead: &'a mut WriteAheadRecord,
     pub stage: Stage,
-    /// The masked bytes that the site has signed in this round, if it has them.
-    pub kept_upload: Option<Bytes>,
+    /// The last upload, if the site has all of it.
+    pub kept: Option<&'a Kept>,
+    pub noise: &'a mut NoiseStock,
+    /// The layout of the averaged tensors, once the site has trained since its boot. The charter fixes it.
+    pub layout: &'a mut Option<Layout>,
     pub effects: &'a mut Vec<Effect>,
 }
 
@@ -48,6 +58,8 @@ impl Round {
         Self {
             invited,
             committee: None,
+            undealt: None,
+            has_pledged: false,
             context: None,
             update: Update::default(),
             cohort: None,

@@ -1,29 +1,49 @@
-//! Phase 4, for a member of the cohort: train, mask once, and offer the same bytes until the round is sealed.
+//! Phase 4, for a member of the cohort: train, mask once, prove once, and offer the same bytes until the round is sealed.
 //!
 //! Two updates under one set of masks would reveal their difference. So a site masks only with secrets that it has drawn
-//! since its last boot. The signed upload is recorded before its first byte leaves, and a site that finds that
-//! write-ahead record after a reboot sends the same bytes again, which its agent has kept on disk.
+//! since its last boot, and the signed upload is recorded before its first byte leaves. The proof needs the update, which
+//! is in memory only, so no reboot can lead to a second trailer. A rebooted site sends the words and the trailer that
+//! its agent has kept on disk, and withdraws if it lacks either.
 
 use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
 use wardround_identity::Digest;
-use wardround_model::{Model, Reporter};
-use wardround_protocol::{Placement, SiteMessage, Upload, Withdrawal, WithdrawalCause};
-use wardround_secagg::encoding::{Rounding, UploadFormat};
+use wardround_model::{Model, Reporter, Trained};
+use wardround_proofs::Prover;
+use wardround_protocol::{
+    Obligation, Placed, Placement, SiteMessage, Upload, UploadFormat, Withdrawal, WithdrawalCause,
+};
 
-use crate::mask::{Charge, Contents, Work, rounding_seed};
-use crate::memory::{Case, Contribution};
+use crate::inquest::Case;
+use crate::kept::Kept;
+use crate::mask::{Charge, MaskedWords, PlannedUpdate, Witness, Work, rounding_seed};
+use crate::memory::Contribution;
 use crate::misbehaviour::SitOut;
-use crate::placement::CheckedRingIndex;
+use crate::placement::CheckedPlacement;
 use crate::round::{Round, Turn};
-use crate::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, TrainJob};
+use crate::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, PrepareJob, ProveJob, Proven, TrainJob};
 
 /// Training runs while the cohort forms, so the update and its masks may come in either order.
 #[derive(Default)]
 pub(crate) struct Update {
     state: State,
-    ring_index: Option<CheckedRingIndex>,
+    /// Until the update is masked.
+    placement: Option<CheckedPlacement>,
+    /// The site's own place in the cohort.
+    own: Option<Placed>,
+    /// Set once the site has both the context and the model's layout. The prover is prepared from then on.
+    format: Option<UploadFormat>,
+    /// From when it is prepared until the proof begins.
+    prover: Option<Box<Prover>>,
+    proof: Proof,
+}
+
+/// What a site's training has made.
+pub(crate) enum Contents {
+    Plain(Trained),
+    Noised { update: Option<wardround_model::Update>, delay: Duration },
 }
 
 #[derive(Default)]
@@ -39,12 +59,28 @@ enum State {
     Done,
 }
 
+#[derive(Default)]
+enum Proof {
+    /// The words are not signed yet, or the trailer is.
+    #[default]
+    NotOwed,
+    AwaitingProver(Obligation, Witness),
+    /// Dropping the second field stops the prover.
+    UnderWay(Obligation, #[expect(dead_code, reason = "held for its drop")] Arc<()>),
+}
+
 impl Round {
     /// Takes the step that is now possible, if any.
     pub fn proceed(&mut self, turn: &mut Turn) -> Result<(), SitOut> {
+        self.deal_if_ready(turn)?;
+        if matches!(self.update.state, State::Unstarted) {
+            self.update.state = self.start(turn);
+        }
+        if matches!(self.update.state, State::Training | State::Trained(..)) {
+            self.prepare(turn)?;
+        }
         self.update.state = match mem::replace(&mut self.update.state, State::Done) {
-            State::Unstarted => self.start(turn),
-            State::Trained(base, trained) => self.mask(turn, base, trained)?,
+            State::Trained(base, contents) => self.mask(turn, base, contents)?,
             State::ToOffer(outgoing) => offer(turn, outgoing),
             waiting => waiting,
         };
@@ -53,34 +89,83 @@ impl Round {
 
     pub fn placement(&mut self, turn: &mut Turn, placement: &Placement) -> Result<(), SitOut> {
         self.adopt(turn, &placement.context)?;
-        self.update.ring_index =
-            Some(CheckedRingIndex::check(placement, turn.me, turn.peers, turn.write_ahead)?);
+        self.update.placement =
+            Some(CheckedPlacement::check(placement, turn.me, turn.peers, turn.write_ahead)?);
+        self.update.own = Some(placement.own.clone());
         Ok(())
     }
 
-    pub fn trained(&mut self, turn: &mut Turn, base: Model, trained: Contents) -> Result<(), SitOut> {
-        if matches!(self.update.state, State::Training) {
-            self.update.state = self.mask(turn, base, trained)?;
+    pub fn trained(&mut self, turn: &mut Turn, base: Model, contents: Contents) -> Result<(), SitOut> {
+        if !matches!(self.update.state, State::Training) {
+            return Ok(());
         }
-        Ok(())
+        let contents = match contents {
+            Contents::Plain(trained) if !trained.update.fits(base.layout()) => {
+                self.withdraw(turn, WithdrawalCause::WrongShape);
+                return Ok(());
+            }
+            // With noise, nothing that the trainer does may show.
+            Contents::Noised { update: Some(update), delay } if !update.fits(base.layout()) => {
+                Contents::Noised { update: Some(wardround_model::Update::zeros(base.layout())), delay }
+            }
+            fitting => fitting,
+        };
+        *turn.layout = Some(base.layout().clone());
+        self.update.state = State::Trained(base, contents);
+        self.proceed(turn)
+    }
+
+    pub fn prepared(&mut self, turn: &mut Turn, prover: Box<Prover>) {
+        self.update.prover = Some(prover);
+        self.prove_if_ready(turn);
     }
 
     /// Returns what an inquest would need, if the site has signed an upload.
-    pub fn masked(&mut self, turn: &mut Turn, masked: Masked) -> Option<(Case, Bytes)> {
+    pub fn masked(&mut self, turn: &mut Turn, masked: Masked) -> Option<Case> {
         let (State::Masking, Some(context)) = (&self.update.state, &self.context) else { return None };
         let (context, threshold) = (context.digest(), self.committee.as_ref()?.threshold());
-        let secrets = turn.write_ahead.secrets.clone();
-        let (shape, bounds) = (masked.shape, masked.bounds);
-        let (hash, bytes) = masked.into_result().inspect_err(|&cause| self.withdraw(turn, cause)).ok()?;
-        let is_noised = self.invited.charter().privacy.is_some();
-        let case =
-            Case { context, upload: hash, threshold, secrets, shape, bounds, is_noised, question: None };
-        let (round, site, size) = (self.number(), turn.me.name.clone(), bytes.len() as u64);
+        let MaskedWords { hash, words, witness } =
+            masked.into_result().inspect_err(|&cause| self.withdraw(turn, cause)).ok()?;
+        let (format, own) = (&witness.body.format, self.update.own.as_ref()?);
+        let (round, site, dealing) = (self.number(), turn.me.name.clone(), &own.member.dealing.body);
         let upload = turn.me.key.sign(Upload { study: self.invited.study(), round, site, context, hash });
+        let (statement, size) = (format.statement(dealing.weight), format.body_bytes(dealing.weight));
+        let case = Case::new(context, threshold, turn.write_ahead.secrets.clone(), &statement, hash);
+        let obligation = format.obligation(&upload.body, own.ring_index, dealing);
+
         turn.write_ahead.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
         self.update.state =
-            offer(turn, Outgoing { upload, size, bytes: Some(bytes.clone()), predates_boot: false });
-        Some((case, bytes))
+            offer(turn, Outgoing { upload, size, words: Some(words), trailer: None, predates_boot: false });
+        self.update.proof = Proof::AwaitingProver(obligation, witness);
+        self.prove_if_ready(turn);
+        Some(case)
+    }
+
+    /// Signs the trailer, and returns the whole upload.
+    pub fn proven(&mut self, turn: &mut Turn, proven: Proven) -> Option<Kept> {
+        let Proof::UnderWay(obligation, _) = mem::take(&mut self.update.proof) else { return None };
+        let proven =
+            proven.result.inspect_err(|_| self.withdraw(turn, WithdrawalCause::TrainerFailed)).ok()?;
+        let round = self.number();
+        let (State::ToOffer(outgoing) | State::Offered(outgoing)) = &mut self.update.state else {
+            return None;
+        };
+        let kept =
+            Kept { round, words: outgoing.words.clone()?, trailer: obligation.sign(proven, &turn.me.key) };
+        let bytes = outgoing.trailer.insert(kept.trailer.to_bytes()).clone();
+        turn.effects.push(Effect::Trailer { round, bytes, record: kept.record() });
+        Some(kept)
+    }
+
+    /// Whether the site's oldest noise is meant for this round.
+    pub fn holds_noise(&self) -> bool {
+        self.has_pledged
+            && matches!(self.update.state, State::Unstarted | State::Training | State::Trained(..))
+    }
+
+    /// Whether the site has signed its words, and has yet to sign their trailer.
+    pub fn owes_trailer(&self) -> bool {
+        !matches!(self.update.proof, Proof::NotOwed)
     }
 
     /// A batch was lost. Only a node can tell whether this site's upload was in it.
@@ -113,7 +198,7 @@ impl Round {
     }
 
     fn stop(&mut self, turn: &mut Turn) {
-        self.update = Update { state: State::Done, ring_index: None };
+        self.update = Update { state: State::Done, ..Update::default() };
         turn.effects.push(Effect::StopWork);
     }
 
@@ -124,7 +209,9 @@ impl Round {
                 State::Training
             }
             Some(Contribution::Masked { upload, size }) => {
-                offer(turn, Outgoing { upload, size, bytes: turn.kept_upload.clone(), predates_boot: true })
+                let kept = turn.kept.filter(|kept| kept.trailer.signed.body.is_for(&upload.body));
+                let (words, trailer) = kept.map(|it| (it.words.clone(), it.trailer.to_bytes())).unzip();
+                offer(turn, Outgoing { upload, size, words, trailer, predates_boot: true })
             }
             Some(Contribution::Withdrawn(cause)) => {
                 turn.send(SiteMessage::Withdraw(Withdrawal {
@@ -137,43 +224,75 @@ impl Round {
         }
     }
 
-    fn mask(&mut self, turn: &mut Turn, base: Model, trained: Contents) -> Result<State, Misbehaviour> {
-        let (Some(context), Some(ring_index)) = (&self.context, self.update.ring_index.take()) else {
-            return Ok(State::Trained(base, trained));
+    /// Checks the plan, and has the prover prepared. It reads nothing of the update, so a coordinator learns nothing from
+    /// which plans a site takes. The layout is known from the last round, or else once the site has trained.
+    fn prepare(&mut self, turn: &mut Turn) -> Result<(), Misbehaviour> {
+        let (None, Some(_), Some(context), Some(layout)) =
+            (&self.update.format, &self.update.placement, &self.context, &*turn.layout)
+        else {
+            return Ok(());
         };
-        let format = context
-            .format(base.layout(), self.invited.charter())
-            .map_err(|_| Misbehaviour::UnusableEncoding)?;
-        let (round, secrets) = (context.round, &turn.write_ahead.secrets);
-        let masks = ring_index.masks(secrets, context, &format);
-        let work = match (format, trained) {
-            (UploadFormat::Learned(encoding), Contents::Plain(trained)) => {
-                let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.step());
-                let rounding = Rounding { seed, split_key: secrets.split_key() };
-                let charter = self.invited.charter();
+        let format =
+            context.format(layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
+        let statement = format.statement(turn.write_ahead.weight);
+        turn.effects.push(Effect::Prepare(PrepareJob { round: context.round, statement }));
+        self.update.format = Some(format);
+        Ok(())
+    }
+
+    fn mask(&mut self, turn: &mut Turn, base: Model, contents: Contents) -> Result<State, SitOut> {
+        let Some((context, format)) = self.context.as_ref().zip(self.update.format.take()) else {
+            return Ok(State::Trained(base, contents));
+        };
+        let body = self.update.placement.take().expect("the format follows the placement").body(format);
+        let (round, secrets, charter) = (context.round, &turn.write_ahead.secrets, self.invited.charter());
+        let job = match (charter.privacy, contents) {
+            (None, Contents::Plain(trained)) => {
                 let reporter = Reporter {
                     terms: charter.metrics.clone(),
                     honest_sites: charter.least_quorum.saturating_sub(charter.colluders),
                     site_secret: turn.me.key.derive_secret("wardround metric blur v1"),
-                    round_secret: secrets.split_key(),
+                    round_secret: secrets.mark_key(),
                 };
-                let weight = context.capped(turn.write_ahead.weight);
-                Work::Learned { encoding, weight, rounding, base, trained, reporter }
+                let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.step());
+                let update =
+                    PlannedUpdate { base, trained, weight: context.capped(turn.write_ahead.weight), seed };
+                let work = Work::Planned { update, reporter, mark_key: secrets.mark_key() };
+                MaskJob { round, body, work, charge: None, fixed_delay: None }
             }
-            (UploadFormat::Noised(encoding), Contents::Noised(noised)) => {
+            (Some(terms), Contents::Noised { update, delay }) => {
                 let charge = Charge {
                     charter: self.invited.study(),
-                    terms: *encoding.terms(),
+                    terms,
                     round,
                     masks: Digest::of_value("wardround masks v1", &secrets.mask_key()),
-                    holds_update: noised.holds_update(),
+                    holds_update: update.is_some(),
                 };
-                Work::Noised { encoding, noised, charge }
+                // The cohort has a dealing with this site's secrets, so the site has pledged unless another run did.
+                let noise = self.has_pledged.then(|| turn.noise.take()).flatten().ok_or(SitOut::KeysLost)?;
+                let update = update.unwrap_or_else(|| wardround_model::Update::zeros(base.layout()));
+                let work = Work::Unrounded { update, noise, key: secrets.rounding_key() };
+                MaskJob { round, body, work, charge: Some(charge), fixed_delay: Some(delay) }
             }
             _ => panic!("an update has noise if and only if its study has differential privacy"),
         };
-        turn.effects.push(Effect::Mask(MaskJob { round, masks, work }));
+        turn.effects.push(Effect::Mask(job));
         Ok(State::Masking)
+    }
+
+    fn prove_if_ready(&mut self, turn: &mut Turn) {
+        self.update.proof = match (mem::take(&mut self.update.proof), self.update.prover.take()) {
+            (Proof::AwaitingProver(obligation, witness), Some(prover)) => {
+                let need = Arc::new(());
+                let job = ProveJob { round: self.number(), prover, witness, wanted: Arc::downgrade(&need) };
+                turn.effects.push(Effect::Prove(job));
+                Proof::UnderWay(obligation, need)
+            }
+            (proof, prover) => {
+                self.update.prover = prover;
+                proof
+            }
+        };
     }
 }
 

@@ -9,8 +9,8 @@ use wardround_identity::{Certificate, NodeAddress, Signed};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::Body;
 use wardround_protocol::{
-    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, SiteEvents, SiteMessage, SpeedTest,
-    Upload, UploadQuery, Version,
+    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, SiteEvents, SiteMessage, SpeedTest, Upload,
+    UploadQuery, Version,
 };
 
 use crate::{Error, Node};
@@ -37,7 +37,7 @@ pub trait Link: Sized + Send + Sync + 'static {
         &self,
         query: UploadQuery,
         rest: UploadPieces,
-    ) -> impl Future<Output = Result<Receipt, Error>> + Send;
+    ) -> impl Future<Output = Result<Offer, Error>> + Send;
 
     fn test_speed(&self, body: Bytes) -> impl Future<Output = Result<SpeedTest, Error>> + Send;
 
@@ -77,7 +77,7 @@ impl Link for Node {
         Node::offer(self, upload).await
     }
 
-    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
         Node::upload(self, query, Body::wrap_stream(rest)).await
     }
 

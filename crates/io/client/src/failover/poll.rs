@@ -142,12 +142,12 @@ impl<L: Link> Nodes<L> {
         };
         self.learned().allowance.answered(last_heard.borrow().elapsed().saturating_sub(hold));
         // A node that keeps answering at once, with nothing new, must not make the site spin.
-        let is_asked_for_a_proof =
-            site_events.pending_proofs.as_ref().is_some_and(|new| new.digest != poll.pending_proofs);
+        let is_asked_a_question =
+            site_events.pending_questions.as_ref().is_some_and(|new| new.digest != poll.pending_questions);
         let brings_charter = poll.wants_charter && site_events.charter_of(poll.study).is_some();
         if site_events.cursor <= poll.after
             && !site_events.finished
-            && !is_asked_for_a_proof
+            && !is_asked_a_question
             && !brings_charter
             && began.elapsed() < hold / 10
         {
@@ -183,11 +183,12 @@ impl<L: Link> Nodes<L> {
 
 /// A poll that is answered at once, and does not ask for these site events again.
 fn probe_after(poll: Poll, site_events: &SiteEvents) -> Poll {
-    let pending_proofs = site_events.pending_proofs.as_ref().map_or(poll.pending_proofs, |new| new.digest);
+    let pending_questions =
+        site_events.pending_questions.as_ref().map_or(poll.pending_questions, |new| new.digest);
     Poll {
         hold_ms: 0,
         after: poll.after.max(site_events.cursor),
-        pending_proofs,
+        pending_questions,
         wants_charter: false,
         ..poll
     }

@@ -8,7 +8,7 @@
 use std::io;
 
 use wardround_disk::Disk;
-use wardround_model::{Model, Optimizer, TensorKind};
+use wardround_model::{Model, Optimizer, TensorKind, Update};
 use wardround_net::blocking;
 use wardround_protocol::{Charter, Return};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
@@ -72,7 +72,7 @@ fn descends_from(mut version: u64, number: u64, returns: &[Return]) -> bool {
 }
 
 /// The file of the local tensors after training. A trainer that does not send their `exact` bytes has sent their `change`.
-fn changed(old: &Model, exact: Option<Vec<u8>>, change: &[f32]) -> io::Result<Vec<u8>> {
+fn changed(old: &Model, exact: Option<Vec<u8>>, change: &Update) -> io::Result<Vec<u8>> {
     let mut rest = exact.as_deref();
     let tensors = old.tensors().map(|(tensor, old)| {
         (tensor.clone(), rest.as_mut().and_then(|rest| rest.split_off(..old.len())).unwrap_or(old))
@@ -82,7 +82,7 @@ fn changed(old: &Model, exact: Option<Vec<u8>>, change: &[f32]) -> io::Result<Ve
         model.check_finite().map_err(io::Error::other)?;
         return Ok(model.bytes().to_vec());
     }
-    Ok(Optimizer::default().step(&model, None, change).map_err(io::Error::other)?.model)
+    Ok(Optimizer::default().step_by(&model, None, change).map_err(io::Error::other)?.model)
 }
 
 /// Writes the file for version `next`, and removes all others but the one that a repeated round would need.

@@ -1,26 +1,23 @@
 //! The trainer's turn in a study with differential privacy.
 //!
-//! Whatever the trainer does, the site has noised words at a moment that was fixed before the trainer began. A crafted
+//! Whatever the trainer does, the site has an update or zeros at a moment that was fixed before the trainer began. A crafted
 //! model could make a crash, a NaN or a delay depend on one patient, so none of them may show.
 
 use std::time::Duration;
 
-use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::{info, warn};
-use wardround_protocol::privacy::{Noise, Noised, Privacy};
-use wardround_threads::{blocking, spawn_blocking};
+use wardround_model::Update;
+use wardround_protocol::privacy::Privacy;
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::agent::stopped::Stopped;
 use crate::budget::Allowance;
+use crate::machine::Input;
 
-/// Draws each round's noise while the trainer works, and keeps the trainer to times that do not depend on the records.
+/// Keeps the trainer to times that do not depend on the records.
 #[derive(Default)]
-pub struct NoiseSource {
-    /// The noise that is being drawn. If a round ends early, the next takes over its unused noise. So aborted rounds
-    /// cannot pile up draws.
-    drawing: Option<JoinHandle<Noise>>,
+pub struct FixedSchedule {
     /// The time by which a trainer that keeps to the least training time has ended every task that it was given. It is
     /// worked out from the invitations alone, and never from what the trainer does.
     trainer_free_at: Option<Instant>,
@@ -30,14 +27,14 @@ pub struct NoiseSource {
 
 /// The share of the time left that the trainer is asked to keep to.
 const TRAINING_SHARE: f64 = 0.9;
-/// A trainer may overrun by this share of its time. As much again is set aside for adding the update to the noise.
+/// A trainer may overrun by this share of its time. As much again is set aside for rotating and rounding the update.
 const MARGIN_SHARE: f64 = 0.05;
-/// Several times what it takes to clip, round and add one value.
-const TIME_PER_VALUE: Duration = Duration::from_nanos(50);
+/// Several times what it takes to clip, rotate and round one value.
+const TIME_PER_VALUE: Duration = Duration::from_nanos(200);
 /// A trainer gets the least training time to exit, up to this.
 const LONGEST_EXIT: Duration = Duration::from_secs(10);
 
-impl NoiseSource {
+impl FixedSchedule {
     /// `train` does the site's training. It is cut off if it is late.
     pub async fn train<F: Future<Output = Result<Trained, Failure>>>(
         &mut self,
@@ -45,17 +42,15 @@ impl NoiseSource {
         mut task: Task,
         terms: Privacy,
         allowance: Allowance,
-    ) -> Result<Noised, Stopped> {
+    ) -> Result<Input, Stopped> {
+        let (round, base) = (task.round, task.model.clone());
         task.time_left = Some(task.time_left.unwrap_or_default().mul_f64(TRAINING_SHARE));
         let time = task.time_allowed(Duration::ZERO).unwrap_or_default();
         let margin = time.mul_f64(MARGIN_SHARE);
         let cut_off = (Instant::now() + time).max(self.allow_for(task.least_time)) + margin;
         self.time_to_exit = Some(task.least_time.min(LONGEST_EXIT));
-        let drawing = self
-            .drawing
-            .get_or_insert_with(|| spawn_blocking(move || Noise::draw(&terms, wardround_gaussian::sample)));
         let update = match allowance {
-            Allowance::Update => Some(update_or_none(train, task, cut_off).await?.unwrap_or_default()),
+            Allowance::Update => Some(update_or_zeros(train, task, cut_off).await?),
             Allowance::NoiseAlone => {
                 info!(
                     "this site has made all {} uploads that the study allows, and sends only noise",
@@ -65,16 +60,12 @@ impl NoiseSource {
             }
         };
         sleep_until(cut_off).await;
-        let noise = drawing.await.expect("drawing noise does not panic");
-        self.drawing = None;
-
-        let release = Instant::now() + margin.max(TIME_PER_VALUE.mul_f64(terms.values as f64));
-        let noised = blocking(move || match update {
-            Some(update) => noise.add(&update, &mut rand::rng()),
-            None => noise.alone(),
-        });
-        let (noised, ()) = tokio::join!(noised, sleep_until(release));
-        Ok(noised)
+        Ok(Input::Noised {
+            round,
+            base,
+            update,
+            delay: margin.max(TIME_PER_VALUE.mul_f64(terms.values as f64)),
+        })
     }
 
     /// Lets the trainer wind up. If it has had a model, that takes a fixed time, since the coordinator sees the agent leave.
@@ -94,14 +85,15 @@ impl NoiseSource {
     }
 }
 
-async fn update_or_none<F: Future<Output = Result<Trained, Failure>>>(
+async fn update_or_zeros<F: Future<Output = Result<Trained, Failure>>>(
     train: impl FnOnce(Task) -> F,
     task: Task,
     cut_off: Instant,
-) -> Result<Option<Vec<f32>>, Stopped> {
-    let (round, layout) = (task.round, task.model.layout().clone());
+) -> Result<Update, Stopped> {
+    // The zeros are made first, so that making them does not show that the trainer failed.
+    let (round, zeros) = (task.round, Update::zeros(task.model.layout()));
     let why = match timeout_at(cut_off, train(task)).await {
-        Ok(Ok(trained)) => return Ok(Some(layout.without_counters(trained.update))),
+        Ok(Ok(trained)) => return Ok(trained.update),
         // This follows from the charter and the number of patients, so no model can bring it about.
         Ok(Err(failure @ Failure::PatientsDoNotFit(_))) => return Err(Stopped::UnfitTrainer(failure)),
         Ok(Err(failure)) => failure.to_string(),
@@ -109,5 +101,5 @@ async fn update_or_none<F: Future<Output = Result<Trained, Failure>>>(
     };
     // `wardround dev` recognizes a failure by the field `cause`.
     warn!(round, cause = %"SentZeros", "sending zeros with the noise, which costs as much as an update: {why}");
-    Ok(None)
+    Ok(zeros)
 }

@@ -1,6 +1,6 @@
 //! Works out how long the trainer may take, if its update is to arrive as the round's time box ends.
 //!
-//! The site allows for its own [uplink](super::uplink), and never for the queue at the nodes. If it did, all sites
+//! The site allows for its own [uplink and prover](super::uplink), and never for the queue at the nodes. If it did, all sites
 //! would stop early together and queue again. The round waits for that queue instead. The coordinator can slow a
 //! download or misstate the round's age, so the trainer gets the charter's least training time even if less is left.
 
@@ -15,6 +15,8 @@ pub struct TimeBox {
     pub download: Duration,
     /// How long its own link needs for the upload.
     pub upload: Duration,
+    /// How long it needs for the proof, which it makes during the upload.
+    pub proof: Duration,
 }
 
 /// Uploads are spread over at most this share of the box.
@@ -32,7 +34,7 @@ impl TimeBox {
     /// just served everyone's download, so its length gives that span. It is next to nothing if the nodes have room.
     pub fn time_left(&self, draw: f64) -> Option<Duration> {
         let spread = (self.download * UPLOAD_PER_DOWNLOAD).min(self.length.mul_f64(LONGEST_SPREAD));
-        let upload_starts_before_end = self.upload.mul_f64(MARGIN).max(spread.mul_f64(draw));
+        let upload_starts_before_end = self.upload.max(self.proof).mul_f64(MARGIN).max(spread.mul_f64(draw));
         (!self.length.is_zero()).then(|| self.length.saturating_sub(self.age + upload_starts_before_end))
     }
 }
@@ -43,8 +45,13 @@ mod tests {
 
     /// The seconds that are left of a ten-minute box, for the earliest and the latest draw.
     fn seconds_left(download_s: u64, upload_s: u64) -> [u64; 2] {
+        seconds_left_with_proof(download_s, upload_s, 0)
+    }
+
+    fn seconds_left_with_proof(download_s: u64, upload_s: u64, proof_s: u64) -> [u64; 2] {
         let [length, download, upload] = [600, download_s, upload_s].map(Duration::from_secs);
-        let time_box = TimeBox { length, age: download, download, upload };
+        let time_box =
+            TimeBox { length, age: download, download, upload, proof: Duration::from_secs(proof_s) };
         [1.0, 0.0].map(|draw| time_box.time_left(draw).unwrap().as_secs_f64().round() as u64)
     }
 
@@ -52,6 +59,12 @@ mod tests {
     fn a_thin_link_starts_just_in_time_whatever_its_draw() {
         assert_eq!(seconds_left(30, 200), [360, 360]);
         assert_eq!(seconds_left(30, 6400), [0, 0]);
+    }
+
+    #[test]
+    fn a_proof_costs_training_time_only_if_it_is_slower_than_the_link() {
+        assert_eq!(seconds_left_with_proof(30, 200, 150), [360, 360]);
+        assert_eq!(seconds_left_with_proof(30, 10, 200), [360, 360]);
     }
 
     #[test]

@@ -1,8 +1,9 @@
-//! Measures the speed of the site's own uplink.
+//! Measures the speed of the site's own uplink, and of its prover. The slower of the two sets how long an upload takes.
 //!
 //! An upload is a poor measure, because it competes with all other sites' uploads for the nodes' links. So the site
 //! sends a *speed test*: a short body of zeros, which the node times. It does so while the model comes down, when
-//! nobody is uploading. An upload is believed only if it was faster than that.
+//! nobody is uploading. An upload is believed only if it was faster than that, so one that waited for its proof does not
+//! make the link look slow.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,7 @@ struct Learned {
     /// How many uploads are left before the next speed test.
     uploads_until_test: u32,
     last_upload_bytes: Option<u64>,
+    last_proof: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,11 +50,28 @@ const MODEL_PER_TEST: u64 = 32;
 const LEAST_TEST_BYTES: u64 = 32 << 10;
 /// Links change, so the test is repeated. It then adds less than 1% to what a site sends.
 const UPLOADS_PER_TEST: u32 = 4;
+/// The processor time that a proof is taken to need for each value, until the site has timed one. It suits a processor
+/// with AVX2, and includes the tables that a process makes once.
+const FIRST_PROOF_PER_VALUE: Duration = Duration::from_nanos(400);
+/// The first proof is taken to get at most this many cores.
+const FIRST_PROOF_CORES: usize = 4;
 
 impl Uplink {
     /// How long this link alone needs for so many bytes, if that is known.
     pub fn time_for(&self, bytes: u64) -> Option<Duration> {
         self.0.lock().speed.map(|speed| speed.time_for(bytes))
+    }
+
+    /// How long the site needs to prove an update of so many values. It does not depend on the values.
+    pub fn time_to_prove(&self, values: usize) -> Duration {
+        let cores = rayon::current_num_threads().min(FIRST_PROOF_CORES);
+        self.0.lock().last_proof.unwrap_or(FIRST_PROOF_PER_VALUE.mul_f64(values as f64 / cores as f64))
+    }
+
+    /// A proof that was stopped shows only that it needs longer than it `took`.
+    pub fn note_proof(&self, took: Duration, is_made: bool) {
+        let last = &mut self.0.lock().last_proof;
+        *last = if is_made { Some(took) } else { (*last).max(Some(2 * took)) };
     }
 
     pub fn last_upload_bytes(&self) -> Option<u64> {
@@ -155,6 +174,16 @@ mod tests {
         uplink.note_upload(8000, SECOND, false);
         assert!(uplink.is_test_due());
         assert_eq!(uplink.time_for(8000), Some(9 * SECOND));
+    }
+
+    #[test]
+    fn a_proof_is_expected_to_take_as_long_as_the_last_and_longer_after_one_that_missed_its_round() {
+        let uplink = Uplink::default();
+        assert!(uplink.time_to_prove(20_000_000) >= 2 * SECOND);
+        for (took_s, is_made, expected_s) in [(9, true, 9), (1, false, 9), (8, false, 16), (3, true, 3)] {
+            uplink.note_proof(took_s * SECOND, is_made);
+            assert_eq!(uplink.time_to_prove(20_000_000), expected_s * SECOND);
+        }
     }
 
     #[test]

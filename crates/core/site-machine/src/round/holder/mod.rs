@@ -57,9 +57,9 @@ impl CheckedCohort {
         &self.cohort.members
     }
 
-    /// The shares of the counted sites' histogram seeds. These are the only ones that need no endorsement.
-    pub fn histogram_seeds(&self, seal: &CheckedSeal) -> Release {
-        self.release(seal, Secret::HistogramSeed)
+    /// The shares of the counted sites' report seeds. These are the only ones that need no endorsement.
+    pub fn report_seeds(&self, seal: &CheckedSeal) -> Release {
+        self.release(seal, Secret::ReportSeed)
     }
 
     /// The shares of `secret` for the sites of which the endorsed seal opens it.

@@ -1,7 +1,7 @@
 //! Phase 6, for a holder: release shares, once a threshold of holders has confirmed the same set.
 //!
 //! Two such thresholds overlap in an honest holder, so no other set can ever be endorsed in this round. The coordinator
-//! asks first for the absent sites' mask keys, and for the counted sites' self seeds only if the size histograms let it go on.
+//! asks first for the absent sites' mask keys, and for the counted sites' self seeds only if the size reports let it go on.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! Phase 5, for a holder: check the counted set, and confirm it. A holder confirms one set in a round, for good.
 //!
-//! The shares of the histogram seeds go with the confirmation, which saves a round trip when no site is absent.
+//! The shares of the report seeds go with the confirmation, which saves a round trip when no site is absent.
 
 use wardround_identity::Signed;
 use wardround_protocol::{Confirm, Confirmation, Member, Seal, SiteMessage, Upload};
@@ -32,9 +32,9 @@ impl Round {
         check_set(&counted, cohort, self.invited.charter().colluders)?;
         check_uploads(seal, cohort, &confirmation)?;
         let seal = self.seal.insert(CheckedSeal { confirmation: confirmation.clone(), counted });
-        let (confirmation, histogram_seeds) =
-            (turn.me.key.sign(confirmation), turn.me.key.sign(cohort.histogram_seeds(seal)));
-        turn.send(SiteMessage::Confirm(Confirm { confirmation, histogram_seeds }));
+        let (confirmation, report_seeds) =
+            (turn.me.key.sign(confirmation), turn.me.key.sign(cohort.report_seeds(seal)));
+        turn.send(SiteMessage::Confirm(Confirm { confirmation, report_seeds }));
         Ok(())
     }
 }

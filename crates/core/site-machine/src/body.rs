@@ -1,0 +1,76 @@
+//! Packs rows of integers into an upload's words, and masks them.
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use wardround_encoding::words_of;
+use wardround_planted::{Bug, is_planted};
+use wardround_proofs::{Rows, Seeds};
+use wardround_protocol::{Placed, Placement, UploadFormat};
+use wardround_secagg::{InvalidMaskKey, Masks, Secrets};
+use wardround_words::Words;
+
+/// One site's masks, with the format of the words that they cover.
+///
+/// This checks nothing, and one set of masks must cover only one update. The state machine sees to both.
+pub struct Body {
+    pub(crate) format: UploadFormat,
+    pub(crate) masks: Masks,
+}
+
+/// The bytes that one thread packs and masks at a time. A smaller upload stays on the calling thread.
+const PART_BYTES: u64 = 1 << 18;
+
+impl Body {
+    pub fn new(
+        format: &UploadFormat,
+        placement: &Placement,
+        secrets: &Secrets,
+    ) -> Result<Self, InvalidMaskKey> {
+        Ok(Self { format: format.clone(), masks: masks_of(placement, secrets)? })
+    }
+
+    /// The seeds that blind the commitments to these words.
+    pub fn seeds(&self) -> Seeds {
+        self.masks.seeds()
+    }
+
+    /// All the masked words. Only one row for each thread is ever held unmasked.
+    ///
+    /// # Panics
+    /// If `integers` stops, or if the marks or the metrics do not fit the format.
+    pub fn words(&self, integers: &dyn Rows, marks: &Words, metrics: &Words) -> Bytes {
+        let (format, layout) = (&self.format, self.format.layout());
+        let masker = self.masks.masker(layout);
+        let masked_row = |index: usize| {
+            let mut words = match index {
+                _ if index == format.marks_row() => marks.clone(),
+                _ if index == format.metrics_row() => metrics.clone(),
+                _ => words_of(integers, &layout.row(index)).expect("the integers are in memory"),
+            };
+            if !is_planted(Bug::UploadNotMasked) {
+                masker.apply(index, &mut words);
+            }
+            words
+        };
+        let mut bytes = vec![0; format.word_bytes() as usize];
+        let (mut rest, mut parts) = (&mut bytes[..], Vec::new());
+        for rows in format.split(format.rows(), PART_BYTES) {
+            let range = format.bytes_of(rows.clone());
+            let room = rest.split_off_mut(..(range.end - range.start) as usize);
+            parts.push((rows, room.expect("the rows fill the words")));
+        }
+        parts.into_par_iter().for_each(|(rows, mut room)| {
+            for words in rows.map(masked_row) {
+                let room = room.split_off_mut(..words.as_bytes().len());
+                room.expect("the rows fill their part").copy_from_slice(words.as_bytes());
+            }
+        });
+        bytes.into()
+    }
+}
+
+pub(crate) fn masks_of(placement: &Placement, secrets: &Secrets) -> Result<Masks, InvalidMaskKey> {
+    let key = |placed: &Placed| (placed.ring_index, placed.member.dealing.body.mask_key);
+    let keys = Vec::from_iter(placement.neighbours.iter().map(key));
+    secrets.masks(placement.context.digest().as_bytes(), placement.own.ring_index, &keys)
+}

@@ -1,0 +1,89 @@
+//! Commits to an upload's integers and proves their norm, while its words are on their way.
+//!
+//! The prover's randomness is drawn while the site trains. It stays in memory and serves one proof, since two proofs
+//! from it would reveal the update.
+
+use std::fmt;
+use std::sync::Weak;
+
+use rand::CryptoRng;
+use wardround_proofs::{self as proofs, ProveError, Prover, Row, Rows, Statement, Stopped};
+
+use crate::Input;
+use crate::mask::{Integers, Witness};
+
+/// An order to draw the randomness for one round's proof.
+pub struct PrepareJob {
+    pub(super) round: u64,
+    pub(super) statement: Statement,
+}
+
+/// What [`PrepareJob::run`] made.
+pub struct Prepared {
+    pub(super) round: u64,
+    pub(super) prover: Box<Prover>,
+}
+
+/// An unmasked update with all that it takes to prove it, so that it can be run on any thread.
+pub struct ProveJob {
+    pub(super) round: u64,
+    pub(super) prover: Box<Prover>,
+    pub(super) witness: Witness,
+    /// The round holds the other end for as long as it needs the proof.
+    pub(super) wanted: Weak<()>,
+}
+
+/// What [`ProveJob::run`] made. It is out of reach until the state machine has signed it.
+pub struct Proven {
+    pub(super) round: u64,
+    pub(super) result: Result<proofs::Proven, ProveError>,
+}
+
+impl PrepareJob {
+    pub fn run(self, rng: &mut impl CryptoRng) -> Input {
+        Input::Prepared(Prepared { round: self.round, prover: Prover::prepare(&self.statement, rng).into() })
+    }
+}
+
+impl ProveJob {
+    /// Runs on the current `rayon` pool. Without noise, it ends early once the site has left the round.
+    pub fn run(self, rng: &mut impl CryptoRng) -> Input {
+        let Self { round, prover, witness: Witness { body, integers }, wanted } = self;
+        let result = match integers {
+            Integers::Planned(update) => {
+                update.encode(&body.format).map_err(|_| ProveError::Faulty).and_then(|upload| {
+                    let while_wanted = |row: &Row, values: &mut [i64]| match wanted.strong_count() {
+                        0 => Err(Stopped),
+                        _ => upload.read(row, values),
+                    };
+                    prover.prove(&body.seeds(), Some(upload.class().into()), &while_wanted, rng)
+                })
+            }
+            Integers::Noised(noised) => prover.prove_noised(&body.seeds(), &noised, rng),
+        };
+        Input::Proven(Proven { round, result })
+    }
+}
+
+impl Proven {
+    pub fn is_made(&self) -> bool {
+        self.result.is_ok()
+    }
+
+    /// Why there is no proof, unless it was no longer wanted. For the site's own log only.
+    pub fn fault(&self) -> Option<ProveError> {
+        self.result.as_ref().err().copied().filter(|error| !matches!(error, ProveError::Stopped(_)))
+    }
+}
+
+impl fmt::Debug for PrepareJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "PrepareJob(round {})", self.round)
+    }
+}
+
+impl fmt::Debug for ProveJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "ProveJob(round {}, redacted)", self.round)
+    }
+}
