@@ -37,6 +37,7 @@ impl Entry {
             Command::StartStudy { .. }
             | Command::Operate { .. }
             | Command::Examined { .. }
+            | Command::FalseProof { .. }
             | Command::Batch(_)
             | Command::Stored { .. }
             | Command::Refuse { .. }
@@ -66,6 +67,6 @@ pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, k
         SiteMessage::Release(release) => release.verify(&key).is_ok(),
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
         // A withdrawal passes only with a proof beside it.
-        SiteMessage::Withdraw(_) | SiteMessage::Prove(_) => false,
+        SiteMessage::Withdraw(_) | SiteMessage::Reply(_) => false,
     }
 }

@@ -5,9 +5,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed};
 use wardround_planted::{Bug, is_planted};
 use wardround_proofs::verify_batch;
-use wardround_protocol::{
-    Conviction, Obligation, Offence, Refusal, Trailer, Upload, UploadFormat, UploadProof,
-};
+use wardround_protocol::{Conviction, Obligation, Refusal, Trailer, Upload, UploadFormat, UploadProof};
 
 use crate::Round;
 use crate::outcome::require;
@@ -31,7 +29,7 @@ pub struct ProofCheck {
 /// Why an upload may not join a batch.
 #[derive(Clone, Debug)]
 pub enum BadTrailer {
-    /// The site did not sign these bytes, so they say nothing against it.
+    /// The site did not sign these bytes, or no audit line could hold them as evidence.
     Refused(Refusal),
     /// Propose this in a [`Command::FalseProof`](crate::Command::FalseProof).
     FalseProof(Box<Conviction>),
@@ -75,8 +73,9 @@ impl ProofCheck {
             if verdicts.next().expect("each signed trailer has a verdict").is_ok() {
                 return Ok(ProvenUpload { upload, trailer: trailer.signed });
             }
-            let offence = Offence::FalseProof(trailer.into());
-            Err(BadTrailer::FalseProof(Conviction { round: upload.body.round, membership, offence }.into()))
+            let conviction = Conviction::false_proof(membership, trailer);
+            require(conviction.fits_a_line(), Refusal::FalseProof).map_err(BadTrailer::Refused)?;
+            Err(BadTrailer::FalseProof(conviction.into()))
         };
         read.into_iter().map(settle).collect()
     }

@@ -167,7 +167,7 @@ impl CohortShares {
             SiteMessage::Keys(_)
             | SiteMessage::Deal(_)
             | SiteMessage::Withdraw(_)
-            | SiteMessage::Prove(_) => None,
+            | SiteMessage::Reply(_) => None,
         };
         check.unwrap_or_default()
     }

@@ -22,6 +22,8 @@ pub struct PendingQuestions {
     /// Names what the site is asked to do. It is the default if there is nothing to say.
     pub digest: Digest,
     pub rounds: Vec<u64>,
+    /// Those of the rounds for which the log lacks the site's answer, so that it must keep its upload.
+    pub unanswered: Vec<u64>,
     /// One for each round in which there is something to do. They are left out if the site's poll had this digest.
     pub questions: Vec<SiteQuestion>,
 }

@@ -1,140 +1,182 @@
-//! Checks answers and openings. That is too slow for the log, so the node that takes one does it, and logs its finding.
+//! Checks a site's reply. That is too slow for the log, so the node that takes a reply does it, and logs its finding.
 
-use wardround_identity::{Membership, Name, Signed};
-use wardround_protocol::{
-    Answer, AnsweredEdge, Conviction, EdgeClaim, EdgeOpening, FalseEdge, InquestProof, Offence, Refusal,
-};
-use wardround_secagg::{Disclosure, RingIndex};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Membership, Name, Signed, codec};
+use wardround_proofs::{Layout, Question};
+use wardround_protocol::{Conviction, EdgeDisclosure, Edges, FalseEdge, FullAnswer, Offence, Refusal, Reply};
+use wardround_secagg::RingIndex;
 
 use super::record::Record;
-use crate::round::require;
-use crate::{Command, Finding};
+use crate::Command;
+use crate::outcome::require;
 
-/// The slow part of checking a proof, which needs the ledger no more.
-pub struct Examination<'a>(Matter<'a>);
+/// What a node found on checking a reply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Finding {
+    /// The site that signed these edges has given an answer that holds.
+    Answered(Signed<Edges>),
+    /// The site has signed its edges, and still owes its answer.
+    Edges(Signed<Edges>),
+    /// Every replica verifies the evidence again before it convicts.
+    Guilty(Vec<Conviction>),
+}
+
+/// The slow part of checking a reply, which needs the ledger no more.
+pub struct Examination<'a> {
+    question: wardround_protocol::Question,
+    sender: Signed<Membership>,
+    matter: Matter<'a>,
+}
 
 enum Matter<'a> {
+    /// `words` and `commitments` are the hashes that the sender signed with its upload.
     Answer {
-        answer: &'a Signed<Answer>,
-        signer: Box<Signed<Membership>>,
+        full: &'a FullAnswer,
+        words: Digest,
+        commitments: Digest,
     },
-    /// The opener's side first.
-    Opening {
-        sides: Box<[(Signed<Membership>, Signed<EdgeClaim>); 2]>,
-        disclosure: Disclosure,
+    Edges(&'a Signed<Edges>),
+    /// The sender's edges come first.
+    Disclosure {
+        reply: &'a EdgeDisclosure,
+        edges: [Arc<Signed<Edges>>; 2],
+        other: Box<Signed<Membership>>,
+        layout: Layout,
     },
 }
 
-/// Above the encoding of an [`AnsweredEdge`].
-const EDGE_BYTES: usize = 2200;
-
 impl Record {
-    /// `None` if the proof is not wanted any more.
+    /// `None` if the reply is not wanted any more. One about other facts proves nothing either way, and counts as silence.
     pub fn examination<'a>(
         &self,
         sender: &Name,
-        proof: &'a InquestProof,
+        reply: &'a Reply,
     ) -> Result<Option<Examination<'a>>, Refusal> {
-        let Some((ring_index, _)) = self.respondent(sender) else { return Ok(None) };
-        let matter = match proof {
-            InquestProof::Answer(answer) => self.answer_of(ring_index, answer)?,
-            InquestProof::Opening(opening) => self.opening_by(ring_index, opening)?,
+        let Some((own, respondent)) = self.respondent(sender) else { return Ok(None) };
+        require(*reply.question() == self.question, Refusal::WrongContext)?;
+        let are_its_edges = |edges: &Edges| edges.own.ring_index == own && self.fits(edges);
+        let matter = match reply {
+            Reply::Answer(_) if respondent.has_answered => None,
+            Reply::Answer(full) => {
+                let (answer, neighbours) = (&full.answer.body, self.counted_neighbours(own));
+                let is_asked = (answer.ring_index, answer.opened) == (own, respondent.opened)
+                    && answer.statement == self.statement(respondent)
+                    && answer.counted_neighbours.iter().eq(neighbours.iter().map(|other| &other.0));
+                require(is_asked && are_its_edges(&full.edges.body), Refusal::WrongContext)?;
+                Some(Matter::Answer { full, words: respondent.words, commitments: respondent.commitments })
+            }
+            Reply::Edges(edges) => {
+                require(are_its_edges(&edges.body), Refusal::WrongContext)?;
+                respondent.edges.is_none().then_some(Matter::Edges(edges))
+            }
+            Reply::Disclosure(disclosure) => self.disclosure_by(own, disclosure)?,
         };
-        Ok(matter.map(Examination))
+        let sender = self.member(own).membership.clone();
+        Ok(matter.map(|matter| Examination { question: self.question, sender, matter }))
     }
 
-    /// How much longer than other messages an answer to this inquest may be.
-    pub fn answer_allowance(&self) -> usize {
-        self.dealt.context.ring.degree() as usize * EDGE_BYTES
-    }
-}
-
-impl Examination<'_> {
-    /// The entry to propose. A false answer that is too long to be logged as evidence is refused, and counts as silence.
-    pub fn run(self) -> Result<Command, Refusal> {
-        let finding = match self.0 {
-            Matter::Answer { answer, signer } => judge_answer(answer, *signer)?,
-            Matter::Opening { sides, disclosure } => judge_opening(*sides, disclosure)?,
-        };
-        finding.check_limits_beside(0).map_err(|_| Refusal::WrongSize)?;
-        Ok(finding)
-    }
-}
-
-impl Record {
-    /// An answer to some other question proves nothing either way, and counts as silence.
-    fn answer_of<'a>(
+    fn disclosure_by<'a>(
         &self,
-        ring_index: RingIndex,
-        answer: &'a Signed<Answer>,
+        own: RingIndex,
+        reply: &'a EdgeDisclosure,
     ) -> Result<Option<Matter<'a>>, Refusal> {
-        let (respondent, Answer { question, own, claim, edges, .. }) =
-            (&self.respondents[&ring_index], &answer.body);
-        if respondent.has_answered {
-            return Ok(None);
-        }
-        let ends = self.counted_neighbours(ring_index).map(|other| self.end(other));
-        let is_asked = (*question, *own, *claim) == (self.question, self.end(ring_index), respondent.claim);
-        require(is_asked && ends.eq(edges.iter().map(|edge| edge.other)), Refusal::WrongContext)?;
-        Ok(Some(Matter::Answer { answer, signer: Box::new(self.member(ring_index).membership.clone()) }))
-    }
-
-    fn opening_by(
-        &self,
-        ring_index: RingIndex,
-        opening: &EdgeOpening,
-    ) -> Result<Option<Matter<'static>>, Refusal> {
-        let EdgeOpening { other, disclosure, .. } = *opening;
-        if !self.is_disputed(ring_index, other) {
-            // A node that has not heard of the dispute yet must not let the site think that it has done its part.
-            let has_answered = |ring_index| {
-                self.respondents.get(&ring_index).is_none_or(|respondent| respondent.has_answered)
-            };
-            return require(has_answered(ring_index) && has_answered(other), Refusal::WrongRound)
-                .map(|()| None);
-        }
-        let side = |(own, other)| {
-            let claim = self.unmatched[&(own, other)].signed(self.question, self.end(own), self.end(other));
-            (self.member(own).membership.clone(), claim)
-        };
-        Ok(Some(Matter::Opening {
-            sides: Box::new([(ring_index, other), (other, ring_index)].map(side)),
-            disclosure,
+        let Some(other) = self.respondents.get(&reply.other) else { return Ok(None) };
+        // A node that has not heard of the dispute yet must not let the site think that it has done its part.
+        let edges =
+            self.respondents[&own].edges.clone().zip(other.edges.clone()).ok_or(Refusal::WrongRound)?;
+        Ok(self.differ(own, reply.other).then(|| Matter::Disclosure {
+            reply,
+            edges: edges.into(),
+            other: self.member(reply.other).membership.clone().into(),
+            layout: self.layout.clone(),
         }))
     }
 }
 
-fn judge_answer(signed: &Signed<Answer>, membership: Signed<Membership>) -> Result<Command, Refusal> {
-    let answer = signed.verify(&membership.body.key).map_err(|_| Refusal::BadSignature)?;
-    let round = answer.question.round;
-    let finding = if answer.holds(&membership.body.key) {
-        let attest = |edge: &AnsweredEdge| (edge.other.ring_index, edge.attestation());
-        Finding::Sound { ring_index: answer.own.ring_index, edges: answer.edges.iter().map(attest).collect() }
-    } else {
-        Finding::Guilty(vec![Conviction {
-            round,
-            membership,
-            offence: Offence::FailedProof(signed.clone().into()),
-        }])
-    };
-    Ok(Command::Examined { study: answer.question.study, round, finding })
+impl Examination<'_> {
+    /// The entry to propose. Evidence that is too long for an audit line is refused, and counts as silence.
+    pub fn run(&self) -> Result<Command, Refusal> {
+        let finding = match &self.matter {
+            Matter::Answer { full, words, commitments } => self.judge_answer(full, words, commitments)?,
+            Matter::Edges(edges) => Finding::Edges(self.signed_by_sender(edges)?),
+            Matter::Disclosure { reply, edges, other, layout } => {
+                self.judge_disclosure(reply, edges, other, layout)?
+            }
+        };
+        if let Finding::Guilty(convictions) = &finding {
+            require(convictions.iter().all(Conviction::fits_a_line), Refusal::WrongSize)?;
+        }
+        Ok(Command::Examined { study: self.question.study, round: self.question.round, finding })
+    }
+
+    fn judge_answer(
+        &self,
+        full: &FullAnswer,
+        words: &Digest,
+        commitments: &Digest,
+    ) -> Result<Finding, Refusal> {
+        let answer = full.answer.verify(&self.sender.body.key).map_err(|_| Refusal::BadSignature)?;
+        let uploaded = self.question.words_in(answer.statement.layout(), &full.slice, words);
+        let is_its_upload =
+            uploaded.as_ref() == Some(&answer.words) && Digest::of(&answer.commitments) == *commitments;
+        require(is_its_upload, Refusal::HashMismatch)?;
+        let judged = answer.judge().ok_or(Refusal::WrongContext)?;
+        let Some(proven) = judged.edges() else {
+            let offence = Offence::FalseAnswer(full.answer.clone().into());
+            return Ok(Finding::Guilty(vec![self.conviction(&self.sender, offence)]));
+        };
+        require(proven.iter().eq(full.edges.body.points.iter().map(|(_, point)| point)), Refusal::Malformed)?;
+        self.signed_by_sender(&full.edges).map(Finding::Answered)
+    }
+
+    /// The two points differ, so a true disclosure convicts at least one end.
+    fn judge_disclosure(
+        &self,
+        reply: &EdgeDisclosure,
+        [own, theirs]: &[Arc<Signed<Edges>>; 2],
+        other: &Signed<Membership>,
+        layout: &Layout,
+    ) -> Result<Finding, Refusal> {
+        let mut convictions = Vec::new();
+        for (member, edges, opposite, by_signer) in
+            [(&self.sender, own, theirs, true), (other, theirs, own, false)]
+        {
+            let evidence = FalseEdge {
+                edges: Signed::clone(edges),
+                other: opposite.body.own.ring_index,
+                layout: layout.clone(),
+                disclosure: reply.disclosure,
+                by_signer,
+            };
+            if evidence.is_shown() {
+                convictions.push(self.conviction(member, Offence::FalseEdge(evidence.into())));
+            }
+        }
+        require(!convictions.is_empty(), Refusal::Malformed).map(|()| Finding::Guilty(convictions))
+    }
+
+    fn signed_by_sender(&self, edges: &Signed<Edges>) -> Result<Signed<Edges>, Refusal> {
+        edges.verify(&self.sender.body.key).map(|_| edges.clone()).map_err(|_| Refusal::BadSignature)
+    }
+
+    fn conviction(&self, member: &Signed<Membership>, offence: Offence) -> Conviction {
+        Conviction { round: self.question.round, membership: member.clone(), offence }
+    }
 }
 
-/// The two claims differ, so at least one is false.
-fn judge_opening(
-    sides: [(Signed<Membership>, Signed<EdgeClaim>); 2],
-    disclosure: Disclosure,
-) -> Result<Command, Refusal> {
-    let EdgeClaim { question, own, other, .. } = sides[0].1.body;
-    let truth = question.true_edge((own, other), &disclosure).ok_or(Refusal::Malformed)?;
-    let liars = sides.into_iter().filter(|(_, claim)| claim.body.commitments != truth);
-    let convictions = liars.map(|(membership, claim)| {
-        let evidence = FalseEdge { by_signer: claim.body.own == own, claim, disclosure };
-        Conviction { round: question.round, membership, offence: Offence::FalseEdge(evidence.into()) }
-    });
-    Ok(Command::Examined {
-        study: question.study,
-        round: question.round,
-        finding: Finding::Guilty(convictions.collect()),
-    })
+/// A bound on the parts of an answer that grow with the model or the cohort.
+pub(super) fn answer_allowance(question: &Question, layout: &Layout, neighbours: usize) -> usize {
+    /// A word takes at most 10 bytes in the answer, and under 9 in the slice.
+    const WORD_BYTES: usize = 19;
+    /// A row has a second commitment if there is noise.
+    const ROW_BYTES: usize = 2 * 32;
+    /// An edge is listed with its other end, which is also among the answer's neighbours.
+    const EDGE_BYTES: usize = 80;
+    WORD_BYTES * question.row().len
+        + ROW_BYTES * layout.row_count()
+        + EDGE_BYTES * neighbours
+        + question.answer_bytes(neighbours)
+        + codec::encode(layout).len()
 }

@@ -1,75 +1,85 @@
-//! Inquests outlive their rounds, and the study goes on beside them. `docs/inquest.md` has the rules and their reasons.
+//! An inquest follows a sum that does not open its commitments, and asks each counted site about one bad row.
+//!
+//! It outlives its round, and the study goes on beside it. `docs/proofs.md` has the rules and their reasons.
 
 mod examine;
-mod pending_proofs;
+mod inquiry;
+mod questions;
 mod record;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
+use wardround_protocol::Event;
 
-pub use self::examine::Examination;
+pub use self::examine::{Examination, Finding};
+pub use self::inquiry::Inquiry;
 pub(crate) use self::record::Record;
+use crate::Roster;
 use crate::audit::Audit;
+
+/// For how many versions a site's first suspension lasts if it never replies, as when it has lost its state. Each further
+/// one lasts twice as long, so the rounds that a silent cheat spoils grow only with the logarithm of the study's length.
+const FIRST_SUSPENSION_VERSIONS: u64 = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Inquests {
-    /// The open inquests, by round. A site that owes a proof is soon invited no more, so there are at most a few for
-    /// each site.
+    /// The open inquests, by round. A site that owes two a reply is not invited, so there are few for each site.
     pub open: BTreeMap<u64, Record>,
-    /// Answers and openings ever taken.
+    /// Replies ever taken.
     pub findings: usize,
-    /// Disputes ever raised.
+    /// Grows whenever a dispute may have been raised.
     pub disputes: u64,
-    /// See [`crate::import::Study::suspects`].
-    pub inherited_suspects: BTreeSet<Name>,
+    /// How many suspensions each site has sat out to their end.
+    served: BTreeMap<Name, u32>,
 }
 
 impl Inquests {
-    /// Names the debtors in the audit log, as the round after `last_round` goes ahead without them.
-    pub fn suspend(&mut self, last_round: u64, audit: &mut Audit) {
-        for record in self.open.values_mut().filter(|record| record.due_after() <= last_round) {
-            record.suspend(audit);
-        }
+    /// Names the debtors in the audit log, as a round is invited without their replies. `version` is the newest.
+    pub fn suspend(&mut self, version: u64, audit: &mut Audit) {
+        self.open.values_mut().for_each(|record| record.suspend(version, audit));
     }
 
-    /// Whether the site was part of any open inquest.
+    /// Lets the site off all that it owes. Returns whether it was part of any open inquest.
     pub fn excuse(&mut self, site: &Name) -> bool {
-        let inquests = self.open.values_mut().filter_map(|record| record.excuse(site).then_some(())).count();
-        self.inherited_suspects.remove(site) || inquests > 0
+        self.open.values_mut().filter_map(|record| record.dismiss(site).then_some(())).count() > 0
     }
 
-    /// Excuses the site from the inquests that honest sites can bring about. It stays a respondent in the others, even
-    /// where it has answered, because its edges may yet convict it or a neighbour.
-    pub fn excuse_if_harmless(&mut self, site: &Name) {
-        self.open
-            .values_mut()
-            .filter(|record| record.cause.may_be_harmless())
-            .for_each(|record| _ = record.excuse(site));
+    /// The sites that owe a reply, once for each inquest.
+    pub fn debtors(&self) -> impl Iterator<Item = &Name> {
+        self.open.values().flat_map(Record::debtors)
     }
 
-    /// The sites that owe an answer to an inquest into sabotage.
-    pub fn suspects(&self) -> impl Iterator<Item = &Name> {
-        let into_sabotage = self.open.values().filter(|record| !record.cause.may_be_harmless());
-        into_sabotage.flat_map(Record::debtors).chain(&self.inherited_suspects)
-    }
-
-    /// The debtors that the next round would be the first to go without.
+    /// The debtors that the round after `last_round` would be the first to go without.
     pub fn newly_overdue(&self, last_round: u64) -> impl Iterator<Item = &Name> {
-        self.open.values().filter(move |record| record.due_after() == last_round).flat_map(Record::debtors)
+        self.open.get(&last_round).into_iter().flat_map(Record::debtors)
     }
 
-    /// For each site, in how many of the rounds for which `counts` holds one of its edges has found no match.
-    pub fn strikes(&self, counts: impl Fn(u64) -> bool) -> BTreeMap<&Name, u32> {
-        let mut strikes = BTreeMap::new();
-        for (_, record) in self.open.iter().filter(|&(&round, _)| counts(round)) {
-            record.uncleared().for_each(|site| *strikes.entry(site).or_default() += 1);
-        }
-        strikes
+    /// The sites whose answers rest on an edge that its other end has not confirmed, once for each inquest.
+    pub fn struck(&self) -> impl Iterator<Item = &Name> {
+        self.open.values().flat_map(Record::unconfirmed)
     }
 
-    pub fn overdue(&self, last_round: u64) -> impl Iterator<Item = &Record> {
-        self.open.values().filter(move |record| record.due_after() <= last_round)
+    /// Lets go of the sites that are shut out or have sat out for long enough, and closes the inquests to which nothing is
+    /// owed. `version` is the newest.
+    pub fn settle(&mut self, version: u64, roster: &Roster, audit: &mut Audit) {
+        self.open.retain(|&round, record| {
+            record.dismiss_shut_out_sites(roster);
+            for (site, since) in record.suspensions() {
+                let served = self.served.get(&site).copied().unwrap_or(0);
+                if version.saturating_sub(since) >= FIRST_SUSPENSION_VERSIONS << served.min(32) {
+                    record.dismiss(&site);
+                    self.served.insert(site.clone(), served + 1);
+                    audit.record(Event::Excused { round, site });
+                }
+            }
+            self.disputes += u64::from(record.settle(audit));
+            let is_awaited = record.debtors().next().is_some();
+            if !is_awaited {
+                audit.record(Event::InquestClosed { round, node_at_fault: record.has_all_its_sites() });
+            }
+            is_awaited
+        });
     }
 }

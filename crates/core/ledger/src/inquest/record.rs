@@ -1,80 +1,91 @@
-//! One inquest: who has yet to answer, and which edges have found no match.
+//! One inquest: what each site has signed, and so who still owes a reply.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Name;
-use wardround_protocol::{Attestation, Endorsement, Event, InquestCause, Member, Question, SealSummary};
-use wardround_secagg::inquest::Claim;
+use wardround_identity::{Digest, Name, Signed};
+use wardround_proofs::{Layout, Limits, OpenedMasks, Statement};
+use wardround_protocol::{Edges, Endorsement, Event, Member, Question, SealSummary};
 use wardround_secagg::{End, RingIndex};
 
+use super::examine::answer_allowance;
 use crate::audit::Audit;
 use crate::round::{Dealt, Phase, Releasing};
 use crate::{Inquiry, Roster, Round};
-
-/// Sites have this many further rounds to answer for a saved round, so that the study need not wait. After a change of
-/// size they have none, or a forger could use the bound that it has lifted.
-const ROUNDS_OF_GRACE: u64 = 2;
 
 /// What the ledger keeps of a round for its inquest. It holds no share and no sum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub question: Question,
+    pub layout: Layout,
     /// The round's cohort and committee, without the encrypted shares.
     pub dealt: Dealt,
     pub seal: Arc<SealSummary>,
     pub endorsement: Arc<Endorsement>,
-    pub cause: InquestCause,
-    /// The counted sites, by ring index, but for those that were excused.
+    /// The counted sites, but for those that were shut out or excused.
     pub respondents: BTreeMap<RingIndex, Respondent>,
-    /// The signed edges that have found no match yet, by signer and then by the other end. An edge that both ends sign
-    /// alike is forgotten.
-    pub unmatched: BTreeMap<(RingIndex, RingIndex), Attestation>,
-    /// Edges whose ends differ, the later to answer first. Only that one owes the opening, so a site that has
-    /// answered need not keep its secrets for a neighbour that may never return.
-    pub disputes: BTreeSet<(RingIndex, RingIndex)>,
+    /// The pairs of respondents that signed different points for their edge, in the order in which that was found.
+    differences: Vec<[RingIndex; 2]>,
+    /// How much longer than other messages an answer may be.
+    pub answer_allowance: usize,
 }
 
-/// A counted site that the inquest asks for a proof.
+/// A counted site that the inquest asks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Respondent {
-    pub claim: Claim,
+    limits: Limits,
+    pub opened: OpenedMasks,
+    /// The hashes that the site signed with its upload.
+    pub words: Digest,
+    pub commitments: Digest,
+    pub edges: Option<Arc<Signed<Edges>>>,
     pub has_answered: bool,
-    /// Whether the site has yet to answer, or to open the edges that it must.
+    /// Whether it has yet to answer, or is in a dispute.
     pub owes: bool,
-    is_suspended: bool,
+    /// The newest version when the first round was invited without its reply.
+    pub suspended_at: Option<u64>,
 }
 
 impl Record {
-    /// `None` unless the round's seal was endorsed, and the inquiry is of the sites that it counts.
-    pub fn new(round: Round, Inquiry { cause, shape, scope, claims, .. }: Inquiry) -> Option<Self> {
+    /// `None` unless the round's seal was endorsed, and the inquiry fits the uploads that it counts.
+    pub fn new(round: Round, Inquiry { layout, row, sites, .. }: Inquiry) -> Option<Self> {
         let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
-        let (mut dealt, seal) = (sealed.intake.dealt, sealed.seal.summary());
+        let (mut dealt, seal, uploads) = (sealed.intake.dealt, sealed.seal.summary(), sealed.intake.accepted);
         (dealt.share_places, dealt.share_files) = Default::default();
-        let (context, challenge) = (dealt.context_digest, dealt.challenge);
-        let question = Question {
-            study: dealt.context.study,
-            round: dealt.context.round,
-            context,
-            challenge,
-            shape,
-            scope,
-        };
-        let counted = seal.counted.indices_where(|&counted| counted);
-        let respondent = |(ring_index, claim)| {
-            (ring_index, Respondent { claim, has_answered: false, owes: true, is_suspended: false })
-        };
-        counted.eq(claims.keys().copied()).then(|| Self {
+        let (study, round, context) = (dealt.context.study, dealt.context.round, dealt.context_digest);
+        let question = Question { study, round, context, layout: *layout.digest(), row };
+        if !seal.counted.indices_where(|&counted| counted).eq(sites.keys().copied()) {
+            return None;
+        }
+        let mut respondents = BTreeMap::new();
+        for (ring_index, (limits, opened)) in sites {
+            let signed = &uploads.get(dealt.cohort.members[ring_index].site())?.trailer().body;
+            if Statement::new(&layout, limits.clone()).ok()?.digest() != *signed.statement.as_bytes() {
+                return None;
+            }
+            let respondent = Respondent {
+                limits,
+                opened,
+                words: signed.words,
+                commitments: signed.commitments,
+                edges: None,
+                has_answered: false,
+                owes: true,
+                suspended_at: None,
+            };
+            respondents.insert(ring_index, respondent);
+        }
+        let degree = dealt.context.ring.degree() as usize;
+        Some(Self {
+            answer_allowance: answer_allowance(&question.in_layout(&layout)?, &layout, degree),
             question,
+            layout,
             dealt,
             seal: Arc::new(seal),
             endorsement,
-            cause,
-            respondents: claims.into_iter().map(respondent).collect(),
-            unmatched: BTreeMap::new(),
-            disputes: BTreeSet::new(),
+            respondents,
+            differences: Vec::new(),
         })
     }
 
@@ -91,111 +102,132 @@ impl Record {
         Some((ring_index, self.respondents.get(&ring_index)?))
     }
 
-    pub fn concerns(&self, site: &Name) -> bool {
-        self.respondent(site).is_some()
+    pub fn statement(&self, respondent: &Respondent) -> Statement {
+        Statement::new(&self.layout, respondent.limits.clone()).expect("it was made when the inquest opened")
     }
 
-    pub fn counted_neighbours(&self, ring_index: RingIndex) -> impl Iterator<Item = RingIndex> {
-        self.dealt.context.ring.neighbours(ring_index).filter(|&other| self.seal.counted[other])
+    /// By ascending ring index.
+    pub fn counted_neighbours(&self, ring_index: RingIndex) -> BTreeSet<RingIndex> {
+        self.dealt.context.ring.neighbours(ring_index).filter(|&other| self.seal.counted[other]).collect()
     }
 
-    /// The neighbours whose match this site's edges have not found.
-    pub fn unmatched_with(&self, ring_index: RingIndex) -> impl Iterator<Item = RingIndex> {
-        self.unmatched.range(pairs_from(ring_index)).map(|(&(_, other), _)| other)
+    pub fn differ(&self, one: RingIndex, other: RingIndex) -> bool {
+        self.differences.contains(&[one, other]) || self.differences.contains(&[other, one])
     }
 
-    pub fn is_disputed(&self, one: RingIndex, other: RingIndex) -> bool {
-        self.disputes.contains(&(one, other)) || self.disputes.contains(&(other, one))
-    }
-
-    /// The last round to which its debtors may be invited.
-    pub fn due_after(&self) -> u64 {
-        self.question.round
-            + match self.cause {
-                InquestCause::SpotCheck | InquestCause::Understated => ROUNDS_OF_GRACE,
-                InquestCause::Garbage | InquestCause::SizeChange => 0,
+    /// For each site that must disclose a seed now, the other end of that edge.
+    ///
+    /// A difference is disputed once it is the oldest of both its ends. Each disclosure convicts an end, which ends its other
+    /// differences. So a site whose masks are all faulty loses one edge, and its update stays hidden.
+    pub fn disputes(&self) -> BTreeMap<RingIndex, RingIndex> {
+        let (mut seen, mut disputes) = (BTreeSet::new(), BTreeMap::new());
+        for &[one, other] in &self.differences {
+            if [one, other].map(|end| seen.insert(end)) == [true; 2] {
+                disputes.extend([(one, other), (other, one)]);
             }
+        }
+        disputes
+    }
+
+    /// Whether a neighbour has yet to sign its edge with this site, or has signed another point.
+    pub fn has_unconfirmed_edge(&self, ring_index: RingIndex) -> bool {
+        let is_silent = |other| self.respondents.get(&other).is_some_and(|other| other.edges.is_none());
+        self.differences.as_flattened().contains(&ring_index)
+            || self.dealt.context.ring.neighbours(ring_index).any(is_silent)
     }
 
     pub fn debtors(&self) -> impl Iterator<Item = &Name> {
-        self.respondents
-            .iter()
-            .filter(|(_, respondent)| respondent.owes)
-            .map(|(&ring_index, _)| self.member(ring_index).site())
+        let debtors = self.respondents.iter().filter(|(_, respondent)| respondent.owes);
+        debtors.map(|(&ring_index, _)| self.member(ring_index).site())
     }
 
-    /// The sites whose proofs rest on an edge that nobody else has vouched for.
-    pub fn uncleared(&self) -> impl Iterator<Item = &Name> {
-        let ring_indices =
-            self.respondents.keys().filter(|&&ring_index| self.unmatched_with(ring_index).next().is_some());
-        ring_indices.map(|&ring_index| self.member(ring_index).site())
+    /// The sites that have answered, but could be hiding an error in an edge.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &Name> {
+        let silent = self.respondents.iter().filter(|(_, respondent)| respondent.edges.is_none());
+        let mut sites = BTreeSet::from_iter(self.differences.as_flattened().iter().copied());
+        sites.extend(silent.flat_map(|(&ring_index, _)| self.dealt.context.ring.neighbours(ring_index)));
+        sites.retain(|site| self.respondents.get(site).is_some_and(|respondent| respondent.has_answered));
+        sites.into_iter().map(|ring_index| self.member(ring_index).site())
     }
 
-    pub fn is_awaited(&self) -> bool {
-        self.debtors().next().is_some()
+    /// Each suspended site, with the version at which it was suspended.
+    pub fn suspensions(&self) -> Vec<(Name, u64)> {
+        let of = |(&ring_index, respondent): (&RingIndex, &Respondent)| {
+            respondent.suspended_at.map(|since| (self.member(ring_index).site().clone(), since))
+        };
+        self.respondents.iter().filter_map(of).collect()
     }
 
-    pub fn has_unmatched_edges(&self) -> bool {
-        self.uncleared().next().is_some()
+    /// Whether no counted site was shut out or excused.
+    pub fn has_all_its_sites(&self) -> bool {
+        self.respondents.len() == self.seal.counted.indices_where(|&counted| counted).count()
     }
 
-    /// Returns how many disputes it raised, or `None` if no answer was wanted.
-    pub fn take_answer(
-        &mut self,
-        ring_index: RingIndex,
-        edges: Vec<(RingIndex, Attestation)>,
-    ) -> Option<usize> {
-        self.respondents.get_mut(&ring_index).filter(|respondent| !respondent.has_answered)?.has_answered =
-            true;
-        let before = self.disputes.len();
-        for (other, own) in edges {
-            let theirs = self.unmatched.get(&(other, ring_index)).map(|theirs| theirs.commitments);
-            if theirs == Some(own.commitments) {
-                self.unmatched.remove(&(other, ring_index));
-                continue;
-            }
-            self.unmatched.insert((ring_index, other), own);
-            if theirs.is_some() && self.respondents.contains_key(&other) {
-                self.disputes.insert((ring_index, other));
+    /// Takes edges that [fit](Self::fits), and returns whether they or the answer are new.
+    pub fn take(&mut self, edges: Signed<Edges>, is_answer: bool) -> bool {
+        let own = edges.body.own.ring_index;
+        let Some(respondent) = self.respondents.get_mut(&own) else { return false };
+        let is_new_answer = is_answer && !respondent.has_answered;
+        respondent.has_answered |= is_answer;
+        if respondent.edges.is_some() {
+            return is_new_answer;
+        }
+        let edges = respondent.edges.insert(Arc::new(edges)).clone();
+        for &(End { ring_index: other, .. }, point) in &edges.body.points {
+            let theirs = self.respondents.get(&other).and_then(|other| other.edges.as_ref()?.body.with(own));
+            if theirs.is_some_and(|(_, theirs)| theirs != point) {
+                self.differences.push([own, other]);
             }
         }
-        Some(self.disputes.len() - before)
+        true
     }
 
-    /// Ends the site's debts and disputes, and says whether it was a respondent. Its edges stay unmatched.
-    pub fn excuse(&mut self, site: &Name) -> bool {
+    /// Whether these are a respondent's edges for this question, and the only ones that it has given.
+    pub fn fits(&self, edges: &Edges) -> bool {
+        let own = edges.own.ring_index;
+        self.respondents.get(&own).is_some_and(|respondent| {
+            let ends = self.counted_neighbours(own).into_iter().map(|other| self.end(other));
+            (edges.question, edges.own) == (self.question, self.end(own))
+                && ends.eq(edges.points.iter().map(|&(end, _)| end))
+                && respondent.edges.as_ref().is_none_or(|earlier| earlier.body == *edges)
+        })
+    }
+
+    /// Ends the site's debts and differences, and says whether it was a respondent.
+    pub fn dismiss(&mut self, site: &Name) -> bool {
         let Some((ring_index, _)) = self.respondent(site) else { return false };
-        self.disputes.retain(|&(later, earlier)| later != ring_index && earlier != ring_index);
+        self.differences.retain(|ends| !ends.contains(&ring_index));
         self.respondents.remove(&ring_index).is_some()
     }
 
-    pub fn settle(&mut self, roster: &Roster, audit: &mut Audit) {
+    pub fn dismiss_shut_out_sites(&mut self, roster: &Roster) {
         let members = self.respondents.keys().map(|&ring_index| &self.member(ring_index).membership.body);
-        let gone: Vec<_> =
-            members.filter(|member| !roster.still_has(member)).map(|member| member.name.clone()).collect();
-        gone.iter().for_each(|site| _ = self.excuse(site));
+        let gone = members.filter(|member| !roster.still_has(member)).map(|member| member.name.clone());
+        Vec::from_iter(gone).iter().for_each(|site| _ = self.dismiss(site));
+    }
+
+    /// Works out who owes a reply, and returns whether there is a dispute.
+    pub fn settle(&mut self, audit: &mut Audit) -> bool {
+        let disputes = self.disputes();
         for (&ring_index, respondent) in &mut self.respondents {
-            let must_open = || self.disputes.range(pairs_from(ring_index)).next().is_some();
-            if respondent.owes && respondent.has_answered && !must_open() {
-                respondent.owes = false;
+            let owes = !respondent.has_answered || disputes.contains_key(&ring_index);
+            if respondent.owes && !owes {
+                respondent.suspended_at = None;
                 let site = self.dealt.cohort.members[ring_index].site().clone();
                 audit.record(Event::Answered { round: self.question.round, site });
             }
+            respondent.owes = owes;
         }
+        !disputes.is_empty()
     }
 
-    pub fn suspend(&mut self, audit: &mut Audit) {
-        for (&ring_index, respondent) in
-            self.respondents.iter_mut().filter(|(_, respondent)| respondent.owes && !respondent.is_suspended)
-        {
-            respondent.is_suspended = true;
-            let site = self.dealt.cohort.members[ring_index].site().clone();
-            audit.record(Event::Suspended { round: self.question.round, site });
+    pub fn suspend(&mut self, version: u64, audit: &mut Audit) {
+        for (&ring_index, respondent) in &mut self.respondents {
+            if respondent.owes && respondent.suspended_at.is_none() {
+                respondent.suspended_at = Some(version);
+                let site = self.dealt.cohort.members[ring_index].site().clone();
+                audit.record(Event::Suspended { round: self.question.round, site });
+            }
         }
     }
-}
-
-/// The range of all pairs that begin with this ring index.
-fn pairs_from(first: RingIndex) -> RangeInclusive<(RingIndex, RingIndex)> {
-    (first, RingIndex(0))..=(first, RingIndex(u32::MAX))
 }

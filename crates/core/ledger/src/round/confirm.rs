@@ -30,7 +30,7 @@ impl Round {
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
-        require(report_seeds.body.secret == Secret::HistogramSeed, Refusal::Malformed)?;
+        require(report_seeds.body.secret == Secret::ReportSeed, Refusal::Malformed)?;
         let Phase::Confirm(Confirming { sealed, signatures }) = &mut self.phase else {
             // The seal needs no more signatures, but some of the shares that came with them may have been bad.
             return self.take_release(sender, report_seeds, shares, roster, audit);

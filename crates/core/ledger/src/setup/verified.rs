@@ -27,7 +27,7 @@ pub fn verified_key(message: &SiteMessage, key: PublicKey) -> Option<PublicKey> 
         SiteMessage::Confirm(_)
         | SiteMessage::Release(_)
         | SiteMessage::Withdraw(_)
-        | SiteMessage::Prove(_)
+        | SiteMessage::Reply(_)
         | SiteMessage::Complain(_) => false,
     };
     holds.then_some(key)

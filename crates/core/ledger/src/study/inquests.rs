@@ -1,15 +1,14 @@
-//! How a study opens and closes its inquests, and whom they keep out of its rounds.
+//! How a study opens its inquests, takes their findings, and whom they keep out of its rounds.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 
-use wardround_identity::Name;
-use wardround_protocol::{Event, InquestCause, InquestProof, Refusal};
+use wardround_identity::{Name, PublicKey};
+use wardround_protocol::{Conviction, Event, Refusal, Reply};
 
 use super::Study;
 use crate::audit::Audit;
 use crate::inquest::Record;
-use crate::round::require;
+use crate::outcome::require;
 use crate::{Examination, Finding, Inquiry, Outcome, Roster, Round};
 
 impl Study {
@@ -18,83 +17,80 @@ impl Study {
         self.inquests.disputes
     }
 
-    /// The sites that the next round may not invite, because they owe an answer or an opening.
+    /// The sites that owe an inquest an answer or a disclosure.
     pub fn suspended(&self) -> BTreeSet<&Name> {
-        self.inquests
-            .overdue(self.last_round)
-            .flat_map(Record::debtors)
-            .chain(&self.inquests.inherited_suspects)
-            .collect()
+        self.inquests.debtors().collect()
     }
 
-    /// For each site, the number of unexplained rounds in which no neighbour has confirmed one of its masks.
+    /// For each site, how many inquests it owes a reply.
+    pub(crate) fn debts(&self) -> BTreeMap<&Name, u32> {
+        counts(self.inquests.debtors())
+    }
+
+    /// For each site, in how many open inquests its answer rests on an edge that the other end has not confirmed.
     pub(crate) fn strikes(&self) -> BTreeMap<&Name, u32> {
-        self.inquests.strikes(|round| self.is_unexplained(round))
+        counts(self.inquests.struck())
     }
 
-    /// The slow part of checking a site's answer to an inquest, or `None` if it is not wanted any more.
+    /// The slow part of checking a site's reply, or `None` if it is not wanted any more.
     pub(crate) fn examination<'a>(
         &self,
         sender: &Name,
-        proof: &'a InquestProof,
+        reply: &'a Reply,
     ) -> Result<Option<Examination<'a>>, Refusal> {
-        let round = proof.round();
+        let round = reply.round();
         let Some(record) = self.inquests.open.get(&round) else {
             let is_over = round < self.last_round || round == self.last_round && self.round.is_none();
             return require(is_over, Refusal::WrongRound).map(|()| None);
         };
-        record.examination(sender, proof)
+        record.examination(sender, reply)
     }
 
     /// How much longer than other messages an answer may now be.
     pub(crate) fn answer_allowance(&self) -> usize {
-        self.inquests.open.values().map(Record::answer_allowance).max().unwrap_or(0)
+        self.inquests.open.values().map(|record| record.answer_allowance).max().unwrap_or(0)
     }
 
     /// `round` has just ended.
     pub(crate) fn open_inquest(&mut self, round: Round, inquiry: Inquiry, audit: &mut Audit) {
-        if self.finished {
-            return;
-        }
-        let cause = inquiry.cause;
-        let (number, asks_about_update) = (round.number(), inquiry.scope.has_update());
-        let has_tight_bounds =
-            inquiry.claims.values().all(|claim| claim.bounds.is_some_and(|bounds| bounds.is_tight()));
-        let Some(record) = Record::new(round, inquiry) else { return };
-        if cause == InquestCause::Garbage {
-            let version = self.newest().step();
-            self.strict_mode.note_failure(number, version, has_tight_bounds);
-        } else if asks_about_update {
-            self.strict_mode.spot_check_requested = false;
-        }
-        audit.record(Event::InquestOpened { round: number, cause });
-        self.inquests.open.insert(number, record);
+        let Some(record) = Record::new(round, inquiry).filter(|_| !self.finished) else { return };
+        audit.record(Event::InquestOpened { round: record.question.round, row: record.question.row });
+        self.inquests.open.insert(record.question.round, record);
     }
 
+    /// All that could count against a site is checked again here, so that one node's fault blames nobody. If it does not
+    /// hold, the outcome has the site send its reply again.
     pub(crate) fn take_finding(
         &mut self,
         round: u64,
         finding: Finding,
+        root: &PublicKey,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Outcome {
-        let Some(record) = self.inquests.open.get_mut(&round) else {
-            return Outcome::NoOp;
-        };
+        let Some(record) = self.inquests.open.get_mut(&round) else { return Outcome::NoOp };
+        let is_answer = matches!(finding, Finding::Answered(_));
         match finding {
-            Finding::Sound { ring_index, edges } => {
-                let Some(disputes) = record.take_answer(ring_index, edges) else { return Outcome::NoOp };
-                self.inquests.disputes += disputes as u64;
-            }
-            // A site that was excused meanwhile may have been reinstated, which a late finding must not undo.
-            Finding::Guilty(convictions) => {
-                for conviction in convictions.into_iter().filter(|c| record.concerns(&c.membership.body.name))
-                {
-                    let site = conviction.membership.body.name.clone();
-                    roster.convict(conviction, audit);
-                    self.spoiled_versions.note_conviction(round, site, audit);
-                    self.strict_mode.explain(round);
+            Finding::Answered(edges) | Finding::Edges(edges) => {
+                let key = |ring_index| &record.member(ring_index).membership.body.key;
+                if !record.fits(&edges.body) || edges.verify(key(edges.body.own.ring_index)).is_err() {
+                    return Outcome::NotKept;
                 }
+                if !record.take(edges, is_answer) {
+                    return Outcome::NoOp;
+                }
+            }
+            Finding::Guilty(mut convictions) => {
+                // A site that was dismissed meanwhile may have been reinstated, which a late finding must not undo.
+                convictions.retain(|it| record.respondent(&it.membership.body.name).is_some());
+                if convictions.is_empty() {
+                    return Outcome::NoOp;
+                }
+                let holds = |it: &Conviction| it.round == round && it.is_proved(root, &self.charter.body);
+                if !convictions.iter().all(holds) {
+                    return Outcome::NotKept;
+                }
+                convictions.into_iter().for_each(|conviction| roster.convict(conviction, audit));
             }
         }
         self.inquests.findings += 1;
@@ -102,24 +98,17 @@ impl Study {
         Outcome::Done
     }
 
-    /// Lets go of the sites that can no longer answer, and closes the inquests of which nothing more can come.
     pub(crate) fn settle_inquests(&mut self, roster: &Roster, audit: &mut Audit) {
         if self.finished {
             // Sites forget everything when their study ends.
             return self.inquests.open.clear();
         }
-        self.settle_search(roster);
-        let mut open = mem::take(&mut self.inquests.open);
-        open.retain(|&round, record| {
-            record.settle(roster, audit);
-            let stays_open =
-                record.is_awaited() || self.is_unexplained(round) && record.has_unmatched_edges();
-            if !stays_open {
-                audit.record(Event::InquestClosed { round });
-            }
-            stays_open
-        });
-        self.spoiled_versions.forget_closed_inquests(|round| open.contains_key(&round));
-        self.inquests.open = open;
+        self.inquests.settle(self.newest().step(), roster, audit);
     }
+}
+
+fn counts<'a>(sites: impl Iterator<Item = &'a Name>) -> BTreeMap<&'a Name, u32> {
+    let mut counts = BTreeMap::new();
+    sites.for_each(|site| *counts.entry(site).or_default() += 1);
+    counts
 }

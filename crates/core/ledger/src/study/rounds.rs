@@ -133,7 +133,7 @@ impl Study {
             return Outcome::NoOp;
         }
         let invitation = self.invitation(number);
-        self.inquests.suspend(self.last_round, audit);
+        self.inquests.suspend(self.newest().step(), audit);
         audit.record(Event::Invited {
             round: number,
             base_version,

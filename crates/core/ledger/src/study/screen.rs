@@ -65,7 +65,7 @@ impl Round {
             {
                 return wants(&releasing.sealed, holder_index()?, &release.body);
             }
-            (SiteMessage::Prove(_), _) => Stage::Ended,
+            (SiteMessage::Reply(_), _) => Stage::Ended,
             (SiteMessage::Complain(complaint), Phase::Upload(_) | Phase::Confirm(_) | Phase::Unmask(_)) => {
                 return Ok(!self.has_upheld(complaint.body.ring_index, holder_index()?));
             }

@@ -28,7 +28,7 @@ impl Study {
     ) -> Option<SiteEvents> {
         let cursor = self.cursor();
         let finished = self.finished;
-        let pending_questions = self.inquests.pending_questions(site, heard);
+        let pending_questions = self.inquests.pending_questions(site, heard, self.last_round);
         let is_asked =
             pending_questions.digest != heard && (cursor.round, cursor.stage) >= (after.round, after.stage);
         if cursor <= after && !finished {

@@ -1,12 +1,12 @@
-//! The one place that works out each site's [`Standing`] and the study's [`Mode`].
+//! The one place that works out each site's [`Standing`].
 //!
-//! Neither is stored. Both follow from the roster, the open inquests and the sums that were not saved, so they cannot fall out
+//! It is not stored. It follows from the roster, the open inquests and the sums that were not saved, so it cannot fall out
 //! of step with those.
 
 use std::collections::BTreeSet;
 
 use wardround_identity::{Name, Time};
-use wardround_protocol::{Mode, Standing};
+use wardround_protocol::Standing;
 
 use super::Study;
 use crate::{Enrolment, Roster};
@@ -16,10 +16,6 @@ use crate::{Enrolment, Roster};
 pub(crate) const STRIKES_TO_BENCH: u32 = 2;
 
 impl Study {
-    pub fn mode(&self) -> Mode {
-        if self.strict_mode.has_unexplained_rounds() { Mode::Strict } else { Mode::Normal }
-    }
-
     /// The study's sites that are not revoked, convicted or expired.
     pub fn sites_in_good_standing<'a>(
         &self,
@@ -35,22 +31,18 @@ impl Study {
         roster: &'a Roster,
         now: Time,
     ) -> impl Iterator<Item = (&'a Name, &'a Enrolment, Standing)> {
-        let (suspended, strikes) = (self.suspended(), self.strikes());
-        let asked_about_sabotage: BTreeSet<_> = self.inquests.suspects().collect();
+        let (debts, strikes) = (self.debts(), self.strikes());
         let implicated: BTreeSet<_> = self.implicated().collect();
-        let searched = self.search_suspects();
         let own = roster.standings(now).filter(|(name, ..)| self.charter.body.members.has_site(name));
         own.map(move |(name, site, on_roster)| {
             let standing = if on_roster != Standing::Clear {
                 on_roster
-            } else if suspended.contains(name) && asked_about_sabotage.contains(name) {
+            } else if debts.get(name).is_some_and(|&count| count > 1) {
                 Standing::Suspect
-            } else if suspended.contains(name) {
+            } else if debts.contains_key(name) {
                 Standing::Suspended
             } else if strikes.get(name).is_some_and(|&count| count >= STRIKES_TO_BENCH) {
                 Standing::BenchedForStrikes
-            } else if searched.contains(name) {
-                Standing::BenchedForGarbage
             } else if implicated.contains(name) {
                 Standing::BenchedForValidation
             } else {
