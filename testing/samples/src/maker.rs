@@ -12,6 +12,13 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 
+/// A proof's statement is refused unless its limits match its layout, so it is given in its encoding: one run of two
+/// words of 8 bits, no size report, and a public limit of 4.
+const STATEMENT: (&str, &[u8]) = (
+    "(wardround_proofs::layout::Layout, wardround_proofs::statement::Limits)",
+    &[1, 1, 2, 8, 8, 1, 0, 1, 1, 4],
+);
+
 #[derive(Default)]
 pub struct Maker {
     /// The full names of the types that it has made.
@@ -145,6 +152,10 @@ impl<'de> Deserializer<'de> for &mut Maker {
 
     fn deserialize_tuple<V: Visitor<'de>>(self, left: usize, visitor: V) -> Result<V::Value, Error> {
         self.note::<V::Value>();
+        if type_name::<V::Value>() == STATEMENT.0 {
+            let mut given = postcard::Deserializer::from_bytes(STATEMENT.1);
+            return (&mut given).deserialize_tuple(left, visitor).map_err(Error::custom);
+        }
         visitor.visit_seq(Entries { maker: self, left })
     }
 

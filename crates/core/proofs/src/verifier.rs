@@ -28,7 +28,7 @@ pub struct Upload<'a> {
 
 /// The digest of a site's commitments to its noise. The site signs it before the round's rotation is drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NoisePledge(#[serde(with = "hex")] [u8; 32]);
+pub struct NoisePledge([u8; 32]);
 
 /// The commitments of an upload whose proof holds. Nothing else can be added to a [`Total`](crate::Total).
 #[derive(Clone)]

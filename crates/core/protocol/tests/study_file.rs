@@ -5,8 +5,8 @@ use std::fs;
 
 use wardround_identity::{Time, codec};
 use wardround_model::{DType, Model, Tensor, UpdateLimits};
+use wardround_plan::ClipNorm;
 use wardround_protocol::{Charter, Definition, Settings, StudyFile, StudyFileError};
-use wardround_secagg::encoding::ClipNorm;
 
 const SMALLEST: &str = r#"name = "sepsis"
 model = "first.safetensors"

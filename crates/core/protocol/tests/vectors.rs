@@ -50,6 +50,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         max_weight: 1_000,
         least_weight_cap: Some(1),
         limits: UpdateLimits::uniform(1.0),
+        precision: 0.001,
         max_rounds: 100,
         privacy: None,
         metrics: Default::default(),
@@ -93,7 +94,8 @@ fn vectors() -> BTreeMap<&'static str, String> {
         weights: cohort.weights(None),
         weight_cap: None,
         cap_permit: None,
-        calibration: Default::default(),
+        plan: Default::default(),
+        rotation: None,
     };
     let by_ring_index =
         || cohort.members.iter().map(|member| committee.holder_index_of(member.site()).unwrap().position());
@@ -115,6 +117,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         ("binding", hex(&deals[0].dealing.body.binding())),
         ("context", hex(&context)),
         ("upload", hex(&first.upload(&context))),
+        ("upload proof", hex(&first.upload_proof(&context))),
         ("seal", hex(&seal)),
         ("confirmation", hex(&confirmation)),
         ("complaint", hex(&first.complaint(&context, &cohort.members[RingIndex(1)].dealing.body))),
@@ -166,6 +169,7 @@ impl Site {
             possession,
             weight: 100,
             terms,
+            noise: None,
         };
         Deal { dealing: self.key.sign(dealing), encrypted_shares }
     }
@@ -177,6 +181,25 @@ impl Site {
             site: self.name(),
             context: context.digest(),
             hash: Digest::of(b"words"),
+        })
+    }
+
+    fn upload_proof(&self, context: &Context) -> Signed<UploadProof> {
+        let Upload { study, round, site, context, hash: words } = self.upload(context).body;
+        let [statement, commitments, proof] =
+            ["statement", "commitments", "proof"].map(|it| Digest::of(it.as_bytes()));
+        let (ring_index, pledge) = (RingIndex(0), None);
+        self.key.sign(UploadProof {
+            study,
+            round,
+            site,
+            context,
+            words,
+            ring_index,
+            pledge,
+            statement,
+            commitments,
+            proof,
         })
     }
 
