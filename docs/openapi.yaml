@@ -260,10 +260,10 @@ paths:
         - {name: study, in: query, required: true, description: "The digest of its charter.", schema: {$ref: "#/components/schemas/Hash"}}
         - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - {name: offset, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-      requestBody: {description: "Its bytes from `offset` on.", content: {application/octet-stream: {}}}
+      requestBody: {description: "Its words and then its trailer, from `offset` on. The body may end early only at the end of the words.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: A `Receipt`, once the log has accepted it.
+          description: An `Offer`. It has the receipt once the log has accepted the upload, or the offset of the trailer if the body ended with the words.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -660,7 +660,7 @@ components:
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Name: {type: string, maxLength: 64}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
-    Stage: {enum: [keys, deal, upload, confirm, histograms, unmask, ended]}
+    Stage: {enum: [keys, deal, upload, confirm, reports, unmask, ended]}
     Refusal:
       enum:
         - unknown_credential
@@ -711,7 +711,7 @@ components:
         bytes: {$ref: "#/components/schemas/Count"}
         archived: {type: boolean}
         spoiled_since:
-          description: Set if the version has an update for which its sender was convicted. It is the earliest version on its way that has one.
+          description: Set if the version has an update for which an earlier release convicted its sender. It is the earliest version on its way that has one.
           oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
     Status:
       description: Unless `in_touch`, all of it may be old. The study ends with version `rounds`.
@@ -734,7 +734,6 @@ components:
         privacy: {oneOf: [{$ref: "#/components/schemas/PrivacySpent"}, {type: "null"}]}
         finished: {type: boolean}
         paused: {type: boolean}
-        mode: {description: "`strict` while a lost round is unexplained", enum: [normal, strict]}
         aborts: {oneOf: [{$ref: "#/components/schemas/Aborts"}, {type: "null"}]}
         coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
         encoding: {$ref: "#/components/schemas/EncodingStatus"}
@@ -742,7 +741,7 @@ components:
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
         spoiled:
-          description: Set if the newest version has an update for which its sender was convicted, since `version`. While `waits`, no round starts. Only operators and auditors are told the sites.
+          description: Set if the newest version has an update for which an earlier release convicted its sender, since `version`. While `waits`, no round starts. Only operators and auditors are told the sites.
           oneOf:
             - type: object
               properties:
@@ -767,11 +766,6 @@ components:
                     least_weight_cap: {type: integer}
                     version: {type: integer}
                     sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
-            - {type: "null"}
-        search_wait:
-          description: Set while the study waits for an operator, because it cannot find the site that sends garbage. Only operators and auditors are told the suspects.
-          oneOf:
-            - {type: object, properties: {suspects: {type: array, items: {$ref: "#/components/schemas/Name"}}}}
             - {type: "null"}
         metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
         sites_enrolled: {$ref: "#/components/schemas/Count"}
@@ -859,19 +853,8 @@ components:
         upload:
           type: [object, "null"]
           properties:
-            words: {$ref: "#/components/schemas/Count"}
+            bytes: {description: "The length of the words, without the trailer", $ref: "#/components/schemas/Count"}
             parameters: {$ref: "#/components/schemas/Count"}
-            doubled:
-              description: Why there are two or more words, of four bytes each, for a parameter
-              oneOf:
-                - {enum: [null, small_model, strict_mode, precision, clipping]}
-                - type: object
-                  properties:
-                    after_repeat:
-                      type: object
-                      properties:
-                        cause: {$ref: "#/components/schemas/RepeatCause"}
-                        versions_left: {description: The last saved version is one of them, type: integer}
         repeated_rounds: {$ref: "#/components/schemas/Count"}
         last_repeat:
           type: [object, "null"]
@@ -879,7 +862,7 @@ components:
             round: {$ref: "#/components/schemas/Count"}
             cause: {$ref: "#/components/schemas/RepeatCause"}
     RepeatCause:
-      enum: [updates_grew, tensor_overflow, too_coarse, no_median, bounds_fixed, limit_too_wide]
+      enum: [no_median, updates_grew, bounds_fixed, size_jumped, wrapped, too_coarse]
     UpdateLimits:
       description: The charter's limits on one site's update. `by_name` gives `max_abs_update` for tensors whose names match a pattern.
       type: object
@@ -1030,7 +1013,7 @@ components:
         withdrawn: {$ref: "#/components/schemas/Names"}
     Standing:
       description: Where a site stands in the study. `docs/policy.md` explains each word.
-      enum: [clear, benched_for_validation, benched_for_garbage, benched_for_strikes, suspended, suspect, expired, convicted, revoked]
+      enum: [clear, benched_for_validation, benched_for_strikes, suspended, suspect, expired, convicted, revoked]
     SiteStatus:
       type: object
       properties:
