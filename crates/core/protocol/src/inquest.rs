@@ -12,7 +12,7 @@ use wardround_proofs::{self as proofs, Edge, Judged, Layout, OpenedMasks};
 use wardround_secagg::{Disclosure, End, RingIndex, mask_words};
 
 use crate::upload_format::words_of;
-use crate::{Committee, Endorsement, Placement, SealSummary, Slice, bytes_of_row};
+use crate::{Committee, Endorsement, Placed, Placement, SealSummary, Slice, bytes_of_row};
 
 /// The inquests that concern one site, as of the site events that bring it.
 ///
@@ -119,6 +119,47 @@ pub struct FalseEdge {
     pub disclosure: Disclosure,
     /// Whether the edges' signer made the disclosure, and not the other end.
     pub by_signer: bool,
+}
+
+impl SiteQuestion {
+    pub fn question(&self) -> Question {
+        let (context, layout) = (&self.placement.context, *self.statement.layout().digest());
+        Question {
+            study: context.study,
+            round: context.round,
+            context: context.digest(),
+            layout,
+            row: self.row,
+        }
+    }
+
+    /// The neighbours that the seal counts, by ascending ring index.
+    pub fn counted_neighbours(&self) -> impl Iterator<Item = &Placed> {
+        let mut neighbours = Vec::from_iter(&self.placement.neighbours);
+        neighbours.retain(|other| self.seal.counted.get(other.ring_index) == Some(&true));
+        neighbours.sort_by_key(|other| other.ring_index);
+        neighbours.into_iter()
+    }
+
+    /// The facts of the site's answer, given the row's masked words and the upload's commitments.
+    pub fn answer_without_proof(&self, words: Vec<u64>, commitments: Bytes) -> Answer {
+        Answer {
+            question: self.question(),
+            ring_index: self.placement.own.ring_index,
+            statement: self.statement.clone(),
+            commitments,
+            words,
+            opened: self.opened,
+            counted_neighbours: self.counted_neighbours().map(|other| other.ring_index.0).collect(),
+            proof: Bytes::new(),
+        }
+    }
+
+    /// What the site signs of its edges, given a point for each counted neighbour.
+    pub fn edges(&self, points: Vec<Edge>) -> Edges {
+        let points = self.counted_neighbours().map(Placed::end).zip(points).collect();
+        Edges { question: self.question(), own: self.placement.own.end(), points }
+    }
 }
 
 impl Reply {

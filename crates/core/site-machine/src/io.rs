@@ -67,7 +67,7 @@ pub enum Effect {
     UploadedAgain { round: u64, version: u64, uploads: u32 },
     /// Run this job, which takes a while, and send what it makes until that is answered, whatever rounds end meanwhile.
     Reply(Box<ReplyJob>),
-    /// An inquest asks about a round of which the site has kept nothing. Only an operator can excuse it.
+    /// An inquest asks about a round of which the site has kept nothing, so it is suspended for a while.
     CannotAnswer { round: u64 },
     /// Cancel the download, the training and the upload.
     StopWork,

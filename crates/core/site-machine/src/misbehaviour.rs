@@ -123,13 +123,13 @@ pub enum Misbehaviour {
     #[error("holder {holder_index} did not confirm this set")]
     ForgedConfirmation { holder_index: HolderIndex },
 
-    #[error("it asked this site for a proof about a set that does not count it")]
+    #[error("it asked this site to answer for a set that does not count it")]
     NotCounted,
-    #[error("it asked two different questions about one upload")]
-    SecondChallenge,
-    #[error("what it says of this site's upload is not true of the bytes that were sent")]
-    FalseResidue,
-    #[error("it asked about a histogram row that uploads do not have")]
+    #[error("it asked about two different rows of one upload")]
+    SecondRow,
+    #[error("what it says that this site's upload proved is not what it did")]
+    OtherStatement,
+    #[error("it asked about a row that uploads do not have")]
     NoSuchRow,
     #[error(
         "it asked for the mask with ring index {ring_index}, which has signed nothing that contradicts this site"

@@ -39,7 +39,8 @@ use super::training::used_models::UsedModels;
 use super::update_log;
 use super::upload::{Trailer, Uploader};
 use crate::machine::{
-    Charge, Effect, Input, MaskJob, Misbehaviour, NoiseJob, Outgoing, ProveJob, ReplyJob, Site, TrainJob,
+    Charge, Effect, Input, MaskJob, Misbehaviour, NoiseJob, Outgoing, ProveJob, Replied, ReplyJob, Site,
+    TrainJob,
 };
 use crate::proving_time::prove;
 
@@ -289,7 +290,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Effect::Reply(job) => self.reply(*job),
             Effect::CannotAnswer { round } => warn!(
                 round,
-                "an inquest asks about a round whose upload or secrets the state folder lacks; ask the operator to reinstate the site"
+                "an inquest asks about a round whose secrets the state folder lacks. The site sits out for a while, unless \
+                 the operator reinstates it"
             ),
             Effect::StopWork => self.round.work_stopped.cancel(),
             Effect::RoundOver => mem::take(&mut self.round).cancel(),
@@ -454,13 +456,17 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let (nodes, round) = (self.nodes.clone(), job.round());
         info!(round, "answering an inquest");
         self.spawn_until(self.study_over.clone(), async move {
-            match prove(|| job.run(&mut rand::rng())).await.map(SiteMessage::Reply) {
-                Ok(message) => {
+            match prove(|| job.run(&mut rand::rng())).await {
+                Ok(Replied { reply, no_answer }) => {
+                    if let Some(why) = no_answer {
+                        error!(round, "the site cannot answer the inquest, and sits out for a while: {why}");
+                    }
+                    let message = SiteMessage::Reply(reply);
                     let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
                     verdict.unwrap_or_else(|reason| warn!(round, "the inquest refused the answer: {reason}"));
                 }
                 Err(silence) => {
-                    error!(name: ACCUSATION, round, "the site does not answer the inquest, because {silence}")
+                    error!(name: ACCUSATION, round, "the site does not answer the inquest, because the coordinator broke the protocol: {silence}; tell the alliance")
                 }
             }
             Ok(None)

@@ -51,7 +51,7 @@ pub enum NoAnswer {
     NarrowRow,
     #[error("the coordinator's account of the opened masks is false; tell the alliance")]
     FalseOpenedMasks,
-    #[error("the site's seeds, words or commitments are not those of this round")]
+    #[error("the site no longer has the seeds, words or commitments of that round")]
     OtherUpload,
     #[error("the site's masked words do not hold what it committed to; check this machine's memory and disk")]
     WordsDiffer,
@@ -109,7 +109,8 @@ impl Question {
         ])
     }
 
-    pub(crate) fn unchecked_answer(
+    /// The best answer that a cheat can make. An honest site must call [`Self::answer`], since a false one convicts it.
+    pub fn unchecked_answer(
         &self,
         case: &Case,
         seeds: &Seeds,
