@@ -2,11 +2,11 @@
 //!
 //! A migrated log begins with the lines of release 0.2.0 or 0.3.0. No JSON key ever changes its meaning, so today's types
 //! read most of those as they are. The frozen types read the others, which are then translated here. If you change
-//! [`Event`] so that some old line no longer reads, the test below fails until `translate` has an arm for it.
+//! [`Event`](wardround_protocol::Event) so that some old line no longer reads, the test below fails until `translate` has an arm for it.
 
 use wardround_identity::{Name, Time};
 use wardround_legacy::protocol as old;
-use wardround_protocol::{Event, InquestCause, Line};
+use wardround_protocol::Line;
 
 use crate::withhold::is_withheld;
 
@@ -78,11 +78,15 @@ fn translate(old::Line { seq, at, study, event, salt, proof: _ }: old::Line) -> 
             return retired(RetiredEvent::Convicted { round: conviction.round, site });
         }
         old::Event::RetryDeadlineRestarted
+        | old::Event::Recalibrated { .. }
+        | old::Event::Spoiled { .. }
+        | old::Event::Strict { .. }
+        | old::Event::Understated { .. }
+        | old::Event::SpotCheckRequested { .. }
+        | old::Event::InquestOpened { .. }
+        | old::Event::Excused { .. }
         | old::Event::Alliance(old::AllianceEvent::FormatRaised { .. }) => {
             return retired(RetiredEvent::Other);
-        }
-        old::Event::InquestOpened { round, cause: old::InquestCause::Repaired } => {
-            Event::InquestOpened { round, cause: InquestCause::Understated }
         }
         unchanged => serde_json::from_slice(&serde_json::to_vec(&unchanged)?)?,
     };
@@ -118,16 +122,6 @@ mod tests {
         assert_eq!(
             Vec::from_iter(retired),
             ["convicted", "format_raised", "retry_deadline_passed", "retry_deadline_restarted"]
-        );
-    }
-
-    #[test]
-    fn a_cause_that_has_been_renamed_is_read_by_its_new_name() {
-        let text =
-            br#"{"seq":1,"at":2,"study":"sepsis","kind":"inquest_opened","round":3,"cause":"repaired"}"#;
-        assert_eq!(
-            Logged::line(text).unwrap().event,
-            Event::InquestOpened { round: 3, cause: InquestCause::Understated }
         );
     }
 }

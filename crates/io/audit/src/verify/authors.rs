@@ -225,7 +225,6 @@ impl Authors {
                 (by, self.spend_on(by, steer(Steering::KeepOnNodes { version: *version })))
             }
             Event::Resumed { by } => (by, self.spend_on(by, steer(Steering::Resume))),
-            Event::SpotCheckRequested { by } => (by, self.spend_on(by, steer(Steering::SpotCheck))),
             Event::CapAllowed { permit, by } => {
                 (by, self.spend_on(by, steer(Steering::AllowCap(permit.clone()))))
             }
@@ -262,10 +261,7 @@ impl Authors {
             | Event::Opened { .. }
             | Event::Saved { .. }
             | Event::Recalibrated { .. }
-            | Event::Strict { .. }
-            | Event::Understated { .. }
             | Event::VersionsLost { .. }
-            | Event::Spoiled { .. }
             | Event::InquestOpened { .. }
             | Event::Answered { .. }
             | Event::Suspended { .. }

@@ -197,15 +197,15 @@ pub enum Flaw {
     WrongGap,
 
     // Inquests.
-    #[error("round {0} has not just ended with its seal confirmed, so there can be no inquest on it")]
+    #[error("round {0} has not just ended on a spoiled sum, so there can be no inquest on it")]
     GroundlessInquest(u64),
-    #[error("version {0} is marked as spoiled, but no inquest into its round has convicted that site")]
-    GroundlessMark(u64),
+    #[error("a node is blamed for round {0}, although not every counted site has answered")]
+    NodeBlamedUnheard(u64),
     #[error("no inquest on round {0} is open")]
     InquestNotOpen(u64),
     #[error("{0} owes that inquest no answer")]
     OwesNothing(Name),
-    #[error("{0} had not answered an inquest, and nobody had excused it")]
+    #[error("{0} still owed its replies to inquests, and nobody had excused it")]
     StillOwes(Name),
 }
 

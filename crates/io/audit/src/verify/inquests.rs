@@ -1,87 +1,96 @@
-//! Inquests: only a round's counted sites are asked, and one that is suspended is not invited until it answers.
+//! Inquests: only the counted sites of a spoiled sum are asked, and one that two have suspended is not invited.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::Name;
 use wardround_legacy::audit as old;
-use wardround_protocol::InquestCause;
 
 use super::flaw::{Flaw, ensure};
 
 #[derive(Default)]
 pub(super) struct Inquests {
-    /// The round that ended last, with its counted sites, if its sum was opened and no round has begun since.
-    pub just_ended: Option<(u64, BTreeSet<Name>)>,
-    /// The round that was saved last, and its version.
-    pub last_saved: Option<(u64, u64)>,
-    /// The saved rounds that have had an inquest, each with its version.
-    examined: BTreeSet<(u64, u64)>,
-    /// The sites that have yet to answer each round's inquest, each with whether it is suspended.
-    owing: BTreeMap<u64, BTreeMap<Name, bool>>,
-    /// The rounds whose inquests suspect sabotage.
-    into_sabotage: BTreeSet<u64>,
-    /// The sites that owed such an inquest an answer when the log was migrated. They stay suspended until they are excused.
+    /// The round that ended last, with its counted sites, if its sum was spoiled and no round has begun since.
+    pub just_spoiled: Option<(u64, BTreeSet<Name>)>,
+    open: BTreeMap<u64, Inquest>,
+    /// The sites that owed an earlier release's inquest into sabotage an answer. The migration must excuse each of them.
     inherited_suspects: BTreeSet<Name>,
 }
 
+struct Inquest {
+    sites: BTreeMap<Name, Part>,
+    /// Whether a site was shut out or excused, so that its upload may be what spoiled the sum.
+    lacks_a_site: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    Asked,
+    /// No line says that a dispute was raised, so a site that has answered may be suspended, or answer again.
+    Answered,
+    Suspended,
+}
+
 impl Inquests {
-    pub fn open(&mut self, round: u64, cause: InquestCause, convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
-        self.into_sabotage.extend((!cause.may_be_harmless()).then_some(round));
-        let (_, sites) =
-            self.just_ended.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
-        self.examined.extend(self.last_saved.filter(|&(saved, _)| saved == round));
-        self.owing.insert(round, (&sites - convicted).into_iter().map(|site| (site, false)).collect());
+    pub fn open(&mut self, round: u64, convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
+        let (_, counted) =
+            self.just_spoiled.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
+        let sites = (&counted - convicted).into_iter().map(|site| (site, Part::Asked)).collect();
+        self.open.insert(round, Inquest { sites, lacks_a_site: !counted.is_disjoint(convicted) });
         Ok(())
     }
 
     pub fn is_open(&self, round: u64) -> bool {
-        self.owing.contains_key(&round)
-    }
-
-    /// Whether this round saved this version, and its inquest is open.
-    pub fn has_examined(&self, round: u64, version: u64) -> bool {
-        self.is_open(round) && self.examined.contains(&(round, version))
+        self.open.contains_key(&round)
     }
 
     pub fn answer(&mut self, round: u64, site: Name) -> Result<(), Flaw> {
-        ensure(self.of(round)?.remove(&site).is_some(), Flaw::OwesNothing(site))
+        self.part(round, site).map(|part| *part = Part::Answered)
     }
 
     pub fn suspend(&mut self, round: u64, site: Name) -> Result<(), Flaw> {
-        if self.inherited_suspects.contains(&site) {
+        self.part(round, site).map(|part| *part = Part::Suspended)
+    }
+
+    /// Ends a suspension that has run its course.
+    pub fn lapse(&mut self, round: u64, site: Name) -> Result<(), Flaw> {
+        if self.inherited_suspects.remove(&site) {
             return Ok(());
         }
-        *self.of(round)?.get_mut(&site).ok_or(Flaw::OwesNothing(site.clone()))? = true;
+        ensure(*self.part(round, site.clone())? == Part::Suspended, Flaw::OwesNothing(site.clone()))?;
+        self.open.get_mut(&round).into_iter().for_each(|inquest| inquest.dismiss(&site));
         Ok(())
     }
 
-    pub fn close(&mut self, round: u64) -> Result<(), Flaw> {
-        let owing = self.owing.remove(&round).ok_or(Flaw::InquestNotOpen(round))?;
-        owing.into_keys().next().map_or(Ok(()), |site| Err(Flaw::StillOwes(site)))
+    pub fn close(&mut self, round: u64, node_at_fault: bool) -> Result<(), Flaw> {
+        let Inquest { sites, lacks_a_site } = self.open.remove(&round).ok_or(Flaw::InquestNotOpen(round))?;
+        if let Some((site, _)) = sites.into_iter().find(|&(_, part)| part != Part::Answered) {
+            return Err(Flaw::StillOwes(site));
+        }
+        ensure(!(node_at_fault && lacks_a_site), Flaw::NodeBlamedUnheard(round))
     }
 
-    /// Drops the proofs owed by a site that was convicted, reinstated, revoked or given a new key.
+    /// Drops the replies owed by a site that was convicted, reinstated, revoked or given a new key.
     pub fn excuse(&mut self, site: &Name) {
         self.inherited_suspects.remove(site);
-        self.owing.values_mut().for_each(|owing| _ = owing.remove(site));
+        self.open.values_mut().for_each(|inquest| inquest.dismiss(site));
     }
 
-    /// Drops the proofs owed by a site that the quorum needs.
-    pub fn let_off(&mut self, site: Name) -> Result<(), Flaw> {
-        let mut debts = self.owing.iter().filter(|(_, owing)| owing.contains_key(&site));
-        let is_suspect = debts.any(|(round, _)| self.into_sabotage.contains(round));
-        ensure(!is_suspect && !self.inherited_suspects.contains(&site), Flaw::StillOwes(site.clone()))?;
-        self.excuse(&site);
-        Ok(())
-    }
-
+    /// A site that one inquest has suspended may be invited, because the study may not be able to do without it.
     pub fn may_invite(&self, site: &Name) -> Result<(), Flaw> {
-        let is_suspended = self.owing.values().any(|owing| owing.get(site) == Some(&true));
-        ensure(!is_suspended && !self.inherited_suspects.contains(site), Flaw::StillOwes(site.clone()))
+        let owes = |inquest: &&Inquest| inquest.sites.get(site).is_some_and(|&part| part != Part::Answered);
+        let debts = self.open.values().filter(owes).count();
+        ensure(debts < 2 && !self.inherited_suspects.contains(site), Flaw::StillOwes(site.clone()))
     }
 
-    fn of(&mut self, round: u64) -> Result<&mut BTreeMap<Name, bool>, Flaw> {
-        self.owing.get_mut(&round).ok_or(Flaw::InquestNotOpen(round))
+    fn part(&mut self, round: u64, site: Name) -> Result<&mut Part, Flaw> {
+        let inquest = self.open.get_mut(&round).ok_or(Flaw::InquestNotOpen(round))?;
+        inquest.sites.get_mut(&site).ok_or(Flaw::OwesNothing(site))
+    }
+}
+
+impl Inquest {
+    fn dismiss(&mut self, site: &Name) {
+        self.lacks_a_site |= self.sites.remove(site).is_some();
     }
 }
 

@@ -30,7 +30,7 @@ enum Phase {
         context: Digest,
     },
     Sealed,
-    /// The size histograms may be opened.
+    /// The size reports may be opened.
     Confirmed,
     /// It was confirmed, but its weights have lowered the cap. It can only be aborted for them.
     Lopsided,
@@ -101,10 +101,9 @@ impl Round {
             .map_or(Ok(()), |site| Err(Flaw::ShutOut(site.clone())))
     }
 
-    /// The round's number and counted sites, if its size histograms or its whole sum were opened.
-    pub fn into_respondents(self) -> Option<(u64, BTreeSet<Name>)> {
-        matches!(self.phase, Phase::Confirmed | Phase::Opened)
-            .then(|| (self.number, &self.standing - &self.excused))
+    /// The counted sites that can answer an inquest.
+    pub fn respondents(&self) -> BTreeSet<Name> {
+        &self.standing - &self.excused
     }
 
     pub fn form(&mut self, context: Digest) -> Result<(), Flaw> {
@@ -155,7 +154,7 @@ impl Round {
             AbortReason::RejectedByValidation => self.require(Phase::Opened),
             AbortReason::OneSiteOutweighs if self.phase == Phase::Lopsided => Ok(()),
             AbortReason::TooFewMoved | AbortReason::OneSiteOutweighs => self.require(Phase::Confirmed),
-            // The size histograms alone can show these.
+            // The size reports alone can show these.
             AbortReason::Garbage | AbortReason::Recalibrate => {
                 self.require(Phase::Confirmed).or(self.require(Phase::Opened))
             }

@@ -148,7 +148,6 @@ impl Study {
                 self.round(round)?.save(&sites)?;
                 ensure(weight_cap == self.retries.weight_cap(), Flaw::WrongCap)?;
                 self.extend_chain(version, hash, parent)?;
-                self.inquests.last_saved = Some((round, version));
                 tally.saved += 1;
                 tally.counted += self.close_round();
                 ensure(epsilon_spent == self.epsilon_spent(), Flaw::WrongEpsilon)?;
@@ -156,18 +155,17 @@ impl Study {
             Event::Recalibrated { round, .. } => self.round(round)?.abort(AbortReason::Recalibrate)?,
             Event::Aborted { round, reason } => {
                 self.round(round)?.abort(reason)?;
+                if reason == AbortReason::Garbage {
+                    self.inquests.just_spoiled = Some((round, self.round(round)?.respondents()));
+                }
                 tally.aborted += 1;
                 tally.in_aborted_rounds += self.close_round();
             }
-            Event::InquestOpened { round, cause } => self.inquests.open(round, cause, &roster.convicted)?,
-            Event::Spoiled { round, version, site } => {
-                let is_true = self.inquests.has_examined(round, version) && roster.convicted.contains(&site);
-                ensure(is_true, Flaw::GroundlessMark(version))?;
-            }
-            Event::Excused { site } => self.inquests.let_off(site)?,
+            Event::InquestOpened { round, .. } => self.inquests.open(round, &roster.convicted)?,
+            Event::Excused { round, site } => self.inquests.lapse(round, site)?,
             Event::Answered { round, site } => self.inquests.answer(round, site)?,
             Event::Suspended { round, site } => self.inquests.suspend(round, site)?,
-            Event::InquestClosed { round } => self.inquests.close(round)?,
+            Event::InquestClosed { round, node_at_fault } => self.inquests.close(round, node_at_fault)?,
             Event::TargetReached { version } => _ = self.between_rounds(version.saturating_add(1))?,
             Event::StudyFinished { version } => {
                 self.between_rounds(version)?;
@@ -178,9 +176,6 @@ impl Study {
             Event::Paused { .. }
             | Event::Resumed { .. }
             | Event::Stopped { .. }
-            | Event::Strict { .. }
-            | Event::Understated { .. }
-            | Event::SpotCheckRequested { .. }
             | Event::LeftOut { .. }
             | Event::Withdrew { .. }
             | Event::Archived { .. }
@@ -277,7 +272,7 @@ impl Study {
         }
         sites.iter().try_for_each(|site| roster.is_innocent(site))?;
         sites.iter().try_for_each(|site| self.inquests.may_invite(site))?;
-        self.inquests.just_ended = None;
+        self.inquests.just_spoiled = None;
         self.rounds.insert(round, seq);
         self.open = Some(Round::new(round, quorum, sites));
         Ok(())
@@ -335,7 +330,6 @@ impl Study {
         let Some(round) = self.open.take() else { return 0 };
         let standing = round.standing().len() as u64;
         round.standing().iter().for_each(|site| *self.uploads.entry(site.clone()).or_default() += 1);
-        self.inquests.just_ended = round.into_respondents();
         standing
     }
 }
