@@ -685,6 +685,7 @@ components:
         - too_slow
         - convicted
         - not_in_study
+        - false_proof
     Problem:
       type: object
       properties:
