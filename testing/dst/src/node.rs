@@ -62,6 +62,7 @@ pub fn start(id: NodeId) {
         validate: None,
         certificate_lifetime: env.cast.certificate_lifetime,
         upkeep: UpkeepConfig::default(),
+        on_sum: None,
     });
     let kit = config.kit.clone();
     let stopped = move |why| {

@@ -8,6 +8,8 @@ use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Kit;
 
+use crate::sum_tap::OnSum;
+
 pub struct Config {
     /// A node's kit. It says which node this is, and where the others are.
     pub kit: Kit,
@@ -24,6 +26,8 @@ pub struct Config {
     /// The lifetime of the certificates that this node renews.
     pub certificate_lifetime: Duration,
     pub upkeep: UpkeepConfig,
+    /// Lets a simulator change sums as faulty memory would.
+    pub on_sum: Option<OnSum>,
 }
 
 /// The folder for the witness of this data folder, if the machine has a place for one.

@@ -1,13 +1,20 @@
 //! The uploads of a sealed round, and the sum of their commitments.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
 use wardround_proofs::Total;
 use wardround_protocol::UploadFormat;
 use wardround_secagg::RingIndex;
 
 use crate::{ProvenUpload, Round};
+
+/// How many sites' commitments are decoded side by side. A decoded one takes five times its bytes.
+const SITES_AT_ONCE: usize = 64;
+/// Waking a thread costs more than decoding fewer commitments than this.
+const ROWS_PER_THREAD: usize = 256;
 
 /// What a sealed round counts. A node can add it up while the holders answer.
 #[derive(Clone, Debug)]
@@ -42,19 +49,28 @@ impl Round {
 }
 
 impl Counted {
-    /// Adds up the sites' commitments, each of which must match the hash that its site signed.
+    /// Adds up the sites' commitments to these rows. Each site's must match the hash that it signed.
     pub fn total<B: AsRef<[u8]>>(
         &self,
         format: &UploadFormat,
-        commitments: impl Fn(&Name) -> Option<B>,
+        rows: Range<usize>,
+        commitments: impl Fn(&Name) -> Option<B> + Sync,
     ) -> Result<Total, WrongCommitments> {
-        let mut total = Total::new(format.layout(), *self.context.as_bytes());
-        for (weight, upload) in self.uploads.values() {
-            let restore =
-                |bytes: B| upload.trailer().body.restore(&format.statement(*weight), bytes.as_ref());
-            (commitments(upload.site()).and_then(restore))
-                .and_then(|verified| total.add(&verified).ok())
-                .ok_or_else(|| WrongCommitments { site: upload.site().clone() })?;
+        let mut total = Total::of_rows(format.layout(), *self.context.as_bytes(), rows.clone());
+        let restore = |(weight, upload): &&(u32, ProvenUpload)| {
+            let bytes = commitments(upload.site())?;
+            upload.trailer().body.restore(&format.statement(*weight), bytes.as_ref(), rows.clone())
+        };
+        for uploads in Vec::from_iter(self.uploads.values()).chunks(SITES_AT_ONCE) {
+            let restored: Vec<_> = uploads
+                .par_iter()
+                .with_min_len(ROWS_PER_THREAD.div_ceil(rows.len().max(8)))
+                .map(restore)
+                .collect();
+            for ((_, upload), verified) in uploads.iter().zip(restored) {
+                (verified.and_then(|verified| total.add(&verified).ok()))
+                    .ok_or_else(|| WrongCommitments { site: upload.site().clone() })?;
+            }
         }
         Ok(total)
     }

@@ -2,6 +2,8 @@
 //!
 //! It has a signature of its own, so that a site can send its words while it is still proving.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, SigningKey};
@@ -135,11 +137,11 @@ impl UploadProof {
             == (upload.study, upload.round, &upload.site, upload.context, upload.hash)
     }
 
-    /// The witness for an upload that the log records as verified. There is none unless the statement and the commitments
+    /// The witness for some rows of an upload that the log records as verified. There is none unless the statement and the commitments
     /// are those that were signed, and then the fault is the caller's.
-    pub fn restore(&self, statement: &Statement, commitments: &[u8]) -> Option<Verified> {
+    pub fn restore(&self, statement: &Statement, commitments: &[u8], rows: Range<usize>) -> Option<Verified> {
         let upload = self.for_verifier(statement, commitments, &[]);
-        self.names(statement, commitments).then(|| upload.verified_earlier().ok()).flatten()
+        self.names(statement, commitments).then(|| upload.verified_earlier_in(rows).ok()).flatten()
     }
 
     fn names(&self, statement: &Statement, commitments: &[u8]) -> bool {

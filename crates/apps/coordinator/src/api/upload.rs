@@ -1,6 +1,9 @@
 //! Takes a site's masked update: first the offer, which names it, and then its bytes from wherever they broke off.
 //!
-//! Only a replica does. Nothing could show that an aggregator's sum is of the bytes that the sites signed.
+//! A site proves while it sends. If its trailer is not ready in time, it ends the request after the words, and sends the
+//! trailer in another. So no request is ever silent for long.
+//!
+//! Only a replica takes uploads. Nothing could show that an aggregator's sum is of the bytes that the sites signed.
 
 use std::sync::Arc;
 
@@ -15,7 +18,7 @@ use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuer
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use crate::intake::Intake;
-use crate::intake::slot::{Interrupted, Slot};
+use crate::intake::slot::{Ending, Interrupted, Size, Slot};
 use crate::intake::staging::Staging;
 use crate::log::Log;
 use crate::machine::Machine;
@@ -73,15 +76,21 @@ pub async fn receive(
     };
     // An upload that has arrived in full is owed a verdict. One that breaks off ends the request.
     let _judging = call.outlive_hang_up();
-    let verdict = tokio::select! {
+    let ending = tokio::select! {
         biased;
-        verdict = slot.verdict() => verdict,
-        filled @ (Ok(Filled::Overtaken) | Err(_)) = fill(&call, &intake.staging, &slot, offset, body) => {
-            filled?;
+        ending = slot.ending() => ending,
+        filled @ (Ok(Filled::Overtaken | Filled::Words) | Err(_)) = fill(&call, &intake.staging, &slot, offset, body) => {
+            if let Filled::Words = filled? {
+                return Ok(codec::encode(&Offer::SendFrom(slot.size.words as u64)));
+            }
             // The ledger judges it below, since the site may be owed a refusal by now.
-            Verdict::Again
+            Verdict::Again.into()
         }
         () = call.cut_off() => return Err(Failure::cut_off()),
+    };
+    let verdict = match ending {
+        Ending::Judged(verdict) => verdict,
+        Ending::Logged { reason, seq } => return Err(Failure::Refused { reason, seq }),
     };
     let admission = match verdict {
         // The verdict can reach this node late, when the acceptance has been voided and the site has offered its upload
@@ -94,7 +103,9 @@ pub async fn receive(
         Verdict::Again => admit(&call, &slot.upload).await?,
     };
     match admission {
-        Admission::Accepted { seq } => Ok(codec::encode(&receipt(&machine, seq).await?)),
+        Admission::Accepted { seq } => {
+            Ok(codec::encode(&Offer::Accepted(receipt(&machine, seq).await?.into())))
+        }
         Admission::Welcome => Err(offer_again()),
     }
 }
@@ -126,8 +137,8 @@ async fn make_room(
     if is_new_here && staging.copies.refers(upload, elsewhere, call.log.timing.outage()) {
         return Ok(Offer::Wait);
     }
-    let words = intake.shapes.of_round(upload.body.round_id()).await?.words();
-    let Some(slot) = unless_cut_off(&call.log, staging.open(upload, words)).await?? else {
+    let size = size_of(call, intake, &upload.body).await?;
+    let Some(slot) = unless_cut_off(&call.log, staging.open(upload, size)).await?? else {
         return Ok(Offer::Wait);
     };
     // The site has offered other bytes here. Another node may yet take these, so only the log can refuse them.
@@ -142,6 +153,14 @@ async fn make_room(
             Ok(Offer::Accepted(receipt(machine, seq).await?.into()))
         }
     }
+}
+
+async fn size_of(call: &Call, intake: &Intake, upload: &Upload) -> Reply<Size> {
+    let format = intake.formats.of_round(upload.round_id()).await?;
+    let weight =
+        call.log.ledger().open_round(upload.round_id()).and_then(|round| round.weight_of(&upload.site));
+    let weight = weight.ok_or_else(|| Failure::unavailable("that round is over"))?;
+    Ok(Size { words: format.word_bytes() as usize, body: format.body_bytes(weight) as usize })
 }
 
 /// Judges an offer once no other node is about to have the same upload accepted. Another node may have had it accepted,
@@ -177,6 +196,8 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
 
 enum Filled {
     Whole,
+    /// The words are all here, and the site will send its trailer once it has it.
+    Words,
     /// Another request of the site has taken the upload over, or has left it at another offset.
     Overtaken,
 }
@@ -186,7 +207,7 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
     if offset != received as u64 {
         return Ok(Filled::Overtaken);
     }
-    let mut body = call.body_of_length(body, slot.len - received);
+    let mut body = call.body_of_length(body, slot.size.body - received);
     let filled = loop {
         match body.next().await {
             Ok(Some(piece)) => {
@@ -196,7 +217,8 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
                     break Err(interrupted);
                 }
             }
-            Ok(None) if received < slot.len => return Err(call.refuse(Refusal::WrongSize).await),
+            Ok(None) if received == slot.size.words => return Ok(Filled::Words),
+            Ok(None) if received < slot.size.body => return Err(call.refuse(Refusal::WrongSize).await),
             Ok(None) => break slot.complete(turn),
             Err(error) if slot.has_turn(turn) => return Err(call.bad_body(error).await),
             Err(_) => break Err(Interrupted::Superseded),

@@ -1,6 +1,6 @@
-//! Adds whole uploads to this node's running sum, stores it on enough replicas, and has the log accept it.
+//! Adds proven uploads to this node's running sum, stores it on enough replicas, and has the log accept it.
 //!
-//! A study has one batch under way at a time, which takes all the uploads that became whole during the last. So batches grow
+//! A study has one batch under way at a time, which takes all the uploads that were proven during the last. So batches grow
 //! with the load, and each supersedes the one before: what is kept grows with nodes, not with sites.
 //!
 //! Each batch is a copy of the whole sum, which costs more than receiving an upload. So the node rests between batches:
@@ -14,19 +14,18 @@ use std::{io, mem};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 use wardround_identity::Digest;
-use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Round, Verdict};
+use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, ProvenUpload, Round, Verdict};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{OFFER_HOLD, RoundId, Stage, Work};
-use wardround_secagg::inquest::Projector;
 
 use super::Intake;
-use super::draft::{Draft, Whole};
-use super::slot::{Room, Slot};
-use super::words::Words;
+use super::batch_bytes::BatchBytes;
+use super::draft::{Draft, Ready};
+use super::slot::Slot;
 use crate::copies::copy_to_peers;
 use crate::log::Log;
-use crate::peers::BatchLabel;
 use crate::peers::gossip::Gossip;
+use crate::peers::{BatchLabel, Peer};
 use crate::presence::Presence;
 use crate::signals::StudySignals;
 
@@ -50,8 +49,8 @@ pub struct Batcher {
 
 /// The uploads of one batch.
 struct Uploads {
-    absorbed: Vec<Arc<Slot>>,
-    staged: Vec<Whole>,
+    absorbed: Vec<(Arc<Slot>, ProvenUpload)>,
+    staged: Vec<Ready>,
     may_absorb: bool,
 }
 
@@ -73,7 +72,7 @@ impl Batcher {
             self.log.gather(signals.study).await;
             let staged = self.welcome_uploads(&signals, rest_until).await;
             let round = staged[0].0.upload.body.round_id();
-            let parent = last_accepted.and_then(|id| Some((id, self.counted_sum(round, &id)?)));
+            let parent = self.parent(round, last_accepted).await;
             let mut batch = Batch {
                 study: round.study,
                 round: round.number,
@@ -81,8 +80,6 @@ impl Batcher {
                 serial,
                 parent: parent.as_ref().map(|(id, _)| *id),
                 uploads: Vec::new(),
-                were_admitted: true,
-                projections: Vec::new(),
                 storing_nodes: Vec::new(),
             };
             // A site can spoil a batch by sending its upload to two nodes. That may cost others theirs once a round.
@@ -93,7 +90,7 @@ impl Batcher {
                 let draft = self.draft(&signals, round, parent.map(|(_, sum)| sum), &mut uploads).await?;
                 let Some(draft) = draft else { return Ok(vec![Verdict::Again; uploads.slots().count()]) };
                 began = Instant::now();
-                batch.uploads = uploads.slots().map(|slot| slot.upload.clone()).collect();
+                batch.uploads = uploads.proven().cloned().collect();
                 self.commit(batch.clone(), draft, &uploads.staged).await
             };
             let verdicts = tokio::select! {
@@ -103,7 +100,7 @@ impl Batcher {
             let pause = rest.after(began.elapsed());
             rest_until = Instant::now() + if pause < SHORTEST_REST { Duration::ZERO } else { pause };
             let id = batch.id();
-            if self.counted_sum(round, &id).is_some() {
+            if self.sites_of(round, &id).is_some() {
                 last_accepted = Some(id);
             } else if !uploads.absorbed.is_empty() {
                 absorbed_in_vain = Some(round);
@@ -121,21 +118,23 @@ impl Batcher {
         &self,
         signals: &StudySignals,
         round: RoundId,
-        parent: Option<Arc<Words>>,
+        parent: Option<(Arc<BatchBytes>, usize)>,
         uploads: &mut Uploads,
     ) -> io::Result<Option<Draft>> {
-        let challenge = self.log.ledger().open_round(round).and_then(Round::challenge);
-        let Some(challenge) = challenge else { return Ok(None) };
-        let shape = self.intake.shapes.of_round(round).await?;
+        if self.log.ledger().open_round(round).is_none() {
+            return Ok(None);
+        }
         let mut draft =
-            Draft::new(self.intake.pool.take(shape.words()), parent, Projector::new(&challenge, shape));
+            Draft::new(self.intake.formats.of_round(round).await?, self.intake.pool.clone(), parent);
         while self.should_absorb(round, uploads) {
-            uploads.absorbed.extend(uploads.staged.iter().map(|(slot, _)| slot.clone()));
+            uploads
+                .absorbed
+                .extend(uploads.staged.iter().map(|(slot, it)| (slot.clone(), it.upload.clone())));
             draft = draft.absorb(mem::take(&mut uploads.staged)).await?;
             let more = self.welcome_uploads(signals, Instant::now() + self.log.timing.suspicion());
             uploads.staged = timeout(self.log.timing.delayed_answer(), more).await.unwrap_or_default();
             uploads.staged.retain(|(slot, _)| slot.upload.body.round_id() == round);
-            if !uploads.absorbed.iter().all(|slot| slot.is_absorbed() && self.is_welcome(slot)) {
+            if !uploads.absorbed.iter().all(|(slot, _)| slot.is_absorbed() && self.is_welcome(slot)) {
                 return Ok(None);
             }
         }
@@ -149,13 +148,12 @@ impl Batcher {
         let in_all_drafts = count * ledger.cluster_config().nodes().len();
         let is_far_from_quorum =
             |round: &Round| round.accepted() + 2 * in_all_drafts <= round.invitation().quorum as usize;
-        let is_in_memory = |(_, room): &Whole| matches!(**room, Room::Memory(..));
         uploads.may_absorb
             && self.intake.staging.has_queue(round.study)
             && ledger.open_round(round).is_some_and(is_far_from_quorum)
             && count <= MOST_ABSORBED
             && !uploads.staged.is_empty()
-            && uploads.staged.iter().all(is_in_memory)
+            && uploads.staged.iter().all(|(_, proven)| proven.is_in_memory())
             && uploads.slots().all(|slot| slot.age() < self.log.timing.outage())
     }
 
@@ -187,19 +185,19 @@ impl Batcher {
     }
 
     /// Waits for uploads that the log would accept. Those of one call are all for one round.
-    async fn welcome_uploads(&self, signals: &StudySignals, rest_until: Instant) -> Vec<Whole> {
+    async fn welcome_uploads(&self, signals: &StudySignals, rest_until: Instant) -> Vec<Ready> {
         loop {
-            let whole = self.intake.staging.whole_uploads(signals.study, rest_until).await;
+            let proven = self.intake.staging.proven_uploads(signals.study, rest_until).await;
             // A closed round takes no batch, but may open again, so the uploads stay staged until the seal.
             if signals.keeping().borrow().awaits_seal {
-                drop(whole);
+                drop(proven);
                 _ = signals.keeping().wait_for(|keeping| !keeping.awaits_seal).await;
                 continue;
             }
             let (ledger, now) = (self.log.ledger(), self.log.now());
             let is_welcome =
-                |(slot, _): &Whole| ledger.admit_again(&slot.upload.body, now) == Ok(Admission::Welcome);
-            let (welcome, others): (Vec<_>, Vec<_>) = whole.into_iter().partition(is_welcome);
+                |(slot, _): &Ready| ledger.admit_again(&slot.upload.body, now) == Ok(Admission::Welcome);
+            let (welcome, others): (Vec<_>, Vec<_>) = proven.into_iter().partition(is_welcome);
             others.iter().for_each(|(slot, _)| self.intake.staging.close(slot, Verdict::Again));
             if !welcome.is_empty() {
                 return welcome;
@@ -211,15 +209,20 @@ impl Batcher {
         self.log.ledger().admit_again(&slot.upload.body, self.log.now()) == Ok(Admission::Welcome)
     }
 
-    /// The batch's sum, if the log still counts that batch.
-    fn counted_sum(&self, round: RoundId, id: &Digest) -> Option<Arc<Words>> {
-        let is_counted = self.log.ledger().open_round(round)?.batches().any(|(batch, _)| batch == id);
-        self.intake.batches.get(id).filter(|_| is_counted)
+    /// How many sites the batch has, if the log still counts it.
+    fn sites_of(&self, round: RoundId, id: &Digest) -> Option<usize> {
+        let ledger = self.log.ledger();
+        ledger.open_round(round)?.batches().find(|(batch, _)| *batch == id).map(|(_, kept)| kept.sites.len())
     }
 
-    async fn commit(&self, mut batch: Batch, draft: Draft, staged: &[Whole]) -> io::Result<Vec<Verdict>> {
-        let (sum, projecting) = draft.finish(staged).await?;
-        let (words, sum) = (sum.len(), Arc::new(sum));
+    /// The batch that the next can supersede. A damaged one would pass its fault on under a new hash.
+    async fn parent(&self, round: RoundId, id: Option<Digest>) -> Option<(Digest, (Arc<BatchBytes>, usize))> {
+        let (id, sites) = id.zip(self.sites_of(round, &id?))?;
+        Some((id, (self.intake.sound_batch(id).await?, sites)))
+    }
+
+    async fn commit(&self, mut batch: Batch, draft: Draft, staged: &[Ready]) -> io::Result<Vec<Verdict>> {
+        let sum = Arc::new(draft.finish(staged, self.intake.tap.clone()).await?);
         let Batch { study, round, parent, serial, .. } = batch;
         let label = BatchLabel {
             id: batch.id(),
@@ -228,20 +231,31 @@ impl Batcher {
             parent,
             maker_nonce: self.log.boot_id.nonce,
             serial,
-            words,
+            bytes: sum.bytes().len(),
         };
-        // Copying waits for the network, so projecting meanwhile delays nothing.
-        let (storing_nodes, projections) = tokio::join!(self.keep(label, sum), projecting);
-        (batch.storing_nodes, batch.projections) = (storing_nodes, projections?);
+        self.intake.batches.keep_proposed(&label, sum);
+        batch.storing_nodes = tokio::select! {
+            biased;
+            () = self.intake.batches.until_held(&label.id, false) => return Ok(vec![Verdict::Again; batch.uploads.len()]),
+            storing_nodes = self.keep(label) => storing_nodes,
+        };
         match self.log.insist(Command::Batch(batch)).await {
             Outcome::Judged(verdicts) => Ok(verdicts),
             other => unreachable!("the ledger judges every batch, but answered {other:?}"),
         }
     }
 
-    async fn keep(&self, label: BatchLabel, sum: Arc<Words>) -> Vec<BootId> {
-        self.intake.batches.keep_proposed(&label, sum.clone());
-        let copying = copy_to_peers(&self.log, &self.gossip, |peer| peer.keep_batch(label, sum.share()));
+    async fn keep(&self, label: BatchLabel) -> Vec<BootId> {
+        let copy = async |peer: &Peer| {
+            let sum = self.intake.batches.get(&label.id).ok_or(io::ErrorKind::Interrupted)?;
+            let kept = peer.keep_batch(label, sum.share()).await;
+            // This is the peer's answer to a copy that is damaged, which may be because this node's own is.
+            if kept.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                self.intake.sound_batch(label.id).await;
+            }
+            kept
+        };
+        let copying = copy_to_peers(&self.log, &self.gossip, copy);
         tokio::join!(copying, self.intake.store.until_written(&label.id, &self.intake.batches)).0
     }
 
@@ -272,7 +286,11 @@ impl Batcher {
 impl Uploads {
     /// In the order in which they are added to the batch.
     fn slots(&self) -> impl Iterator<Item = &Arc<Slot>> {
-        self.absorbed.iter().chain(self.staged.iter().map(|(slot, _)| slot))
+        self.absorbed.iter().map(|(slot, _)| slot).chain(self.staged.iter().map(|(slot, _)| slot))
+    }
+
+    fn proven(&self) -> impl Iterator<Item = &ProvenUpload> {
+        self.absorbed.iter().map(|(_, upload)| upload).chain(self.staged.iter().map(|(_, it)| &it.upload))
     }
 }
 

@@ -8,14 +8,14 @@ use wardround_identity::Digest;
 use wardround_ledger::Ledger;
 use wardround_protocol::RoundId;
 
-use super::words::Words;
+use super::batch_bytes::BatchBytes;
 use crate::peers::BatchLabel;
 
 #[derive(Clone, Default)]
 pub struct Batches(watch::Sender<BTreeMap<Digest, Held>>);
 
 pub struct Held {
-    sum: Arc<Words>,
+    sum: Arc<BatchBytes>,
     round: RoundId,
     /// The maker's nonce and serial. Unknown for a copy that was fetched, which the log had already accepted.
     made: Option<(u64, u64)>,
@@ -26,11 +26,11 @@ impl Batches {
         self.0.borrow().keys().copied().collect()
     }
 
-    pub fn get(&self, id: &Digest) -> Option<Arc<Words>> {
+    pub fn get(&self, id: &Digest) -> Option<Arc<BatchBytes>> {
         self.0.borrow().get(id).map(|held| held.sum.clone())
     }
 
-    pub fn with_round(&self, id: &Digest) -> Option<(RoundId, Arc<Words>)> {
+    pub fn with_round(&self, id: &Digest) -> Option<(RoundId, Arc<BatchBytes>)> {
         self.0.borrow().get(id).map(|held| (held.round, held.sum.clone()))
     }
 
@@ -39,15 +39,22 @@ impl Batches {
         self.0.subscribe()
     }
 
-    pub async fn wait_for(&self, id: &Digest) -> Arc<Words> {
-        let mut batches = self.0.subscribe();
-        let held = batches.wait_for(|held| held.contains_key(id)).await;
-        held.expect("this store holds the sender")[id].sum.clone()
+    /// Waits until this node has the batch, or until it does not.
+    pub async fn until_held(&self, id: &Digest, is_held: bool) {
+        _ = self.0.subscribe().wait_for(|held| held.contains_key(id) == is_held).await;
+    }
+
+    /// Puts another copy in the place of a batch that this node has, or drops it.
+    pub fn replace(&self, id: Digest, copy: Option<Arc<BatchBytes>>) {
+        self.0.send_modify(|batches| match copy {
+            Some(sum) => _ = batches.entry(id).and_modify(|held| held.sum = sum),
+            None => _ = batches.remove(&id),
+        });
     }
 
     /// Keeps a batch that is about to be proposed. Its maker has one at a time for a study, so of its earlier ones all but the
     /// parent were turned down or superseded, even if the ledger here does not show that yet.
-    pub fn keep_proposed(&self, label: &BatchLabel, sum: Arc<Words>) {
+    pub fn keep_proposed(&self, label: &BatchLabel, sum: Arc<BatchBytes>) {
         let made = (label.maker_nonce, label.serial);
         let is_earlier = |held: &Held| {
             held.round.study == label.study
@@ -62,7 +69,7 @@ impl Batches {
         });
     }
 
-    pub fn keep_accepted(&self, id: Digest, round: RoundId, sum: Arc<Words>) {
+    pub fn keep_accepted(&self, id: Digest, round: RoundId, sum: Arc<BatchBytes>) {
         self.0.send_modify(|batches| _ = batches.insert(id, Held { sum, round, made: None }));
     }
 

@@ -1,31 +1,39 @@
 //! Uploads, from their first byte to the batch that the log accepts: group commit for vectors.
 
 pub mod accumulate;
+pub mod batch_bytes;
 pub mod batches;
+pub mod buffers;
 pub mod draft;
+pub mod formats;
 pub mod replication;
 pub mod scratch;
-pub mod shapes;
 pub mod slot;
 pub mod staging;
 pub mod standby;
 pub mod standby_copier;
 pub mod store;
-pub mod words;
+pub mod verifier;
 
 use std::io;
 use std::sync::Arc;
 
+use prometheus_client::metrics::counter::Counter;
+use tracing::error;
 use wardround_disk::Disk;
+use wardround_identity::Digest;
+use wardround_net::blocking;
 use wardround_protocol::Timing;
 
+use self::batch_bytes::BatchBytes;
 use self::batches::Batches;
+use self::buffers::Pool;
+use self::formats::Formats;
 use self::scratch::Scratch;
-use self::shapes::Shapes;
 use self::staging::Staging;
 use self::store::Store;
-use self::words::Pool;
 use crate::budget::Budget;
+use crate::sum_tap::{SumPlace, SumTap};
 use crate::throttle::Throttle;
 
 pub struct Intake {
@@ -35,7 +43,18 @@ pub struct Intake {
     pub pool: Pool,
     /// The folder for files that need not outlast the process.
     pub scratch: Disk,
-    pub shapes: Shapes,
+    pub formats: Formats,
+    pub effort: Effort,
+    pub tap: SumTap,
+}
+
+/// What this node's own checks have cost and found since it started.
+#[derive(Default)]
+pub struct Effort {
+    pub proofs: Counter,
+    pub verifying_seconds: Counter<f64>,
+    /// The wrong results that came from a node's memory or arithmetic, and not from a site.
+    pub own_faults: Counter,
 }
 
 impl Intake {
@@ -43,13 +62,39 @@ impl Intake {
         disk: &Disk,
         budget: Budget,
         throttle: Arc<Throttle>,
-        shapes: Shapes,
+        formats: Formats,
         timing: Timing,
+        tap: SumTap,
     ) -> io::Result<Self> {
         let (pool, batches, spills) = (Pool::new(budget), Batches::default(), disk.sub("scratch")?);
         let store = Arc::new(Store::open(disk.sub("batches")?, &pool, &batches)?);
         let scratch = spills.clone();
         let staging = Staging::new(pool.clone(), Scratch::new(spills), throttle, timing);
-        Ok(Self { staging, batches, store, pool, scratch, shapes })
+        Ok(Self { staging, batches, store, pool, scratch, formats, effort: Effort::default(), tap })
+    }
+
+    /// A batch that this node has, checked against its hash just now. One that is damaged in memory is read back from
+    /// the disk. If it is damaged there too it is dropped, and peers have the other copies.
+    pub async fn sound_batch(&self, id: Digest) -> Option<Arc<BatchBytes>> {
+        let mut held = self.batches.get(&id)?;
+        if self.tap.0.is_some() {
+            let show = |bytes: &mut [u8]| self.tap.show(SumPlace::HeldBatch, bytes);
+            held = Arc::new(held.changed_copy(self.pool.take(held.bytes().len()), show));
+            self.batches.replace(id, Some(held.clone()));
+        }
+        let (store, pool, batches) = (self.store.clone(), self.pool.clone(), self.batches.clone());
+        let own_faults = self.effort.own_faults.clone();
+        blocking(move || {
+            if held.is_sound() {
+                return Some(held);
+            }
+            own_faults.inc();
+            let mended = store.read(id, &pool).map(Arc::new);
+            let remedy = if mended.is_some() { "read back from the disk" } else { "dropped" };
+            error!("batch {id} has changed in this node's memory, so it is {remedy}; check the memory");
+            batches.replace(id, mended.clone());
+            mended
+        })
+        .await
     }
 }

@@ -10,8 +10,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
 use wardround_identity::Digest;
 use wardround_ledger::{BootId, Kept, NodeId, Round};
+use wardround_net::blocking;
 use wardround_protocol::{RoundId, Stage};
 
+use super::batch_bytes::BatchBytes;
 use super::batches::Batches;
 use super::{Intake, store};
 use crate::lifecycle::Lifecycle;
@@ -32,6 +34,7 @@ pub struct BatchReplication {
 struct Lacking {
     id: Digest,
     round: RoundId,
+    sites: usize,
     source: NodeId,
 }
 
@@ -147,17 +150,24 @@ impl BatchReplication {
                 && !ledger.is_stored(kept);
             let sources = holders.iter().map(|(boot_id, _)| boot_id.node);
             let source = sources.max_by_key(|&node| (self.gossip.is_working(node), rand::random::<u32>()))?;
-            (is_short || must_step_in).then_some(Lacking { id, round: round.id(), source })
+            (is_short || must_step_in).then_some(Lacking {
+                id,
+                round: round.id(),
+                sites: kept.sites.len(),
+                source,
+            })
         };
         round.batches().filter(|(id, _)| !own.contains(*id)).filter_map(lacks).collect()
     }
 
-    async fn fetch(&self, Lacking { id, round, source }: Lacking) -> Digest {
+    async fn fetch(&self, Lacking { id, round, sites, source }: Lacking) -> Digest {
         let copy = async {
-            let mut sum = self.intake.pool.take(self.intake.shapes.of_round(round).await?.words());
+            let format = self.intake.formats.of_round(round).await?;
+            let mut bytes = self.intake.pool.take(BatchBytes::len_for(&format, sites));
             let peer = self.gossip.peers.get(source).ok_or(io::ErrorKind::NotFound)?;
-            peer.batch(id, 0, &mut sum).await?;
-            self.intake.batches.keep_accepted(id, round, Arc::new(sum));
+            peer.batch(id, 0, &mut bytes).await?;
+            let batch = blocking(move || BatchBytes::checked(bytes)).await;
+            self.intake.batches.keep_accepted(id, round, Arc::new(batch.ok_or(io::ErrorKind::InvalidData)?));
             io::Result::Ok(())
         };
         // A peer that works is better than one that is sick, and that is better than one that is silent.

@@ -1,6 +1,6 @@
 //! Room for uploads until their batch is accepted.
 //!
-//! An upload cannot be taken out of a sum, so none is added before it is whole and matches its signed hash. Fast
+//! An upload cannot be taken out of a sum, so none is added before it is whole and its proof holds. Fast
 //! uploads take turns in a share of the node's memory [budget](crate::budget). Slow ones would keep it from the others, so
 //! they go to scratch files: at most one for each site in the cohort, and no more than the disk can spare.
 
@@ -15,14 +15,15 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 use wardround_identity::{Digest, Name, Signed};
-use wardround_ledger::Verdict;
+use wardround_ledger::{ProvenUpload, Verdict};
 use wardround_net::blocking;
 use wardround_protocol::{Cursor, OFFER_HOLD, RoundId, Stage, Timing, Upload};
 
+use super::buffers::Pool;
+use super::draft::Ready;
 use super::scratch::Scratch;
-use super::slot::{Room, Slot};
+use super::slot::{Ending, Room, Size, Slot};
 use super::standby::StandbyCopies;
-use super::words::Pool;
 use crate::budget::LEAST_UPLOADS;
 use crate::throttle::Throttle;
 
@@ -44,8 +45,7 @@ pub struct Staging {
     queues: Mutex<BTreeMap<Digest, Queue>>,
     bytes_to_memory: AtomicU64,
     bytes_to_scratch: AtomicU64,
-    /// A signal for each study, which is notified when one of its uploads has become whole.
-    completed: Mutex<BTreeMap<Digest, Arc<Notify>>>,
+    arrivals: Mutex<BTreeMap<Digest, Arc<Arrivals>>>,
     /// When an offer last found no room.
     last_turned_away: Mutex<Option<Instant>>,
     pool: Pool,
@@ -64,6 +64,13 @@ struct Queue {
     waiting: Arc<()>,
 }
 
+/// The signals that wake one study's verifier and batcher.
+#[derive(Default)]
+struct Arrivals {
+    whole: Notify,
+    proven: Notify,
+}
+
 #[derive(Default)]
 struct Slots {
     /// The uploads under way, by study and site.
@@ -74,7 +81,7 @@ struct Slots {
 
 impl Staging {
     pub fn new(pool: Pool, scratch: Scratch, throttle: Arc<Throttle>, timing: Timing) -> Self {
-        let (slots, bytes_to_memory, bytes_to_scratch, completed) = Default::default();
+        let (slots, bytes_to_memory, bytes_to_scratch, arrivals) = Default::default();
         Self {
             copies: StandbyCopies::default(),
             used: Notify::new(),
@@ -82,7 +89,7 @@ impl Staging {
             queues: Mutex::default(),
             bytes_to_memory,
             bytes_to_scratch,
-            completed,
+            arrivals,
             last_turned_away: Mutex::default(),
             pool,
             scratch,
@@ -101,15 +108,15 @@ impl Staging {
     }
 
     /// The site's slot for this round, which may be for other bytes. `None` if there is no room yet.
-    pub async fn open(&self, upload: &Signed<Upload>, words: usize) -> io::Result<Option<Arc<Slot>>> {
+    pub async fn open(&self, upload: &Signed<Upload>, size: Size) -> io::Result<Option<Arc<Slot>>> {
         let (site, round) = (&upload.body.site, upload.body.round_id());
         if let Some(slot) = self.slot(site, round) {
             return Ok(Some(slot));
         }
         let new = match self.copies.take(upload) {
             Some(copy) => copy,
-            None => match self.find_room(round.study, words).await? {
-                Some(room) => Arc::new(Slot::new(upload.clone(), words * 4, room)),
+            None => match self.find_room(round.study, size.body).await? {
+                Some(room) => Arc::new(Slot::new(upload.clone(), size, room)),
                 None => {
                     *self.last_turned_away.lock() = Some(Instant::now());
                     return Ok(None);
@@ -126,11 +133,11 @@ impl Staging {
     }
 
     /// This node's standby copy of a peer's upload. There is none if the site has come here, or the disk has no room.
-    pub fn standby_copy(&self, upload: Signed<Upload>, len: usize) -> io::Result<Option<Arc<Slot>>> {
+    pub fn standby_copy(&self, upload: Signed<Upload>, size: Size) -> io::Result<Option<Arc<Slot>>> {
         if self.slot(&upload.body.site, upload.body.round_id()).is_some() {
             return Ok(None);
         }
-        let copy = self.copies.open(upload, len, &self.scratch);
+        let copy = self.copies.open(upload, size, &self.scratch);
         self.used.notify_one();
         copy
     }
@@ -148,22 +155,50 @@ impl Staging {
     }
 
     pub fn note_completed(&self, study: Digest) {
-        self.completed(study).notify_one();
+        self.arrivals(study).whole.notify_one();
     }
 
-    /// Returns the study's uploads that are whole. It waits until there are some, and up to `rest_until` for as long
-    /// as most are still coming. They stay here until they are closed.
-    pub async fn whole_uploads(&self, study: Digest, rest_until: Instant) -> Vec<(Arc<Slot>, Arc<Room>)> {
-        let completed = self.completed(study);
-        let slots = || self.of_study(study);
-        while are_mostly_filling(&slots()) && timeout_at(rest_until, completed.notified()).await.is_ok() {}
+    /// Waits until one of the study's uploads has arrived in full, and nobody has begun to verify it.
+    pub async fn until_unverified(&self, study: Digest) {
+        let arrivals = self.arrivals(study);
+        while !self.of_study(study).iter().any(|slot| slot.is_unverified()) {
+            arrivals.whole.notified().await;
+        }
+    }
+
+    /// Takes up to `most` of those for verifying, the oldest first.
+    pub fn take_unverified(&self, study: Digest, most: usize) -> Vec<(Arc<Slot>, Arc<Room>)> {
+        let mut slots = self.of_study(study);
+        slots.sort_by_key(|slot| slot.began);
+        slots
+            .into_iter()
+            .filter_map(|slot| slot.take_unverified().map(|room| (slot, room)))
+            .take(most)
+            .collect()
+    }
+
+    pub fn note_proven(&self, slot: &Slot, upload: ProvenUpload) {
+        slot.note_proven(upload);
+        self.arrivals(slot.upload.body.study).proven.notify_one();
+    }
+
+    /// Returns the study's uploads that are proven. It waits until there are some, and up to `rest_until` for as long
+    /// as most are not. They stay here until they are closed.
+    pub async fn proven_uploads(&self, study: Digest, rest_until: Instant) -> Vec<Ready> {
+        let arrivals = self.arrivals(study);
         loop {
-            let whole: Vec<_> =
-                slots().into_iter().filter_map(|slot| slot.whole().map(|room| (slot, room))).collect();
-            if !whole.is_empty() {
-                return whole;
+            let slots = self.of_study(study);
+            let (all, proven) =
+                (slots.len(), slots.into_iter().filter_map(|slot| slot.proven().map(|it| (slot, it))));
+            let proven = Vec::from_iter(proven);
+            if proven.is_empty() {
+                arrivals.proven.notified().await;
+            } else if 2 * proven.len() >= all || Instant::now() >= rest_until {
+                return proven;
+            } else {
+                drop(proven);
+                _ = timeout_at(rest_until, arrivals.proven.notified()).await;
             }
-            completed.notified().await;
         }
     }
 
@@ -171,7 +206,8 @@ impl Staging {
     pub fn has_lacked_room(&self, study: Digest, since: Instant) -> bool {
         let is_whole_in_memory =
             |slot: &&Arc<Slot>| slot.whole().is_some_and(|room| matches!(*room, Room::Memory(..)));
-        let bytes: usize = self.of_study(study).iter().filter(is_whole_in_memory).map(|slot| slot.len).sum();
+        let bytes: usize =
+            self.of_study(study).iter().filter(is_whole_in_memory).map(|slot| slot.size.body).sum();
         *self.last_turned_away.lock() > Some(since) || bytes / 1024 > MEMORY_KIB / 2
     }
 
@@ -180,13 +216,18 @@ impl Staging {
         self.queues.lock().get(&study).is_some_and(|queue| Arc::strong_count(&queue.waiting) > 1)
     }
 
+    /// How many uploads have arrived in full, and wait for the verifier.
+    pub fn unverified(&self) -> usize {
+        self.all().iter().filter(|slot| slot.is_unverified()).count()
+    }
+
     pub fn whole_hashes(&self) -> BTreeSet<Digest> {
         self.all().iter().filter(|slot| slot.seems_whole()).map(|slot| slot.upload.body.hash).collect()
     }
 
-    pub fn close(&self, slot: &Arc<Slot>, verdict: Verdict) {
+    pub fn close(&self, slot: &Arc<Slot>, ending: impl Into<Ending>) {
         self.forget(slot);
-        slot.close(verdict);
+        slot.close(ending);
     }
 
     /// Lets the site begin again, and tells nobody.
@@ -204,8 +245,8 @@ impl Staging {
             .close_before(RoundId { study, number: cursor.round + u64::from(cursor.stage > Stage::Upload) });
     }
 
-    fn completed(&self, study: Digest) -> Arc<Notify> {
-        self.completed.lock().entry(study).or_default().clone()
+    fn arrivals(&self, study: Digest) -> Arc<Arrivals> {
+        self.arrivals.lock().entry(study).or_default().clone()
     }
 
     /// The study's uploads that take up room.
@@ -219,9 +260,9 @@ impl Staging {
         self.slots.lock().by_site.values().cloned().collect()
     }
 
-    async fn find_room(&self, study: Digest, words: usize) -> io::Result<Option<Room>> {
+    async fn find_room(&self, study: Digest, len: usize) -> io::Result<Option<Room>> {
         const LOOKS: u32 = 4;
-        let mut waiting = pin!(self.room_in_memory(study, words));
+        let mut waiting = pin!(self.room_in_memory(study, len));
         let received = || (self.bytes_to_memory.load(Relaxed), self.bytes_to_scratch.load(Relaxed));
         let (memory_before, scratch_before) = received();
         for _ in 0..LOOKS {
@@ -240,23 +281,23 @@ impl Staging {
         {
             return Ok(None);
         }
-        Ok(self.scratch.file_in_turn(words as u64 * 4)?.map(Room::Scratch))
+        Ok(self.scratch.file_in_turn(len as u64)?.map(Room::Scratch))
     }
 
-    async fn room_in_memory(&self, study: Digest, words: usize) -> io::Result<Room> {
-        let kib = (words * 4).div_ceil(1024).min(MEMORY_KIB / LEAST_UPLOADS) as u32;
+    async fn room_in_memory(&self, study: Digest, len: usize) -> io::Result<Room> {
+        let kib = len.div_ceil(1024).min(MEMORY_KIB / LEAST_UPLOADS) as u32;
         let fresh = || Queue { memory_kib: Arc::new(Semaphore::new(MEMORY_KIB)), waiting: Arc::default() };
         let Queue { memory_kib, waiting: _waiting } =
             self.queues.lock().entry(study).or_insert_with(fresh).clone();
         let permit = memory_kib.acquire_many_owned(kib).await.map_err(io::Error::other)?;
-        Ok(Room::Memory(self.pool.take_for_upload(study, words).await, permit))
+        Ok(Room::Memory(self.pool.take_for_upload(study, len).await, permit))
     }
 
     async fn evict_stalled(&self) -> io::Result<()> {
         let Some(slot) = self.all().into_iter().find(|slot| slot.idles_in_memory(self.stalled)) else {
             return Ok(());
         };
-        let Some(file) = self.scratch.file(slot.len as u64)? else { return Ok(()) };
+        let Some(file) = self.scratch.file(slot.size.body as u64)? else { return Ok(()) };
         blocking(move || slot.move_to(file)).await
     }
 }
@@ -267,8 +308,8 @@ fn has_use_for_more(to_memory: u64, to_scratch: u64, uploads: usize) -> bool {
     to_memory < BUSY_BYTES_PER_S && to_scratch < SCRATCH_BYTES_PER_S && !is_full
 }
 
-/// Whether most of these uploads are still arriving. If not, their memory is waiting for a batch, as during an
-/// election, and will be free as soon as anything can count.
+/// Whether most of these uploads are still arriving. If not, their memory is waiting for the verifier, or for a
+/// batch, as during an election, and will be free as soon as anything can count.
 fn are_mostly_filling(slots: &[Arc<Slot>]) -> bool {
     2 * slots.iter().filter(|slot| slot.whole().is_some()).count() < slots.len()
 }

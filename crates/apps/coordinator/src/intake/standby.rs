@@ -11,7 +11,7 @@ use wardround_identity::{Digest, Signed};
 use wardround_protocol::Upload;
 
 use super::scratch::Scratch;
-use super::slot::{Room, Slot};
+use super::slot::{Room, Size, Slot};
 
 /// The standby copies that this node keeps, by the upload's hash.
 #[derive(Default)]
@@ -31,20 +31,20 @@ impl StandbyCopies {
     pub fn open(
         &self,
         upload: Signed<Upload>,
-        len: usize,
+        size: Size,
         scratch: &Scratch,
     ) -> io::Result<Option<Arc<Slot>>> {
         let (hash, copied) =
-            (upload.body.hash, self.slots.lock().values().map(|slot| slot.len).sum::<usize>());
+            (upload.body.hash, self.slots.lock().values().map(|slot| slot.size.body).sum::<usize>());
         if let Some(slot) = self.slots.lock().get(&hash) {
             return Ok(Some(slot.clone()));
         }
         // The disk may hang, so it is not asked while the lock is held.
-        if copied.saturating_add(len) as u64 > scratch.free_bytes()? / FREE_BYTES_PER_COPIED {
+        if copied.saturating_add(size.body) as u64 > scratch.free_bytes()? / FREE_BYTES_PER_COPIED {
             return Ok(None);
         }
-        let Some(file) = scratch.file(len as u64)? else { return Ok(None) };
-        let new = Arc::new(Slot::new(upload, len, Room::Scratch(file)));
+        let Some(file) = scratch.file(size.body as u64)? else { return Ok(None) };
+        let new = Arc::new(Slot::new(upload, size, Room::Scratch(file)));
         let mut slots = self.slots.lock();
         // A site has one upload under way in each study.
         let Upload { study, site, .. } = &new.upload.body;
@@ -103,7 +103,7 @@ mod tests {
     fn peers_hear_of_a_copy_that_its_site_has_taken_over_and_a_shorter_copy_sends_the_site_on() {
         let (folder, upload, copies) = (tempfile::tempdir().unwrap(), upload(), StandbyCopies::default());
         let scratch = Scratch::new(Disk::open(folder.path()).unwrap());
-        let copy = copies.open(upload.clone(), 100, &scratch).unwrap().unwrap();
+        let copy = copies.open(upload.clone(), Size { words: 90, body: 100 }, &scratch).unwrap().unwrap();
         copy.append(copy.resume().0, &[0; 40]).unwrap();
         assert_eq!([40, 41].map(|elsewhere| copies.refers(&upload, elsewhere, Duration::MAX)), [false, true]);
         copies.take(&upload).unwrap();

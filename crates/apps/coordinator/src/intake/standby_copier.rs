@@ -3,7 +3,7 @@
 //! An upload over a thin link takes minutes. If its node died near the end of the time box, its site would miss the
 //! round. So the node passes the bytes on to a peer, which keeps them as a *standby copy*. A site that offers the upload
 //! to another node is sent on to that peer, and goes on from where the copy ends. Nothing is promised about a copy: the
-//! upload's hash is checked as always, and without a copy the site starts over.
+//! upload's hash and proof are checked as always, and without a copy the site starts over.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -73,10 +73,12 @@ impl StandbyCopier {
         let live = self.gossip.peers.replicas().filter(|peer| self.gossip.is_alive(peer.id));
         let next = || live.map(|peer| (peer.id, 0)).min_by_key(|(id, _)| (*id < own, *id));
         let Some((peer, offset)) = so_far.or_else(next) else { return Ok(()) };
-        let (upload, len) = (slot.upload.clone(), slot.len);
+        let (upload, size) = (slot.upload.clone(), slot.size);
         let bytes = blocking(move || slot.read_received(offset, MOST_PIECE_BYTES)).await?;
         if let Some(peer) = self.gossip.peers.get(peer).filter(|_| bytes.len() >= LEAST_PIECE_BYTES) {
-            let has = peer.keep_standby(StandbyLabel::new(upload, len, offset), bytes.into()).await?;
+            let has = peer
+                .keep_standby(StandbyLabel::new(upload, (size.words, size.body), offset), bytes.into())
+                .await?;
             copied.insert(hash, (peer.id, has));
         }
         Ok(())

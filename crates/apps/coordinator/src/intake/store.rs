@@ -20,8 +20,9 @@ use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::RoundId;
 
+use super::batch_bytes::BatchBytes;
 use super::batches::Batches;
-use super::words::Pool;
+use super::buffers::Pool;
 use crate::files;
 use crate::log::{Log, LogView};
 use crate::signals::StudySignals;
@@ -59,7 +60,7 @@ async fn follow_memory(log: &LogView, store: &Arc<Store>, batches: &Batches) -> 
             let (store, wanted) = (store.clone(), batches.with_round(&id));
             jobs.push(async move {
                 let result = blocking(move || match wanted {
-                    Some((round, sum)) => store.write(round, id, sum.bytes()),
+                    Some((round, sum)) => store.write(round, id, &sum),
                     None => {
                         store.remove(id);
                         Ok(())
@@ -110,19 +111,16 @@ impl Store {
     pub fn open(disk: Disk, pool: &Pool, batches: &Batches) -> io::Result<Self> {
         let mut names = BTreeMap::new();
         for name in disk.list()? {
-            let Some((round, id, hash)) = parse(&name) else { continue };
-            let bytes = match disk.read(&name).and_then(|bytes| files::checked(hash, bytes)) {
-                Ok(bytes) => bytes,
+            let Some((round, id)) = parse(&name) else { continue };
+            match read(&disk, &name, pool) {
+                Ok(batch) => batches.keep_accepted(id, round, Arc::new(batch)),
                 Err(error) if files::is_shortage(&error) => return Err(error),
                 Err(error) => {
                     warn!("batch {id} is damaged on disk, so it is dropped: {error}");
                     disk.remove(&name)?;
                     continue;
                 }
-            };
-            let mut sum = pool.take(bytes.len() / 4);
-            sum.bytes_mut().copy_from_slice(bytes.as_chunks::<4>().0.as_flattened());
-            batches.keep_accepted(id, round, Arc::new(sum));
+            }
             names.insert(id, name);
         }
         // The earlier boot may have been killed before it made a file's name durable.
@@ -141,16 +139,21 @@ impl Store {
         }
     }
 
+    /// The copy on the disk, if there is a sound one. It blocks.
+    pub fn read(&self, id: Digest, pool: &Pool) -> Option<BatchBytes> {
+        let name = self.names.borrow().get(&id)?.clone();
+        read(&self.disk, &name, pool).ok()
+    }
+
     fn has(&self, id: &Digest) -> bool {
         self.names.borrow().contains_key(id)
     }
 
-    /// Makes the batch durable. The file's name holds a hash of the sum, because a batch's id says nothing of its bytes
-    /// and a flipped low bit would pass for a sound mean.
-    fn write(&self, round: RoundId, id: Digest, sum: &[u8]) -> io::Result<()> {
-        let name = format!("{}-{}-{id}-{}", round.study, round.number, Digest::of_large(sum));
+    /// Makes the batch durable.
+    fn write(&self, round: RoundId, id: Digest, batch: &BatchBytes) -> io::Result<()> {
+        let name = format!("{}-{}-{id}", round.study, round.number);
         if !is_planted(Bug::BatchNotWritten) {
-            self.disk.write_atomically(&name, sum)?;
+            self.disk.write_atomically(&name, batch.bytes())?;
         }
         self.names.send_modify(|names| _ = names.insert(id, name));
         Ok(())
@@ -165,11 +168,17 @@ impl Store {
     }
 }
 
-/// The round, the batch's id and the hash of its sum, from a file's name.
-fn parse(name: &str) -> Option<(RoundId, Digest, Digest)> {
-    let [study, number, id, hash] = name.split('-').collect::<Vec<_>>().try_into().ok()?;
-    let round = RoundId { study: study.parse().ok()?, number: number.parse().ok()? };
-    Some((round, id.parse().ok()?, hash.parse().ok()?))
+fn read(disk: &Disk, name: &str, pool: &Pool) -> io::Result<BatchBytes> {
+    let bytes = disk.read(name)?;
+    let mut buffer = pool.take(bytes.len());
+    buffer.copy_from_slice(&bytes);
+    BatchBytes::checked(buffer).ok_or_else(|| io::Error::other("it does not match its hash"))
+}
+
+/// The round and the batch's id, from a file's name.
+fn parse(name: &str) -> Option<(RoundId, Digest)> {
+    let [study, number, id] = name.split('-').collect::<Vec<_>>().try_into().ok()?;
+    Some((RoundId { study: study.parse().ok()?, number: number.parse().ok()? }, id.parse().ok()?))
 }
 
 #[cfg(test)]
@@ -182,11 +191,12 @@ mod tests {
         let open = |batches| Store::open(Disk::open(folder.path()).unwrap(), &Pool::default(), batches);
         let ([sound, damaged], [before, after]) = ([b"a", b"b"].map(|id| Digest::of(id)), Default::default());
         let store = open(&before).unwrap();
-        [sound, damaged]
-            .into_iter()
-            .for_each(|id| store.write(RoundId { study: id, number: 1 }, id, &[0; 8]).unwrap());
-        std::fs::write(folder.path().join(&store.names.borrow()[&damaged]), [1, 0, 0, 0, 0, 0, 0, 0])
-            .unwrap();
+        let batch = BatchBytes::finish(Pool::default().take(40));
+        for id in [sound, damaged] {
+            store.write(RoundId { study: id, number: 1 }, id, &batch).unwrap();
+        }
+        let flipped = batch.changed_copy(Pool::default().take(40), |bytes| bytes[0] ^= 1);
+        std::fs::write(folder.path().join(&store.names.borrow()[&damaged]), flipped.bytes()).unwrap();
         drop(store);
         open(&after).unwrap();
         assert_eq!(after.ids(), [sound].into());

@@ -1,30 +1,30 @@
-//! Opens a sealed round's sum in two passes: first its size histograms, and then, if they allow it, its updates.
+//! Opens a sealed round's sum in two passes: first its size reports, and then, if they allow it, its updates.
 //!
-//! The leader spends most of that time waiting for holders, and does what it can meanwhile. It loads the base model,
-//! and adds up the last words of the batches, which for a small model are all of them. Only the words before those wait
-//! for the last share, and are then unmasked by all nodes together.
+//! The leader takes the last rows itself, which are the size reports, the move marks and the metrics. The replicas share
+//! the rows of values. All of them add up their rows while the holders answer.
+//!
+//! A row that does not open its commitments may be a site's fault, a wrap, or a bit that flipped in the node that checked
+//! it. So such a finding goes to the log only when a second attempt, on other replicas, has made it too.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use wardround_ledger::{Command, Decision, Study, Unmasked, Unmasking};
+use tokio::time::sleep;
+use tracing::{error, info};
+use wardround_ledger::{Command, Decision, Failure, Reviewed, Study, Sum, Unmasked};
 use wardround_model::Model;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::RoundId;
-use wardround_secagg::encoding::UploadFormat;
-use wardround_secagg::{Masks, Pass};
+use wardround_proofs::{CheckedRows, Row, Rows, Stopped, SumError};
+use wardround_protocol::{RoundId, UploadFormat};
+use wardround_secagg::Pass;
 
 use crate::files::Files;
 use crate::log::Log;
-use crate::peers::Part;
-use crate::unmask_range::{self, RangeUnmasker};
-
-/// How many of an upload's last words the leader unmasks alone, unless the size histograms are more. With 300 sites, a tenth of
-/// them absent, that is about the least work that is worth handing to another node.
-const LAST_WORDS: usize = 1 << 17;
+use crate::pieces::place_of;
+use crate::unmask::{Gathered, RangeOutcome, RangeUnmasker, SealedSum, Shares};
 
 /// Turns a sealed round's sum into the next model.
 pub struct Unmasker {
@@ -37,7 +37,13 @@ pub struct Unmasker {
 struct Base {
     model: Model,
     optimizer_state: Option<Bytes>,
-    encoding: UploadFormat,
+}
+
+/// The rows after the values, unmasked, of a sum that its size reports allowed to be opened.
+struct LastRows {
+    sum: Gathered,
+    reviewed: Reviewed,
+    shares: Arc<Shares>,
 }
 
 impl Unmasker {
@@ -45,7 +51,36 @@ impl Unmasker {
     /// are missing, so drop it when the round is over.
     pub async fn run(&self, term: u64, round: RoundId) -> io::Result<Result<Unmasked, Decision>> {
         let base = Arc::new(self.load_base(round).await?);
-        Ok(self.open(term, round, base).await)
+        let (mut findings, mut attempt) = (Vec::new(), 0);
+        loop {
+            let sum = self.range_unmasker.sum_of(round).await?;
+            match self.open(term, round, &sum, attempt, base.clone()).await {
+                Ok(unmasked) if findings.is_empty() => return Ok(Ok(unmasked)),
+                Ok(unmasked) => {
+                    self.note_own_fault(round, "a sum that failed its check has passed it on other replicas");
+                    return Ok(Ok(unmasked));
+                }
+                Err(Failure::End(decision)) => return Ok(Err(decision)),
+                Err(Failure::Suspect(decision)) if findings.contains(&decision) => return Ok(Err(decision)),
+                Err(Failure::Suspect(decision)) => {
+                    info!(
+                        "the sum of round {} does not open its commitments, so it is made again",
+                        round.number
+                    );
+                    findings.push(decision);
+                }
+                Err(Failure::Node(fault)) => self.note_own_fault(round, &fault),
+            }
+            if attempt > 0 {
+                sleep(self.log.timing.suspicion()).await;
+            }
+            attempt += 1;
+        }
+    }
+
+    fn note_own_fault(&self, round: RoundId, fault: &str) {
+        self.range_unmasker.intake.effort.own_faults.inc();
+        error!("a node has miscomputed the sum of round {}; check the nodes' memory: {fault}", round.number);
     }
 
     async fn load_base(&self, round: RoundId) -> io::Result<Base> {
@@ -65,100 +100,79 @@ impl Unmasker {
             Some(hash) => Some(self.files.load(round.study, hash).await?),
             None => None,
         };
-        let encoding = self.log.ledger().open_round(round).and_then(|round| round.encoding(model.layout()));
-        Ok(Base { encoding: encoding.ok_or_else(over)?, model, optimizer_state })
+        Ok(Base { model, optimizer_state })
     }
 
-    async fn open(&self, term: u64, round: RoundId, base: Arc<Base>) -> Result<Unmasked, Decision> {
-        let histograms = base.encoding.histogram_words();
-        let split = histograms.end.saturating_sub(LAST_WORDS).min(histograms.start);
-        let (first_words, last_words) = (0..split, split..histograms.end);
-        let batches =
-            self.until(round, |study| Some(study.round()?.batches().map(|(id, _)| *id).collect())).await;
-        let part = |words: Range<usize>, masks: Masks| Part {
-            round,
-            batches: Vec::clone(&batches),
-            masks: masks.within(words.clone()),
-            words,
-        };
-
-        let adding_up =
-            async { Ok(self.range_unmasker.unmask_range(part(last_words, Masks::default())).await) };
-        let (last, (unmasking, first_pass)) =
-            tokio::try_join!(adding_up, self.masks_of(round, Pass::Histograms, &base))?;
-        // A new leader may find that its predecessor has reviewed the size histograms already.
-        let needs_review =
-            self.log.ledger().studies().get(round.study).is_some_and(Study::can_review_histograms);
-        let opening = match needs_review {
-            true => {
-                Some(review(unmasking, &first_pass, last[histograms.start - split..].to_vec(), &base).await?)
-            }
-            false => None,
-        };
-
-        let second_pass = async {
-            if let Some(decision) = opening {
-                // The ledger takes this unless a later leader has spoken, and this task is then about to be dropped.
-                self.log
-                    .insist(Command::Decide { term, study: round.study, round: round.number, decision })
-                    .await;
-            }
-            self.masks_of(round, Pass::Updates, &base).await
-        };
-        let (last, second_pass) =
-            tokio::join!(unmask_range::apply(first_pass.clone(), split, last), second_pass);
-        let (unmasking, second_pass) = second_pass?;
-        let first = self.range_unmasker.share_out(part(first_words, first_pass.and(second_pass.clone())));
-        let (mut sum, last) = tokio::join!(first, unmask_range::apply(second_pass, split, last));
-        blocking(move || {
-            sum.reserve_exact(last.len());
-            sum.extend(last);
-            unmasking.finish(sum, &base.model, base.optimizer_state.as_deref())
-        })
-        .await
-    }
-
-    /// Waits for the shares of a pass, and rebuilds its masks.
-    async fn masks_of(
+    async fn open(
         &self,
+        term: u64,
         round: RoundId,
-        pass: Pass,
-        base: &Arc<Base>,
-    ) -> Result<(Unmasking, Masks), Decision> {
-        let (unmasking, base) = (self.until(round, |study| study.unmasking_after(pass)).await, base.clone());
-        blocking(move || unmasking.masks(pass, &base.encoding).map(|masks| (unmasking, masks))).await
+        sum: &SealedSum,
+        attempt: usize,
+        base: Arc<Base>,
+    ) -> Result<Unmasked, Failure> {
+        let (last, values) = tokio::try_join!(self.open_last_rows(term, round, sum), sum.share_out(attempt))?;
+        let format = sum.format.clone();
+        blocking(move || finish(&format, last, values, &base)).await
     }
 
-    /// Waits until `look` finds something in the study while this round is under way.
-    async fn until<T>(&self, round: RoundId, look: impl Fn(&Study) -> Option<T>) -> T {
-        let mut changes = self.log.signals().of(round.study).await.changes();
-        loop {
-            let found = {
-                let ledger = self.log.ledger();
-                ledger.open_round(round).and(ledger.studies().get(round.study)).and_then(&look)
-            };
-            if let Some(found) = found {
-                return found;
-            }
-            _ = changes.changed().await;
+    /// Reviews the size reports, and has the log begin the second pass.
+    async fn open_last_rows(&self, term: u64, round: RoundId, sum: &SealedSum) -> Result<LastRows, Failure> {
+        let format = sum.format.clone();
+        let rows = format.layout().value_rows().end..format.rows().end;
+        let (last, first_pass) =
+            tokio::try_join!(sum.gather(rows), async { Ok(sum.shares(Pass::Reports).await?) })?;
+        let last = sum.take_off(&first_pass, last).await;
+        let (last, reviewed) = blocking(move || {
+            let words = format.integers(last.rows.clone(), &last.words);
+            let reviewed = first_pass.unmasking.review(&format, &last.total, words, &mut rand::rng());
+            reviewed.map(|reviewed| (last, reviewed))
+        })
+        .await?;
+        // An earlier leader or attempt may have reviewed them already.
+        if self.log.ledger().studies().get(round.study).is_some_and(Study::can_review) {
+            // The ledger takes this unless a later leader has spoken, and this task is then about to be dropped.
+            let (study, decision) = (round.study, reviewed.decision());
+            self.log.insist(Command::Decide { term, study, round: round.number, decision }).await;
         }
+        let shares = sum.shares(Pass::Updates).await?;
+        Ok(LastRows { sum: sum.take_off(&shares, last).await, reviewed, shares })
     }
 }
 
-/// Removes the first pass's masks from the sum of the size histograms, and returns the decision to go on, if it may.
-async fn review(
-    unmasking: Unmasking,
-    masks: &Masks,
-    mut histograms: Vec<u32>,
-    base: &Arc<Base>,
-) -> Result<Decision, Decision> {
-    let (masks, base) = (masks.clone(), base.clone());
-    let decision = blocking(move || {
-        masks.apply(base.encoding.histogram_words().start, &mut histograms);
-        unmasking.review_histograms(&histograms, &base.encoding)
-    });
-    match decision.await {
-        opening @ Decision::Open(_) => Ok(opening),
-        ending => Err(ending),
+/// Makes the next version, if every range has opened its commitments.
+fn finish(
+    format: &UploadFormat,
+    LastRows { sum: last, reviewed, shares }: LastRows,
+    values: Vec<(Range<usize>, RangeOutcome)>,
+    base: &Base,
+) -> Result<Unmasked, Failure> {
+    let (mut ranges, mut errors) = (Vec::new(), Vec::new());
+    for (rows, outcome) in &values {
+        match outcome {
+            RangeOutcome::Checked { record, words } => {
+                ranges.push(CheckedRows::checked_elsewhere(
+                    record.clone(),
+                    format.integers(rows.clone(), words),
+                ));
+            }
+            &RangeOutcome::Spoiled { row } => errors.push(SumError::Spoiled { row }),
+            &RangeOutcome::MayHaveWrapped { row } => errors.push(SumError::MayHaveWrapped { row }),
+        }
     }
+    // A cheat must not escape blame by also wrapping a row of an earlier range.
+    if let Some(error) =
+        errors.into_iter().min_by_key(|error| matches!(error, SumError::MayHaveWrapped { .. }))
+    {
+        return Err(shares.unmasking.failure(format, &reviewed, error));
+    }
+    let checked = last.total.checked_sum(ranges.iter().map(CheckedRows::range).chain(reviewed.range()));
+    let checked = checked.ok_or_else(|| Failure::Node("the replicas have checked other sums".into()))?;
+    let rows = |row: &Row, integers: &mut [i64]| {
+        ranges.iter().find(|it| it.range().rows().contains(&row.index)).ok_or(Stopped)?.read(row, integers)
+    };
+    let [marks, metrics] = [format.marks_row(), format.metrics_row()]
+        .map(|row| format.words(row, &last.words[place_of(format, last.rows.start, row..row + 1)]));
+    let sum = Sum { checked, rows: &rows, marks: &marks, metrics: &metrics };
+    shares.unmasking.finish(format, &reviewed, sum, &base.model, base.optimizer_state.as_deref())
 }

@@ -80,15 +80,12 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
             tallies.aborts.add(study, &reason, 1);
             warn!(seq, study, round, reason = name_of(&reason), seconds, "aborted a round");
         }
-        Event::InquestOpened { round, cause } => {
-            tallies.inquests.add(study, &cause, 1);
-            info!(seq, study, round, cause = name_of(&cause), "opened an inquest");
+        Event::InquestOpened { round, row } => {
+            tallies.note_inquest(study);
+            warn!(seq, study, round, row, "opened an inquest");
         }
         Event::Convicted { site, conviction } => {
             warn!(seq, study, round = conviction.round, %site, "convicted a site")
-        }
-        Event::Spoiled { round, version, site } => {
-            warn!(seq, study, round, version, %site, "a saved version has the update that convicted this site")
         }
         Event::VersionsLost { after, version } => {
             info!(seq, study, after, version, "went on above the versions that the backup lacks")
@@ -113,9 +110,6 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         | Event::Sealed { .. }
         | Event::Confirmed { .. }
         | Event::Opened { .. }
-        | Event::Strict { .. }
-        | Event::Understated { .. }
-        | Event::SpotCheckRequested { .. }
         | Event::Answered { .. }
         | Event::Suspended { .. }
         | Event::Excused { .. }

@@ -8,6 +8,7 @@ use wardround_ledger::{Round, Study};
 use wardround_protocol::release::RELEASE;
 use wardround_protocol::{CapObstacle, Health, PeerHealth, Status};
 
+use crate::intake::Intake;
 use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
 use crate::machine::Machine;
@@ -26,6 +27,7 @@ pub struct Monitor {
     pub gossip: Arc<Gossip>,
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
+    pub intake: Arc<Intake>,
 }
 
 impl Monitor {
@@ -35,7 +37,6 @@ impl Monitor {
         if !matches!(member.role, Role::Operator | Role::Auditor) {
             (status.retry_wait, status.coverage) = (None, None);
             status.aborts.iter_mut().for_each(|aborts| aborts.failing.clear());
-            status.search_wait.iter_mut().for_each(|wait| wait.suspects.clear());
             if let Some(wait) = &mut status.cap_wait {
                 (wait.heaviest, wait.needed_cap) = (None, None);
                 if let CapObstacle::SumOpened { sites, .. } = &mut wait.obstacle {
@@ -86,7 +87,6 @@ impl Monitor {
             privacy: study.and_then(Study::privacy_spent),
             finished: study.is_some_and(|study| study.finished),
             paused: study.is_some_and(|study| study.paused()),
-            mode: study.map(Study::mode).unwrap_or_default(),
             aborts: study.and_then(Study::aborts),
             encoding: study.map(Study::encoding_status).unwrap_or_default(),
             retry_blocked: retry_wait.is_some(),
@@ -94,8 +94,6 @@ impl Monitor {
             coverage: study.and_then(|study| {
                 study.coverage(ledger.roster(), self.log.now(), is_online, self.training_kept(study.digest))
             }),
-            search_wait: study
-                .and_then(|study| study.search_wait(ledger.roster(), self.log.now(), is_online)),
             weight_cap: study.and_then(Study::weight_cap),
             cap_wait: study
                 .and_then(|study| study.cap_wait(ledger.roster(), self.log.now(), is_online, &weights)),

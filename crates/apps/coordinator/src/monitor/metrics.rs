@@ -20,9 +20,9 @@ use serde::Serialize;
 use wardround_identity::Time;
 use wardround_ledger::{Ledger, Round, Study};
 use wardround_protocol::{EncodingStatus, Health, SicknessCause, Stage, Status};
-use wardround_secagg::encoding::Doubled;
 
 use super::health::Monitor;
+use crate::intake::Effort;
 
 /// What has happened since this process started. Each method takes a study's name, which is empty for a refusal that
 /// is about none.
@@ -30,8 +30,8 @@ pub struct Tallies {
     pub aborts: ByReason,
     pub refusals: ByReason,
     pub withdrawals: ByReason,
-    pub inquests: ByReason,
     pub repeats: ByReason,
+    inquests: Family<Labels<1>, Counter>,
     accepted: Family<Labels<1>, Counter>,
     counted: Family<Labels<1>, Counter>,
     clipped: Family<Labels<1>, Counter>,
@@ -58,6 +58,10 @@ pub fn encode(monitor: &Monitor, tallies: &Tallies) -> String {
     }
     registry.register("sick_node", "1 if that node has stepped aside for that cause", sick_nodes(monitor));
     tallies.register(&mut registry);
+    let Effort { proofs, verifying_seconds, own_faults } = &monitor.intake.effort;
+    registry.register("node_proofs_checked", "Uploads whose proofs this node has checked", proofs.clone());
+    registry.register("node_verifying_seconds", "The time that those checks took", verifying_seconds.clone());
+    registry.register("node_miscomputations", "Wrong results that were a node's fault", own_faults.clone());
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
     text
@@ -81,7 +85,7 @@ impl Default for Tallies {
             aborts: ByReason::default(),
             refusals: ByReason::default(),
             withdrawals: ByReason::default(),
-            inquests: ByReason::default(),
+            inquests: Family::default(),
             repeats: ByReason::default(),
             accepted: Family::default(),
             counted: Family::default(),
@@ -96,6 +100,10 @@ impl Default for Tallies {
 impl Tallies {
     pub fn note_accepted(&self, study: &str) {
         self.accepted.get_or_create(&[("study", study.into())]).inc();
+    }
+
+    pub fn note_inquest(&self, study: &str) {
+        self.inquests.get_or_create(&[("study", study.into())]).inc();
     }
 
     pub fn note_saved(&self, study: &str, seconds: f64, sites: usize, clipped_sites: u32) {
@@ -123,7 +131,7 @@ impl Tallies {
         registry.register("aborts", "Rounds that ended without a version", self.aborts.0.clone());
         registry.register("refusals", "Requests refused, at any node", self.refusals.0.clone());
         registry.register("withdrawals", "Sites that left a round", self.withdrawals.0.clone());
-        registry.register("inquests", "Inquests opened", self.inquests.0.clone());
+        registry.register("inquests", "Inquests opened", self.inquests.clone());
     }
 }
 
@@ -152,6 +160,11 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
         ("node_bytes_to_come", "What the studies' remaining versions will take", health.bytes_to_come as f64),
         ("node_membership_end_seconds", "When its own or the cluster key's ends", seconds(membership_ends)),
         ("node_clock_seconds", "The time by this node's clock", seconds(health.clock)),
+        (
+            "node_uploads_unverified",
+            "Whole uploads that wait for their proofs' check",
+            monitor.intake.staging.unverified() as f64,
+        ),
         ("audit_lines", "The length of this node's audit log", health.audit_lines as f64),
     ]
 }
@@ -159,7 +172,7 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
 /// The gauges of each study that is unfinished or was started last.
 fn register_studies(monitor: &Monitor, tallies: &Tallies, registry: &mut Registry) {
     let mut families = BTreeMap::new();
-    let [stages, doubled]: [Family<Labels<2>, Gauge<u64, AtomicU64>>; 2] = Default::default();
+    let stages = Family::<Labels<2>, Gauge<u64, AtomicU64>>::default();
     let in_use = Vec::from_iter(monitor.log.ledger().studies().in_use().map(|study| study.digest));
     for digest in in_use {
         let (status, ledger) = (monitor.status(Some(digest)), monitor.log.ledger());
@@ -174,14 +187,9 @@ fn register_studies(monitor: &Monitor, tallies: &Tallies, registry: &mut Registr
         for stage in STAGES {
             stages.get_or_create(&[label(), ("stage", name_of(&stage))]).set((stage == status.stage).into());
         }
-        for (reason, holds) in reasons_for_doubling(&status.encoding) {
-            doubled.get_or_create(&[label(), ("reason", reason.into())]).set(holds.into());
-        }
     }
     families.into_iter().for_each(|((name, help), family)| registry.register(name, help, family));
     registry.register("round_stage", "1 for the stage that the round is in", stages);
-    let help = "1 for the reason why the last version's uploads had two words for each parameter";
-    registry.register("study_uploads_doubled", help, doubled);
 }
 
 fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
@@ -225,7 +233,7 @@ fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
 }
 
 fn of_encoding(encoding: &EncodingStatus) -> Gauges {
-    let upload_bytes = encoding.upload.map_or(0, |upload| upload.bytes());
+    let upload_bytes = encoding.upload.map_or(0, |upload| upload.bytes);
     vec![
         ("study_clipped_sites", "Outliers that the last version clipped", encoding.clipped_sites.into()),
         (
@@ -234,18 +242,6 @@ fn of_encoding(encoding: &EncodingStatus) -> Gauges {
             encoding.recently_clipped_versions.into(),
         ),
         ("study_upload_bytes", "What each site sent for the last version", upload_bytes as f64),
-    ]
-}
-
-/// Each reason for which uploads can be doubled, and whether it held for the last version.
-fn reasons_for_doubling(encoding: &EncodingStatus) -> [(&'static str, bool); 5] {
-    let doubled = encoding.upload.and_then(|upload| upload.doubled);
-    [
-        ("small_model", doubled == Some(Doubled::SmallModel)),
-        ("strict_mode", doubled == Some(Doubled::StrictMode)),
-        ("after_repeat", matches!(doubled, Some(Doubled::AfterRepeat { .. }))),
-        ("precision", doubled == Some(Doubled::Precision)),
-        ("clipping", doubled == Some(Doubled::Clipping)),
     ]
 }
 
@@ -275,7 +271,7 @@ fn of_roster(ledger: &Ledger, now: Time) -> Gauges {
 }
 
 const STAGES: [Stage; 7] =
-    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask, Stage::Ended];
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Reports, Stage::Unmask, Stage::Ended];
 
 /// Every node tells of every other, since whatever ails a node may also keep it from being scraped.
 fn sick_nodes(monitor: &Monitor) -> Family<Labels<2>, Gauge<u64, AtomicU64>> {

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, RoundTrip, Signature, Signed, Time};
 use wardround_ledger::{BootId, Handover, Ledger, NodeId};
 use wardround_protocol::{NodeStatus, RoundId, Upload};
-use wardround_secagg::Masks;
 
 use super::vitals::Condition;
 use crate::open_rounds::RoundNotes;
@@ -54,7 +53,7 @@ pub struct FileList {
 
 /// Names a range of a batch.
 #[derive(Serialize, Deserialize)]
-pub struct WantedWords {
+pub struct WantedBytes {
     pub id: Digest,
     pub start: usize,
     pub end: usize,
@@ -76,7 +75,7 @@ pub struct BatchLabel {
     pub parent: Option<Digest>,
     pub maker_nonce: u64,
     pub serial: u64,
-    pub words: usize,
+    pub bytes: usize,
 }
 
 /// Says which bytes of a slow upload follow, for the peer that keeps its standby copy. A query cannot nest, so it has the
@@ -89,15 +88,16 @@ pub struct StandbyLabel {
     context: Digest,
     hash: Digest,
     signature: Signature,
-    /// The length of the whole upload.
+    pub word_bytes: usize,
+    /// The length of the whole upload, with its trailer.
     pub len: usize,
     pub offset: usize,
 }
 
 impl StandbyLabel {
-    pub fn new(upload: Signed<Upload>, len: usize, offset: usize) -> Self {
+    pub fn new(upload: Signed<Upload>, (word_bytes, len): (usize, usize), offset: usize) -> Self {
         let Signed { body: Upload { study, round, site, context, hash }, signature } = upload;
-        Self { study, round, site, context, hash, signature, len, offset }
+        Self { study, round, site, context, hash, signature, word_bytes, len, offset }
     }
 
     pub fn upload(&self) -> Signed<Upload> {
@@ -156,18 +156,9 @@ pub struct Relay {
     pub onward: String,
 }
 
-/// A range of a sealed round's sum, for one node to add up and unmask.
+/// Rows of a sealed round's sum, for one replica to add up, unmask and check. Its own ledger tells it the rest.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Part {
     pub round: RoundId,
-    pub batches: Vec<Digest>,
-    pub masks: Masks,
-    pub words: Range<usize>,
-}
-
-impl Part {
-    pub fn slice(&self, index: usize, of: usize) -> Self {
-        let bound = |index| self.words.start + self.words.len() * index / of;
-        Self { words: bound(index)..bound(index + 1), ..self.clone() }
-    }
+    pub rows: Range<usize>,
 }

@@ -75,8 +75,18 @@ pub async fn run(args: Args) -> Result<()> {
     let upkeep = UpkeepConfig { archive, second_archive, warn_below_versions };
     let mut terminate = signal(SignalKind::terminate())?;
     let witness = witness_of(&disk)?;
-    let config =
-        Config { kit, disk, witness, listen, monitor, trust_disk, validate, certificate_lifetime, upkeep };
+    let config = Config {
+        kit,
+        disk,
+        witness,
+        listen,
+        monitor,
+        trust_disk,
+        validate,
+        certificate_lifetime,
+        upkeep,
+        on_sum: None,
+    };
     #[cfg(target_os = "linux")]
     wardround_program::allocator::keep_spares();
     wardround_coordinator::run(config, async { _ = terminate.recv().await }).await

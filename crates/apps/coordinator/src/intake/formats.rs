@@ -1,4 +1,4 @@
-//! Works out the length and layout of a round's uploads from the study's model, and remembers them.
+//! Works out the format of a round's uploads from the study's model, and remembers it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,41 +7,40 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use wardround_identity::Digest;
 use wardround_model::{Layout, Model};
-use wardround_protocol::RoundId;
-use wardround_secagg::inquest::Shape;
+use wardround_protocol::{RoundId, UploadFormat};
 
 use crate::files::Files;
 use crate::machine::Machine;
 
-pub struct Shapes {
+pub struct Formats {
     machine: Arc<Machine>,
     files: Files,
     /// The layout of each study's model.
     layouts: Mutex<BTreeMap<Digest, Layout>>,
-    /// The number of each study's latest round, with the shape of that round's uploads.
-    shapes: Mutex<BTreeMap<Digest, (u64, Shape)>>,
+    /// The number of each study's latest round, with the format of that round's uploads.
+    formats: Mutex<BTreeMap<Digest, (u64, Arc<UploadFormat>)>>,
 }
 
-impl Shapes {
+impl Formats {
     pub fn new(machine: Arc<Machine>, files: Files) -> Self {
-        Self { machine, files, layouts: Mutex::default(), shapes: Mutex::default() }
+        Self { machine, files, layouts: Mutex::default(), formats: Mutex::default() }
     }
 
-    /// The shape of every upload and every sum of this round, which gives their length. It is an error if the round is not
-    /// under way or has no cohort yet.
-    pub async fn of_round(&self, round: RoundId) -> io::Result<Shape> {
-        if let Some(&(_, shape)) =
-            self.shapes.lock().get(&round.study).filter(|(known, _)| *known == round.number)
+    /// The format of every upload and every sum of this round. It is an error if the round is not under way or has no
+    /// cohort yet.
+    pub async fn of_round(&self, round: RoundId) -> io::Result<Arc<UploadFormat>> {
+        if let Some((_, format)) =
+            self.formats.lock().get(&round.study).filter(|(known, _)| *known == round.number)
         {
-            return Ok(shape);
+            return Ok(format.clone());
         }
         let layout = self.layout(round.study).await?;
-        let encoding = self.machine.ledger().open_round(round).and_then(|it| it.encoding(&layout));
-        let shape = encoding
-            .ok_or_else(|| io::Error::other(format!("round {} takes no uploads", round.number)))?
-            .shape();
-        self.shapes.lock().insert(round.study, (round.number, shape));
-        Ok(shape)
+        let format = self.machine.ledger().open_round(round).and_then(|it| it.format(&layout));
+        let format = Arc::new(
+            format.ok_or_else(|| io::Error::other(format!("round {} takes no uploads", round.number)))?,
+        );
+        self.formats.lock().insert(round.study, (round.number, format.clone()));
+        Ok(format)
     }
 
     /// The layout of the study's model. All its versions have the same, so a node reads a model for it only once.

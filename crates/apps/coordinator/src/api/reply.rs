@@ -1,11 +1,11 @@
-//! A site's answer to an inquest. Its proofs are checked here, and only the finding goes in the log.
+//! A site's reply to an inquest. It is checked here, and only the finding goes in the log.
 
 use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 use wardround_identity::Name;
 use wardround_net::blocking;
-use wardround_protocol::InquestProof;
+use wardround_protocol as protocol;
 
 use super::call::Call;
 use super::failure::Reply;
@@ -27,19 +27,19 @@ impl Default for Examiners {
     }
 }
 
-pub async fn hear(call: &Call, examiners: &Examiners, sender: Name, proof: InquestProof) -> Reply<()> {
-    if !call.judge(|ledger| ledger.examination(&sender, &proof).map(|wanted| wanted.is_some())).await? {
+pub async fn hear(call: &Call, examiners: &Examiners, sender: Name, reply: protocol::Reply) -> Reply<()> {
+    if !call.judge(|ledger| ledger.examination(&sender, &reply).map(|wanted| wanted.is_some())).await? {
         return Ok(());
     }
     // The permit goes with the work, which runs on even if its caller hangs up.
-    let queue = examiners.queues.of(proof.study());
+    let queue = examiners.queues.of(reply.study());
     let permit =
         queue.then(examiners.cores.clone().acquire_owned()).await.expect("the semaphore is never closed");
     // A site must not escape a finding by hanging up.
     let (log, _judging) = (call.log.clone(), call.outlive_hang_up());
     let examined = blocking(move || {
         let _permit = permit;
-        let examination = log.ledger().examination(&sender, &proof)?;
+        let examination = log.ledger().examination(&sender, &reply)?;
         examination.map(|examination| examination.run()).transpose()
     });
     match examined.await {

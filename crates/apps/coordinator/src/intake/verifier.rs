@@ -1,0 +1,135 @@
+//! Verifies the proof of each upload that has arrived in full. Only then can it join a batch.
+//!
+//! No request does this itself, so hanging up or asking again repeats no work: a site has one slot in a round, and a slot
+//! is verified once. An upload that holds is then accepted, and one that does not has its site convicted.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+use tracing::{error, warn};
+use wardround_ledger::{BadTrailer, Command, Outcome, ProofCheck, ProvenUpload, Verdict};
+use wardround_net::blocking;
+use wardround_protocol::Refusal;
+
+use super::Intake;
+use super::slot::{Ending, Room, Slot};
+use crate::log::Log;
+use crate::signals::StudySignals;
+use crate::study_queues::StudyQueues;
+
+/// The most proofs that are verified together. Each then costs about half as much as alone, and more would only delay the
+/// first one's receipt.
+const MOST_TOGETHER: usize = 8;
+
+/// Verifies this node's uploads, with a task for each study.
+#[derive(Clone)]
+pub struct Verifier {
+    log: Arc<Log>,
+    intake: Arc<Intake>,
+    /// At most half of the cores begin on proofs, so that the log, the batches and the requests always get their turn.
+    jobs: Arc<Semaphore>,
+    queues: StudyQueues,
+}
+
+/// An upload that has arrived in full, and its bytes.
+type Whole = (Arc<Slot>, Arc<Room>);
+
+impl Verifier {
+    pub fn new(log: Arc<Log>, intake: Arc<Intake>) -> Self {
+        let jobs = Arc::new(Semaphore::new(rayon::current_num_threads().div_ceil(2)));
+        Self { log, intake, jobs, queues: StudyQueues::default() }
+    }
+
+    pub async fn run(self) {
+        self.log.signals().for_each_study(|signals| self.clone().verify_uploads(signals)).await;
+    }
+
+    async fn verify_uploads(self, signals: Arc<StudySignals>) {
+        let (staging, queue) = (&self.intake.staging, self.queues.of(signals.study));
+        // The uploads are taken once there is a core for them, so they go together only when they would wait anyway.
+        let next_job = || async {
+            staging.until_unverified(signals.study).await;
+            let core = queue.then(self.jobs.clone().acquire_owned()).await;
+            (staging.take_unverified(signals.study, MOST_TOGETHER), core.expect("it is never closed"))
+        };
+        let (mut under_way, mut next) = (FuturesUnordered::new(), Box::pin(next_job()));
+        loop {
+            tokio::select! {
+                (uploads, core) = &mut next => {
+                    under_way.push(self.judge(uploads, core));
+                    next.set(next_job());
+                }
+                Some(()) = under_way.next() => {}
+            }
+        }
+    }
+
+    async fn judge(&self, uploads: Vec<Whole>, core: OwnedSemaphorePermit) {
+        let mut checks = Vec::new();
+        for (slot, room) in uploads {
+            match self.check_of(&slot).await {
+                Some(check) => checks.push((slot, room, check)),
+                // Its request asks the ledger why.
+                None => self.intake.staging.close(&slot, Verdict::Again),
+            }
+        }
+        let (slots, began) = (Vec::from_iter(checks.iter().map(|(slot, ..)| slot.clone())), Instant::now());
+        let results = blocking(move || {
+            let _core = core;
+            verify(checks)
+        });
+        let results = match results.await {
+            Ok(results) => results,
+            Err(error) => {
+                warn!("cannot read staged uploads back, so their sites will send them again: {error}");
+                return slots.iter().for_each(|slot| self.intake.staging.close(slot, Verdict::Again));
+            }
+        };
+        self.intake.effort.proofs.inc_by(slots.len() as u64);
+        self.intake.effort.verifying_seconds.inc_by(began.elapsed().as_secs_f64());
+        futures::future::join_all(slots.iter().zip(results).map(|(slot, result)| self.settle(slot, result)))
+            .await;
+    }
+
+    /// There is none if the round no longer wants the upload.
+    async fn check_of(&self, slot: &Slot) -> Option<ProofCheck> {
+        let round = slot.upload.body.round_id();
+        let format = self.intake.formats.of_round(round).await.ok()?;
+        self.log.ledger().open_round(round)?.proof_check(&format, &slot.upload).ok()
+    }
+
+    async fn settle(&self, slot: &Arc<Slot>, result: Result<ProvenUpload, BadTrailer>) {
+        let ending = match result {
+            Ok(proven) => return self.intake.staging.note_proven(slot, proven),
+            // The signature covers the trailer's hashes, so this is what a trailer that changed on its way looks like.
+            Err(BadTrailer::Refused(Refusal::BadSignature)) => Verdict::Refused(Refusal::HashMismatch).into(),
+            Err(BadTrailer::Refused(reason)) => Verdict::Refused(reason).into(),
+            Err(BadTrailer::FalseProof(conviction)) => {
+                match self.log.insist(Command::FalseProof { id: rand::random(), conviction }).await {
+                    Outcome::Refused { reason, seq } => Ending::Logged { reason, seq },
+                    Outcome::NotKept => {
+                        self.intake.effort.own_faults.inc();
+                        error!("this node found a proof false that the log finds true; check its memory");
+                        Verdict::Again.into()
+                    }
+                    _ => Verdict::Refused(Refusal::FalseProof).into(),
+                }
+            }
+        };
+        self.intake.staging.close(slot, ending);
+    }
+}
+
+fn verify(
+    checks: Vec<(Arc<Slot>, Arc<Room>, ProofCheck)>,
+) -> io::Result<Vec<Result<ProvenUpload, BadTrailer>>> {
+    let (uploads, checks): (Vec<Whole>, Vec<_>) =
+        checks.into_iter().map(|(slot, room, check)| ((slot, room), check)).unzip();
+    let trailers = uploads.iter().map(|(slot, room)| room.read(slot.size.words..slot.size.body));
+    let trailers = trailers.collect::<io::Result<Vec<_>>>()?;
+    Ok(ProofCheck::verify_all(checks.into_iter().zip(trailers.iter().map(|trailer| &trailer[..])).collect()))
+}
