@@ -112,7 +112,7 @@ async fn run(
         timeout(start_within, trainer.samples()).await.context("it did not reach its loop in time")??;
     // With no time set, a slow trainer still takes every patient.
     let (began, task) = (Instant::now(), first_task(study, None));
-    let update = trainer.train(task).await?.update;
+    let update = trainer.train(task).await?.update.to_flat();
     let took = began.elapsed();
     trainer.finish().await;
     Ok(Run { samples, update, took })
