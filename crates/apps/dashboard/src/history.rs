@@ -187,7 +187,9 @@ impl History {
             Event::Convicted { ref conviction, .. } => {
                 change(conviction.round, &|inquest| inquest.convicted += 1)
             }
-            Event::InquestClosed { round, node_at_fault } => change(round, &|it| (it.open, it.node_at_fault) = (false, node_at_fault)),
+            Event::InquestClosed { round, node_at_fault } => {
+                change(round, &|it| (it.open, it.node_at_fault) = (false, node_at_fault))
+            }
             Event::InquestOpened { round, .. } => {
                 if self.inquests.len() == MAX_INQUESTS {
                     self.inquests.remove(self.inquests.iter().position(|inquest| !inquest.open).unwrap_or(0));
@@ -199,7 +201,7 @@ impl History {
                     asked,
                     answered: 0,
                     convicted: 0,
- node_at_fault: false,
+                    node_at_fault: false,
                 });
             }
             _ => {}

@@ -1,20 +1,22 @@
-//! A compact step is under half the model, leads to the saved bits exactly, and costs next to no accuracy.
+//! A compact step is under half the model, leads to the saved bits exactly, and keeps to the error that it may have.
 
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StudentT;
-use wardround_model::{DType, Model, Tensor};
+use wardround_model::{Change, DType, Model, Next, Optimizer, Stepper, Tensor, Update};
 
 const LARGE: usize = 50_001;
 const SMALL: usize = 900;
+const ERROR: f64 = 2e-4;
 
 fn model(values: &[f32]) -> Model {
     let tensor = |name, values: &[f32]| {
         let bytes: Vec<u8> = values.iter().flat_map(|value| value.to_le_bytes()).collect();
         (Tensor::new(name, [values.len()], DType::F32), bytes)
     };
-    Model::from_tensors([tensor("large", &values[..LARGE]), tensor("small", &values[LARGE..])]).unwrap()
+    Model::from_tensors([tensor("large", &values[..LARGE]), tensor("small.running_mean", &values[LARGE..])])
+        .unwrap()
 }
 
 fn values(model: &Model) -> Vec<f32> {
@@ -30,12 +32,20 @@ fn draw(seed: u64, scale: f32) -> Vec<f32> {
     (0..LARGE + SMALL).map(|_| scale * rng.sample(StudentT::new(3.0f32).unwrap())).collect()
 }
 
+fn step(base: &Model, change: Update, error: f64) -> Next {
+    Stepper { optimizer: Optimizer::default(), base, state: None, compact_steps: true }
+        .by_mean(&change, error)
+        .unwrap()
+}
+
 /// The saved version, once it is checked that a site rebuilds it bit for bit.
 fn save(old: &[f32], new: &[f32]) -> Vec<f32> {
-    let (base, mut next) = (model(old), model(new).bytes().to_vec());
-    let step = base.compact_step_to(&mut next).unwrap();
-    assert!(2 * step.len() < next.len());
-    assert!(base.after_compact_step(&step).unwrap() == next);
+    let change = Vec::from_iter(old.iter().zip(new).map(|(&old, &new)| f64::from(new) - f64::from(old)));
+    let change = [&change[..LARGE], &change[LARGE..]].map(|values| Change::Float64(values.to_vec()));
+    let Next { model: next, compact_step, .. } = step(&model(old), Update::from_iter(change), ERROR);
+    let compact_step = compact_step.unwrap();
+    assert!(2 * compact_step.len() < next.len());
+    assert!(model(old).after_compact_step(&compact_step).unwrap() == next);
     values(&Model::parse(next).unwrap())
 }
 
@@ -51,7 +61,7 @@ fn rounding_moves_a_heavy_tailed_step_by_under_two_parts_in_ten_thousand_at_any_
         let saved = save(&old, &new);
         let error = norm_of_difference(&saved, &new) / norm_of_difference(&old, &new);
         println!("weights {weights:e}, step {step:e}: error {error:.1e}");
-        assert!(error < 2e-4, "{error}");
+        assert!(error < ERROR, "{error}");
         assert_eq!(saved[LARGE..], new[LARGE..]);
     }
 }
@@ -72,19 +82,46 @@ fn a_step_across_the_whole_range_of_floats_stays_finite() {
 }
 
 #[test]
-fn a_model_of_small_tensors_is_not_rounded() {
-    let small = Model::from_tensors([(Tensor::new("w", [100], DType::F32), [0; 400])]).unwrap();
-    assert_eq!(small.compact_step_to(&mut small.bytes().to_vec()), None);
+fn a_step_that_would_save_little_is_not_rounded() {
+    let base = model(&draw(1, 1.0));
+    let change = || Update::from_flat(base.layout(), &draw(2, 1e-3));
+    let exact = Optimizer::default().step_by(&base, None, &change()).unwrap();
+    assert!(step(&base, change(), 0.0) == exact && step(&base, change(), 1e-8) == exact);
+}
+
+#[test]
+fn a_tied_copy_is_not_sent_and_stays_equal_to_its_source() {
+    let values = Vec::from_iter(draw(1, 1.0).into_iter().flat_map(f32::to_le_bytes));
+    let view = || {
+        safetensors::tensor::TensorView::new(safetensors::Dtype::F32, vec![LARGE + SMALL], &values).unwrap()
+    };
+    let ties = [("wardround.tied".into(), r#"{"copy":"source"}"#.into())].into();
+    let base =
+        Model::parse(safetensors::serialize([("copy", view()), ("source", view())], Some(ties)).unwrap())
+            .unwrap();
+    let next = step(&base, Update::from_flat(base.layout(), &[draw(2, 1e-3), draw(3, 1e-3)].concat()), ERROR);
+    let compact_step = next.compact_step.unwrap();
+    assert!(
+        4 * compact_step.len() < next.model.len()
+            && base.after_compact_step(&compact_step).unwrap() == next.model
+    );
+    Model::parse(next.model).unwrap().check_ties().unwrap();
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(32))]
+    #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
-    fn no_bytes_from_a_lying_node_cause_a_panic(seed: u64, off_by in 0..3usize) {
-        let base = model(&draw(1, 1.0));
-        let mut step = vec![0u8; base.layout().compact_step_len().unwrap() + off_by - 1];
-        StdRng::seed_from_u64(seed).fill(&mut step[..]);
-        prop_assert_eq!(base.after_compact_step(&step).is_some(), off_by == 1);
+    fn no_bytes_from_a_lying_node_cause_a_panic_and_no_other_length_fits(seed: u64, damaged in 0..2000usize) {
+        let (base, mut rng) = (model(&draw(1, 1.0)), StdRng::seed_from_u64(seed));
+        let mut bytes = step(&base, Update::from_flat(base.layout(), &draw(2, 1e-3)), ERROR).compact_step.unwrap();
+        prop_assert!(base.clone().after_compact_step(&bytes[..rng.random_range(0..bytes.len())]).is_none());
+        prop_assert!(base.clone().after_compact_step(&[&bytes[..], &[0]].concat()).is_none());
+        for _ in 0..damaged {
+            let at = rng.random_range(0..bytes.len());
+            bytes[at] = rng.random();
+        }
+        let length = base.bytes().len();
+        prop_assert!(base.after_compact_step(&bytes).is_none_or(|file| file.len() == length));
     }
 }
 

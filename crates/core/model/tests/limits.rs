@@ -1,7 +1,8 @@
 //! Each tensor has the limit that the charter gives it, and a site's staff are told what exceeded it.
 
-use wardround_model::{DType, Layout, Tensor, UpdateLimits};
-use wardround_secagg::encoding::{Calibration, EncodeError, Rounding, Weights, ZeroModel};
+use wardround_encoding::{Contribution, Encoding, Trained, UpdateError};
+use wardround_model::{DType, Layout, Optimizer, Tensor, Update, UpdateLimits};
+use wardround_plan::{Plan, Weights};
 
 fn limits(by_name: &[(&str, f32)]) -> UpdateLimits {
     let by_name = by_name.iter().map(|&(pattern, limit)| (pattern.into(), limit)).collect();
@@ -46,14 +47,18 @@ fn integer_tensors_stay_fixed_unless_the_charter_names_them() {
         assert_eq!(limits.of(&Tensor::new(name, [1], dtype)), limit, "{name}");
     }
     let layout = Layout::new(vec![Tensor::new("position_ids", [2], DType::I64)]);
-    assert!(limits.check(&layout, &[0.0, 0.0]).is_ok() && limits.check(&layout, &[0.0, 1.0]).is_err());
+    assert!(
+        limits.check(&layout, &Update::from_flat(&layout, &[0.0, 0.0])).is_ok()
+            && limits.check(&layout, &Update::from_flat(&layout, &[0.0, 1.0])).is_err()
+    );
 }
 
 #[test]
 fn the_message_names_the_worst_tensors_and_limits_that_would_do() {
     let layout = scalars(&["a", "b", "c", "d", "e", "f", "g", "h"]);
-    let beyond =
-        limits(&[("h", 0.01)]).check(&layout, &[2.0, -13.1, 1.0, 3.0, 4.0, 1.5, 1.2, 0.1]).unwrap_err();
+    let beyond = limits(&[("h", 0.01)])
+        .check(&layout, &Update::from_flat(&layout, &[2.0, -13.1, 1.0, 3.0, 4.0, 1.5, 1.2, 0.1]))
+        .unwrap_err();
     let found = "`b` moved by 13.1 (limit 1), `h` moved by 0.1 (limit 0.01), `e` moved by 4 (limit 1), \
                  `d` moved by 3 (limit 1), `a` moved by 2 (limit 1), and 2 more";
     assert!(beyond.to_string().ends_with(found), "{beyond}");
@@ -65,7 +70,9 @@ fn the_message_names_the_worst_tensors_and_limits_that_would_do() {
 fn the_advice_for_batch_normalization_covers_every_layer_and_keeps_the_other_limits() {
     let layout =
         scalars(&["a.running_mean", "a.running_var", "b.running_mean", "b.running_var", "head", "w"]);
-    let advice = |by_name, update: [f32; 6]| limits(by_name).check(&layout, &update).unwrap_err().advice();
+    let advice = |by_name, update: [f32; 6]| {
+        limits(by_name).check(&layout, &Update::from_flat(&layout, &update)).unwrap_err().advice()
+    };
     for (advice, setting) in [
         (
             advice(&[("head", 0.5)], [0.9, 2.5, 0.0, 0.4, 0.1, 0.1]),
@@ -80,20 +87,15 @@ fn the_advice_for_batch_normalization_covers_every_layer_and_keeps_the_other_lim
 #[test]
 fn the_check_and_the_encoding_refuse_the_same_updates() {
     let (layout, limits) = (scalars(&["variance", "weight"]), limits(&[("var*", 100.0)]));
-    let encoding = layout.encoding(&limits, &Calibration::default(), Weights::of([1])).unwrap();
-    let evaluation = [0; wardround_model::Evaluation::WORDS];
+    let terms = layout.terms(&limits, 0.001, &Optimizer::default());
+    let encoding = Encoding::new(&terms, &Plan::default(), Weights::of([1])).unwrap();
     for (update, fits) in
         [([100.0, -1.0], true), ([100.005, 1.00005], true), ([100.02, 0.0], false), ([0.0, -1.0002], false)]
     {
-        assert_eq!(limits.check(&layout, &update).is_ok(), fits, "{update:?}");
-        let encoded = encoding.encode(
-            update.into(),
-            &ZeroModel,
-            1,
-            &evaluation,
-            &Rounding { seed: 0, split_key: [0; 32].into() },
-        );
-        assert_eq!(matches!(encoded, Err(EncodeError::BeyondLimit { .. })), !fits, "{update:?}");
+        assert_eq!(limits.check(&layout, &Update::from_flat(&layout, &update)).is_ok(), fits, "{update:?}");
+        let trained = Trained { update: &Update::from_flat(&layout, &update), base: &Update::zeros(&layout) };
+        let encoded = encoding.encode(Contribution { trained, sums: &[], weight: 1, seed: 0 });
+        assert_eq!(matches!(encoded, Err(UpdateError::BeyondLimit { .. })), !fits, "{update:?}");
     }
 }
 
@@ -115,5 +117,6 @@ fn a_tensor_that_moves_as_one_is_not_taken_for_few_values_but_one_that_differs_a
 fn has_few_values(name: &str, old: impl Fn(usize) -> f32, step: impl Fn(usize) -> f32) -> bool {
     let old = Vec::from_iter((0..10_000).flat_map(|index| old(index).to_le_bytes()));
     let model = wardround_model::Model::from_tensors([(Tensor::new(name, [10_000], DType::F32), old)]);
-    model.unwrap().few_values(&limits(&[]), &Vec::from_iter((0..10_000).map(step))).is_some()
+    let update = Update::from_iter([wardround_model::Change::Float32((0..10_000).map(step).collect())]);
+    model.unwrap().few_values(&limits(&[]), &update).is_some()
 }

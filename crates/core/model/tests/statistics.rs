@@ -1,7 +1,9 @@
 //! Running variances stay at zero or above, and keep their small elements, whatever their names are.
 
-use wardround_model::{DType, Model, OptimizerSettings, Tensor, TensorTerms, UpdateLimits};
-use wardround_secagg::encoding::{Calibration, ClipNorm, Mean, Rounding, UploadFormat, Verdict, Weights};
+mod round;
+
+use round::Study;
+use wardround_model::{DType, Model, Optimizer, OptimizerSettings, Tensor, TensorTerms, Update};
 
 const OPTIMIZERS: [&str; 4] = ["FedAvg", "FedAvgM", "FedAdam", "FedYogi"];
 /// The first values of a new layer's scale, shift, mean and variance.
@@ -11,11 +13,16 @@ const PRETRAINED: [f32; 4] = [0.5, -0.25, -2.0, 0.75];
 #[test]
 fn no_optimizer_and_no_naming_lets_a_variance_go_below_zero() {
     for optimizer in OPTIMIZERS {
-        for (model, variance) in layers(2) {
-            // The sites keep a tenth of the variance, and rounding errs downwards.
-            let shrink = |name: &str, old: f32| if name == variance { -0.9 * old - 1e-9 } else { 0.0 };
-            let least = history(optimizer, model, &variance, 40, shrink).into_iter().fold(1.0, f64::min);
-            assert!(least >= 0.0, "{optimizer} takes `{variance}` to {least}");
+        for ((model, variance), kept) in layers(16).into_iter().flat_map(|it| [(it.clone(), 0.1), (it, 0.0)])
+        {
+            // The sites keep a tenth of the variance, or none. The rounding and the noise then err downwards half the time.
+            let mut study = Study::new(model, named(optimizer), 10.0);
+            for _ in 0..40 {
+                let shrink = |name: &str, _, old: f32| if name == variance { kept * old - old } else { 0.0 };
+                study.save(&at_every_site(&study.model, update(&study.model, shrink)));
+                let least = values(&study.model, &variance).into_iter().fold(1.0, f64::min);
+                assert!(least >= 0.0, "{optimizer} takes `{variance}` to {least}");
+            }
         }
     }
 }
@@ -72,32 +79,16 @@ fn a_shift_before_a_counter_is_not_taken_for_a_variance() {
 }
 
 #[test]
-fn small_variances_survive_a_whole_round_of_a_packed_model() {
+fn small_variances_survive_a_whole_round_of_a_large_model() {
     const CHANNELS: usize = 20_000;
-    let limits = UpdateLimits::uniform(1e5);
     for (base, variance) in layers(CHANNELS) {
         let wanted = |channel: usize| [0.0, 3e-6, 900.0][channel % 3];
         let old = values(&base, &variance)[0] as f32;
         let update =
             update(&base, |name, channel, _| if name == variance { wanted(channel) - old } else { 0.0 });
-        let cohort = Weights::of([1, 2, 4]);
-        let encoding = base.layout().encoding(&limits, &Calibration::default(), cohort).unwrap();
-        assert!(encoding.width().doubled.is_none(), "the rest of the model is packed");
-        let mut sum = vec![0u32; encoding.words()];
-        for seed in 0..3 {
-            let (rounding, extra) =
-                (Rounding { seed, split_key: [0; 32].into() }, vec![0; wardround_model::Evaluation::WORDS]);
-            let words = encoding.encode(update.clone(), &base, 1 << seed, &extra, &rounding).unwrap().words;
-            sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
-        }
-        let Verdict::Good(Mean { values: mean, .. }) = encoding.decode(sum, cohort, 1) else {
-            panic!("not saved")
-        };
-        let rounding = UploadFormat::Learned(encoding).most_rounding(cohort).unwrap();
-        let optimizer = OptimizerSettings::default().validate().unwrap();
-        let mut next = optimizer.step_by_rounded_mean(&base, None, &mean, &rounding).unwrap().model;
-        base.compact_step_to(&mut next).unwrap();
-        for (channel, saved) in values(&Model::parse(next).unwrap(), &variance).into_iter().enumerate() {
+        let mut study = Study::new(base.clone(), Optimizer::default(), 1e5);
+        assert!(study.save(&at_every_site(&base, update)).compact_step.is_some());
+        for (channel, saved) in values(&study.model, &variance).into_iter().enumerate() {
             let wanted = f64::from(wanted(channel));
             assert!(
                 saved >= 0.0 && (saved - wanted).abs() < 3e-7 * wanted.max(1.0),
@@ -108,23 +99,13 @@ fn small_variances_survive_a_whole_round_of_a_packed_model() {
 }
 
 #[test]
-fn a_model_without_notes_is_packed_as_before() {
-    let words = |name| {
-        let model = Model::from_tensors([floats(name, 1.0, 20_000), floats("w", 0.0, 1 << 20)]).unwrap();
-        model.layout().likely_upload_words(&UpdateLimits::uniform(1.0))
-    };
-    assert_eq!(words("bn.running_var"), words("bn.weight"));
-}
-
-/// A site that expects half of its upload lets its trainer work too long, and is late for the round.
-#[test]
-fn a_site_expects_two_words_for_each_value_if_every_update_is_clipped() {
-    let model = Model::from_tensors([floats("w", 0.0, 1 << 21)]).unwrap();
-    let words_each = |clip_norm| {
-        model.layout().likely_upload_words(&UpdateLimits { clip_norm, ..UpdateLimits::uniform(1.0) }) >> 21
-    };
-    let clip_norms = [ClipNorm::Outliers, ClipNorm::None, ClipNorm::MEDIAN, ClipNorm::Fixed(0.5)];
-    assert_eq!(clip_norms.map(words_each), [1, 1, 2, 2]);
+fn a_large_variance_has_the_note_that_earlier_releases_signed_and_is_exact_even_without_it() {
+    let model =
+        Model::from_tensors([floats("bn.running_var", 1.0, 20_000), floats("w", 0.0, 1 << 20)]).unwrap();
+    let limits = wardround_model::UpdateLimits::uniform(1.0);
+    assert_eq!(model.layout().terms(&limits, 0.001, &Optimizer::default()).exact_tensors, [0]);
+    let header = TensorTerms::default().arrange(model).bytes()[..200].to_vec();
+    assert!(String::from_utf8_lossy(&header).contains(r#"{\"bn.running_var\":\"variance\"}"#));
 }
 
 #[test]
@@ -190,6 +171,17 @@ fn update(model: &Model, rule: impl Fn(&str, usize, f32) -> f32) -> Vec<f32> {
     update
 }
 
+fn at_every_site(model: &Model, update: Vec<f32>) -> Vec<Update> {
+    vec![Update::from_flat(model.layout(), &update); round::WEIGHTS.len()]
+}
+
+fn named(optimizer: &str) -> Optimizer {
+    let learning_rate = matches!(optimizer, "FedAdam" | "FedYogi").then_some(0.1);
+    OptimizerSettings { name: Some(optimizer.into()), learning_rate, ..Default::default() }
+        .validate()
+        .unwrap()
+}
+
 /// The first element of one tensor in each of so many versions.
 fn history(
     optimizer: &str,
@@ -198,13 +190,10 @@ fn history(
     versions: usize,
     rule: impl Fn(&str, f32) -> f32,
 ) -> Vec<f64> {
-    let learning_rate = matches!(optimizer, "FedAdam" | "FedYogi").then_some(0.1);
-    let settings = OptimizerSettings { name: Some(optimizer.into()), learning_rate, ..Default::default() };
-    let (optimizer, mut state, mut seen) = (settings.validate().unwrap(), None, Vec::new());
+    let (optimizer, mut state, mut seen) = (named(optimizer), None, Vec::new());
     for _ in 0..versions {
         let mean = update(&model, |name, _, old| rule(name, old));
-        let rounding = vec![2e-9; model.layout().tensors().len()];
-        let next = optimizer.step_by_rounded_mean(&model, state.as_deref(), &mean, &rounding).unwrap();
+        let next = optimizer.step(&model, state.as_deref(), &mean).unwrap();
         (model, state) = (Model::parse(next.model).unwrap(), next.state);
         seen.push(values(&model, name)[0]);
     }

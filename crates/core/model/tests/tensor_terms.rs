@@ -1,6 +1,6 @@
 //! A step changes only the averaged tensors, and they lie at the end of the file.
 
-use wardround_model::{DType, Model, Optimizer, Tensor, TensorKind, TensorTerms};
+use wardround_model::{DType, Model, Optimizer, Stepper, Tensor, TensorKind, TensorTerms, Update};
 
 fn terms(trainable: &[&str], frozen: &[&str], local: &[&str]) -> TensorTerms {
     let [trainable, frozen, local] =
@@ -38,8 +38,10 @@ fn a_step_and_its_compact_form_leave_the_start_of_the_file_alone() {
     assert_eq!(first.bytes().len() - fixed, 4 * 20_003);
 
     let averaged = terms.averaged(first.clone());
-    let mut next = Optimizer::default().step(&averaged, None, &[0.5; 20_003]).unwrap().model;
-    let step = averaged.compact_step_to(&mut next).unwrap();
+    let stepper =
+        Stepper { optimizer: Optimizer::default(), base: &averaged, state: None, compact_steps: true };
+    let next = stepper.by_mean(&Update::from_flat(averaged.layout(), &[0.5; 20_003]), 1e-3).unwrap();
+    let (next, step) = (next.model, next.compact_step.unwrap());
     assert!(next[..fixed] == first.bytes()[..fixed] && next[fixed..] != first.bytes()[fixed..]);
     assert!(averaged.after_compact_step(&step).unwrap() == next);
 }
@@ -54,7 +56,7 @@ fn a_file_whose_tensors_are_all_averaged_stays_as_it_is() {
 fn the_change_to_local_tensors_is_taken_out_of_the_update() {
     let terms = terms(&[], &["b"], &["a", "d"]);
     let unfrozen = terms.unfrozen(model(&[("a", 2), ("b", 9), ("c", 2), ("d", 1), ("e", 1)]));
-    let mut update = vec![1.0, 2.0, 3.0, 4.0, 5.0, 6.0];
-    assert_eq!(terms.take_local(unfrozen.layout(), &mut update), [1.0, 2.0, 5.0]);
-    assert_eq!((update, unfrozen.left_out()), (vec![3.0, 4.0, 6.0], &["b".to_string()][..]));
+    let mut update = Update::from_flat(unfrozen.layout(), &[1.0, 2.0, 3.0, 4.0, 5.0, 6.0]);
+    assert_eq!(terms.take_local(unfrozen.layout(), &mut update).to_flat(), [1.0, 2.0, 5.0]);
+    assert_eq!((update.to_flat(), unfrozen.left_out()), (vec![3.0, 4.0, 6.0], &["b".to_string()][..]));
 }

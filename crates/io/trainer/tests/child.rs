@@ -233,7 +233,7 @@ async fn a_hung_trainer_is_replaced_with_all_that_it_started() {
 #[tokio::test]
 async fn with_differential_privacy_an_abort_restarts_no_trainer_within_its_least_time() {
     let request = Request { unit: Unit::Patient, epsilon: 3.0, delta: 1e-6, clip: 1.0, uploads: None };
-    let size = StudySize { values: 1, versions: 1, invite: 3, honest_sites: 2, colluders: 1, max_samples: 1 };
+    let size = StudySize { values: 1, versions: 1, invite: 3, honest_sites: 2, max_samples: 1 };
     let privacy = Privacy::new(request, size).ok();
     for before_pause in ["", "submit $ONE;"] {
         let script = format!("next; {before_pause} signal busy; await go; while next; do submit $ONE; done");

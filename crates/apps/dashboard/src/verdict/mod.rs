@@ -91,9 +91,7 @@ impl Scene<'_> {
             _ if !status.in_touch => "Waiting for a majority of the replicas.".into(),
             Some(round) => self.round_waits_for(round),
             None if status.retry_blocked => "Waiting until a retry would expose no site.".into(),
-            None if status.spoiled_wait().is_some() => {
-                "Waiting for an operator.".into()
-            }
+            None if status.spoiled_wait().is_some() => "Waiting for an operator.".into(),
             None if let Some(wait) = status.target_wait() => format!("Waiting, because {wait}."),
             None if status.paused => "Waiting for `wardround study resume`.".into(),
             None if status.weights_wait().is_some() => "Waiting for sites that balance the heaviest.".into(),

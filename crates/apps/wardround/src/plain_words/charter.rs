@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use wardround_identity::{Digest, Name};
 use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
-use wardround_protocol::{Charter, Hyperparameters, Members, Risk, Series};
 use wardround_plan::ClipNorm;
+use wardround_protocol::{Charter, Hyperparameters, Members, Risk, Series};
 
 use super::privacy;
 

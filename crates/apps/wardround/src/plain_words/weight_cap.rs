@@ -6,8 +6,8 @@
 use std::iter::repeat_n;
 
 use serde::Serialize;
-use wardround_protocol::MAX_INVITED;
 use wardround_plan::is_lopsided;
+use wardround_protocol::MAX_INVITED;
 
 pub fn describe_lowered(cap: u32) -> String {
     format!("The cap on weights was lowered to {cap} samples, so that no site outweighs the rest.")

@@ -88,8 +88,7 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
         }
     };
     charter.tensors.take_local(&unfrozen, &mut update);
-    let (took, largest) =
-        (began.elapsed(), update.changes().iter().map(Change::peak).fold(0.0, f64::max));
+    let (took, largest) = (began.elapsed(), update.changes().iter().map(Change::peak).fold(0.0, f64::max));
     let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
     let verdict = if charter.privacy.is_some() && time_left.is_some_and(|time_box| took > time_box) {
         let fix = "This site would send zeros in every round. Stop training when `task.should_stop` says so.";

@@ -231,7 +231,8 @@ mod tests {
                 let flags = "--sites 12 --invite 12 --quorum 9 --parameters 8000000";
                 let it = forecast(&format!("{flags} --clip-norm {clip_norm} --precision {precision}"));
                 let bits = [it.site_first_up_mb, it.site_up_mb, it.site_down_mb];
-                let is_near = bits.iter().zip([32.0, up, down]).all(|(bits, wanted)| (bits - wanted).abs() < 1.0);
+                let is_near =
+                    bits.iter().zip([32.0, up, down]).all(|(bits, wanted)| (bits - wanted).abs() < 1.0);
                 assert!(is_near, "{bits:?} under {clip_norm} at {precision}");
             }
         }

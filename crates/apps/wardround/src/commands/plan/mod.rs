@@ -10,12 +10,12 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use wardround_model::{DType, Layout, Optimizer, OptimizerSettings, Tensor};
+use wardround_plan::{ClipNorm, DEFAULT_PRECISION, PRECISIONS};
 use wardround_program::output::Output;
 use wardround_protocol::privacy::StudySize;
 use wardround_protocol::{
     DEFAULT_INCLUSION, MAX_COLLUDERS, MAX_INVITED, check_file_sizes, read_clip_norm, usual_colluders,
 };
-use wardround_plan::{ClipNorm, DEFAULT_PRECISION, PRECISIONS};
 
 use self::forecast::Forecast;
 use self::noise::{NoiseArgs, NoisePlan};
@@ -204,8 +204,15 @@ fn parse_clip_norm(text: &str) -> Result<ClipNorm> {
 fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
     let Forecast { colluders, neighbours, holders, threshold, counted, round_s, versions_per_hour, .. } =
         forecast;
-    let Forecast { site_first_up_mb, site_up_mb, site_down_mb, coordinator_in_gb, coordinator_out_gb, abort_chance, .. } =
-        forecast;
+    let Forecast {
+        site_first_up_mb,
+        site_up_mb,
+        site_down_mb,
+        coordinator_in_gb,
+        coordinator_out_gb,
+        abort_chance,
+        ..
+    } = forecast;
     let (records, training) = (100.0 * forecast.records_counted, 100.0 * forecast.training_kept);
     let aborts = match abort_chance {
         0.0 => format!("none in {} trials", forecast::TRIALS),

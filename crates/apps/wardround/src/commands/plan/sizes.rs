@@ -23,18 +23,25 @@ impl Sizes {
         let (terms, cohort) = (terms(args), Weights::of(vec![1; args.invite as usize]));
         let upload = |plan: &Plan| -> Result<_> {
             let encoding = Encoding::new(&terms, plan, cohort)?;
-            let marks_and_metrics = MARK_WIDTH.bytes(terms.tensors.len()) + size_of::<u32>() * Evaluation::WORDS;
+            let marks_and_metrics =
+                MARK_WIDTH.bytes(terms.tensors.len()) + size_of::<u32>() * Evaluation::WORDS;
             Ok((committed_bytes(&encoding.statement(1)) + marks_and_metrics as f64, encoding.bound()))
         };
         let (first_upload, bound) = upload(&estimate::first_plan())?;
         let (upload, _) = upload(&estimate::settled_plan(&terms, bound))?;
-        Ok(Self { first_upload, upload, step: estimate::step_bytes(&terms, args.parameter_bytes as usize) as f64 })
+        Ok(Self {
+            first_upload,
+            upload,
+            step: estimate::step_bytes(&terms, args.parameter_bytes as usize) as f64,
+        })
     }
 }
 
 /// The length of every upload in a study with this differential privacy.
 pub fn noised_upload(privacy: &Privacy) -> Result<f64> {
-    Ok(committed_bytes(noised_encoding(privacy, &Terms::uniform([privacy.values as usize], 1.0))?.statement()))
+    Ok(committed_bytes(
+        noised_encoding(privacy, &Terms::uniform([privacy.values as usize], 1.0))?.statement(),
+    ))
 }
 
 fn terms(args: &Args) -> Terms {

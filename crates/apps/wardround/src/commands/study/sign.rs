@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use wardround_identity::{Name, Root, Time};
+use wardround_plan::ClipNorm;
 use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{CapPermit, Definition, Restoration, RetryWaiver};
-use wardround_plan::ClipNorm;
 
 use super::series::Run;
 use crate::plain_words::weight_cap::TypicalSite;

@@ -1,0 +1,85 @@
+//! A study without masks or proofs: each site encodes its update, and the sum of the integers makes the next version.
+#![allow(dead_code, reason = "each test program uses a part")]
+
+use wardround_encoding::{Contribution, Encoding, MARK_WIDTH, Repeat, Review, Trained};
+use wardround_model::{Model, Next, Optimizer, StepError, Stepper, Update, UpdateLimits};
+use wardround_plan::{DEFAULT_PRECISION, Forecast, RepeatCause, Weights};
+use wardround_proofs::Rows;
+use wardround_words::Words;
+
+pub const WEIGHTS: [u32; 3] = [1, 1, 2];
+
+pub struct Study {
+    pub model: Model,
+    pub state: Option<Vec<u8>>,
+    pub optimizer: Optimizer,
+    pub limits: UpdateLimits,
+    pub precision: f64,
+    pub forecast: Forecast,
+    pub repeats: Vec<RepeatCause>,
+}
+
+impl Study {
+    pub fn new(model: Model, optimizer: Optimizer, limit: f32) -> Self {
+        let (limits, precision) = (UpdateLimits::uniform(limit), DEFAULT_PRECISION);
+        Self {
+            model,
+            state: None,
+            optimizer,
+            limits,
+            precision,
+            forecast: Forecast::default(),
+            repeats: Vec::new(),
+        }
+    }
+
+    /// Saves a version from one update for each of the [`WEIGHTS`], and checks that its compact step leads to it.
+    pub fn save(&mut self, updates: &[Update]) -> Next {
+        for _ in 0..6 {
+            match self.attempt(updates) {
+                Ok((next, forecast)) => {
+                    let old = std::mem::replace(&mut self.model, Model::parse(next.model.clone()).unwrap());
+                    if let Some(step) = &next.compact_step {
+                        assert!(old.after_compact_step(step).unwrap() == next.model);
+                    }
+                    (self.state, self.forecast) = (next.state.clone(), forecast);
+                    return next;
+                }
+                Err(Repeat { cause, next }) => {
+                    self.repeats.push(cause);
+                    self.forecast = next;
+                }
+            }
+        }
+        panic!("the study has stopped: {:?}", self.repeats)
+    }
+
+    fn attempt(&self, updates: &[Update]) -> Result<(Next, Forecast), Repeat> {
+        let terms = self.model.layout().terms(&self.limits, self.precision, &self.optimizer);
+        let encoding = Encoding::new(&terms, &self.forecast.plan, Weights::of(WEIGHTS)).unwrap();
+        let layout = encoding.layout();
+        let mut sum = vec![0; layout.values() as usize + layout.classes()];
+        let mut marks = Words::zeros(MARK_WIDTH, terms.tensors.len());
+        for (seed, (update, weight)) in (0..).zip(updates.iter().zip(WEIGHTS)) {
+            let trained = Trained { update, base: &self.model };
+            let upload = encoding.encode(Contribution { trained, sums: &[], weight, seed }).unwrap();
+            for row in layout.rows() {
+                let mut integers = vec![0; row.len];
+                upload.read(&row, &mut integers).unwrap();
+                sum[row.first_value as usize..].iter_mut().zip(integers).for_each(|(sum, it)| *sum += it);
+            }
+            marks.add(&upload.marks(&[seed as u8; 32]));
+        }
+        let opening = match encoding.review(&self.forecast, &sum[layout.values() as usize..], &WEIGHTS, 1) {
+            Review::Open(opening) => opening,
+            Review::Repeat(repeat) => return Err(repeat),
+            other => panic!("{other:?}"),
+        };
+        let (optimizer, state) = (self.optimizer, self.state.as_deref());
+        let stepper = Stepper { optimizer, base: &self.model, state, compact_steps: true };
+        stepper.by_sum(&opening, &sum, &marks).map_err(|error| match error {
+            StepError::Repeat(repeat) => repeat,
+            other => panic!("{other}"),
+        })
+    }
+}
