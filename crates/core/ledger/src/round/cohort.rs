@@ -61,14 +61,18 @@ impl Round {
         })
     }
 
+    /// The weight that the site dealt, if it is in the cohort.
+    pub fn weight_of(&self, site: &Name) -> Option<u32> {
+        Some(self.intake()?.dealt.member(site)?.dealing.body.weight)
+    }
+
     /// The weights of those of these sites that are in the cohort, by their enrolment numbers.
     pub(crate) fn weights<'a>(
         &self,
         sites: impl IntoIterator<Item = &'a Name>,
         roster: &Roster,
     ) -> BTreeMap<u32, u32> {
-        let weigh =
-            |site| Some((roster.get(site)?.number, self.intake()?.dealt.member(site)?.dealing.body.weight));
+        let weigh = |site| Some((roster.get(site)?.number, self.weight_of(site)?));
         sites.into_iter().filter_map(weigh).collect()
     }
 

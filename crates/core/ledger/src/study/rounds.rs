@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name, PublicKey};
-use wardround_plan::Forecast;
+use wardround_plan::{Forecast, RepeatCause};
 use wardround_protocol::{AbortReason, Event, Refusal, SiteMessage};
 
 use super::{Shared, Study};
@@ -105,6 +105,7 @@ impl Study {
                 shared.audit.record(Event::Recalibrated { round: number, cause });
                 self.encoding_record.note_repeated(number, cause);
                 self.forecast = next;
+                self.attempts.held_by_bound += u32::from(cause == RepeatCause::BoundsFixed);
                 self.abort(number, AbortReason::Recalibrate, shared)
             }
             Decision::Investigate(inquiry) => {
