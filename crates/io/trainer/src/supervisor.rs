@@ -5,7 +5,7 @@ use std::future::pending;
 use std::io;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
@@ -219,9 +219,18 @@ impl Supervisor {
         let local_bytes = local.map(|(_, bytes)| bytes.len()).sum();
         let answer =
             running.reader.answer(task.round, &layout, &metrics, task.spare_words, local_bytes, unit);
+        // An answer can come before the task is written. Ending then would cut the task off, and the trainer would read
+        // the next one as the rest of this model.
+        let written = Notify::new();
+        let answer = async {
+            let answer = answer.await?;
+            written.notified().await;
+            Ok(answer)
+        };
         let instruct = async {
             // If a write fails, the reading side finds out why.
             let _ = running.writer.task(task, given).await;
+            written.notify_one();
             reply.closed().await;
             let _ = running.writer.cancel().await;
             pending().await

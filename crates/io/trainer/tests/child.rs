@@ -118,6 +118,24 @@ async fn a_trainer_that_asked_twice_does_not_stay_a_task_behind() {
     assert_eq!(soon(trainer.train(Task { round: 6, ..task() })).await.unwrap().update, [1.0]);
 }
 
+/// The model is larger than the socket's buffer, so the second request is read while the first task is being written.
+#[tokio::test]
+async fn a_task_that_is_skipped_early_is_still_written_whole() {
+    let script = r#"
+        say '{"kind":"ready","samples":7}\n{"kind":"ready","samples":7}\n'
+        sleep 0.2; read -r line; bytes=${line##*:}; head -c ${bytes%\}} > large
+        read -r line; signal task "$line"; cat > rest"#;
+    let (mut trainer, dir) = start(script, PATIENT);
+    let model = Model::from_tensors([(Tensor::new("w", [1 << 20], DType::F32), vec![0; 4 << 20])]).unwrap();
+    let large = Task { model: model.clone(), ..task() };
+    assert_eq!(soon(trainer.train(large)).await.err(), Some(Failure::Skipped));
+    tokio::select! {
+        _ = trainer.train(Task { round: 6, ..task() }) => panic!("the script answers nothing"),
+        line = signalled(&dir, "task") => assert!(line.contains(r#""round":6"#), "{line}"),
+    }
+    assert_eq!(std::fs::read(dir.path().join("large")).unwrap(), model.bytes().to_vec());
+}
+
 #[tokio::test]
 async fn bad_answers_are_named_and_need_no_restart() {
     let script = r#"
