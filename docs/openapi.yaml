@@ -929,12 +929,13 @@ components:
           type: object
           additionalProperties: {type: [object, "null"]}
     Recovery:
-      description: The list `waiting_for` is empty once the node has heard enough replicas. The list `foreign` has the replicas whose data folders belong to another cluster than its own.
+      description: The list `waiting_for` is empty once the node has heard enough replicas. The list `foreign` has the replicas whose data folders belong to another cluster than its own. The list `kits_ahead` has the nodes whose kits record entries that no answering replica has.
       type: object
       properties:
         node: {$ref: "#/components/schemas/Count"}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/Count"}}
         foreign: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        kits_ahead: {type: array, items: {$ref: "#/components/schemas/Count"}}
     Health:
       description: The study's remaining versions will take `bytes_to_come` of the disk.
       type: object

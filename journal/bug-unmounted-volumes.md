@@ -1,6 +1,6 @@
 # A start with most volumes unmounted can give up saved versions
 
-**This bug is open.** Release 0.3.0 has it too.
+**This bug is fixed for nodes that can write to their kits, and open for the others.** Release 0.3.0 has it for all.
 
 **How it shows.** [An independent review](attacking-the-migration.md) found it. Two of three replicas start while their volumes are not mounted, so their data folders are empty. The cluster starts from the third disk, which may lag, and so gives up the versions that only the other two have.
 When the volumes are put back, a node stops if its snapshot holds a given-up entry and the new history's snapshot is not beyond its own. [The start can then be undone](../docs/runbook.md#a-forced-start-gave-entries-up).
@@ -8,9 +8,18 @@ Otherwise the node's log is replaced. It [sets the audit lines and the models as
 
 **The cause.** Empty folders on a majority are how an operator [chooses the disks that are left](../docs/runbook.md#when-most-disks-are-lost), and how a restored backup spreads. The runbook's steps, which move two folders away and start the nodes with their usual commands, leave exactly what two unmounted volumes leave.
 
-**What to do.** Have the service manager start a node only once its volume is mounted, as systemd's `RequiresMountsFor=` does, or make the bare mount point unwritable for the node.
+**The fix.** Each node notes in its kit the term and index of the last entry that wrote an audit line. This *milestone* existed already, but only for a growth beyond three replicas. A node does not start from logs that end before its own milestone or a peer's.
+So two empty folders still follow a survivor that has everything, as the runbook and the frozen promise D16 ask, and they wait exactly when something confirmed would be lost. `status` names the kits. The same rule stops `--trust-disk` on a disk that a kit shows to be old.
 
-**What we have considered.** None of these was built.
+- The note is one unsynced write of one sector, made before the entry's outcome is answered. It is synced once a second, so it adds no sync to a round.
+- The term is compared first. An index alone would let a deposed leader's uncommitted tail pass, and would let an old kit block the history after a forced start.
+- Peers hear only the milestone with which a node started. A current one could be ahead of the position in the same answer, and would hold up a restart under load.
+
+**What is left.** A node with a read-only kit has nowhere to keep the note, and warns of that. A power cut can take back the last second of it, which matters only if the survivor lacks nothing older.
+
+**What to do with read-only kits.** Have the service manager start a node only once its volume is mounted, as systemd's `RequiresMountsFor=` does, or make the bare mount point unwritable for the node.
+
+**What we have considered.** None of these was built. The third was begun, until we saw that the frozen check of the promises wipes two disks beside a current one and expects no operator.
 
 | Design | Why not |
 |---|---|
@@ -18,4 +27,6 @@ Otherwise the node's log is replaced. It [sets the audit lines and the models as
 | A returning node stops whenever its log has entries that a later history lacks | After a truthful `--trust-disk`, such entries may never have been committed, and that replica must rejoin as it is. The cluster would also have gone on from the older version by then. |
 | Empty folders on a majority wait for an option, which says that the disks are lost | This would fix it. But it changes the documented steps for lost disks, so scripts that follow them would wait for good. |
 
-**The test.** `test_a_saved_version_outlasts_a_start_without_two_volumes` in [`test_open_disks.py`](../python/tests/test_open_disks.py).
+**The test.** [`test_unmounted_volumes.py`](../python/tests/test_unmounted_volumes.py) has the fixed case, the way to give versions up, and the expected failure with kits that cannot be written. The earlier test waited for the cluster to start from the third disk, so it became that expected failure.
+
+**Changed tests.** Four tests give entries up on purpose: two in `test_damaged_logs.py`, the `lagging_disk` case in `test_same_model.py`, and `models_and_audit_lines_that_the_cluster_has_forgotten_are_set_aside`. The milestones now stopped them, so each first deletes those files, as the runbook says. Their assertions are unchanged.

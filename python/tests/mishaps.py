@@ -99,6 +99,11 @@ class Mishaps(Alliance):
         for seen in (self.folder / kit).glob("seen-*"):
             seen.unlink()
 
+    def delete_milestones(self) -> None:
+        """The runbook's step that lets a cluster go on from logs which lack something."""
+        for path in self.folder.glob("node-*/milestone.json"):
+            path.unlink()
+
     def restore(self) -> None:
         """Loses every node, and follows "Restore" in `docs/operations.md` as far as starting the new ones."""
         self.lose(*NODES)

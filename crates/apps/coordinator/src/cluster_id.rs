@@ -18,7 +18,7 @@ use wardround_audit::Store;
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit, codec};
 use wardround_ledger::NodeId;
-use wardround_replica::Mending;
+use wardround_replica::{Mending, Place};
 
 use crate::milestone::Milestones;
 
@@ -140,8 +140,8 @@ impl ClusterId {
     ///
     /// `founds` says that none of them has a log, and that this node is the one to draw a new cluster's id. A node that
     /// has only just got its id is told no, since the gate may have counted the answers of another cluster's nodes.
-    /// So is one whose best log, which ends at `last_index`, falls short of a milestone.
-    pub fn settle(&self, disk: &Disk, kit: &Kit, founds: bool, last_index: u64) -> io::Result<bool> {
+    /// So is one whose best log, which ends at `last`, falls short of a milestone.
+    pub fn settle(&self, disk: &Disk, kit: &Kit, founds: bool, last: Place) -> io::Result<bool> {
         let mut state = self.state.lock();
         let State { own, hold, heard } = &mut *state;
         let Some(Claim { id, .. }) = own.clone() else {
@@ -154,7 +154,7 @@ impl ClusterId {
             *hold = Hold::Borrowed;
             return Ok(false);
         }
-        if !self.milestones.are_reached(&id, last_index) {
+        if !self.milestones.are_reached(&id, last) {
             return Ok(false);
         }
         if *hold != Hold::Marked {

@@ -1,36 +1,45 @@
-//! A *milestone* is a node's note that the log once reached a certain entry, which gave the cluster more than three replicas.
+//! A *milestone* is a node's note of the last entry that it applied and that wrote an audit line.
 //!
-//! Five replicas may lose two disks. If those go back to the time of three, and the third of that time has been replaced
-//! and is started on an empty folder, no log among them knows of the growth. So each node keeps a milestone in its kit,
-//! which outlives its data folder, and sends it with every answer. A node does not start from logs that end before a
+//! Each node keeps it in its kit, which outlives its data folder. A node does not start from logs that end before a
 //! milestone. That never holds up a sound cluster, because its best log has every entry that was ever committed.
+//! It does hold up a majority whose volumes are not mounted, if the other disks lag, and old copies of a cluster that has
+//! since grown. No log among those knows what it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tracing::{error, warn};
-use wardround_identity::Kit;
+use wardround_identity::{Kit, KitError};
 use wardround_ledger::NodeId;
 use wardround_planted::{Bug, is_planted};
+use wardround_replica::Place;
+use wardround_threads::blocking;
 
-/// Holds the milestone of the node that answers, if it has one.
+use crate::peers::Peers;
+
+/// Holds the milestone with which the answering node started. Its log shows whatever it has noted since.
 pub const HEADER: HeaderName = HeaderName::from_static("wardround-milestone");
-/// Up to this many replicas may lose only one disk, which the recovery gate copes with.
-const FEW_REPLICAS: usize = 3;
+/// A power cut can take back this much of a milestone. A sync for each one would slow every round.
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 /// This node's milestone, and those of its peers.
 #[derive(Default)]
-pub struct Milestones(Mutex<State>);
+pub struct Milestones {
+    at_start: Option<Milestone>,
+    state: Mutex<State>,
+}
 
 #[derive(Default)]
 struct State {
-    own: Option<Milestone>,
     /// What came with each replica's latest answer to Raft.
     heard: BTreeMap<NodeId, Option<Milestone>>,
-    /// The milestone that keeps this node from starting.
-    missed: Option<Milestone>,
+    /// The milestones that keep this node from starting, by whose they are. This node's own is under `None`.
+    missed: BTreeMap<Option<NodeId>, Milestone>,
+    needs_sync: bool,
+    has_warned: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -39,73 +48,116 @@ pub(crate) struct Milestone {
     cluster: String,
     index: u64,
     replicas: BTreeSet<NodeId>,
+    #[serde(default)]
+    term: u64,
+}
+
+/// Makes the milestone outlast a power cut, for as long as the node runs.
+pub async fn keep_synced(kit: Kit, peers: Peers) {
+    let milestones = &peers.cluster_id().milestones;
+    loop {
+        tokio::time::sleep(SYNC_INTERVAL).await;
+        if std::mem::take(&mut milestones.state.lock().needs_sync) {
+            let kit = kit.clone();
+            milestones.warn_once_of(blocking(move || kit.sync_milestone()).await);
+        }
+    }
 }
 
 impl Milestones {
     pub fn of(kit: &Kit) -> Self {
-        let own = kit.milestone().and_then(|text| serde_json::from_str(&text).ok());
-        Self(Mutex::new(State { own, ..State::default() }))
+        Self {
+            at_start: kit.milestone().and_then(|text| serde_json::from_str(&text).ok()),
+            ..Self::default()
+        }
     }
 
-    /// Takes note of the replicas as the entry at `index` has left them. It may block.
-    pub fn note(&self, kit: &Kit, cluster: &str, index: u64, replicas: &BTreeSet<NodeId>) {
-        let mut state = self.0.lock();
-        let is_known =
-            |own: &Milestone| own.cluster == cluster && (own.index >= index || own.replicas == *replicas);
-        if replicas.len() <= FEW_REPLICAS || state.own.as_ref().is_some_and(is_known) {
-            return;
-        }
-        let milestone = Milestone { cluster: cluster.to_owned(), index, replicas: replicas.clone() };
-        let text = milestone.text();
-        state.own = Some(milestone);
-        drop(state);
-        if let Err(error) = kit.store_milestone(&text) {
-            warn!(%error, "the kit cannot record that the cluster has grown; destroy it when this node is removed");
+    /// Takes note of an applied entry, and of the replicas as it has left them. It may block.
+    pub fn note(&self, kit: &Kit, cluster: String, place: Place, replicas: BTreeSet<NodeId>) {
+        let is_replayed = self.at_start.as_ref().is_some_and(|own| own.is_beyond(&cluster, place));
+        if !is_replayed {
+            let milestone = Milestone { cluster, index: place.index, replicas, term: place.term };
+            self.warn_once_of(kit.store_milestone(&milestone.text()));
+            self.state.lock().needs_sync = true;
         }
     }
 
     /// The value of [`HEADER`] in this node's responses.
     pub fn header(&self) -> Option<HeaderValue> {
-        self.0.lock().own.as_ref()?.text().parse().ok()
+        self.at_start.as_ref()?.text().parse().ok()
     }
 
     /// Takes note of the headers with which a replica has answered Raft.
     pub fn hear(&self, replica: NodeId, headers: &HeaderMap) {
         let theirs = headers.get(HEADER).and_then(|value| serde_json::from_slice(value.as_bytes()).ok());
-        self.0.lock().heard.insert(replica, theirs);
+        self.state.lock().heard.insert(replica, theirs);
     }
 
-    /// Whether a log that ends at `last_index` has reached every milestone that is known of this cluster.
-    pub fn are_reached(&self, cluster: &str, last_index: u64) -> bool {
+    /// Whether a log that ends at `last` has reached every milestone that is known of this cluster.
+    pub fn are_reached(&self, cluster: &str, last: Place) -> bool {
         // The bugs that are planted in the rule for growth would otherwise be hidden by this second defence.
         if [Bug::NoMilestones, Bug::GrowthNotHeld, Bug::FormerReplicasForgotten].into_iter().any(is_planted) {
             return true;
         }
-        let State { own, heard, missed } = &mut *self.0.lock();
-        let known = heard.values().chain([&*own]).flatten().filter(|known| known.cluster == cluster);
-        let beyond = known.filter(|known| known.index > last_index).max_by_key(|known| known.index).cloned();
-        if let Some(Milestone { index, replicas, .. }) = beyond.as_ref().filter(|_| missed.is_none()) {
+        let State { heard, missed, .. } = &mut *self.state.lock();
+        let known = heard.iter().map(|(&node, theirs)| (Some(node), theirs)).chain([(None, &self.at_start)]);
+        let beyond: BTreeMap<_, _> = known
+            .filter_map(|(node, milestone)| Some((node, milestone.clone()?)))
+            .filter(|(_, milestone)| milestone.is_beyond(cluster, last))
+            .collect();
+        if let Some(Milestone { index, replicas, .. }) = furthest(&beyond).filter(|_| missed.is_empty()) {
             error!(
-                "the logs of the replicas that answer are old copies: they end at entry {last_index}, but a kit \
-                 records that the replicas were {replicas:?} at entry {index}. Start the cluster's other replicas"
+                "the logs of the replicas that answer are old copies: they end at entry {}, but a kit records that the \
+                 replicas {replicas:?} had reached entry {index}. Start each of them on its own data folder, with its \
+                 volume mounted; see NoLeader in docs/runbook.md",
+                last.index
             );
         }
         *missed = beyond;
-        missed.is_none()
+        missed.is_empty()
     }
 
-    /// The replicas that have not answered, of a milestone that keeps this node from starting.
+    /// The replicas that have not answered, of the furthest milestone that keeps this node from starting.
     pub fn silent_replicas(&self, this_node: NodeId) -> Vec<NodeId> {
-        let State { heard, missed, .. } = &*self.0.lock();
-        let replicas = missed.iter().flat_map(|missed| &missed.replicas).copied();
+        let State { heard, missed, .. } = &*self.state.lock();
+        let replicas = furthest(missed).into_iter().flat_map(|missed| &missed.replicas).copied();
         replicas.filter(|id| *id != this_node && !heard.contains_key(id)).collect()
+    }
+
+    /// The nodes whose milestones keep this node from starting.
+    pub fn kits_ahead(&self, this_node: NodeId) -> Vec<NodeId> {
+        self.state.lock().missed.keys().map(|node| node.unwrap_or(this_node)).collect()
+    }
+
+    fn warn_once_of(&self, written: Result<(), KitError>) {
+        if let Err(error) = written
+            && !std::mem::replace(&mut self.state.lock().has_warned, true)
+        {
+            warn!(
+                %error,
+                "the kit cannot record how far the log has come, so this node cannot tell an unmounted volume from a lost \
+                 disk; make the kit writable, or else destroy it when this node is removed"
+            );
+        }
     }
 }
 
 impl Milestone {
+    fn place(&self) -> Place {
+        Place { term: self.term, index: self.index }
+    }
+
+    fn is_beyond(&self, cluster: &str, place: Place) -> bool {
+        self.cluster == cluster && self.place() > place
+    }
+
     fn text(&self) -> String {
         serde_json::to_string(self).expect("it has only text and numbers")
     }
+}
+
+fn furthest(milestones: &BTreeMap<Option<NodeId>, Milestone>) -> Option<&Milestone> {
+    milestones.values().max_by_key(|milestone| milestone.place())
 }
 
 #[cfg(test)]
@@ -114,18 +166,37 @@ mod tests {
 
     use super::*;
 
+    fn at(term: u64, index: u64) -> Place {
+        Place { term, index }
+    }
+
     #[test]
-    fn a_milestone_holds_up_only_shorter_logs_of_its_own_cluster_and_no_replay_lowers_it() {
+    fn a_milestone_holds_up_only_lesser_logs_of_its_own_cluster_and_no_replay_lowers_it() {
         let address = |id| NodeAddress { id, url: format!("https://node-{id}"), voter: true };
-        let kit = Root::generate((1..=3).map(address).collect()).node_kit(1, &Terms::default());
-        let (theirs, ours) = (Milestones::default(), Milestones::default());
-        for (index, replicas) in [(5, 3), (10, 4), (20, 5), (21, 5), (10, 4), (30, 3)] {
-            theirs.note(&kit, "grown", index, &(1..=replicas).collect());
+        let folder = tempfile::tempdir().unwrap();
+        Root::generate((1..=3).map(address).collect())
+            .node_kit(3, &Terms::default())
+            .save(folder.path())
+            .unwrap();
+        let kit = Kit::load(folder.path()).unwrap();
+        for places in
+            [&[(at(1, 5), 3), (at(2, 1000), 4), (at(2, 2000), 5)][..], &[(at(1, 5), 3), (at(2, 1000), 4)]]
+        {
+            let started = Milestones::of(&kit);
+            for &(place, replicas) in places {
+                started.note(&kit, "grown".into(), place, (1..=replicas).collect());
+            }
         }
-        ours.hear(3, &HeaderMap::from_iter([(HEADER, theirs.header().unwrap())]));
-        assert!(!ours.are_reached("grown", 19));
-        assert_eq!(ours.silent_replicas(1), [2, 4, 5]);
-        assert!(ours.are_reached("grown", 20));
-        assert!(ours.are_reached("restored", 0));
+        let ours = Milestones::default();
+        ours.hear(3, &HeaderMap::from_iter([(HEADER, Milestones::of(&kit).header().unwrap())]));
+        assert!(!ours.are_reached("grown", at(2, 1999)));
+        assert_eq!((ours.silent_replicas(1), ours.kits_ahead(1)), (vec![2, 4, 5], vec![3]));
+        assert!(
+            !ours.are_reached("grown", at(1, 9000)),
+            "a deposed leader's long tail does not hold the entry"
+        );
+        assert!(ours.are_reached("grown", at(2, 2000)) && ours.kits_ahead(1).is_empty());
+        assert!(ours.are_reached("grown", at(1_000_000, 7)), "a forced start has given the entry up");
+        assert!(ours.are_reached("restored", at(1, 0)));
     }
 }

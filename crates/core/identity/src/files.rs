@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use rustix::process::geteuid;
@@ -113,6 +113,24 @@ impl<'a> Folder<'a> {
     pub fn write(self, name: &str, text: &str) -> Result<(), KitError> {
         let path = self.path.join(name);
         self.replace(&path, text).map_err(|cause| KitError::Unwritable { path, cause })
+    }
+
+    /// Writes a short text over the file's last, with no sync. It is padded to one sector, which a disk writes whole.
+    pub fn overwrite(self, name: &str, text: &str) -> Result<(), KitError> {
+        let (path, sector) = (self.path.join(name), format!("{text:<511}\n"));
+        if !self.has(name) {
+            return self.write(name, &sector);
+        }
+        let file = fs::OpenOptions::new().write(true).open(&path);
+        file.and_then(|file| file.write_all_at(sector.as_bytes(), 0))
+            .map_err(|cause| KitError::Unwritable { path, cause })
+    }
+
+    pub fn sync(self, name: &str) -> Result<(), KitError> {
+        let path = self.path.join(name);
+        fs::File::open(&path)
+            .and_then(|file| file.sync_data())
+            .map_err(|cause| KitError::Unwritable { path, cause })
     }
 
     pub fn write_json(self, name: &str, value: &impl Serialize) -> Result<(), KitError> {

@@ -193,13 +193,18 @@ impl Kit {
         self.folder().map_or(Ok(()), |folder| folder.write(REMOVED, text))
     }
 
-    /// A node's note of how far the log had come when the replicas last changed. It outlives the node's data folder.
+    /// A node's note of how far the log has come. It outlives the node's data folder.
     pub fn milestone(&self) -> Option<String> {
         self.folder()?.read(MILESTONE, str::parse::<String>).ok()
     }
 
+    /// Only the first note waits for the disk. A later one outlasts a power cut once [`Self::sync_milestone`] has returned.
     pub fn store_milestone(&self, text: &str) -> Result<(), KitError> {
-        self.folder().map_or(Ok(()), |folder| folder.write(MILESTONE, text))
+        self.folder().map_or(Ok(()), |folder| folder.overwrite(MILESTONE, text))
+    }
+
+    pub fn sync_milestone(&self) -> Result<(), KitError> {
+        self.folder().map_or(Ok(()), |folder| folder.sync(MILESTONE))
     }
 
     /// A node renews its own certificate, for the same lifetime, so that a cluster can start after any outage.

@@ -75,6 +75,9 @@ pub struct Recovery {
     /// The replicas that it cannot hear because their data folders and its own belong to different clusters.
     #[serde(default)]
     pub foreign: Vec<u64>,
+    /// The nodes whose kits record that the log went further than any log that this node has heard of.
+    #[serde(default)]
+    pub kits_ahead: Vec<u64>,
 }
 
 /// One node's view of them all.

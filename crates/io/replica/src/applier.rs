@@ -15,7 +15,7 @@ use wardround_threads::spawn_blocking;
 
 use crate::Error;
 use crate::error::Failure;
-use crate::machine::ByteMachine;
+use crate::machine::{ByteMachine, Place};
 use crate::store::Store;
 use crate::types::{Entry, LogId, MAX_COMMANDS_PER_ENTRY, Snapshot, SnapshotMeta, Types};
 
@@ -99,7 +99,10 @@ impl Applier {
             EntryPayload::Normal(commands) => {
                 let machine = self.machine.clone();
                 let indexed = (entry.log_id.index * MAX_COMMANDS_PER_ENTRY as u64..).zip(commands.0);
-                let work = move || indexed.map(|(index, command)| machine.apply(index, &command)).collect();
+                let term = entry.log_id.leader_id.term;
+                let work = move || {
+                    indexed.map(|(index, command)| machine.apply(Place { term, index }, &command)).collect()
+                };
                 self.check(spawn_blocking(work).await)
             }
         }

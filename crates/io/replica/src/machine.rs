@@ -9,6 +9,15 @@ use serde::de::DeserializeOwned;
 
 use crate::codec::{decode, encode};
 
+/// Where a command is in the log. A log that ends at or after a committed command's place has that command, unless a
+/// forced start gave it up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// The term of the leader that logged it.
+    pub term: u64,
+    pub index: u64,
+}
+
 /// State in memory, rebuilt at each start from a snapshot and the log. One method runs at a time, and an error
 /// or a panic in any of them stops the node. Commands and outcomes are encoded with `postcard`.
 pub trait Machine: Send + Sync + 'static {
@@ -19,15 +28,15 @@ pub trait Machine: Send + Sync + 'static {
     /// probing, and nothing is written to the log. It is asked again about each later round, until the log has caught up.
     ///
     /// `is_new` says that neither this node nor those voters have a log, so
-    /// that starting would found a cluster. `last_index` is the highest index for [`Self::apply`] that the best of
+    /// that starting would found a cluster. `last` is the furthest place for [`Self::apply`] that the best of
     /// their logs can hold. It may block.
-    fn may_start(&self, _is_new: bool, _last_index: u64) -> io::Result<bool> {
+    fn may_start(&self, _is_new: bool, _last: Place) -> io::Result<bool> {
         Ok(true)
     }
 
-    /// Must be deterministic, and may block. `index` rises strictly from one command to the next, with gaps,
+    /// Must be deterministic, and may block. The place rises strictly from one command to the next, with gaps,
     /// and is the same on every node.
-    fn apply(&self, index: u64, command: Self::Command) -> io::Result<Self::Outcome>;
+    fn apply(&self, place: Place, command: Self::Command) -> io::Result<Self::Outcome>;
 
     /// Encodes all that has been applied. It may block.
     fn snapshot(&self) -> io::Result<Vec<u8>>;
@@ -45,26 +54,27 @@ pub trait Machine: Send + Sync + 'static {
 
 /// A [`Machine`] that deals in bytes, so that nothing but [`crate::Replica`] is generic.
 pub(crate) trait ByteMachine: Send + Sync {
-    fn may_start(&self, is_new: bool, last_index: u64) -> io::Result<bool>;
-    fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes>;
+    fn may_start(&self, is_new: bool, last: Place) -> io::Result<bool>;
+    fn apply(&self, place: Place, command: &[u8]) -> io::Result<Bytes>;
     fn snapshot(&self) -> io::Result<Vec<u8>>;
     fn prepare_to_restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
 }
 
 impl<M: Machine> ByteMachine for M {
-    fn may_start(&self, is_new: bool, last_index: u64) -> io::Result<bool> {
-        Machine::may_start(self, is_new, last_index)
+    fn may_start(&self, is_new: bool, last: Place) -> io::Result<bool> {
+        Machine::may_start(self, is_new, last)
     }
 
-    fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes> {
+    fn apply(&self, place: Place, command: &[u8]) -> io::Result<Bytes> {
         let command = decode(command).map_err(|error| {
+            let index = place.index;
             io::Error::other(format!(
                 "this release cannot read command {index} of the log ({error}), and may not skip it; run the newest \
                  release that any node of the cluster has run"
             ))
         })?;
-        Ok(encode(&Machine::apply(self, index, command)?)?.into())
+        Ok(encode(&Machine::apply(self, place, command)?)?.into())
     }
 
     fn snapshot(&self) -> io::Result<Vec<u8>> {
@@ -90,7 +100,7 @@ mod tests {
         type Command = Option<u8>;
         type Outcome = Option<u8>;
 
-        fn apply(&self, _: u64, command: Option<u8>) -> io::Result<Option<u8>> {
+        fn apply(&self, _: Place, command: Option<u8>) -> io::Result<Option<u8>> {
             Ok(command)
         }
 
@@ -105,9 +115,9 @@ mod tests {
 
     #[test]
     fn a_command_with_an_unknown_variant_or_one_more_field_is_not_applied() {
-        assert!(ByteMachine::apply(&Echo, 7, &[1, 9]).is_ok());
+        assert!(ByteMachine::apply(&Echo, Place { term: 1, index: 7 }, &[1, 9]).is_ok());
         for command in [&[2, 9][..], &[1, 9, 9]] {
-            let error = ByteMachine::apply(&Echo, 7, command).unwrap_err();
+            let error = ByteMachine::apply(&Echo, Place { term: 1, index: 7 }, command).unwrap_err();
             assert!(error.to_string().contains("cannot read command 7"), "{error}");
         }
     }

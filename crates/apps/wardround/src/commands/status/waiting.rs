@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use serde::Serialize;
 use wardround_client::{Client, Node};
+use wardround_protocol::Recovery;
 
 #[derive(Serialize)]
 pub struct Waiting {
@@ -26,15 +27,21 @@ impl Waiting {
         };
         let answers = join_all(client.nodes().into_iter().map(ask)).await;
         let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
-        let mut mismatch = None;
-        for answer in answers.into_iter().flatten().filter(|answer| !answer.waiting_for.is_empty()) {
+        let (mut mismatch, mut kits_ahead) = (None, BTreeSet::new());
+        let waits = |answer: &Recovery| !(answer.waiting_for.is_empty() && answer.kits_ahead.is_empty());
+        for answer in answers.into_iter().flatten().filter(waits) {
+            kits_ahead.extend(answer.kits_ahead);
             if !answer.foreign.is_empty() {
                 mismatch.get_or_insert(advice_on_folders(answer.node, &BTreeSet::from_iter(answer.foreign)));
             }
             restarted.insert(answer.node);
             silent.extend(answer.waiting_for);
         }
-        let advice = mismatch.unwrap_or_else(|| advice(&restarted, &silent));
+        let advice = match mismatch {
+            Some(advice) => advice,
+            None if kits_ahead.is_empty() => advice(&restarted, &silent),
+            None => advice_on_lost_entries(&kits_ahead),
+        };
         (!restarted.is_empty()).then_some(Self { advice, restarted, silent })
     }
 }
@@ -46,6 +53,15 @@ fn advice(restarted: &BTreeSet<u64>, silent: &BTreeSet<u64>) -> String {
          Start or reconnect {silent}, and the cluster goes on by itself. A node that has lost its disk counts as silent, even while it runs.\n\
          If you cannot, and a majority runs on disks that were neither wiped nor restored, start {restarted} once with --trust-disk.\n\
          Then replace {silent}, or reboot each such machine before it is reconnected. See NoLeader in docs/runbook.md."
+    )
+}
+
+fn advice_on_lost_entries(kits_ahead: &BTreeSet<u64>) -> String {
+    format!(
+        "The cluster waits for an operator: it had confirmed more than the logs of the replicas that answer hold, as milestone.json shows in the kit of {}.\n\
+         Check that every replica runs, that its volume is mounted and that --data names its own folder. Do not use --trust-disk.\n\
+         If those disks are gone for good, see \"When most disks are lost\" in docs/runbook.md.",
+        names(kits_ahead)
     )
 }
 

@@ -195,7 +195,7 @@ async fn a_node_that_catches_up_by_a_snapshot_sets_no_audit_lines_aside() {
     assert!(!names.iter().any(|name| name.starts_with("set-aside")), "{names:?}");
 }
 
-/// No cluster id can prevent this, since every log is put back to an earlier state of the same cluster.
+/// Nothing can prevent this, since every log is put back to an earlier state of the same cluster, and no kit has a milestone.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn models_and_audit_lines_that_the_cluster_has_forgotten_are_set_aside() {
     let (mut cluster, _agents) = running_study().await;
@@ -215,6 +215,8 @@ async fn models_and_audit_lines_that_the_cluster_has_forgotten_are_set_aside() {
 
     kill_all(&mut cluster).await;
     old_logs.into_iter().flatten().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    (1..=3)
+        .for_each(|id| fs::remove_file(cluster.office.path(&format!("node-{id}/milestone.json"))).unwrap());
     (1..=3).for_each(|id| cluster.start_node(id));
     eventually("node 1 sweeps", async || {
         let files = files_on(&cluster, 1);

@@ -339,11 +339,11 @@ impl StoreBuilder<Types, Store, Applier, (Writer, TempDir)> for Builder {
 struct Stateless;
 
 impl ByteMachine for Stateless {
-    fn may_start(&self, _: bool, _: u64) -> io::Result<bool> {
+    fn may_start(&self, _: bool, _: crate::Place) -> io::Result<bool> {
         Ok(true)
     }
 
-    fn apply(&self, _: u64, _: &[u8]) -> io::Result<Bytes> {
+    fn apply(&self, _: crate::Place, _: &[u8]) -> io::Result<Bytes> {
         Ok(Bytes::new())
     }
 

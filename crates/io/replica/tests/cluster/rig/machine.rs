@@ -102,11 +102,15 @@ impl Machine for List {
     /// The command's position in the list.
     type Outcome = usize;
 
-    fn may_start(&self, _: bool, _: u64) -> io::Result<bool> {
+    fn may_start(&self, _: bool, _: wardround_replica::Place) -> io::Result<bool> {
         Ok(!self.refuses_the_logs.load(Ordering::SeqCst))
     }
 
-    fn apply(&self, index: u64, command: Command) -> io::Result<usize> {
+    fn apply(
+        &self,
+        wardround_replica::Place { index, .. }: wardround_replica::Place,
+        command: Command,
+    ) -> io::Result<usize> {
         std::thread::sleep(command.work);
         let mut applied = self.applied.lock().unwrap();
         self.witness.see(applied.len(), (index, command.id));

@@ -1,0 +1,53 @@
+"""Two of three replicas start on empty folders, while the third disk lags by a version."""
+
+from alliance import NODES, SITES
+from cluster import wait_for
+from known_issue import known_issue, promise
+from mishaps import hashes
+from test_disks import who_waits
+
+
+def test_a_saved_version_outlasts_a_start_without_two_volumes(mishaps):
+    start_without_two_volumes(mishaps)
+    waiting = wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(3, "model list"), "an outcome")
+    assert "advice" in waiting, "the cluster has started from the third disk"
+    wait_for(lambda: "kit of node 1 and node 2" in who_waits(mishaps)["advice"], "`status` to name both kits")
+    assert 2 in versions_with_the_volumes_back(mishaps)
+
+
+def test_an_operator_can_give_up_what_only_the_lost_disks_had(mishaps):
+    start_without_two_volumes(mishaps)
+    mishaps.end("node-1", "node-2", "node-3")
+    mishaps.delete_milestones()
+    mishaps.start_nodes()
+    assert max(hashes(wait_for(lambda: mishaps.ask_afresh(1, "model list"), "the cluster"))) == 1
+
+
+@known_issue("unmounted-volumes")
+def test_it_outlasts_that_start_even_if_the_kits_cannot_be_written(mishaps):
+    for node in NODES:
+        (mishaps.folder / f"node-{node}/milestone.json").mkdir()
+    start_without_two_volumes(mishaps)
+    wait_for(lambda: mishaps.ask_afresh(3, "model list"), "the cluster to start from the third disk")
+    promise(2 in versions_with_the_volumes_back(mishaps), "version 2 was given up, though no disk was lost")
+
+
+def start_without_two_volumes(mishaps) -> None:
+    mishaps.begin()
+    mishaps.advance(1)
+    wait_for((mishaps.folder / "data-3/models" / mishaps.versions()[1]).exists, "node 3 to have version 1")
+    mishaps.end("node-3")
+    mishaps.advance(1)
+    mishaps.end("node-1", "node-2", *SITES)
+    for node in 1, 2:
+        (mishaps.folder / f"data-{node}").rename(mishaps.folder / f"volume-{node}")
+    mishaps.start_nodes()
+
+
+def versions_with_the_volumes_back(mishaps) -> dict:
+    mishaps.lose(1, 2)
+    for node in 1, 2:
+        (mishaps.folder / f"volume-{node}").rename(mishaps.folder / f"data-{node}")
+        mishaps.start_node(node)
+    listed = wait_for(lambda: mishaps.has_exited("node-1") or mishaps.ask_afresh(1, "model list"), "node 1")
+    return {} if listed is True else hashes(listed)
