@@ -61,11 +61,6 @@ impl Round {
         })
     }
 
-    /// The weight that the site dealt, if it is in the cohort.
-    pub fn weight_of(&self, site: &Name) -> Option<u32> {
-        Some(self.intake()?.dealt.member(site)?.dealing.body.weight)
-    }
-
     /// The weights of those of these sites that are in the cohort, by their enrolment numbers.
     pub(crate) fn weights<'a>(
         &self,
