@@ -68,7 +68,7 @@ impl Coordinator {
                     Effect::Caught { lie, .. } => drop(refusals.insert(site, lie)),
                     Effect::Send(SiteMessage::Confirm(confirm)) => {
                         self.confirmations.push((site, confirm.confirmation));
-                        self.releases.push((site, confirm.histogram_seeds.body));
+                        self.releases.push((site, confirm.report_seeds.body));
                     }
                     Effect::Send(SiteMessage::Release(signed)) => self.releases.push((site, signed.body)),
                     _ => {}
@@ -106,7 +106,7 @@ impl Coordinator {
     ) -> Refusals {
         let holders: Vec<_> = holders.into_iter().collect();
         let mut refusals = self
-            .tell(holders.clone(), Stage::Histograms, |_, _| SiteEvent::Endorsed(endorsement.clone().into()));
+            .tell(holders.clone(), Stage::Reports, |_, _| SiteEvent::Endorsed(endorsement.clone().into()));
         refusals
             .extend(self.tell(holders, Stage::Unmask, |_, _| SiteEvent::Opened(endorsement.clone().into())));
         refusals
@@ -150,7 +150,7 @@ impl Coordinator {
         (self.knows_a_seed(formed, VICTIM), self.knows(formed, VICTIM, Secret::MaskKey))
     }
 
-    /// The honest sites from whose update or size histograms all masks can be removed.
+    /// The honest sites from whose update or size report all masks can be removed.
     pub fn bare_sites(&self, formed: &Formed) -> Vec<usize> {
         let is_bare = |&site: &usize| {
             let mut neighbours = formed.context.ring.neighbours(self.play.ring_index_of(formed, site));
@@ -163,7 +163,7 @@ impl Coordinator {
     }
 
     fn knows_a_seed(&self, formed: &Formed, site: usize) -> bool {
-        self.knows(formed, site, Secret::SelfSeed) || self.knows(formed, site, Secret::HistogramSeed)
+        self.knows(formed, site, Secret::SelfSeed) || self.knows(formed, site, Secret::ReportSeed)
     }
 
     /// Tells a share's secret by its dealer's commitment, and not by what the holder was asked for.

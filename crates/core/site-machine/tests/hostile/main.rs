@@ -9,13 +9,15 @@ mod noise;
 mod old_key;
 #[path = "../play/mod.rs"]
 mod play;
+mod plans;
 mod repeats;
+mod rotations;
 mod sums;
 mod terms;
 
 use wardround_identity::Digest;
+use wardround_plan::{Clipping, Plan};
 use wardround_protocol::{Cohort, Committee, Context, Endorsement, Invitation, SiteEvent, Stage};
-use wardround_secagg::encoding::Calibration;
 use wardround_secagg::{HolderIndex, Ring};
 use wardround_site_machine::Misbehaviour::{self, *};
 
@@ -59,9 +61,9 @@ fn it_tells_holders_different_sets() {
     assert!(liar.bare_sites(&formed).is_empty());
 }
 
-/// Shares of histogram seeds need no endorsement. But the holders that gave them can no longer endorse another set.
+/// Shares of report seeds need no endorsement. But the holders that gave them can no longer endorse another set.
 #[test]
-fn it_collects_a_victims_histogram_seed_and_then_declares_it_absent() {
+fn it_collects_a_victims_report_seed_and_then_declares_it_absent() {
     let (mut liar, formed) = Coordinator::after_uploads();
     let threshold = liar.play.committee().threshold(COLLUDERS);
     let (first, second) = (1..threshold as usize, threshold as usize..HOLDERS);
@@ -171,8 +173,8 @@ fn it_tells_all_sites_but_a_victim_not_to_train() {
 /// With a far finer scale, the victim's update would stand out from the sum.
 #[test]
 fn it_shows_a_victim_different_scales() {
-    let coarse = Calibration::default().strict(30);
-    two_contexts_give_noise(Coordinator::new(Play::dealt()), |context| context.calibration = coarse);
+    let finer = Plan { clipping: Clipping { bound: Some(80), ..Clipping::default() }, ..Plan::default() };
+    two_contexts_give_noise(Coordinator::new(Play::dealt()), |context| context.plan = finer);
 }
 
 #[test]

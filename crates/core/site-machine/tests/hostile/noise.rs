@@ -1,11 +1,10 @@
 //! A coordinator that lies, in a study with differential privacy. It opens what sums it likes, and each has all the noise.
 
 use std::ops::Range;
-use std::thread;
 
 use wardround_identity::{Role, Terms};
-use wardround_protocol::privacy::{BadPrivacy, Noise, Privacy, Rho};
-use wardround_protocol::{SiteEvent, Stage};
+use wardround_protocol::privacy::{BadPrivacy, Privacy, Rho};
+use wardround_protocol::{Encoder, SiteEvent, Stage};
 use wardround_secagg::Secret;
 use wardround_site_machine::Misbehaviour;
 
@@ -138,19 +137,17 @@ fn a_site_that_is_restored_with_its_memory_cannot_be_made_to_bare_its_upload() {
 }
 
 #[test]
-fn an_upload_holds_nothing_but_the_noised_values_and_their_check_words_and_every_site_weighs_the_same() {
+fn an_upload_holds_nothing_but_the_noised_values_and_every_site_weighs_the_same() {
     let mut liar = Coordinator::new(Play::private(8.0, 10));
     liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
     liar.deal();
     let formed = liar.play.form();
     liar.place([VICTIM], &formed);
-    let (play, upload) = (&liar.play, liar.play.sent.uploads[&VICTIM].bytes.as_ref().unwrap());
-    let words = play.unmask_noised(&formed, VICTIM, play.stored[VICTIM].secrets().unwrap(), upload, |_| true);
-    let (checked, histogram_row) = words.split_at(NOISED_PARAMETERS + 128);
-    let lane =
-        |first| checked.iter().skip(first).step_by(128).fold(0u32, |sum, word| sum.wrapping_add(*word));
-    assert!((0..128).all(|first| lane(first) == 0));
-    assert_eq!(histogram_row, [0; 96]);
+    let play = &liar.play;
+    let words = first_values(&play.unmasked_rows(&formed, VICTIM, |_| true), usize::MAX);
+    assert_eq!(words.len(), NOISED_PARAMETERS);
+    let deviation = mean_square(&Vec::from_iter(words.into_iter().map(|word| word as f64))).sqrt();
+    assert!((0.95..1.05).contains(&(deviation / f64::from(play.privacy().noise_steps))), "{deviation}");
     assert!(play.sent.deals.values().all(|deal| deal.dealing.body.weight == 1));
 }
 
@@ -195,16 +192,7 @@ fn open_sum(
     let committee = SiteEvent::Committee(liar.play.committee().into());
     liar.play.tell_each(counted.clone(), Stage::Deal, |_, _| committee.clone());
     let formed = liar.play.form();
-    thread::scope(|scope| {
-        let draws = Vec::from_iter(
-            counted
-                .clone()
-                .map(|site| (site, scope.spawn(|| Noise::draw(&terms, wardround_gaussian::sample)))),
-        );
-        for (site, draw) in draws {
-            liar.play.step(site, liar.play.noised(draw.join().unwrap().add(&update(site), &mut rand::rng())));
-        }
-    });
+    counted.clone().for_each(|site| drop(liar.play.step(site, liar.play.noised(Some(update(site))))));
     liar.play.tell_each(counted.clone(), Stage::Upload, |play, site| {
         SiteEvent::Placement(play.placement(&formed, site))
     });
@@ -212,14 +200,13 @@ fn open_sum(
     liar.unmask(&liar.play.seal(&formed, &[]));
     assert!(counted.clone().all(|site| liar.knows(&formed, site, Secret::SelfSeed)));
 
-    let (play, mut sum) = (liar.play, vec![0u32; NOISED_PARAMETERS]);
-    for site in counted.filter(|site| !colluders.contains(site)) {
-        let (secrets, upload) =
-            (play.stored[site].secrets().unwrap(), play.sent.uploads[&site].bytes.as_ref().unwrap());
-        let words = play.unmask_noised(&formed, site, secrets, upload, |other| colluders.contains(&other));
-        sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
-    }
-    (play, sum.into_iter().map(|word| f64::from(word.cast_signed()) / terms.scale()).collect())
+    let (play, is_colluder) = (liar.play, |site| colluders.contains(&site));
+    let honest = counted.filter(|&site| !is_colluder(site));
+    let sum = add_up(honest.map(|site| play.unmasked_rows(&formed, site, is_colluder)));
+    let mut sum = Vec::from_iter(first_values(&sum, NOISED_PARAMETERS).iter().map(|&it| it as f64 / terms.scale()));
+    let Encoder::Noised(_, rotation) = play.format(&formed).encoder().clone() else { unreachable!() };
+    rotation.undo(&mut sum);
+    (play, sum)
 }
 
 fn mean_square(values: &[f64]) -> f64 {

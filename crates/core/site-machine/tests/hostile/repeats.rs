@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use wardround_identity::Digest;
-use wardround_protocol::{Placement, Stage, Version};
+use wardround_protocol::{Stage, Version};
 
 use crate::coordinator::{Coordinator, HONEST_HOLDERS, VICTIM};
 use crate::play::*;
-use crate::sums;
 
 /// Sites count versions and not sums, so `max_rounds` does not bound what a lying coordinator opens.
 #[test]
@@ -42,21 +41,12 @@ fn subtract_two_rounds() -> (f64, Vec<BTreeMap<usize, u32>>) {
         warnings.push(liar.play.sent.warnings.clone());
         let seal =
             if counts_victim { liar.play.seal(&formed, &[]) } else { liar.seal_without_victim(&formed) };
-        if !counts_victim {
-            liar.play.sent.uploads.remove(&VICTIM);
-        }
-        let mut words = sums::less_self_masks(&liar.play, |_| &formed);
-        if !counts_victim {
-            let Placement { context, own, neighbours } = liar.play.placement(&formed, VICTIM);
-            let neighbours =
-                Vec::from_iter(neighbours.iter().map(|other| (other.ring_index, other.end().key)));
-            let secrets = liar.play.stored[VICTIM].secrets().unwrap();
-            let masks = secrets.pairwise_masks(context.digest().as_bytes(), own.ring_index, &neighbours);
-            masks.unwrap().apply(0, &mut words);
-        }
+        let is_absent = |site| site == VICTIM && !counts_victim;
+        let counted = (0..SITES).filter(|&site| !is_absent(site));
+        let sum = add_up(counted.map(|site| liar.play.unmasked_rows(&formed, site, is_absent)));
         liar.unmask(&seal);
         assert_eq!(liar.secrets_of_victim(&formed), (counts_victim, !counts_victim));
-        opened.push(f64::from(words[0] as i32));
+        opened.push(first_values(&sum, 1)[0] as f64);
     }
     // The first sum is of 0.00 to 0.39, which gives the scale.
     ((opened[0] - opened[1]) * 7.8 / opened[0], warnings)

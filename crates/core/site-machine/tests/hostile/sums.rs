@@ -1,26 +1,21 @@
 //! What a sum looks like to a coordinator that is given every self seed.
 
-use crate::play::{Formed, PARAMETERS, Play};
+use crate::play::{Formed, PARAMETERS, Play, first_values};
 
-/// The sum of all uploads, each less its self mask in the context that its site was `shown`.
-pub fn less_self_masks<'a>(play: &Play, shown: impl Fn(usize) -> &'a Formed) -> Vec<u32> {
-    let mut sum = vec![0u32; PARAMETERS];
+/// The sum of all uploads, each less its self mask in the context that its site was `shown`. The words have 64 bits.
+pub fn less_self_masks<'a>(play: &Play, shown: impl Fn(usize) -> &'a Formed) -> Vec<i64> {
+    let mut sum = vec![0i64; PARAMETERS];
     for &site in play.sent.uploads.keys() {
-        let words = play.sent.uploads[&site].bytes.as_ref().unwrap().as_chunks().0;
-        sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(u32::from_le_bytes(*word)));
-        let (context, ring_index) = (shown(site).context.digest(), play.ring_index_of(shown(site), site));
-        let first_histogram = play.encoding(shown(site)).histogram_words().start;
-        let own =
-            play.stored[site].secrets().unwrap().own_masks(context.as_bytes(), ring_index, first_histogram);
-        own.negated().apply(0, &mut sum);
+        let values = first_values(&play.unmasked_rows(shown(site), site, |_| false), PARAMETERS);
+        sum.iter_mut().zip(values).for_each(|(sum, value)| *sum = sum.wrapping_add(value));
     }
     sum
 }
 
 /// Whether every bit is set in half of the words, to within eight standard deviations.
-pub fn is_noise(words: &[u32]) -> bool {
+pub fn is_noise(words: &[i64]) -> bool {
     let ones = |bit: u32| words.iter().filter(|&word| word >> bit & 1 == 1).count();
-    (0..32).all(|bit| ones(bit).abs_diff(words.len() / 2) < 4 * words.len().isqrt())
+    (0..64).all(|bit| ones(bit).abs_diff(words.len() / 2) < 4 * words.len().isqrt())
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn an_unreadable_shares_brings_a_complaint_that_names_its_dealer_and_costs_only_
         complaint.disclosure.as_ref(),
     );
     assert_eq!(culprit, Culprit::Dealer);
-    for secret in [Secret::HistogramSeed, Secret::SelfSeed] {
+    for secret in [Secret::ReportSeed, Secret::SelfSeed] {
         let shares = &play.sent.releases[&(0, secret)].body.shares;
         assert!(shares.indexed().all(|(other, share)| share.is_some() == (other != ring_index)));
     }

@@ -1,17 +1,20 @@
+use wardround_encoding::Review;
 use wardround_identity::{Digest, codec};
+use wardround_model::{Trained, Update};
+use wardround_plan::Forecast;
+use wardround_proofs::{Row, Total};
 use wardround_protocol::{Cursor, SiteEvent, Stage, WithdrawalCause};
-use wardround_secagg::encoding::Weights;
-use wardround_secagg::{ByRingIndex, Dealer, Pass, RingIndex, Secret, Unmasker};
+use wardround_secagg::{ByRingIndex, Dealer, Opened, Pass, RingIndex, Secret, Unmasker};
 use wardround_site_machine::Input;
 
 use crate::play::*;
 use crate::{NOTHING, kinds, withdrawal};
 
 #[test]
-fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
+fn the_released_shares_unmask_the_sum_of_the_counted_sites_and_it_opens_their_commitments() {
     let absent = [0, 7, 8, 30].map(RingIndex);
     let (mut play, formed) = Play::confirmed(&absent);
-    play.tell_each(0..HOLDERS, Stage::Histograms, |play, _| SiteEvent::Endorsed(play.endorsement().into()));
+    play.tell_each(0..HOLDERS, Stage::Reports, |play, _| SiteEvent::Endorsed(play.endorsement().into()));
     assert!(play.sent.releases.keys().all(|(_, secret)| *secret != Secret::SelfSeed));
     play.tell_each(0..HOLDERS, Stage::Unmask, |play, _| SiteEvent::Opened(play.endorsement().into()));
     let counted: Vec<_> = formed
@@ -22,26 +25,38 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
         .map(|p| play.site_at(&formed, p))
         .collect();
 
-    let encoding = play.encoding(&formed);
-    let mut sum = vec![0u32; encoding.words()];
-    for site in &counted {
-        let outgoing = &play.sent.uploads[site];
-        let bytes = outgoing.bytes.as_ref().unwrap();
-        assert_eq!(Digest::of(bytes), outgoing.upload.body.hash);
-        let words = bytes.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word));
-        sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
+    let (format, context, rng) = (play.format(&formed), &formed.context, &mut rand::rng());
+    let (layout, mut total) = (format.layout(), Total::new(format.layout(), *context.digest().as_bytes()));
+    for &site in &counted {
+        let outgoing = &play.sent.uploads[&site];
+        assert_eq!(Digest::of(outgoing.words.as_ref().unwrap()), outgoing.upload.body.hash);
+        play.prove(site);
+        total.add(&play.trailer(&formed, site).verify().unwrap()).unwrap();
     }
-    let (context, threshold) = (&formed.context, play.committee().threshold(COLLUDERS));
+    let sum = add_up(counted.iter().map(|&site| play.rows(&format, site)));
     assert!(!context.ring.is_complete());
-    let first_histogram = encoding.histogram_words().start;
-    let unmasker =
-        Unmasker { context: *context.digest().as_bytes(), ring: context.ring, threshold, first_histogram };
-    let masks = |pass| unmasker.unmask(pass, &dealers(&play, &formed, &absent, pass)).unwrap();
-    masks(Pass::Histograms).apply(0, &mut sum);
-    assert!(sum[first_histogram..].iter().all(|&histograms| histograms <= (counted.len() as u32) << 15));
-    masks(Pass::Updates).apply(0, &mut sum);
+    let threshold = play.committee().threshold(COLLUDERS);
+    let unmasker = Unmasker { context: *context.digest().as_bytes(), ring: context.ring, threshold };
+    let open = |pass| unmasker.unmask(pass, &dealers(&play, &formed, &absent, pass)).unwrap();
+    let unmasked = |opened: &Opened, row: usize| {
+        let mut words = sum[row].clone();
+        opened.masker(layout).apply(row, &mut words);
+        words.to_signed()
+    };
+    let reports = unmasked(&open(Pass::Reports), layout.report_row().unwrap());
+    assert!(reports.iter().all(|&count| count >= 0) && reports.iter().sum::<i64>() == counted.len() as i64);
 
-    let total = encoding.site_update(&sum, Weights::of(counted.iter().map(|_| 10)).total as u32).unwrap();
+    let opened = open(Pass::Reports).and(open(Pass::Updates));
+    let rows = |row: &Row, values: &mut [i64]| {
+        values.copy_from_slice(&unmasked(&opened, row.index));
+        Ok(())
+    };
+    let checked = total.check(0..layout.row_count(), rows, &opened.seeds(), rng).unwrap();
+    let (forecast, weights) = (Forecast::default(), vec![10; counted.len()]);
+    let Review::Open(opening) = format.planned().unwrap().review(&forecast, &reports, &weights, COLLUDERS) else {
+        panic!("the reports keep the sum closed");
+    };
+    let total = opening.decode_all(&checked).unwrap().mean.remove(0);
     let mean = counted.iter().map(|&site| site as f64 / 100.0).sum::<f64>() / counted.len() as f64;
     assert!(total.iter().all(|value| (value - mean).abs() < 1e-4), "{} is not {mean}", total[0]);
 }
@@ -83,7 +98,7 @@ fn a_lost_batch_brings_the_same_bytes_again_until_the_round_closes() {
     let voided = |voidings| Cursor { round: ROUND, stage: Stage::Upload, voidings };
     assert_eq!(kinds(&play.tell_at(0, voided(1), [])), ["upload"]);
     let again = &play.sent.uploads[&0];
-    assert_eq!((&again.upload, &again.bytes), (&first.upload, &first.bytes));
+    assert_eq!((&again.upload, &again.words), (&first.upload, &first.words));
     assert_eq!(kinds(&play.tell_at(0, voided(1), [])), NOTHING);
     assert_eq!(kinds(&play.tell_at(0, voided(2), [SiteEvent::Closed])), ["stop"]);
 }
@@ -98,7 +113,7 @@ fn a_site_goes_on_holding_after_it_withdraws_or_the_round_closes_on_it() {
     play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| {
         SiteEvent::Sealed(play.seal(&formed, &absent).into())
     });
-    play.tell_each(0..2, Stage::Histograms, |play, _| SiteEvent::Endorsed(play.endorsement().into()));
+    play.tell_each(0..2, Stage::Reports, |play, _| SiteEvent::Endorsed(play.endorsement().into()));
     play.tell_each(0..2, Stage::Unmask, |play, _| SiteEvent::Opened(play.endorsement().into()));
     assert_eq!(play.sent.releases.keys().filter(|(site, _)| *site < 2).count(), 2 * Secret::ALL.len());
 }
@@ -127,6 +142,14 @@ fn an_update_that_is_not_finite_or_beyond_the_limit_is_withdrawn_in_the_same_wor
         assert_eq!(withdrawal(&play.train(0, value)), Some(WithdrawalCause::OutOfRange));
         assert!(play.sent.uploads.is_empty());
     }
+}
+
+#[test]
+fn an_update_of_another_shape_is_withdrawn() {
+    let mut play = Play::dealt();
+    let trained = Trained { update: Update::from_flat(play.model.layout(), &[0.5]), evaluation: None, local: None };
+    let effects = play.step(0, Input::Trained { round: ROUND, base: play.model.clone(), trained });
+    assert_eq!(withdrawal(&effects), Some(WithdrawalCause::WrongShape));
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod honest_round;
 mod invitation_lies;
 #[path = "../play/mod.rs"]
 mod play;
+mod proofs;
 mod reboots;
 mod seal_lies;
 mod weight_caps;
@@ -51,11 +52,15 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::Send(SiteMessage::Confirm(_)) => "confirm",
         Effect::Send(SiteMessage::Release(_)) => "release",
         Effect::Send(SiteMessage::Withdraw(_)) => "withdraw",
-        Effect::Send(SiteMessage::Prove(_)) | Effect::Prove(_) => "prove",
-        Effect::CannotProve { .. } => "cannot give its proof",
+        Effect::Send(SiteMessage::Reply(_)) | Effect::Reply(_) => "reply",
+        Effect::CannotAnswer { .. } => "cannot answer",
         Effect::Send(SiteMessage::Complain(_)) => "complain",
         Effect::Train(_) => "train",
         Effect::KeepUp(_) => "keep up",
+        Effect::DrawNoise(_) => "draw noise",
+        Effect::Prepare(_) => "prepare",
+        Effect::Prove(_) => "prove",
+        Effect::Trailer { .. } => "trailer",
         Effect::Mask(_) => "mask",
         Effect::Upload(_) => "upload",
         Effect::UploadedAgain { .. } => "again",

@@ -62,7 +62,7 @@ fn a_site_that_reboots_after_masking_offers_the_same_upload_and_masks_no_other()
     let before = play.sent.uploads[&0].upload.clone();
     play.reboot(0);
     assert_eq!(kinds(&play.tell(0, Stage::Upload, play.story(&formed, 0))), ["upload"]);
-    assert_eq!((&play.sent.uploads[&0].upload, &play.sent.uploads[&0].bytes), (&before, &None));
+    assert_eq!((&play.sent.uploads[&0].upload, &play.sent.uploads[&0].words), (&before, &None));
     assert_eq!(kinds(&play.train(0, 0.9)), NOTHING);
 }
 

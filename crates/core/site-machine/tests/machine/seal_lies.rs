@@ -11,7 +11,7 @@ fn seal(play: &mut Play, holder: usize, seal: Seal) -> Vec<Effect> {
 }
 
 fn endorse(play: &mut Play, holder: usize, endorsement: Endorsement) -> Vec<Effect> {
-    play.tell(holder, Stage::Histograms, [SiteEvent::Endorsed(endorsement.into())])
+    play.tell(holder, Stage::Reports, [SiteEvent::Endorsed(endorsement.into())])
 }
 
 fn open(play: &mut Play, holder: usize, endorsement: Endorsement) -> Vec<Effect> {

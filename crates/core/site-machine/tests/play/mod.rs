@@ -4,18 +4,25 @@
 
 #![allow(dead_code, reason = "each test binary uses a part")]
 
+mod jobs;
+mod words;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Time};
-use wardround_model::{DType, Model, Tensor, Trained, UpdateLimits};
-use wardround_protocol::privacy::{Noise, Noised, Privacy, Request, StudySize, Unit};
+use wardround_model::{DType, Model, Tensor, Trained, Update, UpdateLimits};
+use wardround_protocol::privacy::{Privacy, Request, StudySize, Unit};
 use wardround_protocol::*;
-use wardround_secagg::encoding::Encoding;
-use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex, Secret, Secrets, shares_tree};
-use wardround_site_machine::{Effect, Identity, Input, Memory, Outgoing, Site};
+use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex, Secret, shares_tree};
+use wardround_site_machine::{Effect, Identity, Input, Memory, NoiseJob, Outgoing, Site};
+
+#[allow(unused_imports, reason = "each test binary uses a part")]
+pub use self::words::{add_up, first_values};
 
 /// Enough for a ring that is not the complete graph.
 pub const SITES: usize = 40;
@@ -40,6 +47,9 @@ pub struct Play {
     pub sites: Vec<Site>,
     /// Fixes the random draws of the next step.
     pub next_seed: Option<u64>,
+    /// The jobs that have been put off, each with its site.
+    pub noise_jobs: Vec<(usize, NoiseJob)>,
+    pub proof_jobs: Vec<(usize, Effect)>,
 }
 
 /// The latest of each thing that the sites sent, by site.
@@ -49,7 +59,10 @@ pub struct Sent {
     pub warnings: BTreeMap<usize, u32>,
     pub keys: BTreeMap<usize, Signed<Keys>>,
     pub deals: BTreeMap<usize, Deal>,
+    /// Each has its trailer, once the site has proven it.
     pub uploads: BTreeMap<usize, Outgoing>,
+    /// What the site had kept after the words.
+    pub records: BTreeMap<usize, Bytes>,
     pub confirmations: BTreeMap<usize, Signed<Confirmation>>,
     /// By site and secret.
     pub releases: BTreeMap<(usize, Secret), Signed<Release>>,
@@ -85,6 +98,7 @@ impl Play {
             max_weight: 100,
             least_weight_cap: Some(1),
             limits: UpdateLimits::uniform(1.0),
+            precision: 0.001,
             max_rounds: 100,
             privacy: None,
             metrics: Default::default(),
@@ -124,6 +138,8 @@ impl Play {
             approved,
             sites,
             next_seed: None,
+            noise_jobs: Vec::new(),
+            proof_jobs: Vec::new(),
         }
     }
 
@@ -134,13 +150,23 @@ impl Play {
         play
     }
 
-    /// A new play with noise for hospitals, on a smaller model, since noise is slow to draw. The clip is 1.
-    pub fn private(epsilon: f64, uploads: u32) -> Self {
+    /// A new play whose model has another size.
+    pub fn with_parameters(count: usize) -> Self {
         let mut play = Self::new();
-        let weights = (Tensor::new("w", [NOISED_PARAMETERS], DType::F32), vec![0x3c; 4 * NOISED_PARAMETERS]);
+        let weights = (Tensor::new("w", [count], DType::F32), vec![0x3c; 4 * count]);
         play.model = Model::from_tensors([weights]).unwrap();
         let (bytes, layout) = (play.model.bytes().len() as u64, layout_digest(play.model.layout()));
         play.invitation.base = Version { number: 3, hash: Digest::of(play.model.bytes()), bytes };
+        let fixed_part = fixed_part_digest(&Default::default(), play.model.bytes());
+        play.sign_charter(|charter| {
+            (charter.model_bytes, charter.layout, charter.fixed_part) = (bytes, layout, fixed_part);
+        });
+        play
+    }
+
+    /// A new play with noise for hospitals, on a smaller model, since noise is slow to draw. The clip is 1.
+    pub fn private(epsilon: f64, uploads: u32) -> Self {
+        let mut play = Self::with_parameters(NOISED_PARAMETERS);
         let request =
             Request { unit: Unit::Hospital, epsilon, delta: 1e-6, clip: 1.0, uploads: Some(uploads) };
         let size = StudySize {
@@ -148,13 +174,10 @@ impl Play {
             versions: 100,
             invite: SITES as u32,
             honest_sites: QUORUM - COLLUDERS,
-            colluders: 1,
             max_samples: 100,
         };
-        let fixed_part = fixed_part_digest(&Default::default(), play.model.bytes());
         play.sign_charter(|charter| {
-            charter.fixed_part = fixed_part;
-            (charter.model_bytes, charter.layout, charter.least_training_ms) = (bytes, layout, 60_000);
+            charter.least_training_ms = 60_000;
             charter.privacy = Some(Privacy::new(request, size).unwrap());
         });
         play
@@ -174,6 +197,7 @@ impl Play {
         self.invitation.charter = self.root.sign(charter);
         let reboot = |(kit, memory): (_, &Memory)| boot(kit, self.approved, memory.clone(), 10);
         self.sites = self.kits.iter().zip(&self.stored).map(reboot).collect();
+        (self.noise_jobs, self.proof_jobs) = Default::default();
     }
 
     /// Every site has sent its keys.
@@ -188,6 +212,11 @@ impl Play {
         let mut play = Self::invited();
         play.tell_each(0..SITES, Stage::Deal, |play, _| SiteEvent::Committee(play.committee().into()));
         play
+    }
+
+    pub fn invite_and_deal(&mut self) {
+        self.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
+        self.tell_each(0..SITES, Stage::Deal, |play, _| SiteEvent::Committee(play.committee().into()));
     }
 
     /// Every holder has its encrypted shares, and every site has offered an update of `site / 100` throughout.
@@ -217,15 +246,6 @@ impl Play {
         (play, formed)
     }
 
-    /// Steps a site, runs its mask job if any, and records what it stores and sends.
-    pub fn step(&mut self, site: usize, input: Input) -> Vec<Effect> {
-        let mut effects = self.step_only(site, input);
-        if let Some(Effect::Mask(job)) = effects.pop_if(|effect| matches!(effect, Effect::Mask(_))) {
-            effects.extend(self.step_only(site, Input::Masked(job.run())));
-        }
-        effects
-    }
-
     pub fn step_only(&mut self, site: usize, input: Input) -> Vec<Effect> {
         let mut rng = self.next_seed.take().map_or_else(rand::make_rng, StdRng::seed_from_u64);
         let effects = self.sites[site].step(input, Time::now(), &mut rng);
@@ -235,6 +255,11 @@ impl Play {
                 Effect::Send(message) => self.sent.record(site, message.clone()),
                 &Effect::UploadedAgain { uploads, .. } => drop(self.sent.warnings.insert(site, uploads)),
                 Effect::Upload(outgoing) => drop(self.sent.uploads.insert(site, outgoing.clone())),
+                Effect::Trailer { bytes, record, .. } => {
+                    let earlier = self.sent.uploads.get_mut(&site).unwrap().trailer.replace(bytes.clone());
+                    assert!(earlier.is_none(), "site {site} has signed two trailers for one upload");
+                    self.sent.records.insert(site, record.clone());
+                }
                 _ => {}
             }
         }
@@ -246,6 +271,11 @@ impl Play {
     }
 
     pub fn tell_at(&mut self, site: usize, cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Vec<Effect> {
+        let events = events.into();
+        let must_deal = events.iter().any(|event| matches!(event, SiteEvent::Committee(_)));
+        if must_deal && self.noise_jobs.iter().any(|(owner, _)| *owner == site) {
+            self.draw_noise();
+        }
         self.step(site, site_events(cursor, events))
     }
 
@@ -263,39 +293,21 @@ impl Play {
     }
 
     pub fn trained(&self, value: f32) -> Input {
-        if let Some(terms) = self.invitation.charter.body.privacy {
-            return self.noised(
-                Noise::draw(&terms, wardround_gaussian::sample)
-                    .add(&[value; NOISED_PARAMETERS], &mut rand::rng()),
-            );
+        let update = vec![value; self.model.layout().parameters()];
+        if self.invitation.charter.body.privacy.is_some() {
+            return self.noised(Some(update));
         }
-        let trained =
-            Trained { update: vec![value; PARAMETERS], remainders: [].into(), evaluation: None, local: None };
+        let trained = Trained { update: Update::from_flat(self.model.layout(), &update), evaluation: None, local: None };
         Input::Trained { round: self.invitation.round, base: self.model.clone(), trained }
     }
 
-    pub fn noised(&self, noised: Noised) -> Input {
-        Input::Noised { round: self.invitation.round, base: self.model.clone(), noised }
-    }
-
-    /// The noised values in a site's upload, with its self mask taken off, and its masks with the sites that are `gone`.
-    pub fn unmask_noised(
-        &self,
-        formed: &Formed,
-        site: usize,
-        secrets: &Secrets,
-        upload: &[u8],
-        gone: impl Fn(usize) -> bool,
-    ) -> Vec<u32> {
-        let Placement { context, own, neighbours } = self.placement(formed, site);
-        let format = context.format(self.model.layout(), &self.invitation.charter.body).unwrap();
-        let gone = neighbours.iter().filter(|other| gone(self.site_at(formed, other.ring_index)));
-        let (gone, digest) = (Vec::from_iter(gone.map(|it| (it.ring_index, it.end().key))), context.digest());
-        let own_masks = secrets.own_masks(digest.as_bytes(), own.ring_index, format.histogram_words().start);
-        let masks = secrets.pairwise_masks(digest.as_bytes(), own.ring_index, &gone).unwrap().and(own_masks);
-        let mut words = Vec::from_iter(upload.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)));
-        masks.negated().apply(0, &mut words);
-        words
+    /// `start` has the first values of the update, and the rest are zeros. Without it the site sends noise alone.
+    pub fn noised(&self, start: Option<Vec<f32>>) -> Input {
+        let update = start.map(|mut values| {
+            values.resize(self.model.layout().parameters(), 0.0);
+            Update::from_flat(self.model.layout(), &values)
+        });
+        Input::Noised { round: self.invitation.round, base: self.model.clone(), update, delay: Duration::ZERO }
     }
 
     pub fn train(&mut self, site: usize, value: f32) -> Vec<Effect> {
@@ -305,6 +317,8 @@ impl Play {
     /// The trainer comes back with another sample count, as it well may.
     pub fn reboot(&mut self, site: usize) {
         self.sites[site] = boot(&self.kits[site], self.approved, self.stored[site].clone(), 11);
+        self.noise_jobs.retain(|(owner, _)| *owner != site);
+        self.proof_jobs.retain(|(owner, _)| *owner != site);
     }
 
     pub fn wipe(&mut self, site: usize) {
@@ -353,13 +367,10 @@ impl Play {
             weights: cohort.weights(None),
             weight_cap: None,
             cap_permit: None,
-            calibration: Default::default(),
+            plan: Default::default(),
+            rotation: self.invitation.charter.body.privacy.map(|_| Digest::of(b"the rotation's seed")),
         };
         Formed { cohort, context }
-    }
-
-    pub fn encoding(&self, formed: &Formed) -> Encoding {
-        formed.context.encoding(self.model.layout(), &self.invitation.charter.body).unwrap()
     }
 
     pub fn ring_index_of(&self, formed: &Formed, site: usize) -> RingIndex {
@@ -431,12 +442,12 @@ impl Sent {
         match message {
             SiteMessage::Keys(keys) => drop(self.keys.insert(site, keys)),
             SiteMessage::Deal(deal) => drop(self.deals.insert(site, deal)),
-            SiteMessage::Confirm(Confirm { confirmation, histogram_seeds }) => {
+            SiteMessage::Confirm(Confirm { confirmation, report_seeds }) => {
                 self.confirmations.insert(site, confirmation);
-                self.record(site, SiteMessage::Release(histogram_seeds));
+                self.record(site, SiteMessage::Release(report_seeds));
             }
             SiteMessage::Release(release) => drop(self.releases.insert((site, release.body.secret), release)),
-            SiteMessage::Withdraw(_) | SiteMessage::Prove(_) => {}
+            SiteMessage::Withdraw(_) | SiteMessage::Reply(_) => {}
             SiteMessage::Complain(complaint) => self.complaints.push(complaint),
         }
     }
@@ -451,7 +462,7 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
         finished: false,
         behind: false,
         stepped_aside: false,
-        pending_proofs: Some(PendingProofs::default()),
+        pending_questions: Some(PendingQuestions::default()),
         cluster_config_revision: 0,
         round_age_ms: None,
     })

@@ -9,12 +9,15 @@ mod reference;
 
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
+use rayon::prelude::*;
+use wardround_encoding::{Contribution, words_of};
 use wardround_identity::{Digest, Role, Terms, Time, codec};
-use wardround_model::{DType, Evaluation, Model, Reporter, Tensor, Trained};
-use wardround_protocol::{Cohort, Committee, Context, Cursor, Deal, SiteEvent, Stage, layout_digest};
-use wardround_secagg::encoding::Rounding;
+use wardround_model::{DType, Evaluation, Model, Reporter, Tensor, Trained, Update};
+use wardround_plan::{LIFT, Plan, Size, Span};
+use wardround_protocol::{Cohort, Committee, Context, Cursor, Deal, SiteEvent, Stage, metric_row, layout_digest};
 use wardround_secagg::{Ring, RingIndex};
 use wardround_site_machine::{Effect, Input, Memory};
+use wardround_words::Words;
 
 use crate::play::{Formed, Play, ROUND, site_events};
 use crate::reference::Reference;
@@ -35,7 +38,7 @@ fn a_site_among_300_deals_and_masks_20_million_parameters_as_the_protocol_says()
     Study { sites: 300, quorum: 200, colluders: 15, reach: 24, tensors }.check(&[290]);
 }
 
-/// Large uploads are masked in parts, and each part in tiles.
+/// Large uploads are masked in parts of several rows, and each row in tiles.
 #[test]
 fn so_does_a_site_of_a_small_study_whatever_the_size_of_its_model() {
     for parameters in [1, 1_021, 65_535, 262_147, 1_048_577, 3_000_001] {
@@ -91,26 +94,32 @@ impl Study {
         let (reference, rng) = (reference(&play.stored[site]), &mut rand::rng());
         let update: Vec<f32> =
             (0..self.tensors.iter().sum()).map(|_| rng.random_range(-0.01..0.01)).collect();
-        let (mut expected, first_histogram) = encoded(update.clone(), play, formed, site, &reference);
-        assert!(expected.len() - first_histogram < 1_000, "the first pass must open the histograms alone");
+        let update = Update::from_flat(play.model.layout(), &update);
+        let rows = encoded(&update, play, formed, site, &reference);
         let cohort = reference::Cohort {
             context: *formed.context.digest().as_bytes(),
             mask_keys: formed.cohort.members.iter().map(|it| *it.dealing.body.mask_key.as_bytes()).collect(),
             reach: self.reach,
         };
-        reference.mask(&mut expected, first_histogram, place, &cohort);
+        let (pairs, report) = (reference.pair_masks(place, &cohort), rows.len() - 3);
+        assert_eq!(rows[report].len(), 96, "the first pass must open the size report alone");
+        let masked = |(index, row): (usize, &Words)| {
+            let words = row.to_signed().into_iter().map(i64::cast_unsigned).collect();
+            let row = reference::Row { index, bits: row.width().bits(), is_report: index == report, words };
+            reference.masked_row(row, place, &cohort, &pairs)
+        };
+        let expected: Vec<u8> = rows.par_iter().enumerate().flat_map_iter(masked).collect();
 
         play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(formed, site))]);
         let (round, trained) = (
             play.invitation.round,
-            Trained { update, remainders: [].into(), evaluation: Some(evaluation()), local: None },
+            Trained { update, evaluation: Some(evaluation()), local: None },
         );
         play.step(site, Input::Trained { round, base: play.model.clone(), trained });
-        let upload = play.sent.uploads[&site].bytes.as_ref().unwrap();
-        assert_eq!(upload.len(), 4 * expected.len());
-        let mut words = upload.as_chunks().0.iter().zip(&expected);
-        let wrong = words.position(|(word, expected)| u32::from_le_bytes(*word) != *expected);
-        assert_eq!(wrong, None, "the first wrong word at place {place}, of {}", expected.len());
+        let upload = play.sent.uploads[&site].words.as_ref().unwrap();
+        assert_eq!(upload.len(), expected.len());
+        let wrong = upload.iter().zip(&expected).position(|(byte, expected)| byte != expected);
+        assert_eq!(wrong, None, "the first wrong byte at place {place}, of {}", expected.len());
     }
 
     fn invite(&self) -> Play {
@@ -134,7 +143,10 @@ impl Study {
     fn form_cohort(&self, play: &mut Play, committee: &Committee) -> Formed {
         play.tell_each(0..self.sites, Stage::Deal, |_, _| SiteEvent::Committee(committee.clone().into()));
         let cohort = Cohort::arrange(play.members());
+        // The first tensor has narrow words, unless the model is so small that all have 64 bits.
+        let first = Span { error: Size::at_least(1e-3 * LIFT), peak: Size::at_least(0.1 * LIFT) };
         let context = Context {
+            plan: Plan { tensors: vec![Some(first)], ..Plan::default() },
             committee: committee.digest(),
             ring: Ring::for_cohort(self.sites as u32, self.quorum, self.colluders),
             quorum: self.quorum,
@@ -144,27 +156,21 @@ impl Study {
     }
 }
 
-/// The words under the masks, and where their histograms begin. The encoding has tests of its own.
-fn encoded(
-    update: Vec<f32>,
-    play: &Play,
-    formed: &Formed,
-    site: usize,
-    reference: &Reference,
-) -> (Vec<u32>, usize) {
+/// The rows under the masks. The encoding has tests of its own.
+fn encoded(update: &Update, play: &Play, formed: &Formed, site: usize, reference: &Reference) -> Vec<Words> {
     let named = (play.kits[site].name(), play.invitation.base.number);
     let seed = *Digest::of_value("wardround rounding seed v1", &named).as_bytes().first_chunk().unwrap();
-    let rounding = Rounding { seed: u32::from_le_bytes(seed), split_key: reference.split_key().into() };
-    let (encoding, weight) = (play.encoding(formed), play.sent.deals[&site].dealing.body.weight);
+    let (format, weight) = (play.format(formed), play.sent.deals[&site].dealing.body.weight);
     let reporter = Reporter {
         terms: play.invitation.charter.body.metrics.clone(),
         honest_sites: 0,
         site_secret: play.kits[site].key.derive_secret("wardround metric blur v1"),
-        round_secret: reference.split_key().into(),
+        round_secret: reference.mark_key().into(),
     };
-    let metrics = reporter.words(Some(&evaluation()));
-    let encoded = encoding.encode(update, &play.model, weight, &metrics, &rounding).unwrap();
-    (encoded.words, encoding.histogram_words().start)
+    let (trained, seed) = (wardround_encoding::Trained { update, base: &play.model }, u32::from_le_bytes(seed));
+    let upload = format.planned().unwrap().encode(Contribution { trained, sums: &[], weight, seed }).unwrap();
+    let uncommitted = [upload.marks(&reference.mark_key()), metric_row(&reporter.words(Some(&evaluation())))];
+    format.layout().rows().map(|row| words_of(&upload, &row).unwrap()).chain(uncommitted).collect()
 }
 
 /// It has both a loss and scores, since a silent site's words are drawn at random.

@@ -24,6 +24,14 @@ pub struct Cohort {
     pub reach: usize,
 }
 
+/// One row of an upload, before it is masked.
+pub struct Row {
+    pub index: usize,
+    pub bits: usize,
+    pub is_report: bool,
+    pub words: Vec<u64>,
+}
+
 impl Reference {
     pub fn mask_key(&self) -> Key {
         public_key(&self.secret("mask secret"))
@@ -39,7 +47,7 @@ impl Reference {
         let randomness: [u8; 32] =
             hash("dealing", &[&self.seed, binding, &le(threshold), holders.as_flattened()]);
         let ephemeral = scalar("ephemeral key", &[&randomness]);
-        let polynomials = [(0, "self seed"), (1, "mask secret"), (2, "vote seed")].map(|(which, label)| {
+        let polynomials = [(0, "self seed"), (1, "mask secret"), (2, "report seed")].map(|(which, label)| {
             let mut stream = stream("polynomial", &[&randomness, &[which]]);
             let coefficients = (1..threshold).map(|_| Scalar::from_bytes_mod_order_wide(&take(&mut stream)));
             Vec::from_iter([self.secret(label)].into_iter().chain(coefficients))
@@ -61,12 +69,24 @@ impl Reference {
         holders.iter().enumerate().map(ciphertext).collect()
     }
 
-    /// Turns the encoded words of the site at `place` into its upload.
-    pub fn mask(&self, words: &mut [u32], first_histogram: usize, place: usize, cohort: &Cohort) {
-        let Cohort { context, mask_keys, reach } = cohort;
-        let own = |mask, secret| hash(mask, &[context, &le(place), self.secret(secret).as_bytes()]);
-        add_mask(&mut words[..first_histogram], 0, own("self mask", "self seed"), 1);
-        add_mask(&mut words[first_histogram..], first_histogram, own("vote mask", "vote seed"), 1);
+    /// Masks one row of the site at `place`, and packs it.
+    pub fn masked_row(&self, row: Row, place: usize, cohort: &Cohort, pairs: &[([u8; 16], u64)]) -> Vec<u8> {
+        let Row { index, bits, is_report, mut words } = row;
+        let (mask, secret) = if is_report { ("report mask", "report seed") } else { ("self mask", "self seed") };
+        let own = hash(mask, &[&cohort.context, &le(place), self.secret(secret).as_bytes()]);
+        for &(seed, sign) in [(own, 1)].iter().chain(pairs) {
+            add_mask(&mut words, index, bits, seed, sign);
+        }
+        let mut bytes = vec![0; (words.len() * bits).div_ceil(8)];
+        for (at, word) in words.iter().enumerate() {
+            (0..bits).for_each(|bit| bytes[(at * bits + bit) / 8] |= ((word >> bit & 1) as u8) << ((at * bits + bit) % 8));
+        }
+        bytes
+    }
+
+    /// The seed and the sign of the mask with each neighbour of the site at `place`.
+    pub fn pair_masks(&self, place: usize, cohort: &Cohort) -> Vec<([u8; 16], u64)> {
+        let (Cohort { context, mask_keys, reach }, mut pairs) = (cohort, Vec::new());
         for other in 0..mask_keys.len() {
             let apart = place.abs_diff(other);
             if (1..=*reach).contains(&apart.min(mask_keys.len() - apart)) {
@@ -74,14 +94,14 @@ impl Reference {
                 let agreed = agree(&self.secret("mask secret"), &mask_keys[other]);
                 let seed =
                     hash("pair mask", &[context, &le(i), &mask_keys[i], &le(j), &mask_keys[j], &agreed]);
-                add_mask(words, 0, seed, if place < other { 1 } else { u32::MAX });
+                pairs.push((seed, if place < other { 1 } else { u64::MAX }));
             }
         }
+        pairs
     }
 
-    pub fn split_key(&self) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new_derive_key("wardround secagg v1 split key");
-        *hasher.update(&self.seed).finalize().as_bytes()
+    pub fn mark_key(&self) -> [u8; 32] {
+        hash("mark key", &[&self.seed])
     }
 
     fn secret(&self, label: &str) -> Scalar {
@@ -89,14 +109,15 @@ impl Reference {
     }
 }
 
-/// Adds `sign` times the seed's stream, from its word `first` on.
-fn add_mask(words: &mut [u32], first: usize, seed: [u8; 16], sign: u32) {
-    let blocks = first / 4..(first + words.len()).div_ceil(4);
-    let mut stream: Vec<[u8; 16]> = blocks.map(|block| (block as u128).to_le_bytes()).collect();
+/// Adds `sign` times the seed's stream for this row. Word `j` gets the bits from `j * bits` on.
+fn add_mask(words: &mut [u64], row: usize, bits: usize, seed: [u8; 16], sign: u64) {
+    let blocks = 0..=(words.len() * bits).div_ceil(128) as u128;
+    let mut stream: Vec<[u8; 16]> = blocks.map(|block| (block | (row as u128) << 64).to_le_bytes()).collect();
     let cipher = EncryptingKey::ecb(UnboundCipherKey::new(&AES_128, &seed).unwrap()).unwrap();
     cipher.encrypt(stream.as_flattened_mut()).unwrap();
-    for (word, mask) in words.iter_mut().zip(&stream.as_flattened().as_chunks().0[first % 4..]) {
-        *word = word.wrapping_add(sign.wrapping_mul(u32::from_le_bytes(*mask)));
+    for (at, word) in words.iter_mut().enumerate() {
+        let window = u128::from_le_bytes(*stream.as_flattened()[at * bits / 8..].first_chunk().unwrap());
+        *word = word.wrapping_add(sign.wrapping_mul((window >> (at * bits % 8)) as u64));
     }
 }
 
