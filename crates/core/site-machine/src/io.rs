@@ -55,7 +55,7 @@ pub enum Effect {
     Prepare(PrepareJob),
     /// Run this job, which takes a while. If it has a [`Charge`](crate::Charge), record that on the disk first.
     Mask(MaskJob),
-    /// Offer this until it is accepted or refused, in place of any offer under way. Keep its words on disk, for as long
+    /// Offer this until it is accepted or refused, in place of any offer under way. Keep its words on disk first, for as long
     /// as [`Site::needs_upload`](crate::Site::needs_upload).
     Upload(Outgoing),
     /// Run this job, which takes a while, as the words are sent.

@@ -276,9 +276,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 _ = self.spawn(prove(|| job.run(&mut rand::rng())).map(|it| Ok(Some(it))))
             }
             Effect::Mask(job) => self.mask(job),
-            Effect::Upload(outgoing) => self.upload(outgoing),
+            Effect::Upload(outgoing) => self.upload(outgoing).await,
             Effect::Prove(job) => self.prove(job),
-            Effect::Trailer { round, bytes, record } => self.send_trailer(round, bytes, record),
+            Effect::Trailer { round, bytes, record } => self.send_trailer(round, bytes, record).await,
             Effect::UploadedAgain { round, version, uploads } => warn!(
                 round,
                 version,
@@ -419,23 +419,17 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     /// The trailer leaves only once the whole upload is on disk, so that a site which is counted can answer an inquest.
-    fn send_trailer(&mut self, round: u64, bytes: Bytes, record: Bytes) {
-        let (keeping, trailer) = (self.kept_upload.keep_trailer(round, record), self.round.trailer.clone());
-        self.spawn(async move {
-            keeping.await;
-            trailer.send_replace(Some(bytes));
-            Ok(None)
-        });
+    async fn send_trailer(&mut self, round: u64, bytes: Bytes, record: Bytes) {
+        self.kept_upload.keep_trailer(round, record).await;
+        self.round.trailer.send_replace(Some(bytes));
     }
 
-    fn upload(&mut self, outgoing: Outgoing) {
+    async fn upload(&mut self, outgoing: Outgoing) {
         let round = outgoing.upload.body.round;
-        self.nodes.note_work(round, Work::Uploading);
-        if let Some(keeping) =
-            outgoing.words.clone().and_then(|words| self.kept_upload.keep_words(round, words))
-        {
-            self.spawn(keeping.map(|()| Ok(None)));
+        if let Some(words) = outgoing.words.clone() {
+            self.kept_upload.keep_words(round, words).await;
         }
+        self.nodes.note_work(round, Work::Uploading);
         let stopwatch = self.uplink.time_upload(outgoing.size);
         let uploader =
             Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing, self.round.trailer.clone());

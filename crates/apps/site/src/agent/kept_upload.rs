@@ -55,15 +55,13 @@ impl KeptUpload {
         Ok(Self(Arc::new(Shared { disk: disk.clone(), wanted, written })))
     }
 
-    /// Replaces the kept upload with this round's words, unless it has them. They are of no use without their trailer, so
-    /// nothing has to wait for the future.
-    pub fn keep_words(&self, round: u64, words: Bytes) -> Option<impl Future<Output = ()> + use<>> {
+    /// Replaces the kept upload with this round's words, unless it has them. The future ends when they are on disk.
+    pub fn keep_words(&self, round: u64, words: Bytes) -> impl Future<Output = ()> + use<> {
         let mut wanted = self.0.wanted.lock();
-        let is_new = wanted.as_ref().is_none_or(|wanted| wanted.round != round);
-        is_new.then(|| {
+        if wanted.as_ref().is_none_or(|wanted| wanted.round != round) {
             *wanted = Some(Wanted { round, parts: vec![words] });
-            self.write()
-        })
+        }
+        self.write()
     }
 
     /// Adds the record of the trailer. The future ends when the whole upload would outlast a power cut.

@@ -35,6 +35,9 @@ pub struct State {
     pub step: Option<Bytes>,
     pub audit: Vec<String>,
     pub offered: Option<Signed<Upload>>,
+    /// The lengths of the round's words, and of the agent's whole body.
+    pub word_bytes: usize,
+    pub body_bytes: usize,
     pub receipt: Option<Receipt>,
     /// Every request that reached a node.
     pub requests: Vec<(usize, Request)>,
@@ -66,6 +69,8 @@ pub struct NodeState {
     /// It holds each poll until there is news.
     pub sends_heartbeats: bool,
     pub corrupts: bool,
+    /// It answers every body as if that had ended with the words, and forgets the rest.
+    pub ignores_trailers: bool,
     pub has_no_room: bool,
     /// It says so in answer to polls and takes no other request, but goes on with the transfers that it has.
     pub has_stepped_aside: bool,
@@ -194,7 +199,7 @@ impl Link for FakeNode {
             finished: state.finished,
             behind: false,
             stepped_aside: state.nodes[self.id].has_stepped_aside,
-            pending_proofs: Some(Default::default()),
+            pending_questions: Some(Default::default()),
             cluster_config_revision: 0,
             round_age_ms: state.round_age_ms,
             other_studies: Vec::new(),
@@ -218,7 +223,7 @@ impl Link for FakeNode {
         Ok(state.receipt.clone().map_or(Offer::SendFrom(staged as u64), |r| Offer::Accepted(r.into())))
     }
 
-    async fn upload(&self, query: UploadQuery, mut rest: UploadPieces) -> Result<Receipt, Error> {
+    async fn upload(&self, query: UploadQuery, mut rest: UploadPieces) -> Result<Offer, Error> {
         self.arrive(Request::Upload { offset: query.offset as usize }).await?;
         assert_eq!(query.offset as usize, self.staged());
         while let Some(Ok(mut piece)) = rest.next().await {
@@ -230,15 +235,21 @@ impl Link for FakeNode {
             }
         }
         let (offered, time) = {
-            let state = self.cluster.state();
-            (state.offered.clone().unwrap(), state.receipt_time)
+            let state = &mut *self.cluster.state();
+            let (offered, node) = (state.offered.clone().unwrap(), &mut state.nodes[self.id]);
+            assert_eq!(Digest::of(&node.staged[..state.word_bytes]), offered.body.hash);
+            if node.ignores_trailers || node.staged.len() == state.word_bytes {
+                node.staged.truncate(state.word_bytes);
+                return Ok(Offer::SendFrom(state.word_bytes as u64));
+            }
+            assert_eq!(node.staged.len(), state.body_bytes);
+            (offered, state.receipt_time)
         };
-        assert!(self.is(|node| Digest::of(&node.staged) == offered.body.hash));
         let mut receipt = self.cluster.accept(offered);
         if self.is(|node| node.corrupts) {
             receipt.line.push(' ');
         }
-        self.spend(time).await.map(|()| receipt)
+        self.spend(time).await.map(|()| Offer::Accepted(receipt.into()))
     }
 
     async fn test_speed(&self, body: Bytes) -> Result<SpeedTest, Error> {

@@ -2,7 +2,7 @@
 
 use tokio::time::sleep;
 use wardround_identity::Digest;
-use wardround_model::Model;
+use wardround_model::{Model, Optimizer, Stepper, Update};
 use wardround_protocol::{KeepUp, SiteEvent, Stage, Version};
 
 use crate::rig::*;
@@ -10,9 +10,11 @@ use crate::rig::*;
 /// Saves a version with other weights, and offers the step to it. Returns that step's length.
 fn save(rig: &mut Rig) -> usize {
     rig.next_round();
-    let mut file = rig.play.model.bytes().to_vec();
-    *file.last_mut().unwrap() += 1;
-    let step = rig.play.model.compact_step_to(&mut file).unwrap();
+    let model = &rig.play.model;
+    let mean = Update::from_flat(model.layout(), &vec![0.001; model.layout().parameters()]);
+    let stepper = Stepper { optimizer: Optimizer::default(), base: model, state: None, compact_steps: true };
+    let next = stepper.by_mean(&mean, 0.0005).unwrap();
+    let (file, step) = (next.model, next.compact_step.unwrap());
     let base = &mut rig.play.invitation.base;
     *base = Version { number: base.number + 1, hash: Digest::of(&file), ..*base };
     rig.play.model = Model::parse(file).unwrap();

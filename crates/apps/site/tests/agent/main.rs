@@ -10,6 +10,7 @@ mod open_bugs;
 #[path = "../../../../core/site-machine/tests/play/mod.rs"]
 mod play;
 mod privacy;
+mod proofs;
 mod receipts;
 mod rig;
 mod rounds;

@@ -44,7 +44,8 @@ async fn a_sound_trainer_a_nan_a_huge_update_a_crash_and_a_hang_look_alike() {
         rig.until(|state| state.receipt.is_some()).await;
         assert_eq!(holds_update(&rig, &formed), is_counted);
         assert_eq!(paid(&rig), 1);
-        let bytes = uploaded(&rig).len();
+        let bytes = rig.uploaded().len();
+        rig.verify_upload(&formed);
         // The polls of the next round could report on this one.
         rig.next_round();
         rig.form_cohort().await;
@@ -259,17 +260,11 @@ async fn stop_in_next_round(rig: &mut Rig) -> BudgetError {
     error
 }
 
-fn uploaded(rig: &Rig) -> Vec<u8> {
-    rig.state().nodes.iter().map(|node| node.staged.clone()).max_by_key(Vec::len).unwrap()
-}
-
 /// Takes all masks off the agent's upload. The update has the full clip along the diagonal, where the noise has 0.04.
 fn holds_update(rig: &Rig, formed: &Formed) -> bool {
     let memory = stored_memory(&rig.path("")).unwrap();
-    let words = rig.play.unmask_noised(formed, 0, memory.secrets().unwrap(), &uploaded(rig), |_| true);
-    let values = words[..NOISED_PARAMETERS]
-        .iter()
-        .map(|word| f64::from(word.cast_signed()) / rig.play.privacy().scale());
+    let rows = rig.play.unmask(formed, 0, memory.secrets().unwrap(), &rig.uploaded(), |_| true);
+    let values = rig.play.in_clips(formed, &rows).into_iter();
     let root = (NOISED_PARAMETERS as f64).sqrt();
     let (along, squares) =
         (values.clone().sum::<f64>() / root, values.map(|value| value * value).sum::<f64>());

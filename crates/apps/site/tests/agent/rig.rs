@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::OptionFuture;
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -11,6 +12,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wardround_faulty_disk as faulty;
 use wardround_identity::{Approvals, Digest};
+use wardround_model::Update;
 use wardround_protocol::{Cursor, Receipt, SiteEvent, SiteMessage, Stage, WithdrawalCause};
 use wardround_site::{Agent, Stopped};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
@@ -143,6 +145,9 @@ impl Rig {
     }
 
     pub fn open_uploads(&self, formed: &Formed) {
+        let format = self.play.format(formed);
+        self.state().word_bytes = format.word_bytes() as usize;
+        self.state().body_bytes = format.body_bytes(self.play.sent.deals[&0].dealing.body.weight) as usize;
         self.announce(Stage::Upload, self.play.story(formed, 0).split_off(2));
     }
 
@@ -196,7 +201,22 @@ impl Rig {
     }
 
     pub fn upload_bytes(&self) -> usize {
-        4 * self.play.encoding(&self.play.form()).words()
+        self.play.format(&self.play.form()).body_bytes(self.play.sent.deals[&0].dealing.body.weight) as usize
+    }
+
+    /// The most that any node has of the agent's upload.
+    pub fn uploaded(&self) -> Bytes {
+        self.state().nodes.iter().map(|node| node.staged.clone()).max_by_key(Vec::len).unwrap().into()
+    }
+
+    /// Checks the signature and the proof of the upload that the nodes have, as a real node would.
+    pub fn verify_upload(&self, formed: &Formed) {
+        let (upload, dealing) =
+            (self.state().offered.clone().unwrap(), &self.play.sent.deals[&0].dealing.body);
+        let format = self.play.format(formed);
+        let owed = format.obligation(&upload.body, self.play.ring_index_of(formed, 0), dealing);
+        let trailer = self.uploaded().slice(format.word_bytes() as usize..);
+        owed.read(trailer, &self.play.kits[0].key.public()).unwrap().verify().unwrap();
     }
 
     pub fn is_training(&self) -> bool {
@@ -232,7 +252,8 @@ impl Trainer for FakeTrainer {
         self.until_free().await;
         let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();
         let update = vec![self.0.borrow().value.unwrap_or(PLANTED); task.model.layout().parameters()];
-        failure.map_or(Ok(Trained { update, remainders: [].into(), evaluation: None, local: None }), Err)
+        let update = Update::from_flat(task.model.layout(), &update);
+        failure.map_or(Ok(Trained { update, evaluation: None, local: None }), Err)
     }
 
     async fn finish(&mut self) {

@@ -2,7 +2,7 @@ use std::fs;
 
 use tokio::time::sleep;
 use wardround_identity::codec;
-use wardround_protocol::{SiteEvent, SiteMessage, Stage, WithdrawalCause};
+use wardround_protocol::{SiteEvent, SiteMessage, Stage, Trailer, WithdrawalCause};
 use wardround_secagg::{RingIndex, Secret};
 use wardround_site::Stopped;
 use wardround_trainer::Failure;
@@ -81,7 +81,7 @@ async fn a_site_whose_trainer_crashes_withdraws_and_still_releases_its_shares() 
     rig.until(|state| withdrew(state, WithdrawalCause::TrainerFailed)).await;
     let absent = [rig.play.ring_index_of(&formed, 0)];
     confirm(&mut rig, &formed, &absent).await;
-    rig.ask(Stage::Histograms, SiteEvent::Endorsed(rig.play.endorsement().into())).await;
+    rig.ask(Stage::Reports, SiteEvent::Endorsed(rig.play.endorsement().into())).await;
     rig.ask(Stage::Unmask, SiteEvent::Opened(rig.play.endorsement().into())).await;
     let released =
         Secret::ALL.map(|secret| rig.play.sent.releases[&(0, secret)].body.shares.iter().flatten().count());
@@ -159,7 +159,11 @@ async fn a_power_cut_after_acceptance_ends_in_the_receipt() {
 async fn the_state_folder_never_holds_an_update_or_a_model_and_a_masked_upload_only_during_its_round() {
     let (mut rig, home) = Rig::running().await;
     rig.upload().await;
-    assert!(fs::read(rig.path("masked-upload")).unwrap() == rig.state().nodes[home].staged);
+    let (kept, words) = (fs::read(rig.path("masked-upload")).unwrap(), rig.state().word_bytes);
+    let (trailer, length) = kept[words..].split_last_chunk().unwrap();
+    assert_eq!(u64::from_le_bytes(*length), trailer.len() as u64);
+    let trailer: Trailer = codec::decode(trailer).unwrap();
+    assert!([&kept[..words], &trailer.to_bytes()].concat() == rig.state().nodes[home].staged);
     let bytes = state_folder(&rig);
     assert!(bytes.iter().filter(|&&byte| byte != 0).count() < 4096 && bytes.len() < 3 * 4096);
     for planted in [codec::encode(&PLANTED), rig.play.model.bytes()[1000..1008].to_vec()] {

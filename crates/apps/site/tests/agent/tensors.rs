@@ -57,7 +57,8 @@ fn stored(rig: &Rig, version: u64) -> Option<f32> {
 async fn a_site_that_missed_versions_or_lost_power_fetches_only_the_adapter() {
     let mut rig = rig();
     assert_eq!(downloaded(&mut rig).await, rig.play.model.bytes().len());
-    assert!(rig.state().bytes_in - 4 * Evaluation::WORDS < 4 * BASE / 250);
+    // Beside the metrics there are only the adapter's 64-bit words, the size report and one move mark.
+    assert!(rig.state().word_bytes - 4 * Evaluation::WORDS < 4 * BASE / 250);
     save(&mut rig, 5);
     assert_eq!(downloaded(&mut rig).await, 4 * ADAPTER);
     save(&mut rig, 1);

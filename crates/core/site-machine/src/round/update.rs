@@ -134,10 +134,11 @@ impl Round {
         let obligation = format.obligation(&upload.body, own.ring_index, dealing);
 
         turn.write_ahead.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
-        self.update.state =
-            offer(turn, Outgoing { upload, size, words: Some(words), trailer: None, predates_boot: false });
+        // The proof comes first, so that it is under way while the words go to the disk.
         self.update.proof = Proof::AwaitingProver(obligation, witness);
         self.prove_if_ready(turn);
+        self.update.state =
+            offer(turn, Outgoing { upload, size, words: Some(words), trailer: None, predates_boot: false });
         Some(case)
     }
 

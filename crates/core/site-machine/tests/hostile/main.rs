@@ -7,9 +7,9 @@ mod coordinator;
 mod inquest;
 mod noise;
 mod old_key;
+mod plans;
 #[path = "../play/mod.rs"]
 mod play;
-mod plans;
 mod repeats;
 mod rotations;
 mod sums;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use wardround_identity::{Role, Terms};
 use wardround_protocol::privacy::{BadPrivacy, Privacy, Rho};
-use wardround_protocol::{Encoder, SiteEvent, Stage};
+use wardround_protocol::{SiteEvent, Stage};
 use wardround_secagg::Secret;
 use wardround_site_machine::Misbehaviour;
 
@@ -187,7 +187,7 @@ fn open_sum(
 ) -> (Play, Vec<f64>) {
     play.invitation.round += 1;
     play.sent = Sent::default();
-    let (terms, mut liar) = (play.privacy(), Coordinator::new(play));
+    let mut liar = Coordinator::new(play);
     assert!(liar.tell(counted.clone(), Stage::Keys, |play, _| play.invitation()).is_empty());
     let committee = SiteEvent::Committee(liar.play.committee().into());
     liar.play.tell_each(counted.clone(), Stage::Deal, |_, _| committee.clone());
@@ -203,9 +203,7 @@ fn open_sum(
     let (play, is_colluder) = (liar.play, |site| colluders.contains(&site));
     let honest = counted.filter(|&site| !is_colluder(site));
     let sum = add_up(honest.map(|site| play.unmasked_rows(&formed, site, is_colluder)));
-    let mut sum = Vec::from_iter(first_values(&sum, NOISED_PARAMETERS).iter().map(|&it| it as f64 / terms.scale()));
-    let Encoder::Noised(_, rotation) = play.format(&formed).encoder().clone() else { unreachable!() };
-    rotation.undo(&mut sum);
+    let sum = play.in_clips(&formed, &sum);
     (play, sum)
 }
 

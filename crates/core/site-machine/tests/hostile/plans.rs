@@ -9,11 +9,16 @@ use crate::play::*;
 
 /// Plans under which the updates below wrap many times, are rounded away, need further digits, or are clipped.
 fn lying_plans() -> Vec<Plan> {
-    let span = |error: f64, peak: f64| Some(Span { error: Size::at_least(error * LIFT), peak: Size::at_least(peak * LIFT) });
+    let span = |error: f64, peak: f64| {
+        Some(Span { error: Size::at_least(error * LIFT), peak: Size::at_least(peak * LIFT) })
+    };
     let spans = [span(1e-9, 1e-8), span(1e9, 1e9), span(1e-60, 1e9), span(1e9, 1e-60)];
     let mut plans = Vec::from_iter(spans.map(|span| Plan { tensors: vec![span], ..Plan::default() }));
     for bound in [0, 255] {
-        plans.push(Plan { clipping: Clipping { bound: Some(bound), ..Clipping::default() }, ..Plan::default() });
+        plans.push(Plan {
+            clipping: Clipping { bound: Some(bound), ..Clipping::default() },
+            ..Plan::default()
+        });
     }
     plans
 }
@@ -27,7 +32,8 @@ fn under_any_plan_a_site_sends_as_many_bytes_and_a_true_proof_whatever_the_size_
         formed.context.plan = plan.clone();
         let mut seen = Vec::new();
         for (site, value) in [0.0, 1e-30, 1e-4, 1.0].into_iter().enumerate() {
-            let mut effects = play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, site))]);
+            let mut effects =
+                play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, site))]);
             effects.extend(play.train(site, value));
             effects.extend(play.prove(site));
             assert!(

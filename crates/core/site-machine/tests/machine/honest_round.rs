@@ -53,7 +53,8 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites_and_it_opens_their_co
     };
     let checked = total.check(0..layout.row_count(), rows, &opened.seeds(), rng).unwrap();
     let (forecast, weights) = (Forecast::default(), vec![10; counted.len()]);
-    let Review::Open(opening) = format.planned().unwrap().review(&forecast, &reports, &weights, COLLUDERS) else {
+    let Review::Open(opening) = format.planned().unwrap().review(&forecast, &reports, &weights, COLLUDERS)
+    else {
         panic!("the reports keep the sum closed");
     };
     let total = opening.decode_all(&checked).unwrap().mean.remove(0);
@@ -147,7 +148,8 @@ fn an_update_that_is_not_finite_or_beyond_the_limit_is_withdrawn_in_the_same_wor
 #[test]
 fn an_update_of_another_shape_is_withdrawn() {
     let mut play = Play::dealt();
-    let trained = Trained { update: Update::from_flat(play.model.layout(), &[0.5]), evaluation: None, local: None };
+    let trained =
+        Trained { update: Update::from_flat(play.model.layout(), &[0.5]), evaluation: None, local: None };
     let effects = play.step(0, Input::Trained { round: ROUND, base: play.model.clone(), trained });
     assert_eq!(withdrawal(&effects), Some(WithdrawalCause::WrongShape));
 }

@@ -297,7 +297,11 @@ impl Play {
         if self.invitation.charter.body.privacy.is_some() {
             return self.noised(Some(update));
         }
-        let trained = Trained { update: Update::from_flat(self.model.layout(), &update), evaluation: None, local: None };
+        let trained = Trained {
+            update: Update::from_flat(self.model.layout(), &update),
+            evaluation: None,
+            local: None,
+        };
         Input::Trained { round: self.invitation.round, base: self.model.clone(), trained }
     }
 
@@ -307,7 +311,12 @@ impl Play {
             values.resize(self.model.layout().parameters(), 0.0);
             Update::from_flat(self.model.layout(), &values)
         });
-        Input::Noised { round: self.invitation.round, base: self.model.clone(), update, delay: Duration::ZERO }
+        Input::Noised {
+            round: self.invitation.round,
+            base: self.model.clone(),
+            update,
+            delay: Duration::ZERO,
+        }
     }
 
     pub fn train(&mut self, site: usize, value: f32) -> Vec<Effect> {

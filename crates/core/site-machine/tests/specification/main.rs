@@ -14,7 +14,9 @@ use wardround_encoding::{Contribution, words_of};
 use wardround_identity::{Digest, Role, Terms, Time, codec};
 use wardround_model::{DType, Evaluation, Model, Reporter, Tensor, Trained, Update};
 use wardround_plan::{LIFT, Plan, Size, Span};
-use wardround_protocol::{Cohort, Committee, Context, Cursor, Deal, SiteEvent, Stage, metric_row, layout_digest};
+use wardround_protocol::{
+    Cohort, Committee, Context, Cursor, Deal, SiteEvent, Stage, layout_digest, metric_row,
+};
 use wardround_secagg::{Ring, RingIndex};
 use wardround_site_machine::{Effect, Input, Memory};
 use wardround_words::Words;
@@ -111,10 +113,8 @@ impl Study {
         let expected: Vec<u8> = rows.par_iter().enumerate().flat_map_iter(masked).collect();
 
         play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(formed, site))]);
-        let (round, trained) = (
-            play.invitation.round,
-            Trained { update, evaluation: Some(evaluation()), local: None },
-        );
+        let (round, trained) =
+            (play.invitation.round, Trained { update, evaluation: Some(evaluation()), local: None });
         play.step(site, Input::Trained { round, base: play.model.clone(), trained });
         let upload = play.sent.uploads[&site].words.as_ref().unwrap();
         assert_eq!(upload.len(), expected.len());
@@ -167,7 +167,8 @@ fn encoded(update: &Update, play: &Play, formed: &Formed, site: usize, reference
         site_secret: play.kits[site].key.derive_secret("wardround metric blur v1"),
         round_secret: reference.mark_key().into(),
     };
-    let (trained, seed) = (wardround_encoding::Trained { update, base: &play.model }, u32::from_le_bytes(seed));
+    let (trained, seed) =
+        (wardround_encoding::Trained { update, base: &play.model }, u32::from_le_bytes(seed));
     let upload = format.planned().unwrap().encode(Contribution { trained, sums: &[], weight, seed }).unwrap();
     let uncommitted = [upload.marks(&reference.mark_key()), metric_row(&reporter.words(Some(&evaluation())))];
     format.layout().rows().map(|row| words_of(&upload, &row).unwrap()).chain(uncommitted).collect()

@@ -72,14 +72,17 @@ impl Reference {
     /// Masks one row of the site at `place`, and packs it.
     pub fn masked_row(&self, row: Row, place: usize, cohort: &Cohort, pairs: &[([u8; 16], u64)]) -> Vec<u8> {
         let Row { index, bits, is_report, mut words } = row;
-        let (mask, secret) = if is_report { ("report mask", "report seed") } else { ("self mask", "self seed") };
+        let (mask, secret) =
+            if is_report { ("report mask", "report seed") } else { ("self mask", "self seed") };
         let own = hash(mask, &[&cohort.context, &le(place), self.secret(secret).as_bytes()]);
         for &(seed, sign) in [(own, 1)].iter().chain(pairs) {
             add_mask(&mut words, index, bits, seed, sign);
         }
         let mut bytes = vec![0; (words.len() * bits).div_ceil(8)];
         for (at, word) in words.iter().enumerate() {
-            (0..bits).for_each(|bit| bytes[(at * bits + bit) / 8] |= ((word >> bit & 1) as u8) << ((at * bits + bit) % 8));
+            (0..bits).for_each(|bit| {
+                bytes[(at * bits + bit) / 8] |= ((word >> bit & 1) as u8) << ((at * bits + bit) % 8)
+            });
         }
         bytes
     }
