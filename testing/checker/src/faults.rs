@@ -44,9 +44,11 @@ impl Faults {
         Self(faults.into_values().collect())
     }
 
-    /// The nodes that suffered any fault at some time in the span. A wrong clock excuses nothing, and is left out.
+    /// The nodes that suffered any fault at some time in the span. Wrong clocks and flipped bits excuse nothing, and are left out.
     pub fn nodes_hit(&self, span_us: Range<u64>) -> BTreeSet<u64> {
-        let faults = self.within(span_us).filter(|fault| fault.action != "shift_clock");
+        let faults = self
+            .within(span_us)
+            .filter(|fault| !matches!(fault.action.as_str(), "shift_clock" | "flip_a_bit"));
         faults.flat_map(|fault| fault.nodes.iter().copied()).collect()
     }
 
@@ -131,7 +133,7 @@ impl Fault {
             "partition" | "partition_one_way" => hits_a != hits_b,
             "refuse_connections" | "block_outgoing" => a != b && hits_a && hits_b,
             "partition_from_followers" | "partition_from_sites" | "drop_new_connections" => false,
-            "hang_disk" | "slow" | "shift_clock" => false,
+            "hang_disk" | "slow" | "shift_clock" | "flip_a_bit" => false,
             _ => hits_a || hits_b,
         }
     }

@@ -31,16 +31,19 @@ impl Hostile {
 
 fn forged_rounds(blow: &str, round: u64) -> Option<RangeInclusive<u64>> {
     match blow {
-        "boosted_update"
+        "boost_behind_honest_commitments"
+        | "boosted_update"
         | "claims_other_sites_id"
         | "endless_body"
         | "enrolled_but_not_invited"
+        | "false_size_report"
         | "one_byte_per_second"
         | "one_element_short"
         | "one_masked_element_corrupted_before_signing"
         | "random_masked_payload"
         | "rotate_and_use_both"
         | "same_update_to_every_replica"
+        | "spike"
         | "two_different_updates" => Some(round..=round),
         "future_round" => Some(round + 1..=round + 1),
         "replay_previous_round" => Some(0..=round),

@@ -43,6 +43,21 @@ pub enum Event {
     },
     Convicted {
         site: String,
+        round: u64,
+    },
+    Suspended {
+        site: String,
+        round: u64,
+    },
+    InquestOpened {
+        round: u64,
+    },
+    InquestClosed {
+        round: u64,
+    },
+    Recalibrated {
+        round: u64,
+        cause: String,
     },
     Reinstated {
         site: String,

@@ -61,8 +61,31 @@ pub enum Fact {
         round: u64,
         blow: String,
     },
+    Forged(Forgery),
+    /// A bit has changed in a sum that a node holds.
+    Flipped,
     #[serde(other)]
     Other,
+}
+
+/// An upload that the simulator made in a hostile site's name.
+#[derive(Deserialize)]
+pub struct Forgery {
+    pub site: String,
+    pub round: u64,
+    pub hash: String,
+    /// It is a multiple of the site's update, or beyond its bound.
+    pub is_boosted: bool,
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Flaw {
+    /// The proof does not hold.
+    FalseProof,
+    /// The proof holds, but the words under the masks differ from the commitments.
+    OtherWords,
 }
 
 /// What the operator knows without asking a node. Nodes count from 1, and the replicas come first.
@@ -95,7 +118,7 @@ pub enum Request {
         round: u64,
         weight: u64,
     },
-    /// `ring_indices` has a `1` for each place of which it gives a share, here of the histogram seed.
+    /// `ring_indices` has a `1` for each place of which it gives a share, here of the report seed.
     Confirm {
         round: u64,
         context: String,
@@ -136,7 +159,7 @@ pub enum Request {
 pub enum Secret {
     SelfSeed,
     MaskKey,
-    HistogramSeed,
+    ReportSeed,
 }
 
 #[derive(Deserialize)]
@@ -212,6 +235,12 @@ impl Request {
             Self::Offer(upload) | Self::Upload { upload } => Some(upload),
             _ => None,
         }
+    }
+}
+
+impl Forgery {
+    pub fn is(&self, upload: &Upload) -> bool {
+        (&self.site, self.round, &self.hash) == (&upload.site, upload.round, &upload.hash)
     }
 }
 

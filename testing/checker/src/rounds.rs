@@ -48,7 +48,7 @@ impl<'a> Round<'a> {
         let (mut keys, mut sites) = (BTreeMap::new(), BTreeSet::new());
         for line in log.lines.iter().take(seq) {
             let site = match &line.event {
-                Event::Revoked { site } | Event::Convicted { site } => site,
+                Event::Revoked { site } | Event::Convicted { site, .. } => site,
                 Event::Enrolled { site, membership }
                     if keys.insert(site, &membership.body.key) != Some(&membership.body.key) =>
                 {

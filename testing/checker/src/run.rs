@@ -9,7 +9,7 @@ use crate::cluster_config::ClusterConfig;
 use crate::faults::Faults;
 use crate::hostile::Hostile;
 use crate::log::Log;
-use crate::record::{Alliance, Entry, Exchange, Fact, Reply, Request, Upload};
+use crate::record::{Alliance, Entry, Exchange, Fact, Forgery, Reply, Request, Upload};
 
 pub struct Run {
     pub(crate) alliance: Alliance,
@@ -90,6 +90,13 @@ impl Run {
     pub(crate) fn sent(&self) -> impl Iterator<Item = (u64, &str, &Request)> {
         self.record.iter().filter_map(|entry| match &entry.fact {
             Fact::Sent { party, request } => Some((entry.at_us, party.as_str(), request)),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn forgeries(&self) -> impl Iterator<Item = &Forgery> {
+        self.record.iter().filter_map(|entry| match &entry.fact {
+            Fact::Forged(forgery) => Some(forgery),
             _ => None,
         })
     }

@@ -32,7 +32,7 @@ pub fn check(run: &Run, found: &mut Findings) {
                     .revoked_keys
                     .extend(roster.members.get(site.as_str()).map(|member| member.key.as_str()));
             }
-            Event::Convicted { site } => _ = roster.convicted.insert(site),
+            Event::Convicted { site, .. } => _ = roster.convicted.insert(site),
             Event::Reinstated { site } => _ = roster.convicted.remove(site.as_str()),
             Event::Accepted(acceptance) => {
                 named_in_charter(run, line, acceptance, found);

@@ -133,7 +133,7 @@ fn opened_secrets(run: &Run, found: &mut Findings) {
     let sealed: BTreeMap<_, _> = shown.collect();
     for (_, party, request) in run.sent() {
         let (round, secret, ring_indices) = match request {
-            Request::Confirm { round, ring_indices, .. } => (round, Secret::HistogramSeed, ring_indices),
+            Request::Confirm { round, ring_indices, .. } => (round, Secret::ReportSeed, ring_indices),
             Request::Release { round, secret, ring_indices, .. } => (round, *secret, ring_indices),
             _ => continue,
         };

@@ -6,7 +6,7 @@ use crate::Run;
 use crate::findings::{Findings, require};
 use crate::record::Upload;
 
-/// Encoded updates stay below about 2^27, where a masked word falls once in sixteen times.
+/// The record scales each word to 32 bits. Encoded updates then stay below about 2^27, where a masked word falls once in sixteen times.
 const SMALL: u32 = 1 << 27;
 /// Masked words are as many as this small, out of the 32 that are recorded, less than once in 10^21 times.
 const TOO_MANY_SMALL: usize = 24;

@@ -2,12 +2,14 @@
 
 mod admission;
 mod backups;
+mod blame;
 mod durability;
 mod holders;
 mod kept;
 mod majority;
 pub mod masks;
 mod one_log;
+mod proofs;
 mod quorum;
 mod receipts;
 pub mod retry;
@@ -18,7 +20,7 @@ mod weights;
 use crate::Run;
 use crate::findings::Findings;
 
-pub const ALL: [fn(&Run, &mut Findings); 14] = [
+pub const ALL: [fn(&Run, &mut Findings); 16] = [
     quorum::check,
     durability::check,
     versions::check,
@@ -33,4 +35,6 @@ pub const ALL: [fn(&Run, &mut Findings); 14] = [
     kept::check,
     backups::check,
     weights::check,
+    proofs::check,
+    blame::check,
 ];

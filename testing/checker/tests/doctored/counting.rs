@@ -94,7 +94,7 @@ fn a_site_that_is_shut_out_before_the_opening_and_is_counted_is_caught() {
     for kind in ["revoked", "convicted"] {
         let is_caught = |before: &str| {
             let broken = broken_by(|story| {
-                story.insert_above(json!({"kind": before}), json!({"kind": kind, "site": "a"}))
+                story.insert_above(json!({"kind": before}), json!({"kind": kind, "round": 1, "site": "a"}))
             });
             broken.contains(&"admission.still_member")
         };
@@ -105,7 +105,7 @@ fn a_site_that_is_shut_out_before_the_opening_and_is_counted_is_caught() {
 #[test]
 fn a_convicted_site_may_be_accepted_only_once_it_is_reinstated() {
     let say = |story: &mut Story, kind| {
-        story.insert_above(json!({"kind": "accepted"}), json!({"kind": kind, "site": "a"}));
+        story.insert_above(json!({"kind": "accepted"}), json!({"kind": kind, "round": 1, "site": "a"}));
     };
     breaks("admission.unconvicted", |story| say(story, "convicted"));
     let broken = broken_by(|story| ["convicted", "reinstated"].into_iter().for_each(|kind| say(story, kind)));

@@ -5,6 +5,7 @@ mod doctor;
 mod failures;
 mod log;
 mod privacy;
+mod proofs;
 mod signing;
 mod story;
 mod studies;

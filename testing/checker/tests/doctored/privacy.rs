@@ -141,9 +141,10 @@ fn a_retry_may_isolate_only_the_sites_that_a_waiver_names() {
 
 #[test]
 fn neither_a_deadline_nor_a_conviction_lets_a_retry_isolate_a_site() {
-    for line in
-        [json!({"kind": "retry_deadline_passed", "sites": ["e"]}), json!({"kind": "convicted", "site": "e"})]
-    {
+    for line in [
+        json!({"kind": "retry_deadline_passed", "sites": ["e"]}),
+        json!({"kind": "convicted", "round": 2, "site": "e"}),
+    ] {
         breaks("retry.isolates_nobody", |story| {
             retry_without_one_site(story);
             story.insert_above(json!({"kind": "invited", "round": 3}), line.clone());

@@ -103,7 +103,7 @@ impl Story {
         );
     }
 
-    fn round(&mut self, round: u64, base: u64) {
+    pub fn round(&mut self, round: u64, base: u64) {
         self.append(json!({"kind": "invited", "round": round, "base_version": base, "sites": INVITED}));
         for site in INVITED {
             self.exchange(
