@@ -50,6 +50,14 @@ impl Prover {
         Self { statement: statement.clone(), commit, proofs: Proofs::new(engine, statement, rng) }
     }
 
+    /// A slower prover that takes all the integers which the statement allows, and not only those within the layout's
+    /// `value_bits`. No honest site has others, so this is for simulating one that is not.
+    pub fn prepare_for_any_values(statement: &Statement, rng: &mut dyn CryptoRng) -> Self {
+        let (engine, limits) = (Engine::fastest(), largest_limits(statement));
+        let commit = commit::Prepared::for_values_of(|_| 64, engine, statement.layout(), &limits, rng);
+        Self { statement: statement.clone(), commit, proofs: Proofs::new(engine, statement, rng) }
+    }
+
     /// Commits to `values`, which are the site's true integers before any modulus or mask, and proves the statement.
     /// `class` is the one that the site's size report names, if the layout has one. `seeds` are all of the site's.
     ///

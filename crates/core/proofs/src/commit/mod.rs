@@ -66,9 +66,20 @@ struct Offsets {
 impl Prepared {
     /// `limits` has each part's largest public limit.
     pub fn new(engine: Engine, layout: &Layout, limits: &[u128], rng: &mut dyn CryptoRng) -> Self {
+        Self::for_values_of(|row| row.value_bits, engine, layout, limits, rng)
+    }
+
+    /// The same, for values that have up to these many bits in each row.
+    pub fn for_values_of(
+        value_bits: fn(&Row) -> u8,
+        engine: Engine,
+        layout: &Layout,
+        limits: &[u128],
+        rng: &mut dyn CryptoRng,
+    ) -> Self {
         let bound = |row: Row| {
             let norm = limits[layout.part_of(row.index)?].isqrt() as u64;
-            Some((norm / row.weight).min(1 << (row.value_bits - 1)))
+            Some((norm / row.weight).min(1 << (value_bits(&row) - 1)))
         };
         let bounds = Vec::from_iter(layout.rows().filter_map(bound));
         // These signed bits hold any value of a group together with an offset that is at least as large.
