@@ -13,7 +13,8 @@ use crate::control::Role;
 use crate::folder::RunFolder;
 use crate::scenario::FaultAction;
 use crate::tally::Tally;
-use crate::{clock, site};
+use crate::world::World;
+use crate::{clock, flip, site};
 
 /// Parsed from the last argument of the [`Launcher`](crate::Launcher)'s command line.
 #[derive(Clone, Debug)]
@@ -57,7 +58,7 @@ async fn node(
     listen: SocketAddr,
     peers: Vec<NodeAddress>,
 ) -> anyhow::Result<()> {
-    let scenario = folder.world()?.scenario;
+    let World { scenario, draws, .. } = folder.world()?;
     if scenario.has_fault(|action| action == FaultAction::ShiftClock) {
         clock::follow(folder.node_clock(id));
     }
@@ -77,6 +78,8 @@ async fn node(
     let [archive, second_archive] = folder.archives().map(|store| Some(store.display().to_string()));
     let upkeep = UpkeepConfig { archive, second_archive, ..Default::default() };
     let witness = wardround_coordinator::witness_of(&disk)?;
+    let flips_bits = scenario.has_fault(|action| action == FaultAction::FlipABit);
+    let on_sum = flips_bits.then(|| flip::on_sum(folder, id, draws)).transpose()?;
     let config = Config {
         kit,
         disk,
@@ -87,6 +90,7 @@ async fn node(
         validate,
         certificate_lifetime,
         upkeep,
+        on_sum,
     };
     #[cfg(target_os = "linux")]
     wardround_program::allocator::keep_spares();

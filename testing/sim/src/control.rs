@@ -14,7 +14,7 @@ use wardround_identity::{Certificate, NodeAddress, Time};
 use crate::folder::RunFolder;
 use crate::record::Filed;
 use crate::runner::Usage;
-use crate::scenario::GarbageKind;
+use crate::scenario::{GarbageKind, Manner};
 use crate::world::Part;
 
 /// What a child process is, given as its one argument.
@@ -78,12 +78,12 @@ pub enum SiteOrder {
     },
 }
 
-/// What a site sends beside its agent, once or `per_s` times a second.
+/// What a site sends beside its agent, and how.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Mischief {
     pub round: u64,
     pub deed: Deed,
-    pub per_s: Option<f64>,
+    pub manner: Manner,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,7 +121,7 @@ pub enum Point {
     /// The log has the site's deal.
     Dealt,
     MidUpload,
-    /// All but the end of the upload is out.
+    /// All but the end of the upload is out, which is the end of its proof.
     BeforeLastByte,
     /// The site has its receipt.
     Accepted,

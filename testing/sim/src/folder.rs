@@ -81,6 +81,11 @@ impl RunFolder {
         self.log(&format!("node-{node}")).with_extension("clock")
     }
 
+    /// The folder with the orders to flip a bit that the node has yet to carry out.
+    pub fn node_flips(&self, node: u64) -> PathBuf {
+        self.log(&format!("node-{node}")).with_extension("flips")
+    }
+
     pub fn archives(&self) -> [PathBuf; 2] {
         ["archive", "second-archive"].map(|store| self.root.join(store))
     }

@@ -17,9 +17,6 @@ use wardround_site::{Link, UploadPieces};
 use crate::record::{Recorder, Reply, Request};
 use crate::world::{Draws, seconds};
 
-/// What `one_masked_element_corrupted_before_signing` flips in one word.
-pub const TOP_BIT: u32 = 1 << 31;
-
 pub struct Sender {
     pub party: Name,
     pub kit: Kit,
@@ -105,7 +102,10 @@ impl Sender {
         let exchange = self.recorder.begin(&self.party, node.id(), request);
         let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
         let pieces = body.of(&signing.pieces, offset as usize);
-        exchange.end_with(Link::upload(node, query, pieces).await, Reply::of_receipt).is_ok()
+        matches!(
+            exchange.end_with(Link::upload(node, query, pieces).await, Reply::of_offer),
+            Ok(Offer::Accepted(_))
+        )
     }
 
     /// Says whether it got a verdict.
@@ -134,6 +134,12 @@ impl Sender {
 
     fn node(&self, turn: usize) -> &Node {
         &self.nodes[turn % self.nodes.len()]
+    }
+}
+
+impl Signing {
+    pub fn len(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.len() as u64).sum()
     }
 }
 

@@ -7,6 +7,7 @@ mod child;
 pub mod clock;
 mod control;
 pub mod fleet;
+mod flip;
 mod folder;
 mod garbage;
 mod network;

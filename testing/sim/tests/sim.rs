@@ -1,14 +1,14 @@
 //! Whole studies, with real processes and real faults.
 
+mod playing;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
-use std::process::{Command, Output};
-use std::sync::Mutex;
+use std::process::Command;
 
+use playing::{SCENARIOS, pass, pass_and_read, pass_text_and_read, pass_with_audit, play};
 use serde_json::Value;
-
-const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
 
 #[test]
 fn a_study_survives_dropouts_at_every_moment_and_its_leaders_death() {
@@ -139,6 +139,9 @@ fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
     let count = |kind: &str| audit.iter().filter(|line| line["kind"] == kind).count();
     assert_eq!(report["sums_discarded"], count("opened") - count("saved"));
     assert!(report["trainings_repeated"].as_u64() > Some(0));
+    let repeats =
+        report["versions"].as_array().unwrap().iter().filter_map(|it| it["repeated_rounds"].as_u64());
+    assert_eq!(repeats.sum::<u64>(), count("recalibrated") as u64);
     assert!(audit.iter().any(|line| line["reason"] == "recalibrate" && line["round"] != 1));
     // One trainer sends NaN and one multiplies by a billion. Both withdraw, so no update is left to clip.
     let withdrawals =
@@ -164,6 +167,25 @@ fn a_learning_rate_schedule_with_tenfold_steps_costs_no_round_and_the_median_onl
     let (report, audit) = pass_with_audit("median.toml");
     assert_eq!((&report["aborted_rounds"], &report["sums_discarded"]), (&1.into(), &0.into()));
     assert!(audit.iter().filter(|line| line["kind"] == "saved").all(|line| line["clip_norm"].is_f64()));
+}
+
+#[test]
+fn narrow_words_keep_each_precision_in_few_bits_and_tenfold_changes_repeat_no_round() {
+    let scenario = fs::read_to_string(Path::new(SCENARIOS).join("narrow_words.toml")).unwrap();
+    for (precision, most_up, most_down) in [("0.001", 25.0, 12.0), ("0.1", 19.0, 6.0)] {
+        let scenario = scenario.replace("precision = 0.001", &format!("precision = {precision}"));
+        let (report, _) = pass_text_and_read(&scenario, "audit/node-1.jsonl");
+        assert_eq!(
+            (&report["aborted_rounds"], &report["repeated_rounds"]),
+            (&0.into(), &serde_json::json!({}))
+        );
+        let bits = |version: usize, way: &str| report["versions"][version - 1][way].as_f64().unwrap();
+        assert!(bits(1, "bits_up") > 32.0 && bits(1, "bits_down") > 32.0, "{report:#}");
+        assert!(bits(3, "bits_up") < most_up && bits(3, "bits_down") < most_down, "{report:#}");
+        let cpu_s = |name: &str| report["site"][name].as_f64().unwrap();
+        let proving = cpu_s("prove_cpu_s_per_round") / cpu_s("cpu_s_per_round");
+        assert!((0.2..1.0).contains(&proving), "{report:#}");
+    }
 }
 
 #[test]
@@ -271,53 +293,9 @@ fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() 
     );
 }
 
-/// Beside five large hospitals, a small site's boost fits in the sum. It is in the last round, which has no spot check.
-#[test]
-fn the_simulator_does_not_pass_a_version_with_a_boosted_update() {
-    let dir = tempfile::tempdir().unwrap();
-    let scenario = r#"
-        seed = 1
-        study = { enrolled = 16, invited = 16, quorum = 16, rounds = 2, replicas = 1, colluders = 1 }
-        declared = { median_training_s = 60.0, max_abs_update = 1.0, max_samples = 100000 }
-        training = { median_s = 0.3, p99_over_median = 1.1 }
-        samples = { median = 100, sigma = 0.1, min = 10, giants = [100000, 100000, 100000, 100000, 100000] }
-        model = { tensors = [{ name = "dense", shape = [20000], dist = "normal", scale = 1e-4 }] }
-        garbage = [{ rounds = [2, 2], kinds = ["boosted_update"], count = 1 }]
-        expect = { saved_versions = 2, give_up_after_s = 300 }"#;
-    fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
-    let (output, report) =
-        play(&dir.path().join("scenario.toml"), &["--keep".as_ref(), &dir.path().join("run")]);
-    assert_eq!(report["not_run"], serde_json::json!([]));
-    assert!(!output.status.success());
-    assert!(
-        report["violations"][0].as_str().unwrap().starts_with("version 2 has the boost of"),
-        "{report:#}"
-    );
-}
-
-/// Every round is checked, and the operator resumes the study once `status` says that it waits.
-#[test]
-fn a_boost_that_a_spot_check_finds_marks_its_version_and_stops_the_study_until_it_is_resumed() {
-    let dir = tempfile::tempdir().unwrap();
-    let scenario = r#"
-        seed = 1
-        study = { enrolled = 16, invited = 16, quorum = 15, rounds = 8, replicas = 1, colluders = 1 }
-        declared = { median_training_s = 60.0, max_abs_update = 1.0, max_samples = 100000 }
-        training = { median_s = 0.3, p99_over_median = 1.1 }
-        samples = { median = 100, sigma = 0.1, min = 10, giants = [100000, 100000, 100000, 100000, 100000] }
-        model = { tensors = [{ name = "dense", shape = [20000], dist = "normal", scale = 1e-4 }] }
-        garbage = [{ rounds = [2, 2], kinds = ["boosted_update"], count = 1 }]
-        expect = { saved_versions = 8, give_up_after_s = 600 }"#;
-    let (path, run) = (dir.path().join("scenario.toml"), dir.path().join("run"));
-    fs::write(&path, scenario).unwrap();
-    let (output, report) = play(&path, &["--keep".as_ref(), &run, "--set=spot_check_rate=1".as_ref()]);
-    assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
-}
-
 /// The garbage is in a sum of all five sites, so the sum of the four others would show what its sender sent.
 #[test]
 fn the_root_signs_the_waiver_that_a_study_with_no_sites_to_spare_needs() {
-    let dir = tempfile::tempdir().unwrap();
     let scenario = r#"
         seed = 1
         study = { enrolled = 5, invited = 5, quorum = 4, rounds = 2, replicas = 1, colluders = 1 }
@@ -326,16 +304,13 @@ fn the_root_signs_the_waiver_that_a_study_with_no_sites_to_spare_needs() {
         model = { tensors = [{ name = "w", shape = [500], dist = "normal", scale = 0.01 }] }
         garbage = [{ round = 2, kinds = ["one_masked_element_corrupted_before_signing"] }]
         expect = { saved_versions = 2, give_up_after_s = 300 }"#;
-    let path = dir.path().join("scenario.toml");
-    fs::write(&path, scenario).unwrap();
-    let (_, audit) = pass_and_read(path.to_str().unwrap(), "audit/node-1.jsonl");
+    let (_, audit) = pass_text_and_read(scenario, "audit/node-1.jsonl");
     assert_eq!(audit.iter().filter(|line| line["kind"] == "retry_allowed").count(), 1);
 }
 
 /// The checker lets no batch be voided here, since no node fails and no sum is opened twice on one version.
 #[test]
 fn a_study_lowers_its_cap_for_a_site_that_outweighs_the_others_and_voids_no_receipt() {
-    let dir = tempfile::tempdir().unwrap();
     let scenario = r#"
         seed = 1
         study = { enrolled = 6, invited = 6, quorum = 5, rounds = 2, replicas = 1, colluders = 1 }
@@ -344,9 +319,7 @@ fn a_study_lowers_its_cap_for_a_site_that_outweighs_the_others_and_voids_no_rece
         samples = { median = 100, sigma = 0.1, min = 10, giants = [100000] }
         model = { tensors = [{ name = "w", shape = [500], dist = "normal", scale = 0.01 }] }
         expect = { saved_versions = 2, give_up_after_s = 300 }"#;
-    let path = dir.path().join("scenario.toml");
-    fs::write(&path, scenario).unwrap();
-    let (_, audit) = pass_and_read(path.to_str().unwrap(), "audit/node-1.jsonl");
+    let (_, audit) = pass_text_and_read(scenario, "audit/node-1.jsonl");
     let has = |kind: &str| audit.iter().any(|line| line["kind"] == kind);
     assert!(has("cap_lowered") && !has("left_out") && !has("voided"));
     assert!(audit.iter().filter(|line| line["kind"] == "saved").all(|line| line["weight_cap"].is_u64()));
@@ -358,33 +331,4 @@ fn the_saved_line_counts_the_variances_that_the_mean_would_have_made_negative() 
     let saved = audit.iter().filter(|line| line["kind"] == "saved");
     let counts = Vec::from_iter(saved.map(|line| line["zeroed_variances"].as_u64()));
     assert!(matches!(counts[..], [None, Some(100..=400)]), "{counts:?}");
-}
-
-fn pass(scenario: &str) -> Value {
-    let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &[]);
-    assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
-    report
-}
-
-fn pass_with_audit(scenario: &str) -> (Value, Vec<Value>) {
-    pass_and_read(scenario, "audit/node-3.jsonl")
-}
-
-/// With the lines of a file in the run's folder.
-fn pass_and_read(scenario: &str, file: &str) -> (Value, Vec<Value>) {
-    let run = tempfile::tempdir().unwrap();
-    let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &["--keep".as_ref(), run.path()]);
-    assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
-    let text = fs::read_to_string(run.path().join(file)).unwrap();
-    (report, text.lines().map(|line| serde_json::from_str(line).unwrap()).collect())
-}
-
-/// One at a time, since each is dozens of processes.
-fn play(scenario: &Path, options: &[&Path]) -> (Output, Value) {
-    static TURN: Mutex<()> = Mutex::new(());
-    let (_turn, report) = (TURN.lock(), tempfile::NamedTempFile::new().unwrap());
-    let mut command = Command::new(env!("CARGO_BIN_EXE_wardround-sim"));
-    let output =
-        command.arg("sim").arg(scenario).args(options).arg("--report").arg(report.path()).output().unwrap();
-    (output, serde_json::from_reader(report).unwrap_or_default())
 }

@@ -7,7 +7,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 
 use super::world::Outline;
 use super::{
-    Blow, COORDINATOR_MOMENTS, FIRST_BLACKOUT_SEED, FIRST_TIMELY_DELAY_SEED, lost_disk,
+    Blow, COORDINATOR_MOMENTS, FIRST_BLACKOUT_SEED, FIRST_PROVEN_SEED, FIRST_TIMELY_DELAY_SEED, lost_disk,
     majority_down_and_disk_lost, moment, one_of,
 };
 
@@ -43,6 +43,20 @@ const GARBAGE: [&str; 20] = [
     "wrong_unmasking_help",
 ];
 
+/// The kinds that test proofs and blame, each with any further keys.
+const CHEATS: [&str; 10] = [
+    "['spike']",
+    "['spike']",
+    "['false_size_report']",
+    "['false_size_report']",
+    "['boosted_update']\nfactor = 1.1",
+    "['boosted_update']\nfactor = 1000",
+    "['boost_behind_honest_commitments']",
+    "['boost_behind_honest_commitments']\nfactor = 1.1",
+    "['boost_behind_honest_commitments']\nanswers_inquests = false",
+    "['one_masked_element_corrupted_before_signing']\nanswers_inquests = false",
+];
+
 impl<'a> Events<'a> {
     pub fn draw(rng: Xoshiro256PlusPlus, outline: &'a Outline, seed: u64) -> Self {
         let mut events = Self { toml: String::new(), absent: 0, rng, outline, seed };
@@ -52,6 +66,10 @@ impl<'a> Events<'a> {
             events.lasting_fault();
         } else {
             events.up_to(4, Self::overlapping_fault);
+        }
+        if seed >= FIRST_PROVEN_SEED {
+            events.up_to(2, Self::cheat);
+            events.up_to(1, Self::flipped_bit);
         }
         events.up_to(2, Self::garbage);
         events.up_to(2, Self::credential_event);
@@ -125,6 +143,23 @@ impl<'a> Events<'a> {
             (self.rounds().0, one_of(&mut self.rng, &["", "", "\nrequests_per_s_each = 20"]));
         let at = if self.is_rare() { format!("at = {:?}\n", self.moment()) } else { String::new() };
         self.add("garbage", format!("{rounds}{at}kinds = {kinds:?}\ncount = {count}{rate}"));
+    }
+
+    fn cheat(&mut self) {
+        let (kinds, rounds) = (one_of(&mut self.rng, &CHEATS), self.rounds().0);
+        if self.take(1) {
+            self.add("garbage", format!("{rounds}kinds = {kinds}"));
+        }
+    }
+
+    fn flipped_bit(&mut self) {
+        let targets = if self.outline.replicas > 1 { &["leader", "follower"][..] } else { &["leader"] };
+        let (target, at) = (one_of(&mut self.rng, targets), one_of(&mut self.rng, &COORDINATOR_MOMENTS[..4]));
+        let round = self.rng.random_range(1..=self.outline.rounds);
+        self.add(
+            "coordinator_fault",
+            format!("round = {round}\nat = {at:?}\ntarget = {target:?}\naction = 'flip_a_bit'"),
+        );
     }
 
     fn credential_event(&mut self) {

@@ -19,7 +19,7 @@ pub struct Hospitals {
 }
 
 impl Hospitals {
-    /// The groups take at most half of the `enrolled` sites. A `large` model has enough parameters to be packed.
+    /// The groups take at most half of the `enrolled` sites. A `large` model has enough parameters for narrow words.
     pub fn draw(rng: &mut impl Rng, enrolled: u64, rounds: u64, large: bool) -> Self {
         let mut hospitals = Self::default();
         let (backbone, head) = if large { ("[1100, 1000]", "[20, 1000]") } else { ("[60, 50]", "[10, 50]") };

@@ -25,6 +25,8 @@ const FIRST_TIMELY_DELAY_SEED: u64 = 50_000;
 const FIRST_SICKNESS_SEED: u64 = 60_000;
 /// Seeds from this one on may also have honest hospitals that differ from the rest.
 const FIRST_UNUSUAL_HOSPITALS_SEED: u64 = 70_000;
+/// Seeds from this one on may also declare a `precision`, cheat on their proofs and flip bits.
+const FIRST_PROVEN_SEED: u64 = 80_000;
 
 /// A small world and its events, drawn from the whole vocabulary. Its quorum may be tight, but can be reached.
 pub fn any_scenario(seed: u64) -> String {
@@ -36,7 +38,9 @@ pub fn any_scenario(seed: u64) -> String {
     let events = Events::draw(draws.of("events").rng(), &outline, seed);
     let clip_norms = if seed >= FIRST_CLIP_NORM_SEED { &CLIP_NORMS[..] } else { &CLIP_NORMS[..1] };
     let clip_norm = one_of(&mut draws.of("clip norm").rng(), clip_norms);
-    let world = outline.to_toml(&mut draws.of("world").rng(), events.absent, clip_norm);
+    let precision =
+        (seed >= FIRST_PROVEN_SEED).then(|| one_of(&mut draws.of("precision").rng(), &PRECISIONS));
+    let world = outline.to_toml(&mut draws.of("world").rng(), events.absent, clip_norm, precision);
     format!("name = \"any-{seed}\"\nseed = {}\n{world}{}", seed % (1 << 63), events.toml)
 }
 
@@ -54,6 +58,7 @@ struct Blow {
 /// The default comes first. Of the numbers, one clips nearly every update in nearly every world, and one only large ones.
 const CLIP_NORMS: [&str; 8] =
     ["'outliers'", "'outliers'", "'outliers'", "'median'", "'median'", "'none'", "0.01", "5.0"];
+const PRECISIONS: [f64; 6] = [1e-3, 1e-3, 1e-3, 1e-4, 0.02, 0.3];
 const SITE_MOMENTS: [&str; 4] = ["before_keys", "after_sharing_keys", "mid_upload", "after_upload"];
 const COORDINATOR_MOMENTS: [&str; 6] =
     ["invited", "keys_shared", "intake_closed", "unmasking", "before_saved", "saved"];
@@ -150,7 +155,7 @@ mod tests {
     #[test]
     fn any_scenario_is_repeatable_and_known_and_together_they_send_every_kind_of_garbage() {
         let mut kinds = BTreeSet::new();
-        for seed in [0, FIRST_WIDE_SEED, FIRST_BLACKOUT_SEED, FIRST_SICKNESS_SEED]
+        for seed in [0, FIRST_WIDE_SEED, FIRST_BLACKOUT_SEED, FIRST_SICKNESS_SEED, FIRST_PROVEN_SEED]
             .into_iter()
             .flat_map(|first| first..first + 500)
         {
@@ -159,7 +164,7 @@ mod tests {
             assert_eq!(scenario.not_run, [""; 0]);
             kinds.extend(scenario.garbage_kinds());
         }
-        assert_eq!(kinds.len(), 20);
+        assert_eq!(kinds.len(), 23);
     }
 
     #[test]
@@ -182,7 +187,7 @@ mod tests {
     }
 
     #[test]
-    fn only_later_seeds_have_a_hospital_that_alone_trains_a_head_and_some_of_their_models_are_packed() {
+    fn only_later_seeds_have_a_hospital_that_alone_trains_a_head_and_some_of_their_models_are_large() {
         let parameters = |first: u64| -> Vec<usize> {
             let scenarios = (first..first + 300).map(|seed| Scenario::parse(&any_scenario(seed)).unwrap());
             let unusual = scenarios.filter(|it| it.tensors.iter().any(|tensor| tensor.name == "head"));
@@ -191,6 +196,14 @@ mod tests {
         assert!(parameters(FIRST_UNUSUAL_HOSPITALS_SEED - 300).is_empty());
         let later = parameters(FIRST_UNUSUAL_HOSPITALS_SEED);
         assert!(later.iter().any(|&count| count > 1 << 20) && later.iter().any(|&count| count < 1 << 20));
+    }
+
+    #[test]
+    fn only_later_seeds_flip_bits_declare_a_precision_and_boost_by_other_factors() {
+        for word in ["flip_a_bit", "precision = 0.3", "factor = 1.1", "answers_inquests", "spike"] {
+            let is_drawn = |first: u64| (first..first + 200).any(|seed| any_scenario(seed).contains(word));
+            assert!(is_drawn(FIRST_PROVEN_SEED) && !is_drawn(FIRST_PROVEN_SEED - 200), "{word}");
+        }
     }
 
     #[test]

@@ -83,13 +83,20 @@ impl Outline {
     }
 
     /// `absent` is how many of the spare sites the events took.
-    pub fn to_toml(&self, rng: &mut impl Rng, absent: u64, clip_norm: &str) -> String {
+    pub fn to_toml(
+        &self,
+        rng: &mut impl Rng,
+        absent: u64,
+        clip_norm: &str,
+        precision: Option<f64>,
+    ) -> String {
+        let declared_precision = precision.map(|it| format!(", precision = {it:?}")).unwrap_or_default();
         let training_s = one_of(rng, &[0.0, 0.02, 0.1, 0.3]);
         let mut file = self.study(rng, absent);
         let _ = write!(
             file,
             "declared = {{ median_training_s = {training_s:?}, max_abs_update = {:?}, max_samples = {}, \
-             clip_norm = {clip_norm} }}\n\
+             clip_norm = {clip_norm}{declared_precision} }}\n\
              training = {{ median_s = {training_s:?}, p99_over_median = {}, persistent_share = {:.1}, \
              samples_correlation = {:.1}, interruptible = {} }}\n",
             one_of(rng, &[0.5, 1.0, 4.0, 10.0]),
@@ -109,7 +116,8 @@ impl Outline {
             if self.has_giants { "[300000, 120000]" } else { "[]" },
             rng.random_range(0..3),
         );
-        [file, self.dropouts(rng), self.network(rng), self.model(rng), self.expect()].concat()
+        [file, self.dropouts(rng), self.network(rng), self.model(rng), self.expect(precision.unwrap_or(1e-3))]
+            .concat()
             + &self.hospitals.value_events
     }
 
@@ -192,13 +200,13 @@ regions = [
         table + "]\n" + if self.has_task { TASK } else { "" }
     }
 
-    fn expect(&self) -> String {
+    fn expect(&self, precision: f64) -> String {
         format!(
-            "\n[expect]\nsaved_versions = {}\nmax_rel_l2_error = 1e-3\nmax_abs_error_on_zero_tensors = 1e-6\n\
+            "\n[expect]\nsaved_versions = {}\nmax_rel_l2_error = {precision:e}\nmax_abs_error_on_zero_tensors = 1e-6\n\
              give_up_after_s = {}\n{}",
             self.rounds,
             90 + self.rounds * if self.is_wide { 60 } else { 15 },
-            if self.has_task { "max_auroc_gap_to_plain_replay = 0.002\n" } else { "" },
+            if self.has_task && precision <= 0.02 { "max_auroc_gap_to_plain_replay = 0.002\n" } else { "" },
         )
     }
 }

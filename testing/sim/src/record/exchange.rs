@@ -25,7 +25,7 @@ pub struct Exchange {
     /// When the last byte of an upload's body left the site.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_byte_us: Option<u64>,
-    /// The first words of an upload, which show whether it was masked.
+    /// The first words of an upload, each scaled to 32 bits, which show whether it was masked.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub first_words: Vec<u32>,
 }
@@ -43,7 +43,7 @@ pub enum Request {
         round: u64,
         weight: u32,
     },
-    /// `ring_indices` has a `1` for each place of whose histogram seed it gives a share, and a `0` for each other.
+    /// `ring_indices` has a `1` for each place of whose report seed it gives a share, and a `0` for each other.
     Confirm {
         round: u64,
         context: Digest,
@@ -58,8 +58,8 @@ pub enum Request {
         ring_indices: String,
         shares: Digest,
     },
-    /// An answer to an inquest, or the opening of an edge.
-    Prove {
+    /// An answer to an inquest, signed edges, or the disclosure of one.
+    Answer {
         round: u64,
     },
     Complain {
@@ -228,7 +228,7 @@ impl From<&SiteMessage> for Request {
                     round,
                     context,
                     seal,
-                    ring_indices: ring_indices_of(&confirm.histogram_seeds.body.shares),
+                    ring_indices: ring_indices_of(&confirm.report_seeds.body.shares),
                 }
             }
             SiteMessage::Release(signed) => {
@@ -242,7 +242,7 @@ impl From<&SiteMessage> for Request {
                     shares,
                 }
             }
-            SiteMessage::Prove(_) => Self::Prove { round },
+            SiteMessage::Reply(_) => Self::Answer { round },
             SiteMessage::Complain(signed) => Self::Complain { round, ring_index: signed.body.ring_index },
             SiteMessage::Withdraw(withdrawal) => Self::Withdraw { round, cause: withdrawal.cause },
         }
@@ -265,14 +265,10 @@ impl Reply {
 
     pub fn of_offer(offer: &Offer) -> Self {
         match offer {
-            Offer::Accepted(receipt) => Self::of_receipt(receipt),
+            Offer::Accepted(receipt) => Self::Accepted { receipt: Box::new(Receipt::clone(receipt)) },
             Offer::SendFrom(offset) => Self::SendFrom { offset: *offset },
             Offer::Wait => Self::Wait,
         }
-    }
-
-    pub fn of_receipt(receipt: &Receipt) -> Self {
-        Self::Accepted { receipt: Box::new(receipt.clone()) }
     }
 }
 

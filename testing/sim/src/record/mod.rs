@@ -12,10 +12,9 @@ pub use exchange::{Counted, Exchange, Pending, Reply, Request};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, PublicKey};
 use wardround_protocol::{Sickness, Version};
-use wardround_secagg::encoding::{Calibration, Weights};
 
 use crate::own_failures;
-use crate::scenario::{DiskOnReturn, FaultAction, Scenario};
+use crate::scenario::{DiskOnReturn, FaultAction, Scenario, Sum};
 use crate::world::{Cast, World, site_name, study_name};
 
 /// One line of the record.
@@ -87,11 +86,10 @@ pub enum Fact {
         event: usize,
         sites: Vec<Name>,
     },
-    /// A site heard what gives this round's encoding.
-    Scales {
+    /// A site heard that in this round no whole update may measure more than `bound`.
+    Bounded {
         round: u64,
-        calibration: Calibration,
-        weights: Weights,
+        bound: f64,
     },
     /// A sender of garbage made the bytes with this hash from `factor` times its update.
     Encoded {
@@ -100,11 +98,13 @@ pub enum Fact {
         hash: Digest,
         factor: f32,
     },
-    /// The bytes with this hash are a `boosted_update`.
-    Boosted {
-        hash: Digest,
-    },
+    Forged(Forgery),
     Fault(Fault),
+    /// A bit has changed in a sum that this node holds.
+    Flipped {
+        node: u64,
+        sum: Sum,
+    },
     Healed {
         fault: usize,
     },
@@ -146,6 +146,36 @@ pub enum Fact {
     },
 }
 
+/// An upload that the simulator made in a hostile site's name, under its agent's masks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forgery {
+    pub site: Name,
+    pub round: u64,
+    pub hash: Digest,
+    /// It is a multiple of the site's update, or beyond its bound.
+    pub is_boosted: bool,
+    pub flaw: Option<Flaw>,
+    /// The update is all zeros but for this value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spike: Option<Spike>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Flaw {
+    /// The proof does not hold.
+    FalseProof,
+    /// The proof holds, but the words under the masks differ from the commitments.
+    OtherWords,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spike {
+    pub tensor: usize,
+    pub element: usize,
+    pub value: f64,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     pub fault: usize,
@@ -171,6 +201,9 @@ pub struct Fault {
     /// As in the scenario.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hours: Option<f64>,
+    /// As in the scenario.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sum: Option<Sum>,
 }
 
 impl Fact {
@@ -191,7 +224,7 @@ impl Fact {
             Self::Exchange(exchange) => matches!(exchange.request, Request::Audit { .. }),
             Self::Struck { blow, .. } => blow.starts_with("reboot"),
             Self::Fault(_) | Self::Healed { .. } | Self::Elected { .. } | Self::SteppedAside(_) => true,
-            Self::Replacing { .. } | Self::Replaced { .. } => true,
+            Self::Replacing { .. } | Self::Replaced { .. } | Self::Flipped { .. } => true,
             _ => false,
         }
     }
@@ -201,7 +234,7 @@ impl Fault {
     /// A fault with no details, which no event of the scenario has caused.
     pub fn by_hand(action: FaultAction, nodes: Vec<u64>) -> Self {
         let (event, moment, disk) = ("by hand".into(), "any".into(), DiskOnReturn::Kept);
-        let (fault, round, version, disk_lost, leader, factor, folder, hours) = Default::default();
+        let (fault, round, version, disk_lost, leader, factor, folder, hours, sum) = Default::default();
         Self {
             fault,
             event,
@@ -216,6 +249,7 @@ impl Fault {
             factor,
             folder,
             hours,
+            sum,
         }
     }
 }

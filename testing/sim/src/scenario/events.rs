@@ -21,6 +21,22 @@ pub struct CoordinatorFault {
     pub folder: Option<String>,
     /// For `shift_clock`: how far the target's wall clock is ahead, or behind if this is negative.
     pub hours: Option<f64>,
+    /// For `flip_a_bit`: the kind of sum, if it is not to be the next one that the target uses.
+    pub sum: Option<Sum>,
+}
+
+/// The sums that a node holds in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sum {
+    /// A sum of uploads, before the node has hashed it.
+    NewBatch,
+    /// The same, once it has a hash.
+    HeldBatch,
+    /// Rows of the round's sum without their masks, before they are checked against the commitments.
+    Unmasked,
+    /// The same, on their way from that check to the decoding.
+    Checked,
 }
 
 /// About 45 years, which keeps a clock that is behind after 1970.
@@ -67,6 +83,8 @@ pub enum FaultAction {
     Slow,
     /// The target's wall clock is wrong.
     ShiftClock,
+    /// One bit changes in a sum in the target's memory.
+    FlipABit,
 }
 
 impl FaultAction {
@@ -208,7 +226,8 @@ impl CoordinatorFault {
         if folder.as_deref().is_some_and(|folder| !FOLDERS.contains(&folder)) {
             return Err(table.bad("folder", &format!("must be one of {FOLDERS:?}")));
         }
-        Ok(Self { when, target, action, disk, only_leader_loses_disk, factor, folder, hours })
+        let sum = if action == FaultAction::FlipABit { table.optional("sum")? } else { None };
+        Ok(Self { when, target, action, disk, only_leader_loses_disk, factor, folder, hours, sum })
     }
 }
 

@@ -13,7 +13,20 @@ pub struct Garbage {
     pub kinds: Vec<GarbageKind>,
     /// Senders of each kind.
     pub count: usize,
-    pub requests_per_s_each: Option<f64>,
+    pub manner: Manner,
+}
+
+/// How the senders of one event go about it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Manner {
+    /// Without it, once in each attempt.
+    pub requests_per_s: Option<f64>,
+    /// For the two kinds of boost: how many times the bound, or the honest update, is sent.
+    pub boost: f64,
+    /// Whether a sender whose words differ from its commitments gives an inquest a false answer, or none at all.
+    pub answers_inquests: bool,
+    /// Whether a false size report cancels another site's, or understates the sender's own size.
+    pub cancels_a_report: bool,
 }
 
 /// In this order: outsiders, visible kinds, bad trainers, and kinds hidden by the mask.
@@ -40,6 +53,9 @@ pub enum GarbageKind {
     RandomMaskedPayload,
     OneMaskedElementCorruptedBeforeSigning,
     BoostedUpdate,
+    BoostBehindHonestCommitments,
+    FalseSizeReport,
+    Spike,
     InconsistentKeySharesThenDrop,
     WrongUnmaskingHelp,
 }
@@ -55,12 +71,24 @@ impl Garbage {
     }
 
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        let usual = Manner::default();
         Ok(Self {
             when: When::parse(table)?,
             kinds: table.required("kinds")?,
             count: table.or("count", 1)?,
-            requests_per_s_each: table.amount("requests_per_s_each")?,
+            manner: Manner {
+                requests_per_s: table.amount("requests_per_s_each")?,
+                boost: table.within("factor", 1.001, 1e6)?.unwrap_or(usual.boost),
+                answers_inquests: table.or("answers_inquests", usual.answers_inquests)?,
+                ..usual
+            },
         })
+    }
+}
+
+impl Default for Manner {
+    fn default() -> Self {
+        Self { requests_per_s: None, boost: 20.0, answers_inquests: true, cancels_a_report: false }
     }
 }
 
@@ -80,14 +108,20 @@ impl GarbageKind {
         self.is_a_bad_trainer() || self.spoils_shares()
     }
 
-    /// No node can tell it from an honest message as it arrives.
-    pub fn is_hidden(self) -> bool {
-        self >= Self::RandomMaskedPayload
+    /// The simulator makes a new upload under the agent's masks, and signs it.
+    pub fn is_forged(self) -> bool {
+        (Self::RandomMaskedPayload..=Self::Spike).contains(&self)
     }
 
     pub fn can_be_counted(self) -> bool {
-        (self > Self::TrainerNan && self != Self::InconsistentKeySharesThenDrop)
-            || matches!(self, Self::SameUpdateToEveryReplica | Self::TwoDifferentUpdates)
+        (Self::TrainerTimes1e9..=Self::SignFlippedUpdate).contains(&self)
+            || matches!(
+                self,
+                Self::SameUpdateToEveryReplica
+                    | Self::TwoDifferentUpdates
+                    | Self::Spike
+                    | Self::WrongUnmaskingHelp
+            )
     }
 
     /// What the sender's trainer multiplies its update by.

@@ -8,14 +8,17 @@ mod upkeep;
 mod world;
 
 pub use events::{
-    Among, CoordinatorFault, CredentialAction, DiskOnReturn, FaultAction, Pick, SiteAction, SiteEvent,
+    Among, CoordinatorFault, CredentialAction, DiskOnReturn, FaultAction, Pick, SiteAction, SiteEvent, Sum,
     Target, ValueChange, ValueEvent,
 };
 use fields::{Fields, Parsed};
-pub use garbage::{Garbage, GarbageKind};
+pub use garbage::{Garbage, GarbageKind, Manner};
 pub use timing::{Moment, Rounds, Until, When};
 pub use upkeep::{UpkeepAction, UpkeepEvent};
-pub use world::{Declared, Dist, Dropouts, Network, Readers, Region, Samples, Study, Task, Tensor, Training};
+pub use world::{
+    Declared, Dist, Dropouts, Network, PROMISED_ERROR, Readers, Region, Samples, Study, Task, Tensor,
+    Training,
+};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -48,7 +51,8 @@ pub struct Scenario {
 #[derive(Clone, Debug)]
 pub struct Expect {
     pub saved_versions: Option<u64>,
-    pub max_rel_l2_error: f64,
+    /// Without it, each study is held to its declared precision.
+    pub max_rel_l2_error: Option<f64>,
     pub max_abs_error_on_zero_tensors: f64,
     pub max_auroc_gap_to_plain_replay: Option<f64>,
     pub no_save_during_fault_in_rounds: Vec<u64>,
@@ -62,9 +66,6 @@ pub enum BadScenario {
     #[error("{key}: {problem}")]
     Key { key: String, problem: String },
 }
-
-/// The relative L2 error of a saved tensor that the system promises not to exceed.
-const PROMISED_ERROR: f64 = 1e-3;
 
 impl Scenario {
     pub fn parse(text: &str) -> Result<Self, BadScenario> {
@@ -111,6 +112,11 @@ impl Scenario {
         self.coordinator_faults.iter().any(|fault| is_of_kind(fault.action))
     }
 
+    /// The relative L2 error that no tensor of a saved step may exceed.
+    pub fn max_rel_l2_error(&self) -> f64 {
+        self.expect.max_rel_l2_error.unwrap_or(self.declared.precision)
+    }
+
     pub fn parameters(&self) -> usize {
         self.tensors.iter().map(Tensor::elements).sum()
     }
@@ -130,10 +136,10 @@ impl Scenario {
         file.ignore("report");
         let study = file.table("study", Study::parse)?;
         let tensors = file.table("model", |model| Tensor::parse_all(model, &study))?;
+        let declared = file.table("declared", Declared::parse)?;
         Ok(Self {
             name: file.or("name", "scenario".into())?,
             seed: file.or("seed", 0)?,
-            declared: file.table("declared", Declared::parse)?,
             training: file.table("training", Training::parse)?,
             samples: file.table("samples", Samples::parse)?,
             network: file.table("network", |network| Network::parse(network, &study))?,
@@ -156,6 +162,7 @@ impl Scenario {
             beside: Vec::new(),
             not_run: Vec::new(),
             study,
+            declared,
             tensors,
         })
     }
@@ -203,7 +210,7 @@ impl Expect {
         table.ignore("report");
         Ok(Self {
             saved_versions: table.optional("saved_versions")?,
-            max_rel_l2_error: table.amount("max_rel_l2_error")?.unwrap_or(PROMISED_ERROR),
+            max_rel_l2_error: table.amount("max_rel_l2_error")?,
             max_abs_error_on_zero_tensors: table.amount("max_abs_error_on_zero_tensors")?.unwrap_or(0.0),
             max_auroc_gap_to_plain_replay: table.amount("max_auroc_gap_to_plain_replay")?,
             no_save_during_fault_in_rounds: table.or("no_save_during_fault_in_rounds", Vec::new())?,
@@ -214,7 +221,7 @@ impl Expect {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use wardround_secagg::encoding::ClipNorm;
+    use wardround_plan::ClipNorm;
 
     use super::*;
 
@@ -270,11 +277,19 @@ pub(crate) mod tests {
 
     #[test]
     fn clip_norm_is_declared_as_in_a_study_file() {
-        let declared =
-            |value| scenario(&format!("[declared]\nclip_norm = {value}")).declared.limits().clip_norm;
+        let declared = |value| scenario(&format!("[declared]\nclip_norm = {value}")).declared.clip_norm;
         assert_eq!(["'median'", "2"].map(declared), [ClipNorm::MEDIAN, ClipNorm::Fixed(2.0)]);
         let error = Scenario::parse(&format!("{SMALLEST}\n[declared]\nclip_norm = 'mean'")).unwrap_err();
         assert!(error.to_string().starts_with("declared.clip_norm: "), "{error}");
+    }
+
+    #[test]
+    fn the_declared_precision_is_the_default_of_the_largest_error() {
+        let limit = |more| scenario(more).max_rel_l2_error();
+        assert_eq!(limit(""), 1e-3);
+        assert_eq!(limit("[declared]\nprecision = 0.1"), 0.1);
+        assert_eq!(limit("[declared]\nprecision = 0.1\n[expect]\nmax_rel_l2_error = 0.05"), 0.05);
+        assert!(Scenario::parse(&format!("{SMALLEST}\n[declared]\nprecision = 0.5")).is_err());
     }
 
     #[test]

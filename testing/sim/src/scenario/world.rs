@@ -2,9 +2,9 @@
 
 use serde::Deserialize;
 use wardround_identity::RoundTrip;
-use wardround_model::{DType, Optimizer, OptimizerSettings, UpdateLimits};
+use wardround_model::{DType, Optimizer, OptimizerSettings};
+use wardround_plan::{ClipNorm, PRECISIONS};
 use wardround_protocol::read_clip_norm;
-use wardround_secagg::encoding::ClipNorm;
 
 use super::Moment;
 use super::fields::{Fields, Parsed};
@@ -30,6 +30,7 @@ pub struct Declared {
     pub max_abs_update: f32,
     pub max_samples: u32,
     pub clip_norm: ClipNorm,
+    pub precision: f64,
     pub optimizer: Optimizer,
     pub round_trip: RoundTrip,
 }
@@ -126,6 +127,9 @@ const MOST_SITES: usize = 100_000;
 
 const MOST_STUDIES: usize = 1000;
 
+/// The relative L2 error of a saved tensor that the system promises not to exceed, unless a study signs another.
+pub const PROMISED_ERROR: f64 = 1e-3;
+
 impl Study {
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
         let enrolled = table.required("enrolled")?;
@@ -156,11 +160,6 @@ impl Study {
 }
 
 impl Declared {
-    /// The limits that the study's charter gets.
-    pub fn limits(&self) -> UpdateLimits {
-        UpdateLimits { clip_norm: self.clip_norm, ..UpdateLimits::uniform(self.max_abs_update) }
-    }
-
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
         let clip_norm = table.optional("clip_norm")?.as_ref().map(read_clip_norm).transpose();
         let optimizer = table.or("optimizer", OptimizerSettings::default())?.validate();
@@ -169,6 +168,9 @@ impl Declared {
             clip_norm: clip_norm
                 .map_err(|error| table.bad("clip_norm", &error.to_string()))?
                 .unwrap_or_default(),
+            precision: table
+                .within("precision", *PRECISIONS.start(), *PRECISIONS.end())?
+                .unwrap_or(PROMISED_ERROR),
             median_training_s: table.amount("median_training_s")?.unwrap_or(1.0),
             max_abs_update: table.amount("max_abs_update")?.unwrap_or(1.0) as f32,
             max_samples: table.or("max_samples", 1_000_000)?,

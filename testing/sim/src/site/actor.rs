@@ -5,12 +5,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use bytes::Bytes;
 use tokio::sync::watch;
 use wardround_client::Error;
 use wardround_identity::{Certificate, Digest, Kit, Name, Signed, Time};
-use wardround_protocol::{Committee, Context, Keys, Refusal, Upload};
+use wardround_model::Update;
+use wardround_protocol::{Charter, Committee, Context, Keys, Placement, Refusal, Upload, UploadFormat};
 
 use super::Host;
+use super::inquest::Forged;
+use super::shape::Shape;
 use crate::control::{Point, SiteOrder};
 use crate::garbage::Signing;
 use crate::record::{Pending, Request};
@@ -28,6 +32,7 @@ pub struct Actor {
 pub struct State {
     /// The digest of the charter that the agent works for.
     pub study: Digest,
+    pub charter: Option<Charter>,
     pub silent: bool,
     /// For the round that the site was last invited to.
     pub part: Part,
@@ -37,8 +42,8 @@ pub struct State {
     pub caught: Option<u64>,
     /// By round, since an agent may still be asking for one round's receipt while it uploads for the next.
     pub offered: BTreeMap<u64, Signed<Upload>>,
-    /// By round, the length of its uploads.
-    pub upload_bytes: BTreeMap<u64, u64>,
+    /// By round.
+    pub shapes: BTreeMap<u64, Shape>,
     /// The running agent's, whose certificate it shares.
     pub kit: Option<Kit>,
     /// When the running agent last had bytes waiting for its uplink, in microseconds since 1970.
@@ -47,8 +52,8 @@ pub struct State {
     pub renew_from: Time,
     /// The last round whose mischief is over.
     pub calm_after: u64,
-    /// The rounds in which garbage was hidden under its masks.
-    pub spoiled: Vec<u64>,
+    /// By round, the last few uploads that had garbage under their masks.
+    pub forged: BTreeMap<u64, Arc<Forged>>,
     pub newest: Newest,
 }
 
@@ -57,14 +62,42 @@ pub struct State {
 pub struct Newest {
     pub keys: Option<Keys>,
     pub committee: Option<Arc<Committee>>,
-    pub context: Option<Context>,
+    pub placement: Option<Arc<Placement>>,
     pub neighbour: Option<Name>,
-    pub update: Option<Arc<[f32]>>,
+    pub update: Option<Arc<Update>>,
+    /// The start of the upload's body, until it is whole and so becomes `masked`.
+    collected: Option<Signing>,
     pub masked: Option<Signing>,
     pub masked_before: Option<Signing>,
 }
 
+/// An agent keeps the secrets of this many rounds for inquests.
+const KEPT_ROUNDS: usize = 8;
+
 impl State {
+    /// Keeps a piece of the agent's body, if it is the next. The words and the trailer may come in different requests.
+    pub fn collect(&mut self, upload: &Signed<Upload>, offset: u64, piece: Bytes) {
+        if offset != self.collected_bytes(&upload.body) || self.masked_in(upload.body.round).is_some() {
+            return;
+        }
+        let start = self.newest.collected.take().filter(|start| start.upload == *upload);
+        let mut body = start.unwrap_or_else(|| Signing { upload: upload.clone(), pieces: Vec::new() });
+        body.pieces.push(piece);
+        let is_whole = self.shapes.get(&upload.body.round).is_some_and(|it| it.body_bytes == body.len());
+        *(if is_whole { &mut self.newest.masked } else { &mut self.newest.collected }) = Some(body);
+    }
+
+    pub fn collected_bytes(&self, upload: &Upload) -> u64 {
+        self.newest.collected.as_ref().filter(|start| start.upload.body == *upload).map_or(0, Signing::len)
+    }
+
+    pub fn keep_for_inquest(&mut self, round: u64, forged: Forged) {
+        self.forged.insert(round, Arc::new(forged));
+        if self.forged.len() > KEPT_ROUNDS {
+            self.forged.pop_first();
+        }
+    }
+
     pub fn masked_in(&self, round: u64) -> Option<&Signing> {
         self.newest.masked.as_ref().filter(|masked| masked.upload.body.round == round)
     }
@@ -114,6 +147,10 @@ impl Actor {
             SiteOrder::DeliverUpload { round } => state.delayed.retain(|delayed| *delayed != round),
             SiteOrder::Start | SiteOrder::Stop | SiteOrder::Mischief(_) => {}
         });
+    }
+
+    pub fn format(&self, state: &State, context: &Context) -> Option<UploadFormat> {
+        context.format(&self.host.world.layout(), state.charter.as_ref()?).ok()
     }
 
     pub async fn reach(&self, round: u64, point: Point) {

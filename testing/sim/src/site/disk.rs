@@ -20,13 +20,17 @@ struct WithoutUploads {
 
 /// The most that all sites' uploads of one round may take on the shared disk.
 const MOST_BYTES: usize = 1 << 30;
+/// The agent's own records are shorter than this.
+const LONGEST_OTHER_WRITE: usize = 1 << 16;
 
 /// Only a scenario with reboots pays for a disk that can lose power.
 pub fn open(scenario: &Scenario, state: &Path) -> io::Result<Disk> {
     if has_reboots(scenario) {
         faulty::open(state)
     } else if drops_uploads(scenario) {
-        Disk::open_on(state, Arc::new(WithoutUploads { upload_bytes: 4 * scenario.parameters() }))
+        // An upload's words have more than a byte for each parameter.
+        let upload_bytes = scenario.parameters().max(LONGEST_OTHER_WRITE + 1);
+        Disk::open_on(state, Arc::new(WithoutUploads { upload_bytes }))
     } else {
         Disk::open(state)
     }

@@ -9,14 +9,15 @@ use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::{
-    ClusterConfig, ConsistencyQuery, Context, ModelQuery, Offer, Poll, Receipt, SiteEvent, SiteEvents,
-    SiteMessage, SpeedTest, Stage, Upload, UploadQuery, Version,
+    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Placement, Poll, SiteEvent, SiteEvents, SiteMessage,
+    SpeedTest, Stage, Upload, UploadQuery, Version,
 };
 use wardround_secagg::Secret;
 use wardround_site::{Link, ModelPieces, UploadPieces};
 
 use super::actor::Actor;
-use super::{hidden, mischief, shares, upload};
+use super::shape::Shape;
+use super::{inquest, mischief, shares, upload};
 use crate::control::Point;
 use crate::record::{Fact, Reply, Request};
 
@@ -35,23 +36,19 @@ impl Link for Watched {
             self.actor.reach(site_events.cursor.round, point).await;
         }
         for event in &site_events.events {
-            if let SiteEvent::Committee(committee) = event {
-                shares::note_committee(&self.actor, committee);
-            }
-            if let SiteEvent::Placement(placement) = event {
-                let Context { round, calibration, weights, .. } = placement.context.clone();
-                self.actor.host.recorder.note(Fact::Scales { round, calibration, weights });
-                let words = mischief::encoding_in(&self.actor, &placement.context).map_or(0, |it| it.words());
-                self.actor.state.send_modify(|state| {
-                    state.upload_bytes.insert(placement.context.round, 4 * words as u64);
-                    state.newest.context = Some(placement.context.clone());
-                    state.newest.neighbour =
-                        placement.neighbours.first().map(|placed| placed.member.site().clone());
-                });
+            match event {
+                SiteEvent::Invited(invitation) => {
+                    self.actor
+                        .state
+                        .send_modify(|state| state.charter = Some(invitation.charter.body.clone()));
+                }
+                SiteEvent::Committee(committee) => shares::note_committee(&self.actor, committee),
+                SiteEvent::Placement(placement) => note_placement(&self.actor, placement),
+                _ => {}
             }
         }
         self.actor.audible().await;
-        hidden::intercept(&self.actor, &mut site_events);
+        inquest::intercept(&self.actor, &mut site_events);
         Ok(site_events)
     }
 
@@ -87,12 +84,12 @@ impl Link for Watched {
         let garbage = self.actor.state.borrow().part.garbage;
         garbage.iter().for_each(|kind| mischief::note_encoded(&self.actor, &upload.body, kind.factor()));
         if self.actor.state.borrow().withholds_upload() {
-            return Ok(Offer::SendFrom(0));
+            return Ok(Offer::SendFrom(self.actor.state.borrow().collected_bytes(&upload.body)));
         }
         self.offer_now(upload).await
     }
 
-    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
         upload::send(self, query, rest).await.map_err(|error| self.actor.heedless(error))
     }
 
@@ -179,10 +176,24 @@ impl Watched {
     }
 }
 
+fn note_placement(actor: &Actor, placement: &Placement) {
+    let Some(format) = actor.format(&actor.state.borrow(), &placement.context) else { return };
+    let round = placement.context.round;
+    if let Some(encoding) = format.planned() {
+        actor.host.recorder.note(Fact::Bounded { round, bound: encoding.bound() });
+    }
+    actor.state.send_modify(|state| {
+        state.shapes.insert(round, Shape::of(&format, placement.own.member.dealing.body.weight));
+        state.newest.neighbour = placement.neighbours.first().map(|placed| placed.member.site().clone());
+        // Only a hostile site pays for the memory.
+        state.newest.placement = state.part.garbage.map(|_| Arc::new(placement.clone()));
+    });
+}
+
 fn points_in(site_events: &SiteEvents) -> impl Iterator<Item = Point> + use<> {
     let invited = site_events.events.iter().any(|event| matches!(event, SiteEvent::Invited(_)));
     let stage = match site_events.cursor.stage {
-        Stage::Confirm | Stage::Histograms | Stage::Unmask => Some(Point::Closed),
+        Stage::Confirm | Stage::Reports | Stage::Unmask => Some(Point::Closed),
         Stage::Ended => Some(Point::Ended),
         Stage::Keys | Stage::Deal | Stage::Upload => None,
     };

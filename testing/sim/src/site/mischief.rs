@@ -4,34 +4,32 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use wardround_identity::{Digest, Kit};
-use wardround_protocol::{Context, Keys, SiteMessage, Upload};
-use wardround_secagg::encoding::Encoding;
+use wardround_identity::Kit;
+use wardround_protocol::{Keys, SiteMessage, Upload};
 
 use super::actor::{Actor, State};
-use super::hidden;
+use super::forge::Forge;
 use crate::control::{Deed, Mischief, Point};
 use crate::garbage::{Body, Sender, Signing, repeat};
 use crate::record::Fact;
-use crate::scenario::GarbageKind;
-use crate::world::{site_name, words_of};
+use crate::scenario::{GarbageKind, Manner};
+use crate::world::site_name;
 
 /// Runs until the runner says that the round is over.
 pub async fn make(actor: Arc<Actor>, mischief: Mischief) {
-    let Mischief { round, deed, per_s } = mischief;
+    let Mischief { round, deed, manner } = mischief;
     let is_over = |state: &State| state.calm_after >= round;
     let Some(sender) = sender(&actor, deed).await else { return };
     if needs_the_update(deed) {
         actor.until(|state| state.masked_in(round).is_some() || is_over(state)).await;
     }
-    let signings = signings(&actor, &sender, round, deed).await;
+    let signings = signings(&actor, &sender, round, deed, manner).await;
     let act = async |turn| {
         if act(&actor, &sender, deed, &signings, actor.site + turn).await {
             actor.reach(round, Point::Accepted).await;
         }
     };
-    repeat(per_s, actor.until(is_over), act).await;
+    repeat(manner.requests_per_s, actor.until(is_over), act).await;
 }
 
 /// Notes, for the verdict, that these bytes stand for the site's update times `factor`.
@@ -56,8 +54,13 @@ fn needs_the_update(deed: Deed) -> bool {
 }
 
 /// What is to be sent. A site that the round has left without a masked update makes one up.
-async fn signings(actor: &Arc<Actor>, sender: &Sender, round: u64, deed: Deed) -> Vec<Signing> {
-    use GarbageKind::{BoostedUpdate, OneMaskedElementCorruptedBeforeSigning, RandomMaskedPayload};
+async fn signings(
+    actor: &Arc<Actor>,
+    sender: &Sender,
+    round: u64,
+    deed: Deed,
+    manner: Manner,
+) -> Vec<Signing> {
     let study = actor.state.borrow().study;
     let made_up = |round| sender.made_up(study, round, actor.name.clone());
     let (own, earlier) = {
@@ -80,17 +83,12 @@ async fn signings(actor: &Arc<Actor>, sender: &Sender, round: u64, deed: Deed) -
             vec![signed_as(Upload { site: victim.unwrap_or_else(|| site_name(actor.site ^ 1)), ..body })]
         }
         Deed::Garbage(GarbageKind::TwoDifferentUpdates) => {
-            let (actor, kit, first) = (actor.clone(), sender.kit.clone(), own.clone());
-            let second = tokio::task::spawn_blocking(move || opposite(&actor, &kit, &first)).await;
-            [own].into_iter().chain(second.ok().flatten()).collect()
+            let second = forge(actor, &sender.kit, &own, |forge| forge.opposite()).await;
+            second.iter().for_each(|second| note_encoded(actor, &second.upload.body, -1.0));
+            [own].into_iter().chain(second).collect()
         }
-        Deed::Garbage(
-            kind @ (RandomMaskedPayload | OneMaskedElementCorruptedBeforeSigning | BoostedUpdate),
-        ) => {
-            let (actor, kit, honest) = (actor.clone(), sender.kit.clone(), own.clone());
-            let spoiled =
-                tokio::task::spawn_blocking(move || hidden::spoil(&actor, &kit, &honest, kind)).await;
-            vec![spoiled.ok().flatten().unwrap_or(own)]
+        Deed::Garbage(kind) if kind.is_forged() => {
+            vec![forge(actor, &sender.kit, &own, move |forge| forge.spoil(kind, manner)).await.unwrap_or(own)]
         }
         _ => vec![own],
     }
@@ -134,35 +132,12 @@ async fn act(actor: &Actor, sender: &Sender, deed: Deed, signings: &[Signing], t
     }
 }
 
-/// A second upload that is just as valid: the negated update under the same masks.
-fn opposite(actor: &Actor, kit: &Kit, first: &Signing) -> Option<Signing> {
-    let Upload { study, round, site, context, .. } = first.upload.body.clone();
-    let (encoding, update) = (encoding(actor, round)?, actor.state.borrow().newest.update.clone()?);
-    let weight = weight(actor)?;
-    let words = |sign: f32| {
-        let update = update.iter().map(|value| sign * value).collect();
-        words_of(&encoding, update, weight)
-    };
-    let masked = first.pieces.concat();
-    let masked = masked.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word));
-    let changes = words(1.0)?.into_iter().zip(words(-1.0)?).map(|(old, new)| new.wrapping_sub(old));
-    let bytes: Bytes =
-        masked.zip(changes).flat_map(|(word, by)| word.wrapping_add(by).to_le_bytes()).collect();
-    let upload = Upload { study, round, site, context, hash: Digest::of(&bytes) };
-    note_encoded(actor, &upload, -1.0);
-    Some(Signing { upload: kit.key.sign(upload), pieces: vec![bytes] })
-}
-
-/// What the site's true samples count for in its newest round.
-pub fn weight(actor: &Actor) -> Option<u32> {
-    Some(actor.state.borrow().newest.context.as_ref()?.capped(actor.host.world.samples(actor.site) as u32))
-}
-
-pub fn encoding(actor: &Actor, round: u64) -> Option<Encoding> {
-    encoding_in(actor, actor.state.borrow().newest.context.as_ref().filter(|context| context.round == round)?)
-}
-
-pub fn encoding_in(actor: &Actor, context: &Context) -> Option<Encoding> {
-    let world = &actor.host.world;
-    world.layout().encoding(&world.scenario.declared.limits(), &context.calibration, context.weights).ok()
+async fn forge(
+    actor: &Arc<Actor>,
+    kit: &Kit,
+    honest: &Signing,
+    make: impl FnOnce(Forge) -> Option<Signing> + Send + 'static,
+) -> Option<Signing> {
+    let (actor, kit, honest) = (actor.clone(), kit.clone(), honest.clone());
+    tokio::task::spawn_blocking(move || make(Forge::new(&actor, &kit, &honest)?)).await.ok()?
 }

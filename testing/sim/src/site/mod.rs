@@ -2,10 +2,12 @@
 
 mod actor;
 mod disk;
-mod hidden;
+mod forge;
+mod inquest;
 mod last_mile;
 mod link;
 mod mischief;
+mod shape;
 mod shares;
 mod trainer;
 mod upload;

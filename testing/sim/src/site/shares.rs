@@ -33,8 +33,8 @@ pub fn spoil(state: &State, message: &SiteMessage) -> Option<SiteMessage> {
             }))
         }
         (GarbageKind::WrongUnmaskingHelp, SiteMessage::Confirm(confirm)) => {
-            let histogram_seeds = key.sign(wrong_release(&confirm.histogram_seeds.body)?);
-            Some(SiteMessage::Confirm(Confirm { histogram_seeds, ..confirm.clone() }))
+            let report_seeds = key.sign(wrong_release(&confirm.report_seeds.body)?);
+            Some(SiteMessage::Confirm(Confirm { report_seeds, ..confirm.clone() }))
         }
         (GarbageKind::WrongUnmaskingHelp, SiteMessage::Release(release)) => {
             Some(SiteMessage::Release(key.sign(wrong_release(&release.body)?)))
@@ -46,7 +46,7 @@ pub fn spoil(state: &State, message: &SiteMessage) -> Option<SiteMessage> {
 /// The release with every share wrong. A holder's first lie convicts it, so its holder index chooses the secret at which it
 /// begins to lie, and each of the three gets tried.
 fn wrong_release(honest: &Release) -> Option<Release> {
-    let in_order = [Secret::HistogramSeed, Secret::MaskKey, Secret::SelfSeed];
+    let in_order = [Secret::ReportSeed, Secret::MaskKey, Secret::SelfSeed];
     let lies = in_order[honest.holder_index.position() % in_order.len()..].contains(&honest.secret);
     let wrong = |share: &Share| Share::from_bytes(share.as_bytes().map(|byte| !byte));
     let shares = honest.shares.iter().map(|share| share.as_ref().map(wrong)).collect();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
+use wardround_model::Update;
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use super::actor::Actor;
@@ -25,7 +26,7 @@ impl Trainer for Sleeper {
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
         let allowed = task.time_allowed(Duration::ZERO);
-        let Task { version, round, model, spare_words, .. } = task;
+        let Task { version, round, model, .. } = task;
         self.0.host.recorder.note(Fact::BeganTraining { site: self.0.name.clone(), round, version });
         let (actor, part) = (self.0.clone(), self.0.state.borrow().part.clone());
         let (training, base) = (seconds(part.training_s), actor.host.world.network_in(&model));
@@ -36,29 +37,30 @@ impl Trainer for Sleeper {
             if base.is_some() { training } else { MAKING_ONE_VALUE * model.layout().parameters() as u32 };
         drop(model);
         sleep_until(done - making.min(training)).await;
-        let make = move || update(&actor, &part, version + 1, base.as_ref(), spare_words);
+        let make = move || update(&actor, &part, version + 1, base.as_ref());
         let update = tokio::task::spawn_blocking(make).await.map_err(|_| Failure::Skipped)?;
         sleep_until(done).await;
         self.0.host.recorder.note(Fact::Trained { site: self.0.name.clone(), round });
-        Ok(Trained { update, remainders: [].into(), evaluation: None, local: None })
+        Ok(Trained { update, evaluation: None, local: None })
     }
 }
 
-fn update(actor: &Actor, part: &Part, version: u64, base: Option<&Network>, spare_words: usize) -> Vec<f32> {
+fn update(actor: &Actor, part: &Part, version: u64, base: Option<&Network>) -> Update {
     let world = &actor.host.world;
     let update = actor.host.updates.of(world, actor.site, version).trained(world, base);
-    let mut update = update.changed(world, &part.changes).whole(spare_words);
+    let mut update = update.changed(world, &part.changes).whole();
     match part.garbage {
         // One is enough to spoil a sum, and is the hardest to notice.
         Some(GarbageKind::TrainerNan) => {
             let element = world.draws.of("nan").site(actor.site).at(version).uniform() * update.len() as f64;
             update[element as usize] = f32::NAN;
         }
-        Some(GarbageKind::TwoDifferentUpdates | GarbageKind::BoostedUpdate) => {
-            actor.state.send_modify(|state| state.newest.update = Some(update[..].into()));
-        }
         Some(kind) => update.iter_mut().for_each(|value| *value *= kind.factor()),
         None => {}
+    }
+    let update = Update::from_flat(&world.layout(), &update);
+    if part.garbage.is_some_and(|kind| kind.is_forged() || kind == GarbageKind::TwoDifferentUpdates) {
+        actor.state.send_modify(|state| state.newest.update = Some(Arc::new(update.clone())));
     }
     update
 }

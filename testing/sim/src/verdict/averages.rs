@@ -1,7 +1,5 @@
 //! Checks each saved step against the float64 weighted mean of the updates that the audit log counts, after the
 //! clipping that the charter asks for and the server's optimizer.
-//!
-//! An update beyond its bound may be in a step only if the log says so.
 
 use std::fs;
 
@@ -73,16 +71,8 @@ impl Averages {
             "the model has other tensors"
         );
         let mut counted = contributions.to(saved, world.network_in(&old).as_ref())?;
-        for (name, site) in saved.sites.iter().zip(&counted) {
-            // A site whose update is all zeros has nothing to boost.
-            let is_boost = site.is_boosted && site.update.whole(0).iter().any(|&value| value != 0.0);
-            if is_boost && !saved.spoiled_by.contains(name) {
-                let version = saved.version;
-                self.violations.push(format!("version {version} has the boost of {name}, and is not marked"));
-            }
-        }
-        clipper.apply(saved, contributions.encoding(saved.round).as_ref(), &mut counted)?;
-        let true_mean = |tensor, length| mean(&counted, tensor, 0, length);
+        clipper.apply(saved, contributions.bound(saved.round), &mut counted)?;
+        let true_mean = |tensor, length| mean(world, &counted, tensor, 0, length);
         let new = undo_floor(&old, new, saved.zeroed_variances, true_mean)?;
         for (index, ((_, old), (_, new))) in old.tensors().zip(new.tensors()).enumerate() {
             let tensor = &world.scenario.tensors[index];
@@ -104,7 +94,7 @@ impl Averages {
             return (error > limit)
                 .then(|| format!("should not have moved, but did by {error:.3e} (limit {limit:e})"));
         }
-        let (error, limit) = (gap.relative_error(), expect.max_rel_l2_error);
+        let (error, limit) = (gap.relative_error(), world.scenario.max_rel_l2_error());
         self.max_rel_l2_error = self.max_rel_l2_error.max(error);
         if tensor.dist == Dist::Witness && gap.largest_error > WITNESS_TOLERANCE * gap.largest_mean {
             return Some("the witness shows other sites, weights or versions than the audit log".into());
@@ -128,7 +118,7 @@ impl Gap {
         let gaps =
             Vec::from_iter(stretches).into_par_iter().enumerate().map(|(index, (old, new, moments))| {
                 let (old, new) = (dtype.values(old), dtype.values(new));
-                let mut step = expected_mean(counted, tensor, index * STRETCH, &old, dtype);
+                let mut step = expected_mean(world, counted, tensor, index * STRETCH, &old);
                 for (step, moments) in step.iter_mut().zip(moments.unwrap_or_default()) {
                     *step = moments.step(optimizer, *step);
                 }
@@ -165,25 +155,28 @@ impl Gap {
     }
 }
 
-pub fn mean(counted: &[Counted], tensor: usize, start: usize, length: usize) -> Vec<f64> {
+/// Each element is held within the signed `max_abs_update`, which only a hostile site's value can exceed.
+pub fn mean(world: &World, counted: &[Counted], tensor: usize, start: usize, length: usize) -> Vec<f64> {
     let (mut mean, mut values) = (vec![0.0; length], vec![0.0; length]);
     for Counted { share, update, .. } in counted {
         update.fill(tensor, start, &mut values);
         mean.iter_mut().zip(&values).for_each(|(mean, value)| *mean += share * f64::from(*value));
     }
-    mean
+    let limit = f64::from(world.scenario.declared.max_abs_update);
+    mean.into_iter().map(|mean| mean.clamp(-limit, limit)).collect()
 }
 
 /// The mean from element `start` on. Each site hides its last digits with up to half an ulp of its own new weights. That
 /// is far below the limit in float32, so only a coarser format gets slack for it.
 fn expected_mean(
+    world: &World,
     counted: &[Counted],
     tensor: usize,
     start: usize,
     old: &[f64],
-    dtype: DType,
 ) -> Vec<Expected> {
-    let mean = mean(counted, tensor, start, old.len()).into_iter();
+    let (mean, dtype) =
+        (mean(world, counted, tensor, start, old.len()).into_iter(), world.scenario.tensors[tensor].dtype);
     let mut mean = Vec::from_iter(mean.map(|value| Expected { value, slack: 0.0 }));
     let mut values = vec![0.0; old.len()];
     for Counted { share, update, .. } in counted.iter().filter(|_| dtype != DType::F32) {
@@ -204,15 +197,12 @@ fn ulp(dtype: DType, value: f64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use wardround_model::UpdateLimits;
-    use wardround_secagg::encoding::{Calibration, Verdict, Weights};
-
     use super::*;
     use crate::record::{Entry, Fact};
     use crate::scenario::Scenario;
     use crate::scenario::tests::scenario;
     use crate::verdict::timeline::Timeline;
-    use crate::world::{Updates, site_name, words_of};
+    use crate::world::{Updates, site_name};
 
     /// The violations if the audit log counts sites 0 to 199, and version 1 is made of these (site, version) pairs.
     fn violations(really: impl Iterator<Item = (usize, u64)>) -> Vec<String> {
@@ -220,7 +210,7 @@ mod tests {
         let (updates, mut sum, mut total) =
             (Updates::new(&world), vec![0.0; world.scenario.parameters()], 0.0);
         for (site, version) in really {
-            let (weight, update) = (world.samples(site) as f64, updates.of(&world, site, version).whole(0));
+            let (weight, update) = (world.samples(site) as f64, updates.of(&world, site, version).whole());
             sum.iter_mut().zip(update).for_each(|(sum, value)| *sum += weight * f64::from(value));
             total += weight;
         }
@@ -267,7 +257,7 @@ mod tests {
         let scenario = "study = { enrolled = 3, quorum = 3, rounds = 1 }
             model.tensors = [{ name = 'a', shape = [9], dist = 'normal' }, { name = 'z', shape = [1], dist = 'zero' }]";
         let world = World::new(Scenario::parse(scenario).unwrap());
-        let (timeline, update) = (Timeline::default(), Updates::new(&world).of(&world, 0, 1).whole(0));
+        let (timeline, update) = (Timeline::default(), Updates::new(&world).of(&world, 0, 1).whole());
         let violations = |factor: f64, drift: f64| {
             let step: Vec<_> =
                 update[..9].iter().map(|&value| factor * f64::from(value)).chain([drift]).collect();
@@ -279,6 +269,20 @@ mod tests {
     }
 
     #[test]
+    fn a_declared_precision_is_the_limit_of_each_tensor() {
+        let scenario = "study = { enrolled = 3, quorum = 3, rounds = 1 }
+            declared.precision = 0.1
+            model.tensors = [{ name = 'a', shape = [9], dist = 'normal' }]";
+        let world = World::new(Scenario::parse(scenario).unwrap());
+        let (timeline, update) = (Timeline::default(), Updates::new(&world).of(&world, 0, 1).whole());
+        let passes = |factor: f64| {
+            let step = Vec::from_iter(update.iter().map(|&value| factor * f64::from(value)));
+            violations_of(&world, &Contributions::new(&world, &[], &timeline), 1, &step).is_empty()
+        };
+        assert_eq!([1.099, 1.101].map(passes), [true, false]);
+    }
+
+    #[test]
     fn the_true_step_is_the_optimizers_and_bfloat16_excuses_only_its_own_rounding() {
         let passes = |words: &str, step: fn(f64) -> f64| {
             let scenario = format!(
@@ -287,7 +291,7 @@ mod tests {
                  {words}"
             );
             let world = World::new(Scenario::parse(&scenario).unwrap());
-            let (timeline, update) = (Timeline::default(), Updates::new(&world).of(&world, 0, 1).whole(0));
+            let (timeline, update) = (Timeline::default(), Updates::new(&world).of(&world, 0, 1).whole());
             let step = Vec::from_iter(update.into_iter().map(|mean| step(mean.into())));
             violations_of(&world, &Contributions::new(&world, &[], &timeline), 1, &step).is_empty()
         };
@@ -299,8 +303,8 @@ mod tests {
         assert!(!passes("model.dtype = 'BF16'", |mean| 1.015 * mean));
     }
 
-    /// The violations if some of eight sites are `factor` times as large as the rest, in a study that has learned its bounds,
-    /// and the real encoding makes the step.
+    /// The violations if some of eight sites are `factor` times as large as the rest, and the step has them clipped to a
+    /// bound of 45 times the rest.
     fn violations_with_outliers(
         clip_norm: &str,
         outliers: usize,
@@ -314,25 +318,16 @@ mod tests {
              value_event = [{{ round = 1, multiply = {factor:?} }}]"
         );
         let world = World::new(Scenario::parse(&scenario).unwrap());
-        let (updates, weights) =
-            (Updates::new(&world), Weights::of((0..8).map(|site| world.samples(site) as u32)));
-        let limits = UpdateLimits::uniform(1.0);
-        let round = |calibration: &Calibration, changed: usize| {
-            let encoding = world.layout().encoding(&limits, calibration, weights).unwrap();
-            let mut sum = vec![0u32; encoding.words()];
-            for site in 0..8 {
-                let update =
-                    updates.of(&world, site, 1).changed(&world, if site < changed { &[0] } else { &[] });
-                let words = words_of(&encoding, update.whole(0), world.samples(site) as u32).unwrap();
-                sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
-            }
-            let Verdict::Good(mean) = encoding.decode(sum, weights, 1) else { panic!("the sum was refused") };
-            mean
-        };
-        let calibration = round(&Calibration::default(), 0).next;
-        let step: Vec<f64> = round(&calibration, outliers).values.into_iter().map(f64::from).collect();
+        let (updates, bound, mut step) =
+            (Updates::new(&world), 45.0 * 1e-5 * 9000f64.sqrt(), vec![0.0; 9000]);
+        for site in 0..8 {
+            let update =
+                updates.of(&world, site, 1).changed(&world, if site < outliers { &[0] } else { &[] });
+            let share = (bound / update.norm()).min(1.0) / 8.0;
+            step.iter_mut().zip(update.whole()).for_each(|(step, value)| *step += share * f64::from(value));
+        }
         let record = [
-            Fact::Scales { round: 0, calibration, weights },
+            Fact::Bounded { round: 0, bound },
             Fact::Changed { round: 0, event: 0, sites: (0..outliers).map(site_name).collect() },
         ];
         let (record, timeline) = (record.map(|fact| Entry { at_us: 0, fact }), Timeline::default());

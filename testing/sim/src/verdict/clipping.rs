@@ -5,7 +5,7 @@
 
 use anyhow::{Context, bail, ensure};
 use rayon::prelude::*;
-use wardround_secagg::encoding::{ClipNorm, Encoding};
+use wardround_plan::ClipNorm;
 
 use super::contributions::Counted;
 use super::timeline::Saved;
@@ -32,13 +32,13 @@ impl<'a> Clipper<'a> {
     pub fn apply(
         &mut self,
         saved: &Saved,
-        encoding: Option<&Encoding>,
+        bound: Option<f64>,
         counted: &mut [Counted],
     ) -> anyhow::Result<()> {
         self.clip_whole_updates(saved, counted)?;
         // Without a word of it in the audit log, the step is held to the mean with no outlier clipped.
         if saved.clipped_sites > 0 {
-            self.clip_outliers(encoding.context("no site heard the round's bounds")?, counted)?;
+            self.clip_outliers(bound.context("no site heard the round's bound")?, counted)?;
         }
         Ok(())
     }
@@ -50,7 +50,7 @@ impl<'a> Clipper<'a> {
             (ClipNorm::Median { .. }, Some(clip)) => f64::from(clip),
             (signed, used) => bail!("the charter has the clip norm {signed:?}, and the audit log {used:?}"),
         };
-        let mut norms = clip_to(self.world, clip, counted);
+        let mut norms = clip_to(clip, counted);
         norms.sort_by(f64::total_cmp);
         let (low, high) = match self.previous_norms.replace(norms.clone()) {
             Some(previous) => (previous[(previous.len() - 1) / 2], previous[previous.len() / 2]),
@@ -66,25 +66,17 @@ impl<'a> Clipper<'a> {
         Ok(())
     }
 
-    /// An outlier is clipped as a whole, and then cut to the bounds of the packed tensors. No other site is touched.
-    fn clip_outliers(&self, encoding: &Encoding, counted: &mut [Counted]) -> anyhow::Result<()> {
-        let (bound, allowed) = (encoding.outlier_bound(), self.world.outliers_allowed());
-        ensure!(bound.is_finite(), "the audit log has outliers, and the charter allows 0 in this round");
-        let norms = clip_to(self.world, bound, counted);
-        let (mut others, mut outliers) = (Vec::new(), Vec::new());
-        for (site, norm) in counted.iter_mut().zip(norms).filter(|(site, _)| !site.is_boosted) {
-            others.push(norm);
-            if norm > bound {
-                outliers.push(norm);
-                cut_to_tensor_bounds(encoding, site);
-            }
-        }
+    /// An outlier is scaled down as a whole. No other site is touched.
+    fn clip_outliers(&self, bound: f64, counted: &mut [Counted]) -> anyhow::Result<()> {
+        let (norms, allowed) = (clip_to(bound, counted), self.world.outliers_allowed());
+        ensure!(allowed > 0, "the audit log has outliers, and the charter allows 0");
+        let outliers = Vec::from_iter(norms.iter().copied().filter(|&norm| norm > bound));
         let clipped = outliers.len();
         ensure!(
             clipped <= allowed,
             "{clipped} sites were clipped as outliers, and the charter allows {allowed}"
         );
-        let is_fair = are_far_beyond_the_rest(&outliers, others, allowed);
+        let is_fair = are_far_beyond_the_rest(&outliers, norms, allowed);
         ensure!(is_fair, "a site was clipped that was not far beyond the rest");
         Ok(())
     }
@@ -97,22 +89,11 @@ fn are_far_beyond_the_rest(outliers: &[f64], mut norms: Vec<f64>, allowed: usize
     outliers.iter().all(|&norm| norm >= 0.999 * LEAST_OUTLIER * rest)
 }
 
-fn cut_to_tensor_bounds(encoding: &Encoding, site: &mut Counted) {
-    for (tensor, bounds) in encoding.tensor_bounds().into_iter().enumerate() {
-        let found = site.update.measure(tensor);
-        site.update.scale_down(tensor, (bounds.norm / found.norm).min(bounds.element / found.largest));
-    }
-}
-
 /// Clips each whole update to the norm `clip`, and returns the norms that they had.
-pub fn clip_to(world: &World, clip: f64, counted: &mut [Counted]) -> Vec<f64> {
-    let tensors = 0..world.scenario.tensors.len();
+pub fn clip_to(clip: f64, counted: &mut [Counted]) -> Vec<f64> {
     let clip_one = |site: &mut Counted| {
-        let squares = tensors.clone().map(|tensor| site.update.measure(tensor).norm.powi(2));
-        let norm = squares.sum::<f64>().sqrt();
-        if !site.is_boosted {
-            tensors.clone().for_each(|tensor| site.update.scale_down(tensor, clip / norm));
-        }
+        let norm = site.update.norm();
+        site.update.scale_down(clip / norm);
         norm
     };
     counted.par_iter_mut().map(clip_one).collect()

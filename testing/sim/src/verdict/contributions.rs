@@ -1,15 +1,14 @@
 //! What each counted site put into a sum, worked out again from the scenario's draws and the record.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Context;
 use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
 use wardround_protocol::{Event, capped};
-use wardround_secagg::encoding::{Calibration, Encoding, Weights};
 
 use super::timeline::{Saved, Timeline};
-use crate::record::{Entry, Fact};
+use crate::record::{Entry, Fact, Spike};
 use crate::scenario::GarbageKind;
 use crate::world::{Network, Update, Updates, World, site_index};
 
@@ -18,12 +17,12 @@ pub struct Contributions<'a> {
     updates: Updates,
     /// The indices of value events, by round and site.
     changes: BTreeMap<(u64, &'a Name), Vec<usize>>,
-    /// What gives each round's encoding.
-    scales: BTreeMap<u64, (&'a Calibration, Weights)>,
+    /// By round, the bound on whole updates that its sites were told.
+    bounds: BTreeMap<u64, f64>,
     /// What a hostile site multiplied its update by, by the hash of its bytes.
     encoded: BTreeMap<Digest, f32>,
-    /// The hashes of boosted updates.
-    boosted: BTreeSet<Digest>,
+    /// By the hash of their bytes.
+    spikes: BTreeMap<Digest, Spike>,
     /// The weight and the hash in the audit log, by round and site.
     accepted: BTreeMap<(u64, &'a Name), (u32, Digest)>,
     /// The sites that overstate their samples in some round.
@@ -36,20 +35,18 @@ pub struct Counted<'a> {
     /// Of the counted sites' total weight.
     pub share: f64,
     pub update: Update<'a>,
-    /// It went past its agent, so nothing clipped it.
-    pub is_boosted: bool,
 }
 
 impl<'a> Contributions<'a> {
     pub fn new(world: &'a World, record: &'a [Entry], timeline: &'a Timeline) -> Self {
-        let (changes, scales, encoded, boosted, accepted, boasters) = Default::default();
+        let (changes, bounds, encoded, spikes, accepted, boasters) = Default::default();
         let mut all = Self {
             world,
             updates: Updates::new(world),
             changes,
-            scales,
+            bounds,
             encoded,
-            boosted,
+            spikes,
             accepted,
             boasters,
         };
@@ -71,10 +68,9 @@ impl<'a> Contributions<'a> {
         Ok(counted)
     }
 
-    /// The encoding that the sites of this round were told to use.
-    pub fn encoding(&self, round: u64) -> Option<Encoding> {
-        let &(calibration, weights) = self.scales.get(&round)?;
-        self.world.layout().encoding(&self.world.scenario.declared.limits(), calibration, weights).ok()
+    /// The bound on whole updates that the sites of this round were told.
+    pub fn bound(&self, round: u64) -> Option<f64> {
+        self.bounds.get(&round).copied()
     }
 
     fn of(&self, name: &Name, saved: &Saved, base: Option<&Network>) -> Option<Counted<'_>> {
@@ -86,17 +82,13 @@ impl<'a> Contributions<'a> {
         if let Some(factor) = accepted.and_then(|(_, hash)| self.encoded.get(hash)) {
             update = update.distorted(*factor);
         }
-        let boosted = accepted.filter(|(_, hash)| self.boosted.contains(hash));
-        if let Some(&(weight, _)) = boosted {
-            let weight = capped(weight, saved.weight_cap);
-            let encoding = self.encoding(saved.round)?;
-            let words = world.boosted(&encoding, &update.whole(0), weight)?;
-            update = update.replaced(&encoding.site_update(&words, weight)?);
+        if let Some(spike) = accepted.and_then(|(_, hash)| self.spikes.get(hash)) {
+            update = update.only(spike.tensor, spike.element, spike.value as f32);
         }
         let boast = accepted.filter(|_| self.boasters.contains(&name));
         let boast = boast.map(|(weight, _)| world.scenario.declared.max_samples.min(*weight));
         let weight = capped(boast.unwrap_or_else(|| world.samples(site) as u32), saved.weight_cap);
-        Some(Counted { weight, share: 0.0, update, is_boosted: boosted.is_some() })
+        Some(Counted { weight, share: 0.0, update })
     }
 
     fn add(&mut self, fact: &'a Fact) {
@@ -104,11 +96,9 @@ impl<'a> Contributions<'a> {
             Fact::Changed { round, event, sites } => {
                 sites.iter().for_each(|site| self.changes.entry((*round, site)).or_default().push(*event));
             }
-            Fact::Scales { round, calibration, weights } => {
-                _ = self.scales.insert(*round, (calibration, *weights))
-            }
+            Fact::Bounded { round, bound } => _ = self.bounds.insert(*round, *bound),
             Fact::Encoded { hash, factor, .. } => _ = self.encoded.insert(*hash, *factor),
-            Fact::Boosted { hash } => _ = self.boosted.insert(*hash),
+            Fact::Forged(forgery) => self.spikes.extend(forgery.spike.map(|spike| (forgery.hash, spike))),
             Fact::Struck { site, blow, .. } if *blow == GarbageKind::SampleCount2Pow40.to_string() => {
                 self.boasters.push(site);
             }

@@ -14,6 +14,9 @@ use crate::record::{Entry, Exchange, Reply, Request};
 use crate::runner::Usage;
 use crate::world::{World, site_index, site_name};
 
+/// The length of a body, by its round or version and its site.
+type Bodies<'a> = BTreeMap<(u64, &'a Name), u64>;
+
 pub fn versions(
     world: &World,
     record: &[Entry],
@@ -24,6 +27,12 @@ pub fn versions(
     let lost = waste::trainings_lost(record, timeline);
     let longest_s = training::longest_s(record, &timeline.saved);
     let training_s = |saved: &Saved| longest_s.get(&saved.round).copied().unwrap_or(0.0);
+    let (up, down) = longest_bodies(timeline);
+    let bits = |bodies: &Bodies, number: u64, saved: &Saved| {
+        let bytes =
+            Vec::from_iter(saved.sites.iter().filter_map(|site| bodies.get(&(number, site)).copied()));
+        8.0 * bytes.iter().sum::<u64>() as f64 / (bytes.len().max(1) * world.scenario.parameters()) as f64
+    };
     let previous_us = [0].into_iter().chain(timeline.saved.iter().map(|saved| saved.seen_us));
     let report = |(saved, previous_us): (&Saved, u64)| VersionReport {
         version: saved.version,
@@ -38,8 +47,35 @@ pub fn versions(
         training_kept_by_region: training.kept_by_region(Some(saved.round)),
         trainings_lost: lost.iter().filter(|lost| lost.base_version + 1 == saved.version).count(),
         records_counted: records.counted_in(saved.version),
+        repeated_rounds: repeats(timeline, Some(saved.version)).values().sum(),
+        bits_up: bits(&up, saved.round, saved),
+        bits_down: bits(&down, saved.version - 1, saved),
     };
     timeline.saved.iter().zip(previous_us).map(report).collect()
+}
+
+/// How many rounds were repeated for each cause: in the attempts at one version, or in all.
+pub fn repeats(timeline: &Timeline, version: Option<u64>) -> BTreeMap<String, usize> {
+    let (mut counts, mut making) = (BTreeMap::new(), 0);
+    for (_, line) in &timeline.lines {
+        match &line.event {
+            Event::Invited { base_version, .. } => making = base_version + 1,
+            Event::Recalibrated { cause, .. } if version.is_none_or(|version| version == making) => {
+                let cause = serde_json::json!(cause);
+                *counts.entry(cause.as_str().unwrap_or_default().into()).or_default() += 1;
+            }
+            _ => {}
+        }
+    }
+    counts
+}
+
+pub fn suspended(timeline: &Timeline) -> Vec<String> {
+    let sites = timeline.lines.iter().filter_map(|(_, line)| match &line.event {
+        Event::Suspended { site, .. } => Some(site.to_string()),
+        _ => None,
+    });
+    Vec::from_iter(BTreeSet::from_iter(sites))
 }
 
 /// The wall time over the time that each version's slowest counted site trained, if any did.
@@ -143,6 +179,21 @@ fn uploads<'a>(timeline: &'a Timeline) -> impl Iterator<Item = (u64, &'a Exchang
         Request::Upload { upload, .. } if exchange.up_bytes > 0 => Some((upload.round, *exchange)),
         _ => None,
     })
+}
+
+/// Uploads by round, and downloads by version. Bytes that were sent twice count once.
+fn longest_bodies<'a>(timeline: &Timeline<'a>) -> (Bodies<'a>, Bodies<'a>) {
+    let (mut up, mut down) = (Bodies::new(), Bodies::new());
+    for &(_, exchange) in &timeline.exchanges {
+        let (bodies, number, end) = match &exchange.request {
+            Request::Upload { upload, offset } => (&mut up, upload.round, offset + exchange.up_bytes),
+            Request::Model { version, offset } => (&mut down, *version, offset + exchange.down_bytes),
+            _ => continue,
+        };
+        let longest = bodies.entry((number, &exchange.party)).or_default();
+        *longest = end.max(*longest);
+    }
+    (up, down)
 }
 
 /// When the last counted upload's last byte was out. A socket takes bytes faster than a thin link sends them.

@@ -27,6 +27,7 @@ pub use self::replay::Auroc;
 pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, StudyReport, VersionReport};
 use self::timeline::Timeline;
 use self::training::Training;
+use crate::flip;
 use crate::folder::RunFolder;
 use crate::record::{self, Entry, Fact};
 use crate::runner::Outcome;
@@ -69,7 +70,6 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome) -> anyhow::Result<Report> 
     });
     unmet.extend(auroc.and_then(|auroc| auroc.violation(&world.scenario.expect)));
     let (convicted, framed) = convictions(&timeline, &record);
-    unmet.extend(framed.iter().map(|site| format!("{site} was convicted, and had sent no garbage")));
     let training = Training::of(&world, &record, &timeline.saved);
     let records = Records::of(&world, &record, &timeline.saved);
     let versions = figures::versions(&world, &record, &timeline, &training, &records);
@@ -84,6 +84,7 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome) -> anyhow::Result<Report> 
         by_study: Vec::new(),
         saved_versions: timeline.saved.len() as u64,
         aborted_rounds: timeline.aborted_rounds(),
+        repeated_rounds: figures::repeats(&timeline, None),
         clipped_versions: timeline.saved.iter().filter(|saved| saved.clipped_sites > 0).count(),
         trainings_repeated: waste::trainings_repeated(&record),
         trainings_lost: waste::trainings_lost(&record, &timeline).len(),
@@ -107,6 +108,7 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome) -> anyhow::Result<Report> 
         counted_share_by_region: figures::counted_share_by_region(&world, &timeline),
         sites_never_counted: figures::sites_never_counted(&world, &timeline),
         convicted: convicted.iter().map(ToString::to_string).collect(),
+        suspended: figures::suspended(&timeline),
         honest_sites_convicted: framed.len(),
     })
 }
@@ -116,17 +118,20 @@ pub fn broken_promises(folder: &Path) -> anyhow::Result<Vec<String>> {
     Ok(wardround_checker::check_folder(folder)?)
 }
 
-/// The convicted sites, and those of them that the scenario had not set to hide garbage.
+/// The convicted sites, and those of them that had not broken the protocol, which the checker reports.
 fn convictions(timeline: &Timeline, record: &[Entry]) -> (Vec<Name>, Vec<Name>) {
     let convicted = timeline.lines.iter().filter_map(|(_, line)| match &line.event {
         Event::Convicted { site, .. } => Some(site.clone()),
         _ => None,
     });
-    let is_hidden = |blow: &str| serde_json::from_value(blow.into()).is_ok_and(GarbageKind::is_hidden);
+    let spoils_shares =
+        |blow: &str| serde_json::from_value(blow.into()).is_ok_and(GarbageKind::spoils_shares);
     let is_honest = |name: &Name| {
-        !record.iter().any(
-            |entry| matches!(&entry.fact, Fact::Struck { site, blow, .. } if site == name && is_hidden(blow)),
-        )
+        !record.iter().any(|entry| match &entry.fact {
+            Fact::Struck { site, blow, .. } => site == name && spoils_shares(blow),
+            Fact::Forged(forgery) => forgery.site == *name && forgery.flaw.is_some(),
+            _ => false,
+        })
     };
     (convicted.clone().collect(), convicted.filter(is_honest).collect())
 }
@@ -149,5 +154,9 @@ fn notes(world: &World, folder: &RunFolder, timeline: &Timeline) -> Vec<String> 
     let unkept = drops_uploads(&world.scenario).then(|| {
         "the sites shared one disk and none was to reboot, so their uploads were not written to it".into()
     });
-    in_memory.into_iter().chain(unkept).chain(late).collect()
+    let faults = timeline.faults.iter().map(|outage| outage.fault);
+    let unused = faults.filter(|it| it.nodes.iter().all(|&node| flip::is_waiting(folder, node, it)));
+    let unused =
+        unused.map(|it| format!("{}: its target used no such sum again, so no bit mattered", it.event));
+    in_memory.into_iter().chain(unused).chain(unkept).chain(late).collect()
 }

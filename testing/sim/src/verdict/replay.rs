@@ -35,11 +35,11 @@ impl Auroc {
             let mut counted = contributions.to(saved, Some(&plain))?;
             // The replay's own updates differ a little from the sites', so it takes the logged clip on trust.
             if let Some(clip) = saved.clip_norm {
-                clip_to(world, clip.into(), &mut counted);
+                clip_to(clip.into(), &mut counted);
             }
             for (name, weights) in Task::TENSORS.iter().zip(&mut plain.0) {
                 let tensor = world.scenario.tensors.partition_point(|tensor| tensor.name.as_str() < *name);
-                let step = mean(&counted, tensor, 0, weights.len());
+                let step = mean(world, &counted, tensor, 0, weights.len());
                 weights
                     .iter_mut()
                     .zip(step)

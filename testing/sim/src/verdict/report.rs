@@ -19,6 +19,8 @@ pub struct Report {
     pub notes: Vec<String>,
     pub saved_versions: u64,
     pub aborted_rounds: usize,
+    /// The aborted rounds that were repeated for their encoding, by cause.
+    pub repeated_rounds: BTreeMap<String, usize>,
     /// Saved versions in which a site was clipped as an outlier.
     pub clipped_versions: usize,
     pub trainings_repeated: usize,
@@ -51,6 +53,7 @@ pub struct Report {
     pub counted_share_by_region: BTreeMap<String, f64>,
     pub sites_never_counted: usize,
     pub convicted: Vec<String>,
+    pub suspended: Vec<String>,
     pub honest_sites_convicted: usize,
 }
 
@@ -83,6 +86,11 @@ pub struct VersionReport {
     /// In the aborted attempts at this version.
     pub trainings_lost: usize,
     pub records_counted: f64,
+    /// The attempts at this version that were repeated for their encoding.
+    pub repeated_rounds: usize,
+    /// For each parameter and counted site: its whole upload, and its download of the version before.
+    pub bits_up: f64,
+    pub bits_down: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]

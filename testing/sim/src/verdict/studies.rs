@@ -25,6 +25,9 @@ pub fn in_one(mut reports: Vec<Report>) -> Report {
         all.notes.extend(new_notes);
         all.saved_versions += report.saved_versions;
         all.aborted_rounds += report.aborted_rounds;
+        for (cause, rounds) in report.repeated_rounds {
+            *all.repeated_rounds.entry(cause).or_default() += rounds;
+        }
         all.clipped_versions += report.clipped_versions;
         all.trainings_repeated += report.trainings_repeated;
         all.trainings_lost += report.trainings_lost;
@@ -35,6 +38,7 @@ pub fn in_one(mut reports: Vec<Report>) -> Report {
         all.max_rel_l2_error = all.max_rel_l2_error.max(report.max_rel_l2_error);
         all.ideal_s += report.ideal_s;
         all.convicted.extend(report.convicted);
+        all.suspended.extend(report.suspended);
         all.honest_sites_convicted += report.honest_sites_convicted;
     }
     all

@@ -32,8 +32,6 @@ pub struct Saved {
     pub round: u64,
     pub hash: Digest,
     pub sites: Vec<Name>,
-    /// The counted sites for which the audit log marks the version as spoiled.
-    pub spoiled_by: Vec<Name>,
     pub weight_cap: Option<u32>,
     pub clipped_sites: u32,
     pub clip_norm: Option<f32>,
@@ -141,7 +139,6 @@ impl<'a> Timeline<'a> {
                 round,
                 hash,
                 sites,
-                spoiled_by: Vec::new(),
                 weight_cap,
                 clipped_sites,
                 clip_norm,
@@ -149,11 +146,6 @@ impl<'a> Timeline<'a> {
                 proposed_us: proposed_us(&line),
                 seen_us,
             });
-        }
-        if let Event::Spoiled { version, site, .. } = &line.event
-            && let Some(saved) = self.saved.iter_mut().find(|saved| saved.version == *version)
-        {
-            saved.spoiled_by.push(site.clone());
         }
         self.lines.push((at_us, line));
     }

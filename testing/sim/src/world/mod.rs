@@ -2,7 +2,6 @@
 //!
 //! Every process builds the same world from the same file. A site is known here by its index.
 
-mod boost;
 mod cast;
 mod draws;
 mod task;
@@ -11,7 +10,6 @@ mod updates;
 
 use std::time::Duration;
 
-pub use boost::words_of;
 pub use cast::{Cast, Part};
 pub use draws::Draws;
 pub use task::{Course, Network};

@@ -16,6 +16,8 @@ pub struct Update<'a> {
     version: u64,
     tensors: Vec<Values<'a>>,
     limit: f32,
+    /// What is left after clipping, which applies after the limit.
+    kept: f32,
 }
 
 struct Values<'a> {
@@ -23,14 +25,6 @@ struct Values<'a> {
     source: Source<'a>,
     /// Applies before the limit does.
     factor: f32,
-    /// What is left after clipping, which applies after the limit.
-    kept: f32,
-}
-
-/// The L2 norm of a tensor, and its largest magnitude.
-pub struct Measure {
-    pub norm: f64,
-    pub largest: f64,
 }
 
 enum Source<'a> {
@@ -67,13 +61,13 @@ impl Updates {
             tensor,
             source: source(world, tensor, pool, site, version),
             factor: 1.0,
-            kept: 1.0,
         };
         Update {
             site,
             version,
             tensors: tensors.map(values).collect(),
             limit: world.scenario.declared.max_abs_update,
+            kept: 1.0,
         }
     }
 }
@@ -108,40 +102,33 @@ impl Update<'_> {
 
     /// What a faulty trainer makes of this. An agent withdraws an update that is beyond the limit, so none applies.
     pub fn distorted(self, factor: f32) -> Self {
-        let whole: Vec<f64> = self.whole(0).into_iter().map(|value| (value * factor).into()).collect();
-        self.replaced(&whole)
+        let mut whole = self.whole().into_iter().map(|value| value * factor);
+        self.replaced(|_, tensor| Source::Given(whole.by_ref().take(tensor.elements()).collect()))
     }
 
-    pub fn measure(&self, tensor: usize) -> Measure {
-        let mut values = vec![0.0; self.tensors[tensor].tensor.elements()];
-        self.fill(tensor, 0, &mut values);
-        let magnitudes = || values.iter().map(|value| f64::from(value.abs()));
-        Measure {
-            norm: magnitudes().map(|value| value * value).sum::<f64>().sqrt(),
-            largest: magnitudes().fold(0.0, f64::max),
-        }
+    /// Zeros instead, but for one value, whatever the limit.
+    pub fn only(self, tensor: usize, index: usize, value: f32) -> Self {
+        self.replaced(|at, _| if at == tensor { Source::OneElement { index, value } } else { Source::Zero })
     }
 
-    /// Multiplies a tensor by `factor`, if that is less than 1.
-    pub fn scale_down(&mut self, tensor: usize, factor: f64) {
-        self.tensors[tensor].kept *= factor.min(1.0) as f32;
+    /// The L2 norm of all tensors together.
+    pub fn norm(&self) -> f64 {
+        let squares = |(index, values): (usize, &Values)| {
+            let mut out = vec![0.0; values.tensor.elements()];
+            self.fill(index, 0, &mut out);
+            out.into_iter().map(|value| f64::from(value).powi(2)).sum::<f64>()
+        };
+        self.tensors.iter().enumerate().map(squares).sum::<f64>().sqrt()
     }
 
-    /// These values instead, of all tensors one after another, whatever the limit.
-    pub fn replaced(mut self, mut whole: &[f64]) -> Self {
-        for values in &mut self.tensors {
-            let given = whole.split_off(..values.tensor.elements()).unwrap_or_default();
-            (values.source, values.factor) =
-                (Source::Given(given.iter().map(|&value| value as f32).collect()), 1.0);
-        }
-        Self { limit: f32::INFINITY, ..self }
+    /// Multiplies the update by `factor`, if that is less than 1.
+    pub fn scale_down(&mut self, factor: f64) {
+        self.kept *= factor.min(1.0) as f32;
     }
 
-    /// All tensors, one after another, with room for `spare` more words.
-    pub fn whole(&self, spare: usize) -> Vec<f32> {
-        let total: usize = self.tensors.iter().map(|values| values.tensor.elements()).sum();
-        let mut whole = vec![0.0; total + spare];
-        whole.truncate(total);
+    /// All tensors, one after another.
+    pub fn whole(&self) -> Vec<f32> {
+        let mut whole = vec![0.0; self.tensors.iter().map(|values| values.tensor.elements()).sum()];
         let mut rest = whole.as_mut_slice();
         for (index, values) in self.tensors.iter().enumerate() {
             let (out, later) = rest.split_at_mut(values.tensor.elements());
@@ -153,7 +140,7 @@ impl Update<'_> {
 
     /// Writes the values of one tensor from element `start` on.
     pub fn fill(&self, tensor: usize, start: usize, out: &mut [f32]) {
-        let Values { tensor, source, factor, kept } = &self.tensors[tensor];
+        let Values { tensor, source, factor } = &self.tensors[tensor];
         let (scale, cut) =
             (tensor.scale * factor, |value: &f32| (value * factor).clamp(-self.limit, self.limit));
         if !matches!(source, Source::Dense(_)) {
@@ -181,9 +168,17 @@ impl Update<'_> {
                 }
             }
         }
-        if *kept < 1.0 {
-            out.iter_mut().for_each(|value| *value *= kept);
+        if self.kept < 1.0 {
+            out.iter_mut().for_each(|value| *value *= self.kept);
         }
+    }
+
+    /// The same tensors from other sources, with no limit.
+    fn replaced(mut self, mut source: impl FnMut(usize, &Tensor) -> Source<'static>) -> Self {
+        for (index, values) in self.tensors.iter_mut().enumerate() {
+            (values.source, values.factor) = (source(index, values.tensor), 1.0);
+        }
+        Self { limit: f32::INFINITY, ..self }
     }
 }
 
@@ -253,7 +248,7 @@ mod tests {
     fn values_have_the_scale_and_the_shared_part_that_were_asked_for() {
         let world = World::new(scenario(""));
         let updates = Updates::new(&world);
-        let (a, b) = (updates.of(&world, 1, 3).whole(0), updates.of(&world, 2, 3).whole(0));
+        let (a, b) = (updates.of(&world, 1, 3).whole(), updates.of(&world, 2, 3).whole());
         let mean_product =
             |x: &[f32], y: &[f32]| (0..50_000).map(|i| x[i] * y[i]).sum::<f32>() / 50_000.0 / 4e-6;
         assert!((mean_product(&a, &a) - 1.0).abs() < 0.05);
@@ -277,6 +272,6 @@ mod tests {
             values.chunks_mut(333).enumerate().for_each(|(piece, out)| update.fill(index, piece * 333, out));
             stitched.extend(values);
         }
-        assert_eq!(stitched, update.whole(0));
+        assert_eq!(stitched, update.whole());
     }
 }

@@ -12,7 +12,7 @@ use super::senders::Mischiefs;
 use crate::control::{Deed, Mischief, SiteOrder};
 use crate::runner::processes::sites::Sites;
 use crate::runner::stage::Stage;
-use crate::scenario::CredentialAction;
+use crate::scenario::{CredentialAction, Manner};
 use crate::world::site_name;
 
 #[derive(Default)]
@@ -45,12 +45,20 @@ impl Credentials {
             }
             CredentialAction::RotateAndUseBoth => {
                 sites.order_all(site, &SiteOrder::Certificate { certificate: issue(now), renew_from: now });
-                mischiefs.order(sites, site, Mischief { round, deed: Deed::UseOldCertificate, per_s: None });
+                mischiefs.order(
+                    sites,
+                    site,
+                    Mischief { round, deed: Deed::UseOldCertificate, manner: Manner::default() },
+                );
             }
             CredentialAction::Revoke | CredentialAction::RevokeAndEnrolNewSite => {
                 self.operate(stage, Operation::Revoke(site_name(site))).await?;
                 self.revoked.push(site);
-                mischiefs.order(sites, site, Mischief { round, deed: Deed::SendThoughRevoked, per_s: None });
+                mischiefs.order(
+                    sites,
+                    site,
+                    Mischief { round, deed: Deed::SendThoughRevoked, manner: Manner::default() },
+                );
             }
         }
         if action == CredentialAction::RevokeAndEnrolNewSite {
@@ -65,7 +73,11 @@ impl Credentials {
     /// A revoked site hears of no round, so it is told of each, and sends an upload all the same.
     pub fn round_began(&self, sites: &Sites, mischiefs: &mut Mischiefs, round: u64) {
         for site in &self.revoked {
-            mischiefs.order(sites, *site, Mischief { round, deed: Deed::SendThoughRevoked, per_s: None });
+            mischiefs.order(
+                sites,
+                *site,
+                Mischief { round, deed: Deed::SendThoughRevoked, manner: Manner::default() },
+            );
         }
     }
 

@@ -56,7 +56,8 @@ impl Faults {
         let Some(Aim { nodes, leader }) = self.aim(event, cast, lookout).await else { return Ok(false) };
         let disk_lost = leader.filter(|_| event.only_leader_loses_disk);
         let fault = self.begin(Fault { disk_lost, leader, ..describe(event, round, cast, nodes) }).await?;
-        self.heal_after(fault, event.when.duration);
+        let is_instant = event.action == FaultAction::FlipABit;
+        self.heal_after(fault, if is_instant { Some(Duration::ZERO) } else { event.when.duration });
         Ok(true)
     }
 
@@ -189,9 +190,9 @@ impl Faults {
 
 /// The event's fault on these nodes, as the record will have it once it has a number.
 fn describe(event: &CoordinatorFault, round: u64, cast: &Cast, nodes: Vec<u64>) -> Fault {
-    let CoordinatorFault { when, action, disk, factor, folder, hours, .. } = event.clone();
+    let CoordinatorFault { when, action, disk, factor, folder, hours, sum, .. } = event.clone();
     let (event, moment, version) = (when.label, when.at.to_string(), cast.version);
-    Fault { event, round, version, moment, disk, factor, folder, hours, ..Fault::by_hand(action, nodes) }
+    Fault { event, round, version, moment, disk, factor, folder, hours, sum, ..Fault::by_hand(action, nodes) }
 }
 
 /// Takes nodes in `order`, and those that are `whole` first, so that overlapping faults add up.

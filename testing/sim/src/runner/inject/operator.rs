@@ -11,9 +11,7 @@ use futures::future::select_all;
 use tokio::time::{Instant, sleep};
 use wardround_checker::Retry;
 use wardround_identity::Name;
-use wardround_protocol::{
-    self as protocol, AuditQuery, Event, Line, RetryWait, RetryWaiver, Status, Steering,
-};
+use wardround_protocol::{AuditQuery, Event, Line, RetryWait, RetryWaiver, Status, Steering};
 
 use crate::runner::stage::Stage;
 
@@ -31,16 +29,6 @@ async fn attend_to(stage: &Stage) -> anyhow::Result<Infallible> {
     loop {
         sleep(BETWEEN_LOOKS).await;
         let Ok(status) = stage.operator.status().await else { continue };
-        // During one of the director's pauses, `resume` would end that pause.
-        let stands_still = status.in_touch && status.stage == protocol::Stage::Ended && !status.paused;
-        if stands_still && status.spoiled_wait().is_some() {
-            tracing::info!("the operator resumes the study from a spoiled version");
-            stage.steer(Steering::Resume).await?;
-            // A node that lags must not have the operator resume twice.
-            while !stage.operator.status().await.is_ok_and(|now| has_moved_on(&now, &status)) {
-                sleep(BETWEEN_LOOKS).await;
-            }
-        }
         if status.retry_wait != last_wait {
             (last_wait, since) = (status.retry_wait.clone(), Instant::now());
         } else if since.elapsed() >= PATIENCE {
@@ -52,10 +40,6 @@ async fn attend_to(stage: &Stage) -> anyhow::Result<Infallible> {
             }
         }
     }
-}
-
-fn has_moved_on(now: &Status, before: &Status) -> bool {
-    (now.round, &now.spoiled) != (before.round, &before.spoiled)
 }
 
 /// The waiver that `status` asks for, if there is no other way.

@@ -12,7 +12,7 @@ use crate::garbage::{Body, Sender, repeat};
 use crate::record::Fact;
 use crate::runner::processes::sites::Sites;
 use crate::runner::stage::Stage;
-use crate::scenario::{Garbage, GarbageKind, Scenario};
+use crate::scenario::{Garbage, GarbageKind, Manner, Scenario};
 use crate::world::{Cast, World, site_name};
 
 /// One sender's garbage in one attempt.
@@ -21,7 +21,7 @@ pub struct Litter {
     kind: GarbageKind,
     /// A site, or for `unknown_credential` a stranger's number.
     sender: usize,
-    per_s: Option<f64>,
+    manner: Manner,
 }
 
 /// By event, kind and which of its `count`.
@@ -50,7 +50,9 @@ impl Senders {
                 GarbageKind::UnknownCredential => nth,
                 _ => self.site(world, (event.when.label.clone(), kind, nth), cast)?,
             };
-            Some(Litter { event: event.when.label.clone(), kind, sender, per_s: event.requests_per_s_each })
+            let cancels_a_report = (world.scenario.seed ^ nth as u64) % 2 == 1;
+            let manner = Manner { cancels_a_report, ..event.manner };
+            Some(Litter { event: event.when.label.clone(), kind, sender, manner })
         });
         litter.collect()
     }
@@ -91,14 +93,20 @@ impl Senders {
 impl Mischiefs {
     pub fn litter(&mut self, stage: &Arc<Stage>, sites: &Sites, round: u64, litter: Litter) {
         let needs_an_order = !litter.is_in_the_agents_work();
-        let Litter { event, kind, sender, per_s } = litter;
+        let Litter { event, kind, sender, manner } = litter;
         if kind == GarbageKind::UnknownCredential {
-            self.strangers.spawn(stranger(stage.clone(), sender, round, per_s, self.over.clone()));
+            self.strangers.spawn(stranger(
+                stage.clone(),
+                sender,
+                round,
+                manner.requests_per_s,
+                self.over.clone(),
+            ));
             return;
         }
         stage.recorder.note(Fact::Struck { site: site_name(sender), round, event, blow: kind.to_string() });
         if needs_an_order {
-            self.order(sites, sender, Mischief { round, deed: Deed::Garbage(kind), per_s });
+            self.order(sites, sender, Mischief { round, deed: Deed::Garbage(kind), manner });
         }
     }
 

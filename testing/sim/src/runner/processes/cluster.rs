@@ -11,13 +11,13 @@ use wardround_identity::NodeAddress;
 
 use super::disks;
 use super::process::{Process, Usage, note_if_the_machine_ended};
-use crate::clock;
 use crate::control::Role;
 use crate::record::{Fact, Fault};
 use crate::runner::observe::footprints::Holders;
 use crate::runner::stage::Stage;
 use crate::runner::stage::venue::Venue;
 use crate::scenario::{DiskOnReturn, FaultAction};
+use crate::{clock, flip};
 
 pub struct Cluster {
     stage: Arc<Stage>,
@@ -82,6 +82,9 @@ impl Cluster {
             node.freeze_as_needed();
             self.hamper_disk(*id, node)?;
             self.set_clock(*id, node)?;
+            if fault.action == FaultAction::FlipABit {
+                flip::order(&self.stage.folder, *id, fault)?;
+            }
             let is_down = node.is_down();
             dying.extend(node.process.take_if(|_| is_down).map(|process| (*id, process)));
         }

@@ -13,13 +13,14 @@ use rayon::prelude::*;
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_model::Optimizer;
+use wardround_plan::ClipNorm;
 use wardround_protocol::{Definition, NewStudy, Operation, Steering, StudyFile};
-use wardround_secagg::encoding::ClipNorm;
 
 use self::venue::Venue;
 use self::wiring::Wiring;
 use crate::folder::RunFolder;
 use crate::record::{Fact, Recorder, Reply, Request};
+use crate::scenario::PROMISED_ERROR;
 use crate::world::{World, site_name, study_name};
 
 /// The run as one of its studies sees it. The first study's stage also serves for all that concerns the whole run.
@@ -192,6 +193,9 @@ fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyho
     };
     // A study always withstands one colluder, which covers a world with none.
     file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.max(1).into())));
+    if declared.precision != PROMISED_ERROR {
+        file.extend(toml::toml! { precision = (declared.precision) });
+    }
     if declared.optimizer != Optimizer::default() {
         let mut optimizer = toml::toml! { name = (declared.optimizer.name()) };
         optimizer.extend(

@@ -12,7 +12,7 @@ use serde_json::json;
 use wardround_identity::Root;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_sim::{Fleet, Launcher, RandomScenario, Report, StudyReport, Venue};
+use wardround_sim::{Fleet, Launcher, RandomScenario, Report, StudyReport, Venue, VersionReport};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -140,6 +140,12 @@ fn summary(report: &Report) -> String {
     {
         lines.push(format!("{study}: {saved_versions} versions in {wall_s:.1} s (ideal {ideal_s:.1} s)"));
     }
+    lines.extend(report.versions.last().map(|VersionReport { version, bits_up, bits_down, .. }| {
+        format!("version {version} took {bits_up:.1} bits up and {bits_down:.1} down for each parameter")
+    }));
+    lines.extend(
+        report.repeated_rounds.iter().map(|(cause, rounds)| format!("{rounds} rounds repeated: {cause}")),
+    );
     lines.extend(report.training_kept.map(|kept| format!("{:.0}% of the training was kept", 100.0 * kept)));
     lines.extend(report.violations.iter().map(|violation| format!("violation: {violation}")));
     lines.extend(report.not_run.iter().map(|item| format!("not run: {item}")));
