@@ -33,8 +33,14 @@ impl Coverage {
             Event::CohortFormed { sites, neighbours, .. } if neighbours + 1 < *sites => {
                 self.reach("round: sparse ring");
             }
-            Event::Convicted { .. } => self.reach("site: convicted"),
-            Event::Excused { .. } => self.reach("inquest: a silent site was excused"),
+            Event::Convicted { conviction, .. } => {
+                let offence = serde_json::to_value(&conviction.offence).expect("evidence is text");
+                let kind =
+                    offence.as_object().and_then(|it| it.keys().next()).expect("an offence has a name");
+                self.reach(format!("convicted: {kind}"));
+            }
+            Event::Suspended { .. } => self.reach("site: suspended"),
+            Event::Recalibrated { cause, .. } => self.reach(format!("repeated: {cause:?}")),
             Event::Voided { .. } => self.reach("round: batch voided"),
             Event::RetryAllowed { .. } => self.reach("study: the root waived the retry rule"),
             Event::LeftOut { .. } => self.reach("round: sites left out"),

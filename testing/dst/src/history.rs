@@ -9,9 +9,10 @@ use bytes::Bytes;
 use wardround_identity::{Digest, Name, codec};
 use wardround_ledger::NodeId;
 use wardround_protocol::{
-    AllianceEvent, Committee, Confirmation, Deal, Event, Holding, InquestProof, Line, Refusal, Release,
-    SiteEvent, SiteMessage, Upload, Version,
+    AllianceEvent, Committee, Confirmation, Deal, Event, Holding, Line, Refusal, Release, Reply, SiteEvent,
+    SiteMessage, Upload, Version,
 };
+use wardround_secagg::RingIndex;
 
 use crate::Violation;
 use crate::intruder::{Probe, Requests};
@@ -72,8 +73,8 @@ pub struct Transcript {
     pub sent_intact: BTreeSet<Name>,
     pub confirmations: Vec<(Name, Confirmation)>,
     pub releases: Vec<(Name, Release)>,
-    /// The sites that opened a ciphertext or a pairwise mask to the public.
-    pub disclosers: Vec<Name>,
+    /// The sites that opened a ciphertext to the public, or their mask with the neighbour at this ring index.
+    pub disclosers: Vec<(Name, Option<RingIndex>)>,
     /// Whether a node whose clock was wrong refused an upload, so that its site rightly gave up.
     pub misjudged: bool,
 }
@@ -143,14 +144,16 @@ impl History {
             SiteMessage::Deal(deal) => round.deals.push(deal.clone()),
             SiteMessage::Confirm(confirm) => {
                 round.confirmations.push((site.clone(), confirm.confirmation.body.clone()));
-                round.releases.push((site.clone(), confirm.histogram_seeds.body.clone()));
+                round.releases.push((site.clone(), confirm.report_seeds.body.clone()));
             }
             SiteMessage::Release(signed) => round.releases.push((site.clone(), signed.body.clone())),
-            SiteMessage::Complain(_) | SiteMessage::Prove(InquestProof::Opening(_)) => {
-                round.disclosers.push(site.clone())
+            SiteMessage::Complain(_) => round.disclosers.push((site.clone(), None)),
+            SiteMessage::Reply(Reply::Disclosure(edge)) => {
+                round.disclosers.push((site.clone(), Some(edge.other)))
             }
-            SiteMessage::Keys(_) | SiteMessage::Withdraw(_) | SiteMessage::Prove(InquestProof::Answer(_)) => {
-            }
+            SiteMessage::Keys(_)
+            | SiteMessage::Withdraw(_)
+            | SiteMessage::Reply(Reply::Answer(_) | Reply::Edges(_)) => {}
         }
     }
 

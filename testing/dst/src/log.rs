@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name, codec};
 use wardround_ledger::{
-    Applied, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, Round, Study, Verdict,
+    Applied, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, ProvenUpload, Round, Study, Verdict,
 };
 use wardround_protocol::{AbortReason, Cursor, Line};
 
@@ -151,12 +151,13 @@ impl Env {
                 .then_some("round: saved after every storing node of a sealed batch restarted"),
             Command::Decide {
                 decision:
-                    Decision::Recalibrate(..)
+                    Decision::Repeat { .. }
                     | Decision::Investigate(..)
-                    | Decision::KeepClosed(..)
-                    | Decision::Abort(AbortReason::Garbage),
+                    | Decision::Abort(
+                        AbortReason::Garbage | AbortReason::TooFewMoved | AbortReason::OneSiteOutweighs,
+                    ),
                 ..
-            } => study?.can_review_histograms().then_some("round: ended by its size histograms"),
+            } => study?.can_review().then_some("round: ended by its size reports"),
             Command::Stored { storing_node, batches: stored, .. } => batches
                 .filter(|(id, kept)| stored.contains(id) && !ledger.is_stored(kept))
                 .any(|(_, kept)| {
@@ -196,7 +197,7 @@ fn describe(command: Command) -> String {
             format!("{sender} in round {}: {:.8}", message.round(), format!("{message:?}"))
         }
         Command::Batch(batch) => {
-            let sites: Vec<_> = batch.uploads.iter().map(|upload| &upload.body.site).collect();
+            let sites: Vec<_> = batch.uploads.iter().map(ProvenUpload::site).collect();
             let storing_nodes: Vec<_> = batch.storing_nodes.iter().map(|boot_id| boot_id.node).collect();
             format!(
                 "batch {:.8}, no. {} of node {}: {sites:?} on {storing_nodes:?}",

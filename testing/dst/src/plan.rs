@@ -32,7 +32,7 @@ pub struct Plan {
     pub links: Links,
     /// Of the server's optimizer. Any but 0 gives each version a second file.
     pub momentum: f64,
-    /// Whether updates change their size from one version to the next, so that scales must be learned again.
+    /// Whether updates change their size from one version to the next, so that the bound must be learned again.
     pub drift: bool,
     /// When the last site's membership ends, if it does so anywhere near the study.
     pub membership_ends: Option<Ms>,
@@ -46,8 +46,6 @@ pub struct Plan {
     pub script: Option<Script>,
     /// What one site lies about. Only scripts have a liar.
     pub lie: Option<Lie>,
-    /// The share of rounds that get a spot check.
-    pub spot_check_millionths: u32,
     /// Only scripts lengthen it. The trainers take as long as ever.
     pub time_box: Ms,
     /// How long the closing rule waits beyond the quorum.
@@ -132,7 +130,6 @@ impl Plan {
             time_box: TRAINING_MS,
             script: None,
             lie: None,
-            spot_check_millionths: 0,
             bug: None,
             narrate: false,
         };
@@ -175,6 +172,13 @@ impl Plan {
         // An agent that stops at its limit may cost a round, which a sick node must not.
         let hospitals_limit = if self.storm.sickness.is_some() { 10 } else { pick(rng, &[1, 2, 3, 10]) };
         Self { noise: Some(Noise { request, hospitals_limit }), drift: false, ..self }
+    }
+
+    /// A cheat costs rounds, which a sick node must not, and its boost must fit the limits of a usual update.
+    pub(crate) fn with_a_cheat(mut self, script: Script) -> Self {
+        let lie = Some(Lie::IN_UPLOADS[(self.seed / 2 % 5) as usize]);
+        (self.sites, self.invite, self.storm.sickness) = (self.sites + 1, self.invite + 1, None);
+        Self { script: Some(script), lie, noise: None, has_two_studies: false, drift: false, ..self }
     }
 
     fn with_ambushes(self, rng: &mut StdRng) -> Self {

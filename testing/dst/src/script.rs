@@ -17,7 +17,7 @@ use crate::site::Lie;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Script {
-    /// A site that the quorum needs loses its state while a spot check asks it for a proof.
+    /// A site that the quorum needs loses its state while an inquest into a cheat's upload asks it for an answer.
     WipedDebtor,
     /// Just after the seal, every node crashes and comes back without one of the sealed batches.
     LostSealedBatch,
@@ -51,8 +51,18 @@ pub enum Script {
     LostReply,
     /// A holder forges its shares, and every node crashes just after it is convicted.
     ForgedShares,
-    /// A site uploads garbage under its masks, and every node crashes just after the inquest is opened.
-    Garbage,
+    /// A site sends a boosted update with a false proof, and every node crashes just after it is convicted.
+    FalseProof,
+    /// A site masks a boost behind honest commitments, and every node crashes just after the inquest is opened.
+    Boost,
+    /// The same, but the site hides its error in an edge.
+    FalseEdge,
+    /// The same with a spike in one value, and a site that never replies.
+    Spike,
+    /// The same with a false size report.
+    FalseReport,
+    /// The seed's own plan and storm, with one more site, which cheats in one of those five ways.
+    CheatInAStorm,
     /// A healthy node takes seconds to propose a batch, and a site of that batch offers its upload to the other nodes.
     SlowBatch,
     /// The same, but the other nodes are frozen at first, and the first report that they ask for afterwards is slow.
@@ -109,8 +119,7 @@ impl Script {
             ..drawn
         };
         match self {
-            // A site has some rounds to answer a spot check, so the study must outlast them.
-            Self::WipedDebtor => Plan { quorum: 4, versions: 5, spot_check_millionths: 1_000_000, ..plan },
+            Self::WipedDebtor => Plan { lie: Some(Lie::Boost), ..plan },
             Self::LostUpload => Plan { quorum: 4, ..plan },
             Self::UploadsLostInCrashes => Plan { script: Some(self), ..Plan::draw(seed) },
             // Only after the storm must a site send a voided upload again in time.
@@ -131,7 +140,12 @@ impl Script {
             Self::CutOffLastBatch => Plan { nodes: 3, quorum: 4, versions: 8, ..plan },
             Self::UncallableLeader => Plan { nodes: 3 + 2 * (plan.seed % 2), ..plan },
             Self::ForgedShares => Plan { lie: Some(Lie::ForgedShares), ..plan },
-            Self::Garbage => Plan { lie: Some(Lie::Garbage), ..plan },
+            Self::FalseProof => Plan { lie: Some(Lie::FalseProof), ..plan },
+            Self::Boost => Plan { lie: Some(Lie::Boost), ..plan },
+            Self::FalseEdge => Plan { lie: Some(Lie::FalseEdge), ..plan },
+            Self::Spike => Plan { lie: Some(Lie::Spike), ..plan },
+            Self::FalseReport => Plan { lie: Some(Lie::FalseReport), ..plan },
+            Self::CheatInAStorm => Plan::draw(seed).with_a_cheat(self),
             Self::LostSealedBatch
             | Self::LostShares
             | Self::RevokedAfterOpening
@@ -161,11 +175,18 @@ impl Env {
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::UncallableLeader) => self.cut_calls_around_the_leader(),
             Some(Script::LonelyFollower) => self.cut_calls_around_a_follower(),
-            Some(Script::ForgedShares | Script::Garbage) => self.crash_when_a_lie_is_noticed(aftermath),
+            Some(
+                Script::ForgedShares
+                | Script::FalseProof
+                | Script::Boost
+                | Script::FalseEdge
+                | Script::Spike
+                | Script::FalseReport,
+            ) => self.crash_when_a_lie_is_noticed(aftermath),
             // These strike as a node proposes a batch.
             Some(Script::SlowBatch | Script::SlowBatchAfterAPause) => None,
             Some(Script::CutOffBatch | Script::CutOffLastBatch) => None,
-            Some(Script::UploadsLostInCrashes) | None => None,
+            Some(Script::UploadsLostInCrashes | Script::CheatInAStorm) | None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
             self.tell(|| format!("FAULT {script:?}"));
@@ -176,7 +197,7 @@ impl Env {
 
     fn wipe_a_debtor(&mut self, aftermath: &mut Aftermath) -> Option<()> {
         self.history.events().find(|event| matches!(event, Event::InquestOpened { .. }))?;
-        self.wipe_site(0, aftermath);
+        self.wipe_site(1, aftermath);
         Some(())
     }
 

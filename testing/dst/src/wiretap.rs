@@ -71,7 +71,6 @@ pub async fn serve(mut router: Router, request: Request<Body>) -> Response<Body>
     };
     let answer = match (head.status, serde_json::from_slice(&reply)) {
         (_, Ok(Problem { reason: Some(reason), seq, .. })) => Answer::Refused(reason, seq),
-        (StatusCode::OK, _) if uri.path() == route::UPLOAD => Answer::Receipt,
         (StatusCode::OK, _) => match codec::decode(&reply) {
             Ok(Offer::Accepted(_)) => Answer::Receipt,
             Ok(Offer::SendFrom(_)) => Answer::Welcome,

@@ -75,7 +75,9 @@ impl ProofCheck {
         let mut verdicts = verify_batch(&signed).into_iter();
         let settle = |read: Result<(Self, Trailer), Refusal>| {
             let (Self { upload, membership, .. }, trailer) = read.map_err(BadTrailer::Refused)?;
-            if verdicts.next().expect("each signed trailer has a verdict").is_ok() {
+            if verdicts.next().expect("each signed trailer has a verdict").is_ok()
+                || is_planted(Bug::ProofNotVerified)
+            {
                 return Ok(ProvenUpload { upload, trailer: trailer.signed });
             }
             let conviction = Conviction::false_proof(membership, trailer);

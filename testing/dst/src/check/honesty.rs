@@ -16,15 +16,20 @@ pub fn check(env: &Env) -> Finding {
             event,
             Event::Aborted { reason: AbortReason::Garbage | AbortReason::BadShares, .. }
                 | Event::Convicted { .. }
+                | Event::InquestClosed { node_at_fault: true, .. }
                 | Event::Refused {
                     reason: Refusal::BadSignature
                         | Refusal::Malformed
                         | Refusal::WrongSender
-                        | Refusal::WrongContext,
+                        | Refusal::WrongContext
+                        | Refusal::FalseProof,
                     ..
                 }
         );
         let was_provoked = match event {
+            Event::Refused { site: Some(site), reason: Refusal::FalseProof, .. } => {
+                env.is_liar(site) && env.plan.lie == Some(Lie::FalseProof)
+            }
             Event::Refused { site: Some(site), reason, .. } => {
                 env.history.provoked.contains(&(site.clone(), *reason))
             }
@@ -39,5 +44,5 @@ pub fn check(env: &Env) -> Finding {
 
 fn counted_garbage(number: u64, env: &Env) -> bool {
     let counts_the_liar = |event: &Event| matches!(event, Event::Sealed { round, sites } if *round == number && sites.iter().any(|site| env.is_liar(site)));
-    env.plan.lie == Some(Lie::Garbage) && env.history.events().any(counts_the_liar)
+    env.plan.lie.is_some_and(Lie::is_in_uploads) && env.history.events().any(counts_the_liar)
 }

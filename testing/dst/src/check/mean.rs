@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use wardround_encoding::Encoding;
 use wardround_identity::Digest;
 use wardround_model::Model;
 use wardround_protocol::Event;
 use wardround_protocol::privacy::Privacy;
-use wardround_secagg::encoding::Encoding;
 
 use super::{Finding, ensure};
 use crate::cast::MAX_WEIGHT;
@@ -81,8 +81,7 @@ fn weighted_mean(updates: &[&Update], cap: u32, clipping: Option<&Encoding>, env
     let weight = |update: &Update| update.samples.min(cap.into()) as f64;
     let total: f64 = updates.iter().map(|update| weight(update)).sum();
     let (mut mean, mut largest) = (vec![0.0; env.cast.first_model.layout().parameters()], 0.0);
-    // The model is too small to be packed, so only the whole update has a bound.
-    let bound = clipping.map_or(f64::INFINITY, Encoding::outlier_bound);
+    let bound = clipping.map_or(f64::INFINITY, Encoding::bound);
     for update in updates {
         let values = || update.values.iter().map(|&value| f64::from(value));
         let clip = (bound / values().map(|value| value * value).sum::<f64>().sqrt()).min(1.0);
@@ -96,8 +95,7 @@ fn weighted_mean(updates: &[&Update], cap: u32, clipping: Option<&Encoding>, env
 /// What sets the bound. No site may be clipped unless the log says that some were.
 fn clipping(round: &Transcript, clipped_sites: u32, env: &Env) -> Option<Encoding> {
     let context = &round.holding.as_ref().filter(|_| clipped_sites > 0)?.context;
-    let limits = &env.cast.charter.body.limits;
-    env.cast.first_model.layout().encoding(limits, &context.calibration, context.weights).ok()
+    context.format(env.cast.first_model.layout(), &env.cast.charter.body).ok()?.planned().cloned()
 }
 
 fn weights(file: &Digest, env: &Env) -> Result<Vec<f64>, String> {

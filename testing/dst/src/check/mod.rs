@@ -8,6 +8,7 @@ mod batches;
 mod boots;
 pub(crate) mod budget;
 mod chain;
+mod cheats;
 mod closing;
 mod counting;
 mod files;
@@ -72,6 +73,8 @@ pub enum Promise {
     RetryRule,
     /// Honest parties are never taken for liars.
     Honesty,
+    /// No version has the upload of a site that cheats in it, and such a site spoils at most two rounds.
+    Cheats,
     /// Once the storm is over, the study finishes without long waits or help. The root signs a waiver only if no set is safe.
     Progress,
     /// Nothing panics, and no node stops while its disk works.
@@ -109,6 +112,7 @@ pub(crate) fn judge(env: &Env) -> Vec<Violation> {
         (Promise::WriteAheadRecord, write_ahead::check(env)),
         (Promise::RetryRule, retry::check(env)),
         (Promise::Honesty, honesty::check(env)),
+        (Promise::Cheats, cheats::check(env)),
     ])
 }
 

@@ -2,8 +2,8 @@
 //!
 //! An honest site's upload is tied to each neighbour's by a mask, unless the mask key of either is known. The sum
 //! over a group with no ties to the outside is bare once all its self seeds are known. A group of one is one site's
-//! update, and the protocol allows none smaller than the quorum less the colluders. The same holds for the size histograms, with
-//! histogram seeds in place of self seeds.
+//! update, and the protocol allows none smaller than the quorum less the colluders. The same holds for the size reports, with
+//! report seeds in place of self seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,7 @@ use wardround_secagg::{HolderIndex, RingIndex, Secret};
 use super::pool::Pool;
 use super::{Finding, ensure};
 use crate::env::Env;
+use crate::site::Lie;
 
 /// The coordinator and its colluders, in one round.
 struct Adversary<'a> {
@@ -37,7 +38,7 @@ pub fn check(env: &Env) -> Finding {
         );
         for colluders in (0..everyone).filter(|set| set.count_ones() == env.plan.colluders) {
             let adversary = Adversary::new(colluders, &pool, committee, holding, env);
-            for seed in [Secret::SelfSeed, Secret::HistogramSeed] {
+            for seed in [Secret::SelfSeed, Secret::ReportSeed] {
                 for group in holding
                     .context
                     .ring
@@ -62,7 +63,14 @@ fn shares_are_all_there_is(env: &Env) -> Finding {
     let elsewhere =
         BTreeSet::from_iter(elsewhere.flat_map(|round| &round.deals).map(|it| &it.dealing.body.mask_key));
     for (number, round) in &env.history.study.rounds {
-        ensure!(round.disclosers.is_empty(), "{:?} disclosed a key in round {number}", round.disclosers);
+        for (site, neighbour) in &round.disclosers {
+            // A cheat knows its own masks in any case.
+            let neighbour =
+                round.holding.as_ref().zip(*neighbour).map(|(it, at)| it.cohort.members[at].site());
+            let is_disputed =
+                env.plan.lie == Some(Lie::FalseEdge) && neighbour.is_some_and(|it| env.is_liar(it));
+            ensure!(is_disputed, "{site} disclosed a key in round {number}");
+        }
         for Dealing { site, mask_key, .. } in round.deals.iter().map(|deal| &deal.dealing.body) {
             ensure!(!elsewhere.contains(mask_key), "{site} dealt the same secrets in both studies");
             let first = *first_used.entry(mask_key).or_insert(number);

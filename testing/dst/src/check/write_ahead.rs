@@ -24,7 +24,7 @@ pub fn check(env: &Env) -> Finding {
         let pool = Pool::of(round);
         for dealer in RingIndex::all().take(env.plan.sites) {
             let seeds = &pool.holder_indices(dealer, Secret::SelfSeed)
-                | &pool.holder_indices(dealer, Secret::HistogramSeed);
+                | &pool.holder_indices(dealer, Secret::ReportSeed);
             let both = &seeds & &pool.holder_indices(dealer, Secret::MaskKey);
             ensure!(
                 both.is_empty(),

@@ -146,7 +146,7 @@ impl Env {
             || self.log.ledger.open_rounds().flat_map(|round| round.batches()).map(|(_, kept)| kept);
         let (boots, sites): (Vec<&BootId>, Vec<&Name>) = match command {
             Command::Batch(batch) => {
-                (batch.storing_nodes.iter().collect(), batch.uploads.iter().map(|it| &it.body.site).collect())
+                (batch.storing_nodes.iter().collect(), batch.uploads.iter().map(|it| it.site()).collect())
             }
             Command::Stored { storing_node, .. } => (vec![storing_node], Vec::new()),
             Command::Decide { decision: Decision::Save(new), .. } => {

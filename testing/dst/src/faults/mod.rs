@@ -154,7 +154,7 @@ impl Env {
         let storm = &self.plan.storm;
         // While nothing can be logged, the hot stage would never end.
         let is_in_hot_stage =
-            stage == storm.hot_stage || (stage, storm.hot_stage) == (Stage::Histograms, Stage::Unmask);
+            stage == storm.hot_stage || (stage, storm.hot_stage) == (Stage::Reports, Stage::Unmask);
         let heat = if is_in_hot_stage && self.leader().is_some() { HOT } else { 1.0 };
         for (fault, chance) in storm.faults.clone() {
             if fault == Fault::SpoiledRetry && stage != Stage::Unmask {

@@ -41,7 +41,7 @@ impl Env {
     /// For how long a script holds this command back. It holds only one batch.
     pub(crate) fn hold_a_batch(&mut self, node: NodeId, command: &Command) -> Option<Ms> {
         let Command::Batch(batch) = command else { return None };
-        let site = self.cast.number_of(&batch.uploads.first()?.body.site)?;
+        let site = self.cast.number_of(batch.uploads.first()?.site())?;
         let leader = self.leader()?;
         let is_due = match self.plan.script? {
             Script::CutOffBatch => node != leader,

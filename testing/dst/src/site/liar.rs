@@ -1,24 +1,103 @@
 //! The lies that a script can have site 0 tell. Its agent stays honest, and what that sends is changed and signed again.
 
-use futures::TryStreamExt;
-use wardround_identity::{Digest, Name, Signed};
-use wardround_protocol::{Confirm, Release, SiteMessage, Upload};
-use wardround_secagg::Share;
-use wardround_site::UploadPieces;
+use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use wardround_identity::{Name, Signed};
+use wardround_protocol::{Confirm, Placement, Release, Reply, SiteEvent, SiteEvents, SiteMessage, Upload};
+use wardround_secagg::Share;
+use wardround_site::memory_on;
+
+use super::forgery::{Forgery, Makings};
 use crate::env::Env;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
     /// Every share that it releases as a holder is wrong.
     ForgedShares,
-    /// Each upload has garbage under its masks. The agent does not know those bytes, so it answers no inquest.
-    Garbage,
+    /// It masks and commits to a boosted update, and sends the proof of the true one.
+    FalseProof,
+    /// It masks a boosted update behind honest commitments, and answers the inquest as well as it can.
+    Boost,
+    /// The same, but its answer hides the error in its edge with a neighbour.
+    FalseEdge,
+    /// It adds a huge number to one value behind honest commitments, and never replies to an inquest.
+    Spike,
+    /// It masks a smaller size class than it proves, and answers the inquest as well as it can.
+    FalseReport,
+}
+
+/// What the liar keeps beside its agent, through any crash.
+#[derive(Default)]
+pub struct Notebook {
+    placement: Option<Placement>,
+    /// By round.
+    forgeries: BTreeMap<u64, Forgery>,
+    /// Its reply to each round's inquest.
+    answers: BTreeMap<u64, Reply>,
 }
 
 const LIAR: usize = 0;
 
+impl Lie {
+    pub const IN_UPLOADS: [Self; 5] =
+        [Self::FalseProof, Self::Boost, Self::FalseEdge, Self::Spike, Self::FalseReport];
+
+    pub fn is_in_uploads(self) -> bool {
+        Self::IN_UPLOADS.contains(&self)
+    }
+}
+
 impl Env {
+    pub fn cheats_in_uploads(&self, site: usize) -> bool {
+        self.lie_of(site).is_some_and(Lie::is_in_uploads)
+    }
+
+    /// Has a cheat note its place in the round, and work out its answer to each new question.
+    pub fn overhear(&mut self, site: usize, site_events: &SiteEvents) {
+        if !self.cheats_in_uploads(site) {
+            return;
+        }
+        let notebook = &mut self.sites[site].notebook;
+        for event in &site_events.events {
+            if let SiteEvent::Placement(placement) = event {
+                notebook.placement = Some(placement.clone());
+            }
+        }
+        for asked in site_events.pending_questions.iter().flat_map(|pending| &pending.questions) {
+            let round = asked.placement.context.round;
+            if !notebook.answers.contains_key(&round)
+                && let Some(cheat) = notebook.forgeries.get(&round)
+                && let Some(answer) = cheat.answer(asked)
+            {
+                notebook.answers.insert(round, answer);
+            }
+        }
+    }
+
+    /// The upload and the body that a cheat sends in place of its agent's. There are none if it has lost its secrets.
+    pub fn cheat(&mut self, site: usize, honest: &Upload) -> Option<(Signed<Upload>, Bytes)> {
+        let (lie, own) = (self.lie_of(site)?, &self.sites[site]);
+        if !own.notebook.forgeries.contains_key(&honest.round) {
+            let makings = Makings {
+                honest,
+                placement: own.notebook.placement.as_ref().filter(|it| it.context.round == honest.round)?,
+                charter: &self.cast.charter.body,
+                // The base only sets the noise in the last digits.
+                base: &self.cast.first_model,
+                update: own.trained.get(&(0, honest.round))?,
+                key: self.cast.site_kit(site).key.clone(),
+                secrets: memory_on(&own.state(0).ok()?)?.secrets_for_inquest(honest.round)?.clone(),
+            };
+            let cheat = Forgery::new(lie, makings, &mut StdRng::from_rng(&mut self.rng));
+            self.sites[site].notebook.forgeries.insert(honest.round, cheat);
+        }
+        let cheat = &self.sites[site].notebook.forgeries[&honest.round];
+        Some((cheat.upload.clone(), cheat.body.clone()))
+    }
+
     pub fn lie_of(&self, site: usize) -> Option<Lie> {
         self.plan.lie.filter(|_| site == LIAR)
     }
@@ -27,29 +106,24 @@ impl Env {
         self.cast.number_of(site).is_some_and(|site| self.lie_of(site).is_some())
     }
 
-    /// What a site sends in place of this message, if that is anything else.
+    /// What a site sends for its agent's message, if it sends anything.
     pub fn forged(&self, site: usize, message: &SiteMessage) -> Option<SiteMessage> {
-        self.lie_of(site).filter(|&lie| lie == Lie::ForgedShares)?;
         let forge = |honest: &Signed<Release>| {
             let wrong = |share: &Share| Share::from_bytes(share.as_bytes().map(|byte| !byte));
             let shares = honest.body.shares.iter().map(|share| share.as_ref().map(wrong)).collect();
             self.cast.site_kit(site).key.sign(Release { shares, ..honest.body.clone() })
         };
-        match message {
-            SiteMessage::Confirm(confirm) => Some(SiteMessage::Confirm(Confirm {
-                histogram_seeds: forge(&confirm.histogram_seeds),
+        let forges_shares = self.lie_of(site) == Some(Lie::ForgedShares);
+        Some(match message {
+            SiteMessage::Confirm(confirm) if forges_shares => SiteMessage::Confirm(Confirm {
+                report_seeds: forge(&confirm.report_seeds),
                 ..confirm.clone()
-            })),
-            SiteMessage::Release(release) => Some(SiteMessage::Release(forge(release))),
-            _ => None,
-        }
+            }),
+            SiteMessage::Release(release) if forges_shares => SiteMessage::Release(forge(release)),
+            SiteMessage::Reply(reply) if self.cheats_in_uploads(site) => {
+                SiteMessage::Reply(self.sites[site].notebook.answers.get(&reply.round())?.clone())
+            }
+            honest => honest.clone(),
+        })
     }
-}
-
-/// The upload with the top bit of its first word flipped, and its bytes. It has yet to be signed.
-pub async fn spoiled(honest: &Upload, pieces: UploadPieces) -> (Upload, Vec<u8>) {
-    let pieces: Vec<_> = pieces.try_collect().await.expect("an agent's pieces come from memory");
-    let mut bytes = pieces.concat();
-    bytes[3] ^= 0x80;
-    (Upload { hash: Digest::of(&bytes), ..honest.clone() }, bytes)
 }

@@ -1,5 +1,6 @@
 //! Starts the real agent, with a made-up trainer and a tap on its requests.
 
+mod forgery;
 mod liar;
 mod tap;
 mod trainer;
@@ -9,11 +10,11 @@ use std::io;
 
 use wardround_disk::Disk;
 use wardround_identity::Name;
-use wardround_protocol::Upload;
 use wardround_site::budget::BudgetError;
 use wardround_site::{Agent, Stopped};
 
 pub use self::liar::Lie;
+use self::liar::Notebook;
 use self::tap::Tap;
 use self::trainer::RandomTrainer;
 use crate::Promise;
@@ -30,8 +31,7 @@ pub struct Site {
     pub spending: Spending,
     /// The update that it last trained in each round of each study.
     trained: BTreeMap<(StudyNumber, u64), Vec<f32>>,
-    /// The upload that its agent last offered, if the site is to spoil it.
-    honest_upload: Option<Upload>,
+    notebook: Notebook,
 }
 
 /// An agent that the coordinator has shut out stops, and is started again this much later.
@@ -94,11 +94,11 @@ impl Env {
     }
 
     /// The agent has logged that it caught the coordinator at a lie. A wrong clock can make it think so, and
-    /// so can an inquest into the garbage that was sent in its name.
+    /// so can an inquest into the false upload that was sent in its name.
     pub fn hear_accusation(&mut self, site: usize, lie: String) {
         self.coverage.reach("site: sat a round out");
-        let is_misled = self.now < self.ailments_of(Party::Site(site)).misled_by_clock
-            || self.lie_of(site) == Some(Lie::Garbage);
+        let is_misled =
+            self.now < self.ailments_of(Party::Site(site)).misled_by_clock || self.cheats_in_uploads(site);
         if !is_misled {
             self.history.accusations.push((site, lie));
         }

@@ -17,7 +17,6 @@ use wardround_protocol::{
 use wardround_secagg::{Secret, Share};
 use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
 
-use super::liar::{self, Lie};
 use crate::Promise;
 use crate::check::budget;
 use crate::env::{self, Env, TICK};
@@ -35,14 +34,14 @@ impl Link for Tap {
     async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
         let site_events = self.node.poll_with_heartbeats(poll, on_heartbeat).await?;
         about(self.study, |env| {
-            site_events.events.iter().for_each(|event| env.history.heard(site_events.cursor.round, event))
+            site_events.events.iter().for_each(|event| env.history.heard(site_events.cursor.round, event));
+            env.overhear(self.site, &site_events);
         });
         Ok(site_events)
     }
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
-        let forged = about(self.study, |env| env.forged(self.site, message));
-        let message = forged.as_ref().unwrap_or(message);
+        let Some(message) = &about(self.study, |env| env.forged(self.site, message)) else { return Ok(()) };
         about(self.study, |env| {
             env.history.sent(&self.name(env), message);
             self.leak_if_planted(message, env);
@@ -51,9 +50,8 @@ impl Link for Tap {
     }
 
     async fn offer(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
-        if self.spoils_uploads() {
-            env::with(|env| env.sites[self.site].honest_upload = Some(signed.body.clone()));
-            return Ok(Offer::SendFrom(0));
+        if env::with(|env| env.cheats_in_uploads(self.site)) {
+            return self.cheat(&signed.body).await;
         }
         match self.upload_waits_at(signed.body.round) {
             Some(node) if node == self.node.id() => return Err(out_of_reach()),
@@ -63,13 +61,11 @@ impl Link for Tap {
         self.pass_offer_on(signed).await
     }
 
-    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
         if self.upload_waits_at(query.round).is_some() {
             env::with(Env::note_that_the_waiting_upload_is_sent);
         }
-        if self.spoils_uploads() {
-            self.send_garbage(query, rest).await
-        } else if env::with(|env| env.awaits_a_slow_batch()) {
+        if env::with(|env| env.awaits_a_slow_batch()) {
             tokio::select! {
                 answer = self.pass_upload_on(query, rest) => answer,
                 () = self.until_upload_waits(query.round) => Err(out_of_reach()),
@@ -132,14 +128,10 @@ impl Tap {
             let updates = &mut env.history.round(upload.round).updates;
             updates.entry(upload.hash).or_insert(Update { upload: upload.clone(), samples, values });
         });
-        let offer = self.note_verdict(upload.round, self.node.offer(signed).await)?;
-        if let Offer::Accepted(receipt) = &offer {
-            self.note_receipt(upload.round, receipt);
-        }
-        Ok(offer)
+        self.note_answer(upload.round, self.node.offer(signed).await)
     }
 
-    async fn pass_upload_on(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+    async fn pass_upload_on(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
         let round = query.round;
         let is_damaged = about(self.study, |env| {
             let is_damaged =
@@ -148,32 +140,27 @@ impl Tap {
             env.history.round(round).sent_intact.extend(intact);
             is_damaged
         });
-        let rest = if is_damaged { damaged(rest) } else { rest };
-        let receipt = self.note_verdict(round, Link::upload(&self.node, query, rest).await)?;
-        self.note_receipt(round, &receipt);
-        Ok(receipt)
+        let rest = if is_damaged { damaged(rest, self.piece_to_damage()) } else { rest };
+        self.note_answer(round, Link::upload(&self.node, query, rest).await)
     }
 
-    fn spoils_uploads(&self) -> bool {
-        env::with(|env| env.lie_of(self.site)) == Some(Lie::Garbage)
-    }
-
-    /// Offers and sends garbage in place of the agent's bytes. The receipt for that would be false to the agent, so it
+    /// Offers and sends a false upload in place of the agent's. The receipt for that would be false to the agent, so it
     /// is told that it came too late.
-    async fn send_garbage(&self, query: UploadQuery, honest_bytes: UploadPieces) -> Result<Receipt, Error> {
-        let honest =
-            env::with(|env| env.sites[self.site].honest_upload.clone()).expect("it was offered first");
-        let (upload, mut bytes) = liar::spoiled(&honest, honest_bytes).await;
-        let signed = env::with(|env| env.cast.site_kit(self.site).key.sign(upload));
-        match self.pass_offer_on(&signed).await? {
-            Offer::Wait => return Err(Error::Unavailable("the node has no room".into())),
-            Offer::Accepted(_) => {}
-            Offer::SendFrom(offset) => {
-                let rest = stream::iter([Ok(bytes.split_off(offset as usize).into())]).boxed();
-                self.pass_upload_on(UploadQuery { offset, ..query }, rest).await?;
-            }
+    async fn cheat(&self, honest: &Upload) -> Result<Offer, Error> {
+        let late = Err(Error::Refused { reason: Refusal::Late, seq: None });
+        let Some((signed, body)) = env::with(|env| env.cheat(self.site, honest)) else { return late };
+        let mut answer = self.pass_offer_on(&signed).await?;
+        if let Offer::SendFrom(offset) = answer {
+            let query = UploadQuery { study: honest.study, round: honest.round, offset };
+            answer =
+                self.pass_upload_on(query, stream::iter([Ok(body.slice(offset as usize..))]).boxed()).await?;
         }
-        Err(Error::Refused { reason: Refusal::Late, seq: None })
+        if matches!(answer, Offer::Accepted(_)) { late } else { Ok(Offer::Wait) }
+    }
+
+    /// A cheat sends its body as one piece.
+    fn piece_to_damage(&self) -> usize {
+        env::with(|env| if env.cheats_in_uploads(self.site) { 0 } else { env.draw(0..2) as usize })
     }
 
     /// The update under this round's upload. In a study with noise it may be zeros, and must have been paid for.
@@ -192,8 +179,11 @@ impl Tap {
         trained.filter(|_| holds_update).unwrap_or_else(|| vec![0.0; env.plan.parameters])
     }
 
-    /// Notes a refusal that came from a wrong clock.
-    fn note_verdict<T>(&self, round: u64, answer: Result<T, Error>) -> Result<T, Error> {
+    /// Notes a receipt, or a refusal that came from a wrong clock.
+    fn note_answer(&self, round: u64, answer: Result<Offer, Error>) -> Result<Offer, Error> {
+        if let Ok(Offer::Accepted(receipt)) = &answer {
+            self.note_receipt(round, receipt);
+        }
         if let Err(Error::Refused { reason: Refusal::MembershipEnded, .. }) = answer {
             about(self.study, |env| {
                 let is_member = env.is_in_good_standing(&self.name(env));
@@ -218,11 +208,11 @@ impl Tap {
             SiteMessage::Release(release) if is_planted(Bug::BothShares) => {
                 self.leak(Secret::MaskKey, &release.body, |_| true, env)
             }
-            SiteMessage::Confirm(Confirm { histogram_seeds, .. }) if is_planted(Bug::AllHistogramSeeds) => {
-                self.leak(Secret::HistogramSeed, &histogram_seeds.body, |_| true, env)
+            SiteMessage::Confirm(Confirm { report_seeds, .. }) if is_planted(Bug::AllReportSeeds) => {
+                self.leak(Secret::ReportSeed, &report_seeds.body, |_| true, env)
             }
-            SiteMessage::Confirm(Confirm { histogram_seeds, .. }) if is_planted(Bug::EarlySelfSeeds) => {
-                self.leak(Secret::SelfSeed, &histogram_seeds.body, Option::is_some, env)
+            SiteMessage::Confirm(Confirm { report_seeds, .. }) if is_planted(Bug::EarlySelfSeeds) => {
+                self.leak(Secret::SelfSeed, &report_seeds.body, Option::is_some, env)
             }
             _ => None,
         }
@@ -255,8 +245,8 @@ impl Tap {
     }
 }
 
-/// The first piece has a bit flipped, loses its last byte or gains one, as with faulty memory.
-fn damaged(pieces: UploadPieces) -> UploadPieces {
+/// One piece of the words or the trailer has a bit flipped, loses its last byte or gains one, as with faulty memory.
+fn damaged(pieces: UploadPieces, which: usize) -> UploadPieces {
     let damage = |piece: Bytes| {
         env::with(|env| {
             let (mut bytes, index) = (piece.to_vec(), env.draw(0..piece.len() as u64) as usize);
@@ -268,7 +258,10 @@ fn damaged(pieces: UploadPieces) -> UploadPieces {
             bytes.into()
         })
     };
-    pieces.enumerate().map(move |(index, piece)| if index == 0 { piece.map(damage) } else { piece }).boxed()
+    pieces
+        .enumerate()
+        .map(move |(index, piece)| if index == which { piece.map(damage) } else { piece })
+        .boxed()
 }
 
 fn out_of_reach() -> Error {

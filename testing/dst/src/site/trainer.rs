@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use wardround_model::Update;
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::cast::TRAINING_MS;
@@ -39,12 +40,16 @@ impl Trainer for RandomTrainer {
             let parameters = 0..task.model.layout().parameters();
             let update: Vec<_> = parameters.map(|_| env.rng.random_range(-size..size)).collect();
             env.sites[self.site].trained.insert((self.study, task.round), update.clone());
-            Ok(Trained { update, remainders: [].into(), evaluation: None, local: None })
+            Ok(Trained {
+                update: Update::from_flat(task.model.layout(), &update),
+                evaluation: None,
+                local: None,
+            })
         })
     }
 }
 
-/// Now and then one site is far out, which has it clipped or the scales learned again.
+/// Now and then one site is far out, which has it clipped or the bound learned again.
 fn update_size(base_version: u64, env: &mut Env) -> f32 {
     let usual = env.cast.update_sizes[base_version as usize];
     if env.plan.drift && env.is_stormy() && env.chance(0.15) { (100.0 * usual).min(1.0) } else { usual }

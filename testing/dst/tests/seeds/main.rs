@@ -79,7 +79,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "refused: WrongSender",
         "refused: WrongSize",
         "round: batch voided",
-        "round: ended by its size histograms",
+        "round: ended by its size reports",
         "round: saved after every storing node of a sealed batch restarted",
         "round: sites left out",
         "round: sparse ring",

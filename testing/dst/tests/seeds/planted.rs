@@ -67,9 +67,9 @@ fn giving_both_shares_breaks_a_write_ahead_and_bares_a_site() {
 }
 
 #[test]
-fn giving_an_absent_sites_histogram_seed_breaks_a_write_ahead_and_bares_its_reports() {
-    assert_caught(Bug::AllHistogramSeeds, Promise::WriteAheadRecord);
-    assert_caught(Bug::AllHistogramSeeds, Promise::Privacy);
+fn giving_an_absent_sites_report_seed_breaks_a_write_ahead_and_bares_its_reports() {
+    assert_caught(Bug::AllReportSeeds, Promise::WriteAheadRecord);
+    assert_caught(Bug::AllReportSeeds, Promise::Privacy);
 }
 
 #[test]
@@ -199,14 +199,29 @@ fn an_upload_without_masks_makes_honest_sites_look_hostile() {
     assert_caught(Bug::UploadNotMasked, Promise::Honesty);
 }
 
-/// These are the seeds that `scripted` runs without the bug.
+#[test]
+fn a_proof_that_is_not_verified_lets_a_boost_into_the_model() {
+    assert_script_breaks(Script::FalseProof, Bug::ProofNotVerified, &[Promise::Cheats, Promise::Mean]);
+}
+
+#[test]
+fn a_sum_that_is_not_checked_lets_each_cheat_through() {
+    assert_script_breaks(Script::Boost, Bug::SumNotChecked, &[Promise::Cheats, Promise::Mean]);
+    assert_script_breaks(Script::Spike, Bug::SumNotChecked, &[Promise::Cheats, Promise::Mean]);
+    assert_script_breaks(Script::FalseReport, Bug::SumNotChecked, &[Promise::Cheats]);
+}
+
 fn assert_script_forks_the_log(script: Script, bug: Bug) {
+    assert_script_breaks(script, bug, &[Promise::Agreement]);
+}
+
+/// These are the seeds that `scripted` runs without the bug.
+fn assert_script_breaks(script: Script, bug: Bug, promises: &[Promise]) {
     let summary = Runner { script: Some(script), ..runner(Some(bug)) }.sweep(0..4, threads());
-    let mut violations = summary.failures.values().flatten();
-    assert!(
-        violations.any(|it| it.promise == Promise::Agreement),
-        "{bug:?} never forked the log:\n{summary}"
-    );
+    for promise in promises {
+        let mut violations = summary.failures.values().flatten();
+        assert!(violations.any(|it| it.promise == *promise), "{bug:?} never broke {promise:?}:\n{summary}");
+    }
 }
 
 fn assert_caught(bug: Bug, promise: Promise) {

@@ -7,8 +7,8 @@ use crate::{runner, threads};
 const SEEDS: u64 = 4;
 
 #[test]
-fn a_wiped_site_that_owes_a_harmless_inquest_does_not_stall_a_study_that_needs_it() {
-    assert_finishes_by(Script::WipedDebtor, "inquest: a silent site was excused");
+fn a_wiped_site_that_owes_an_answer_does_not_stall_a_study_that_needs_it() {
+    assert_finishes_by(Script::WipedDebtor, "site: suspended");
 }
 
 #[test]
@@ -95,13 +95,46 @@ fn removed_nodes_on_old_disks_form_no_second_cluster() {
 
 #[test]
 fn a_holder_that_forges_its_shares_is_convicted_and_the_others_finish_the_study() {
-    assert_finishes_by(Script::ForgedShares, "site: convicted");
+    assert_finishes_by(Script::ForgedShares, "convicted: wrong_share");
 }
 
-/// The checker of the mean knows only the liar's true update, so it would fail if any garbage were saved.
 #[test]
-fn no_garbage_is_saved_and_the_others_finish_the_study_without_the_site_that_sent_it() {
-    assert_finishes_by(Script::Garbage, "aborted: Garbage");
+fn a_false_proof_convicts_its_site_and_costs_no_round() {
+    let summary = Runner { script: Some(Script::FalseProof), ..runner(None) }.sweep(0..SEEDS, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    let paths = ["convicted: false_proof", "aborted: Garbage"];
+    assert_eq!(paths.map(|path| summary.coverage.seeds_reaching(path)), [SEEDS, 0], "{summary}");
+}
+
+#[test]
+fn a_boost_behind_honest_commitments_is_never_saved_and_its_answer_convicts_the_site() {
+    assert_finishes_by(Script::Boost, "convicted: false_answer");
+}
+
+#[test]
+fn an_error_that_is_hidden_in_an_edge_convicts_the_cheat_and_not_its_neighbour() {
+    assert_finishes_by(Script::FalseEdge, "convicted: false_edge");
+}
+
+#[test]
+fn a_spike_is_never_saved_and_the_others_finish_the_study_without_its_silent_sender() {
+    assert_finishes_by(Script::Spike, "site: suspended");
+}
+
+#[test]
+fn a_false_size_report_opens_no_update_and_its_answer_convicts_the_site() {
+    assert_finishes_by(Script::FalseReport, "convicted: false_answer");
+}
+
+#[test]
+fn cheats_amid_random_storms_get_no_step_saved_and_every_promise_holds() {
+    let summary = Runner { script: Some(Script::CheatInAStorm), ..runner(None) }.sweep(0..30, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    for path in
+        ["convicted: false_proof", "convicted: false_answer", "convicted: false_edge", "site: suspended"]
+    {
+        assert!(summary.coverage.seeds_reaching(path) > 0, "no seed reached {path}:\n{summary}");
+    }
 }
 
 #[test]

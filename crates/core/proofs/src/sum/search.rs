@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use curve25519_dalek::traits::IsIdentity;
 use rand::{CryptoRng, RngExt};
+use wardround_planted::{Bug, is_planted};
 use zeroize::Zeroizing;
 
 use super::source::{self, Hashes, read_again, read_first};
@@ -48,7 +49,7 @@ pub(super) fn check(
     let (mut repairs, mut unwrapper) = (Repairs::new(), None);
     let mut suspects = vec![(&rows[..], error)];
     while let Some((rows, error)) = suspects.pop() {
-        if error.is_identity() {
+        if error.is_identity() || is_planted(Bug::SumNotChecked) {
             continue;
         }
         let [Tested { row, factor, .. }] = rows else {
