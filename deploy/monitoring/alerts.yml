@@ -113,15 +113,15 @@ groups:
           summary: "{{ $labels.study }}: {{ $value }} of the last ten versions clipped a site as an outlier"
           runbook: docs/runbook.md#siteskeepbeingclipped
 
-      - alert: UploadsStayDoubled
+      - alert: UploadsStayLong
         expr: >
-          max by (study) (max without (reason) (wardround_study_uploads_doubled{reason!="small_model", reason!="clipping"}) == 1
+          max by (study) (wardround_study_upload_bits > 48
           and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.study }}: for an hour, sites have sent up to twice their usual uploads"
-          runbook: docs/runbook.md#uploadsstaydoubled
+          summary: "{{ $labels.study }}: for an hour, sites have sent about twice their usual uploads"
+          runbook: docs/runbook.md#uploadsstaylong
 
       - alert: SitesShutOut
         expr: max by (study) (wardround_sites_suspended + on (instance) group_left wardround_sites_convicted > 0 and on (instance) wardround_node_leads == 1)

@@ -102,8 +102,6 @@ def define(arguments: argparse.Namespace, sites: list[list[Path]]) -> dict:
         "expected_training_s": round(1.25 * training_s, 1),
         "least_training_s": training_s,
         "max_abs_update": 1.0,
-        # On one machine, all sites' proofs for a spot check would take the next round's training time.
-        "spot_check_rate": 0.0,
         "max_samples": cap,
         "privacy": {
             "unit": arguments.unit,

@@ -10,7 +10,7 @@ CHANNELS = 4000
 
 
 class Client:
-    """A packed model. Its first columns vary widely, and its last ones hardly at all."""
+    """A large model. Its first columns vary widely, and its last ones hardly at all."""
 
     def __init__(self, site: int = 0) -> None:
         torch.manual_seed(site)

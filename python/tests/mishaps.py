@@ -63,7 +63,7 @@ class Mishaps(Alliance):
         self.start_nodes()
         self.operate("cluster wait")
         self.enrol_sites(sites)
-        self.start_study(**{"rounds": 1000, "invite": len(sites), "spot_check_rate": 0} | changes)
+        self.start_study(**{"rounds": 1000, "invite": len(sites)} | changes)
         self.operate("study pause")
         self.start_agents(*sites)
         wait_for(lambda: self.status()["sites_online"] == len(sites), "the sites")

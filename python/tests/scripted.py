@@ -45,12 +45,7 @@ class Scripted(Mishaps):
 
     def sign(self, first: wardround.Weights | None = None, **changes) -> bool:
         """Whether the study was signed. By default its quorum is all the sites."""
-        everyone = {
-            "invite": len(self.sites),
-            "quorum": len(self.sites),
-            "rounds": 1000,
-            "spot_check_rate": 0,
-        }
+        everyone = {"invite": len(self.sites), "quorum": len(self.sites), "rounds": 1000}
         wardround.save_model(
             first or {"w": np.zeros(1000, np.float32)}, self.folder / SMALLEST_STUDY["model"]
         )

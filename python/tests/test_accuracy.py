@@ -3,6 +3,7 @@
 import itertools
 
 import numpy as np
+import pytest
 
 from cluster import wait_for
 from scripted import SMALL_STEPS, error
@@ -23,7 +24,7 @@ def test_a_very_wide_limit_is_refused_at_signing_or_gets_more_words(scripted):
     assert "max_abs_update is so wide" in scripted.attempt(SIGN).stderr
     assert scripted.sign(max_abs_update={"default": 1.0, "w": 1e12})
     scripted.launch()
-    assert "lower max_abs_update" in wait_for_repeat(scripted, "limit_too_wide")
+    assert "too small for its unit" in wait_for_repeat(scripted, "too_coarse")
     wait_for(lambda: scripted.status()["version"] == 1, "version 1")
     assert error(scripted.step(1), scripted.mean_update(1)) < 1e-3
 
@@ -35,7 +36,7 @@ def test_a_step_that_a_wide_limit_rounds_away_altogether_gets_more_words(scripte
     scripted.launch()
     scripted.allow(1)
     wait_for(lambda: scripted.status()["version"] or scripted.audit("recalibrated"), "a verdict")
-    assert [line["cause"] for line in scripted.audit("recalibrated")][:1] == ["limit_too_wide"]
+    assert [line["cause"] for line in scripted.audit("recalibrated")][:1] == ["too_coarse"]
     wait_for(lambda: scripted.status()["version"] == 1, "version 1")
     assert error(scripted.model(1)["v"], np.full(4, 1e-7)) < 1e-3
 
@@ -48,13 +49,13 @@ def test_tiny_steps_under_an_ordinary_limit_are_accurate_and_cost_one_repeat(scr
         new["idle"] += 1e-28 * draw(64, task.version) * (site == 0)
     """)
     first = {name: np.zeros(size, np.float32) for name, size in [("w", 1000), ("bias", 64), ("idle", 64)]}
-    scripted.play(3, first, spot_check_rate=1.0)
+    scripted.play(3, first)
     for version, name in itertools.product((1, 2, 3), first):
         before, after = (scripted.model(it)[name].astype(float) for it in (version - 1, version))
         truth = np.mean([scripted.noted("new", version - 1, site)[name] - before for site in range(3)], 0)
         assert error(after - before, truth) < 1e-3
-    assert [line["cause"] for line in scripted.audit("recalibrated")] == ["limit_too_wide"]
-    assert scripted.audit("inquest_closed") and not scripted.audit("convicted")
+    assert [line["cause"] for line in scripted.audit("recalibrated")] == ["too_coarse"]
+    assert not scripted.audit("refused") and not scripted.audit("convicted")
 
 
 def test_a_tiny_step_is_accurate_in_the_zeros_of_a_tensor_that_has_large_weights_too(scripted):
@@ -97,7 +98,46 @@ def test_a_float64_step_is_accurate_when_the_updates_nearly_cancel(scripted):
     assert max(error(scripted.step(version), scripted.mean_update(version)) for version in (1, 2)) < 1e-3
 
 
-def test_fedadam_with_a_tiny_tau_is_refused_or_accurate_on_a_packed_model(scripted):
+@pytest.mark.parametrize("size", [1e-44, 1e-50, 1e-140])
+def test_a_step_of_a_float64_tensor_is_accurate_even_if_float32_cannot_hold_it(scripted, size):
+    scripted.open(f'{SMALL_STEPS}\nnew["v"] += {size} * draw(100, site)')
+    scripted.play(1, {"w": np.zeros(1000, np.float32), "v": np.zeros(100)})
+    truth = np.mean([scripted.noted("new", 0, site)["v"] for site in range(3)], 0)
+    assert error(scripted.model(1)["v"], truth) < 1e-3
+
+
+@pytest.mark.parametrize(("precision", "most_bits"), [(0.001, 24), (0.1, 17)])
+def test_a_large_model_keeps_to_its_precision_with_the_uploads_that_plan_foretells(
+    scripted, precision, most_bits
+):
+    scripted.open('new["w"] += 1e-3 * draw(1_000_000, task.version, site)')
+    scripted.play(3, {"w": np.zeros(1_000_000, np.float32)}, precision=precision)
+    errors = [error(scripted.step(version), scripted.mean_update(version)) for version in (1, 2, 3)]
+    assert precision / 10 < min(errors) and max(errors) < precision and not scripted.audit("recalibrated")
+    assert (
+        f"at most {precision} times its size"
+        in scripted.attempt("approve charter.json --kit s0 --show").stdout
+    )
+
+    sent = scripted.status()["encoding"]["upload"]["bytes"]
+    assert 8 * sent / 1_000_000 < most_bits + 0.5
+    plan = scripted.run(f"plan --invite 3 --quorum 3 --parameters 1000000 --precision {precision}")
+    rounds = scripted.run("report --kit s0")["studies"]["test"]["rounds"]
+    bodies = [rounds[str(line["round"])]["bytes_sent"] / 1e6 for line in scripted.audit("saved")]
+    assert [bodies[0], bodies[2]] == pytest.approx([plan["site_first_up_mb"], plan["site_up_mb"]], rel=0.05)
+
+
+def test_a_precision_out_of_range_is_refused_and_a_spot_check_is_no_longer_needed(scripted):
+    scripted.open()
+    for precision in (0.31, 0.0, float("nan")):
+        assert not scripted.sign(precision=precision)
+        assert "precision must be from" in scripted.attempt(SIGN).stderr
+    assert scripted.sign(spot_check_rate=0.5)
+    assert "note: spot_check_rate in study.toml is no longer needed" in scripted.attempt(SIGN).stderr
+    assert "no longer needed" in scripted.attempt("study spot-check --kit operator", check=True).stdout
+
+
+def test_fedadam_with_a_tiny_tau_is_refused_or_accurate_on_a_large_model(scripted):
     """The rows differ in size, as an embedding's do."""
     scripted.open("""
         sizes = 1e-2 / np.arange(1, 1101)[:, None] ** 1.5

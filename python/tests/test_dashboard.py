@@ -64,14 +64,13 @@ def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(
 
         dead = cluster.kill_leader()
         expect(page.locator("#concerns")).to_contain_text(f"Down or cut off: node {dead}.")
-        cluster.steer("spot-check")
         advance(cluster, 3)
         expect(page.locator("#version")).to_contain_text("3of 5")
         expect(page.locator("#records-counted")).to_contain_text("100%")
         expect(page.locator("#training-kept")).to_contain_text("100%")
         expect(page.locator("#nodes tr", has_text="leader")).not_to_contain_text(f"node {dead}")
         expect(page.locator("#times .finishing")).to_have_count(3)
-        expect(page.locator("#inquests")).to_contain_text("spot check3 of 3closed")
+        expect(page.locator("#inquests")).to_contain_text("None has been held.")
         expect(search(page, "kind:saved")).to_contain_text(["version 3", "version 2", "version 1"])
         expect(search(page, "kind:saved version:2")).to_have_count(1)
 
@@ -101,7 +100,7 @@ for task in wardround.connect(samples=100):
 """
 
 
-def test_clipping_a_repeat_and_doubled_uploads_show_everywhere_that_people_look(page, tmp_path):
+def test_clipping_a_repeat_and_wider_uploads_show_everywhere_that_people_look(page, tmp_path):
     model = {"trunk": np.zeros(1_100_000, np.float32), "head": np.zeros(20_000, np.float32)}
     wardround.save_model(model, tmp_path / STUDY["model"])
     terms = STUDY | {"rounds": 6, "invite": 4, "quorum": 4, "accepted_risks": ["few_values"]}
@@ -113,8 +112,8 @@ def test_clipping_a_repeat_and_doubled_uploads_show_everywhere_that_people_look(
         page.goto(cluster.start_dashboard())
         sentences = {
             "clipping": "So far 3 versions had an outlier",
-            "repeats": "Round 5 was repeated, because a tensor of some site's update was too large",
-            "uploads": "9.0 MB for the last version, twice the usual size, because of the repeated round",
+            "repeats": "Round 5 was repeated, because a value of the sum may have been too large",
+            "uploads": "MB and a proof for the last version, which is",
         }
         for row, sentence in sentences.items():
             expect(page.locator(f"#{row}")).to_contain_text(sentence)
@@ -124,18 +123,18 @@ def test_clipping_a_repeat_and_doubled_uploads_show_everywhere_that_people_look(
         metrics = [
             'updates_clipped_total{study="watched"} 3',
             'study_recently_clipped_versions{study="watched"} 3.0',
-            'repeats_total{study="watched",reason="tensor_overflow"} 1',
-            'study_uploads_doubled{study="watched",reason="after_repeat"} 1',
+            'repeats_total{study="watched",reason="wrapped"} 1',
         ]
         url = f"http://{cluster.replica(1)['monitor']}/metrics"
         wait_for(lambda: all(f"wardround_{line}\n" in fetch(url)[1] for line in metrics), "the metrics")
+        bits = re.search(r'wardround_study_upload_bits{study="watched"} (.*)', fetch(url)[1])[1]
+        assert f"which is {float(bits):.0f} bits" in " ".join(cluster.ask("status").split())
 
         def warned(words: str) -> list[int]:
             return [len(re.findall(f"WARN.*{words}", cluster.log(f"site-{site}"))) for site in range(4)]
 
         assert warned("far larger than the other sites'") == [3, 0, 0, 0]
         assert warned("few distinct values in `trunk`") == [0, 0, 1, 0]
-        assert warned("`head` was too large for one word") == [0, 1, 0, 0]
 
 
 def test_it_lists_several_studies_and_shows_the_one_that_is_chosen(page, tmp_path):

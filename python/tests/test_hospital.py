@@ -115,7 +115,7 @@ def test_outside_its_hours_a_site_counts_as_offline_and_the_study_goes_on_withou
     alliance.enrol()
     alliance.admit("night")
     alliance.operate("roster add night.admission")
-    alliance.start_study(invite=4, spot_check_rate=1)
+    alliance.start_study(invite=4)
     set_policy(alliance, "night", hours(2, -2))
     set_policy(alliance, "a", hours(-1, 1))
     alliance.start_sites(sites=["night", "a", "b"], TZ="JST-9")
@@ -133,7 +133,9 @@ def test_outside_its_hours_a_site_counts_as_offline_and_the_study_goes_on_withou
 @pytest.mark.parametrize(
     "policy, exit_code", [("least_quorum = 50", 1), (hours(2, -2), 0)], ids=["terms", "hours"]
 )
-def test_a_site_that_now_refuses_still_answers_the_inquest_into_its_last_round(alliance, policy, exit_code):
+def test_a_site_that_now_refuses_stays_until_no_inquest_can_ask_about_its_last_round(
+    alliance, policy, exit_code
+):
     more, gate = ["d", "e", "f", "g"], alliance.folder / "gate"
     alliance.start_nodes()
     alliance.enrol()
@@ -141,7 +143,7 @@ def test_a_site_that_now_refuses_still_answers_the_inquest_into_its_last_round(a
         alliance.admit(site)
         alliance.operate(f"roster add {site}.admission")
     # One site holds the first round open until the gate exists, and the second for good.
-    alliance.start_study(invite=7, quorum=7, spot_check_rate=1)
+    alliance.start_study(invite=7, quorum=7)
     wait = "while os.environ.get('LAST') and (task.version or not os.path.exists('gate')): time.sleep(0.05)"
     script = "import os" + TRAINER.replace('time.sleep(task.settings["training_s"])', wait)
     (alliance.folder / "train.py").write_text(script)
@@ -154,9 +156,9 @@ def test_a_site_that_now_refuses_still_answers_the_inquest_into_its_last_round(a
     agent = alliance.start("again", command(AGENT), TZ="JST-9")
     if exit_code:
         wait_for(lambda: "The agent stays until" in alliance.log("again"), "the refusal")
+    assert agent.poll() is None
     gate.touch()
-    wait_for(lambda: alliance.audit("inquest_closed"), "the inquest's end")
-    assert "a" in {line["site"] for line in alliance.audit("answered")}
+    wait_for(lambda: alliance.audit("saved"), "the round's end")
     if not exit_code:
         alliance.operate("study stop")
     assert agent.wait(TIMEOUT_S) == exit_code
@@ -174,7 +176,7 @@ def test_a_hospital_sees_what_it_did_and_the_audit_log_of_its_own_studies_alone(
         alliance.operate(f"roster add {site}.admission")
     alliance.start_study(name="secret", sites=others)
     alliance.start_sites(sites=others)
-    alliance.start_study(parameters=100_000, sites=list(SITES), spot_check_rate=1)
+    alliance.start_study(parameters=100_000, sites=list(SITES))
     alliance.run("budget --epsilon 2 --kit a")
     alliance.start_sites()
     for site in [*SITES, *others]:

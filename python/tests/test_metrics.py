@@ -17,7 +17,7 @@ import study
 import wardround
 from agent import Agent
 from alliance import SITES, SMALLEST_STUDY, Alliance
-from cluster import TIMEOUT_S, Cluster, wait_for
+from cluster import TIMEOUT_S, Cluster
 from synthetic import Hospital
 
 STATISTICS = {
@@ -142,30 +142,27 @@ for task in wardround.connect(samples=5):
     np.testing.assert_array_equal(result.model["w"], model["w"])
 
 
-def test_scoring_a_model_uploads_only_the_metrics_and_passes_a_spot_check(alliance):
+def test_scoring_a_model_uploads_only_the_metrics(alliance):
     alliance.start_nodes()
     alliance.enrol()
     (alliance.folder / "train.py").write_text(
-        "import os, time, wardround\n"
+        "import wardround\n"
         "for task in wardround.connect(samples=5):\n"
-        "    while task.version == 1 and not os.path.exists('checked'): time.sleep(0.05)\n"
         "    task.report(total=task.weights['w'].sum() + 0.5)\n"
         "    task.submit(task.weights)\n"
     )
     first = alliance.folder / "first.safetensors"
     wardround.save_model({"w": np.ones(500_000, np.float32)}, first)
-    terms = {"model": first.name, "rounds": 3, "spot_check_rate": 1.0, "metrics": {"total": "sum"}}
+    terms = {"model": first.name, "rounds": 3, "metrics": {"total": "sum"}}
     study.write(alliance.folder, STATISTICS | terms | {"exact_metrics": True})
     alliance.run("study sign study.toml --root root --out charter.json")
     alliance.operate("study start study.toml --charter charter.json")
     alliance.start_sites()
-    wait_for(lambda: len(alliance.audit("answered")) == 3, "the spot check")
-    (alliance.folder / "checked").touch()
     assert [alliance.processes[site].wait(TIMEOUT_S) for site in SITES] == [0, 0, 0]
 
     rows = alliance.attempt("--json metrics --kit operator").stdout.splitlines()
     assert [json.loads(row)["total"] for row in rows] == [3 * 500_000.5] * 3
-    assert alliance.operate("status")["encoding"]["upload"]["words"] < 6000
+    assert alliance.operate("status")["encoding"]["upload"]["bytes"] < 24_000
     assert not alliance.audit("convicted") and not alliance.audit("aborted")
     alliance.operate("model get --out last.safetensors")
     assert (alliance.folder / "last.safetensors").read_bytes() == first.read_bytes()

@@ -28,14 +28,13 @@ NODES = (1, 2, 3)
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """Two versions, an inquest, a withdrawal, its abort and a refusal on, with talkative logs."""
+    """Two versions, a withdrawal, its abort and a refusal on, with talkative logs."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("WARDROUND_LOG_FORMAT", "json")
         patch.setenv("WARDROUND_LOG", "warn,openraft=off,wardround=trace")
         with watched(tmp_path_factory.mktemp("study")) as cluster:
             wait_for(lambda: all(probe(cluster, node, "readyz")[0] == 200 for node in NODES), "all nodes")
             advance(cluster, 0)
-            cluster.steer("spot-check")
             (cluster.folder / "spoil").touch()
             wait_for(lambda: ask(cluster, "reader", "GET", "/v1/sites").status == 403, "a refusal")
             advance(cluster, 2)
@@ -80,7 +79,6 @@ def test_every_node_counts_and_logs_what_the_audit_log_holds(cluster):
             "aborts_total watched too_few_uploads": 1,
             "withdrawals_total watched out_of_range": 1,
             "refusals_total watched forbidden": 1,
-            "inquests_total watched spot_check": 1,
             "round_stage watched upload": 1,
             "round_needed watched": 3,
         }
@@ -192,7 +190,7 @@ HEALTHY = {
     "study_retry_blocked": 0,
     "study_aborts_in_a_row": 1,
     "study_recently_clipped_versions": 2,
-    "study_uploads_doubled": 0,
+    "study_upload_bits": 32,
     "sites_online": 380,
     "sites_left_out": 0,
     "sites_convicted": 0,
@@ -216,7 +214,7 @@ TROUBLES = [
     ("RoundsKeepAborting", {"study_aborts_in_a_row": 3}),
     ("SitesLeftOut", {"sites_left_out": 2}),
     ("SitesKeepBeingClipped", {"study_recently_clipped_versions": 3}),
-    ("UploadsStayDoubled", {"study_uploads_doubled": 1}),
+    ("UploadsStayLong", {"study_upload_bits": 64}),
     ("SitesShutOut", {"sites_convicted": 1}),
     ("ManyRefusals", {"refusals_total": "0+100"}),
     ("MembershipEnding", {"sites_membership_end_seconds": 1e6}),

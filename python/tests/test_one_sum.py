@@ -26,8 +26,7 @@ def test_no_sum_is_opened_in_which_only_one_or_two_sites_moved(scripted, movers)
     scripted.open(f"if site < {movers}: {SMALL_STEPS}", samples=[100] * 4)
     assert is_kept_closed(scripted, "take at least one step")
     assert "too_few_moved" in [line["reason"] for line in scripted.audit("aborted")]
-    wait_for(lambda: scripted.audit("inquest_closed"), "the sites to prove their size reports")
-    assert not scripted.audit("convicted")
+    assert not scripted.audit("inquest_opened") and not scripted.audit("convicted")
 
 
 def test_three_sites_that_moved_are_enough(scripted):

@@ -1,11 +1,9 @@
 """Open bugs that spoil a saved step. `journal/bug-NAME.md` has the cause of each."""
 
 import numpy as np
-import pytest
 
-from cluster import wait_for
 from known_issue import known_issue, promise
-from scripted import SMALL_STEPS, error
+from scripted import SMALL_STEPS
 from test_privacy import HOSPITAL, SHORT_ROUNDS
 from test_special_tensors import two_copies
 
@@ -13,8 +11,7 @@ from test_special_tensors import two_copies
 @known_issue("ordinary-poison")
 def test_an_update_with_its_signs_flipped_is_not_counted(scripted):
     scripted.open('new["w"] += (-1e-3 if site == 0 else 1e-3) * (draw(1000, 0) + 0.1 * draw(1000, 1, site))')
-    if scripted.saves(2, clip_norm="median", spot_check_rate=1.0):
-        wait_for(lambda: scripted.audit("inquest_closed"), "a spot check")
+    if scripted.saves(2, clip_norm="median"):
         share = np.linalg.norm(scripted.step(1)) / np.linalg.norm(scripted.update(1, 1))
         promise(share > 0.6 or scripted.audit("convicted"), f"it cut the step to {share:.0%}, unnoticed")
 
@@ -35,13 +32,3 @@ def test_the_noise_between_two_copies_of_a_tied_weight_does_not_use_up_the_clip(
         given, new = (scripted.noted(kind, 1, 0) for kind in ("given", "new"))
         learned, undone = (np.linalg.norm(new[name] - given[name]) for name in ("w", "embedding"))
         promise(undone <= HOSPITAL["clip"], f"an update of {learned:.2f} has {undone:.0f} more for the noise")
-
-
-@known_issue("steps-below-float32")
-@pytest.mark.parametrize("size", [1e-44, 1e-50])
-def test_a_step_of_a_float64_tensor_is_accurate_even_if_float32_cannot_hold_it(scripted, size):
-    scripted.open(f'{SMALL_STEPS}\nnew["v"] += {size} * draw(100, site)')
-    scripted.play(1, {"w": np.zeros(1000, np.float32), "v": np.zeros(100)})
-    truth = np.mean([scripted.noted("new", 0, site)["v"] for site in range(3)], 0)
-    off = error(scripted.model(1)["v"], truth)
-    promise(off < 1e-3, f"the step is {off:.0%} off")

@@ -50,7 +50,7 @@ def test_plan_says_which_unit_suits_an_alliance():
     text = subprocess.check_output(command(f"plan {options}"), text=True)
     assert "by hospital  noise of 4.5" in text and "more than 77% of the time" in text
     figures = plan(options)["noise"][0]
-    assert f"poison {figures['poison_room']:.0f} times an honest update\n" in text
+    assert f"each upload then has {figures['upload_mb']:.1f} MB\n" in text
 
 
 def gradient_step(script: str, model, clip=1.0, max_samples=10) -> np.ndarray:
@@ -239,7 +239,7 @@ def test_a_study_with_failing_trainers_shows_only_noise_and_the_budget_that_it_s
     alliance.start_nodes()
     alliance.enrol()
     (alliance.folder / "train.py").write_text(FAILING)
-    changes = {"rounds": 4, "spot_check_rate": 1.0, "max_abs_update": 100.0, **SHORT_ROUNDS}
+    changes = {"rounds": 4, "max_abs_update": 100.0, **SHORT_ROUNDS}
     alliance.start_study(10_000, privacy=HOSPITAL | {"uploads": 4}, **changes)
     alliance.start_sites()
     assert [alliance.processes[site].wait(TIMEOUT_S) for site in SITES] == [0, 0, 0]
@@ -248,7 +248,7 @@ def test_a_study_with_failing_trainers_shows_only_noise_and_the_budget_that_it_s
     assert [line["metrics"] for line in saved] == [None] * 4
     assert {line["weight"] for line in alliance.audit("accepted")} == {1}
     assert not alliance.audit("withdrew") and not alliance.audit("convicted")
-    assert len(alliance.audit("answered")) >= 3
+    assert not alliance.audit("refused")
     spent = [line["epsilon_spent"] for line in saved]
     assert spent == sorted(spent) and spent[0] > 3.5 and 7.99 < spent[-1] <= 8
     assert status["privacy"]["epsilon_spent"] == spent[-1]

@@ -240,7 +240,7 @@ def test_a_study_that_was_started_after_the_backup_uses_no_number_again(mishaps)
     mishaps.operate("cluster wait")
     mishaps.operate("cluster backup backup")
     mishaps.enrol_sites(SITES)
-    mishaps.start_study(rounds=2, spot_check_rate=0)
+    mishaps.start_study(rounds=2)
     mishaps.start_agents(*SITES)
     mishaps.wait_for_version(2)
     lost = mishaps.audit("saved")[-1]

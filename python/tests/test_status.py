@@ -1,10 +1,7 @@
 """`wardround status` tells the truth when things break."""
 
-import shutil
-
 import pytest
 
-from alliance import SITES
 from cluster import wait_for
 from watched import advance, watched
 
@@ -41,24 +38,3 @@ def test_it_blames_the_trainers_and_asks_for_no_more_sites_when_every_trainer_fa
 
     text = wait_for(between_aborted_rounds, "two aborted rounds")
     assert cause in text and "needs" not in text, text
-
-
-def test_it_says_that_the_study_waits_for_a_proof(mishaps):
-    """Site d loses its secrets, and so can never prove its first update. The fourth round waits for it."""
-    mishaps.begin([*SITES, "d"], spot_check_rate=1)
-    mishaps.write("hold-a")
-    mishaps.allow(3)
-    wait_for(lambda: "d" in {line["site"] for line in mishaps.audit("accepted")}, "the site's upload")
-    mishaps.end("d")
-    shutil.rmtree(mishaps.folder / "d.state")
-    (mishaps.folder / "hold-a").unlink()
-    mishaps.wait_for_version(3)
-    wait_for(lambda: mishaps.status()["sites_online"] == 3, "the site to be missed")
-    mishaps.start_agents("d")
-    wait_for(lambda: mishaps.status()["sites_online"] == 4, "the site to return")
-    mishaps.allow(100)
-
-    reason = "1 site(s) owe an inquest a proof. An online one is awaited once, for one time box"
-    wait_for(lambda: reason in mishaps.attempt("status --kit operator", check=True).stdout, "the reason")
-    mishaps.end("d")
-    mishaps.wait_for_version(4)

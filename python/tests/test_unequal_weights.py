@@ -50,13 +50,12 @@ def test_a_trial_counts_every_hospital_and_ends_by_naming_the_cap(tmp_path, samp
 @pytest.mark.parametrize(("risks", "cap"), [([], 800), (["dominant_site"], None)])
 def test_each_step_is_the_mean_under_the_cap_in_its_saved_line(scripted, risks, cap):
     scripted.open(samples=FIVE)
-    scripted.play(3, accepted_risks=risks, spot_check_rate=1)
+    scripted.play(3, accepted_risks=risks)
     assert [line.get("weight_cap") for line in scripted.audit("saved")] == [cap] * 3
     assert scripted.status()["weight_cap"] == cap
     scripted.samples = np.minimum(FIVE, cap or max(FIVE))
     assert all(error(scripted.step(version), scripted.mean_update(version)) < 1e-3 for version in (1, 2, 3))
-    wait_for(lambda: scripted.audit("inquest_closed"), "the sites to prove their bounds")
-    assert not scripted.audit("convicted")
+    assert not scripted.audit("refused") and not scripted.audit("convicted")
     verify(scripted)
 
 

@@ -20,7 +20,7 @@ import wardround
 from alliance import SMALLEST_STUDY
 from cluster import Cluster, wait_for
 
-STUDY = SMALLEST_STUDY | {"name": "watched", "rounds": 5, "spot_check_rate": 0, "exact_metrics": True}
+STUDY = SMALLEST_STUDY | {"name": "watched", "rounds": 5, "exact_metrics": True}
 STUDY |= {"metrics": {"dice": "mean"}}
 
 # What is site-0's alone. In the second version it is the only site that evaluates.

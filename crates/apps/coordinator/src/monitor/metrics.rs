@@ -233,6 +233,8 @@ fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
 }
 
 fn of_encoding(encoding: &EncodingStatus) -> Gauges {
+    let planned = encoding.upload.filter(|upload| upload.parameters > wardround_plan::SMALL_MODEL as u64);
+    let upload_bits = planned.map_or(0.0, |upload| 8.0 * upload.bytes as f64 / upload.parameters as f64);
     let upload_bytes = encoding.upload.map_or(0, |upload| upload.bytes);
     vec![
         ("study_clipped_sites", "Outliers that the last version clipped", encoding.clipped_sites.into()),
@@ -240,6 +242,11 @@ fn of_encoding(encoding: &EncodingStatus) -> Gauges {
             "study_recently_clipped_versions",
             "How many of the last ten versions clipped an outlier",
             encoding.recently_clipped_versions.into(),
+        ),
+        (
+            "study_upload_bits",
+            "The bits for each parameter in the last version's uploads, or 0 for a small model",
+            upload_bits,
         ),
         ("study_upload_bytes", "What each site sent for the last version", upload_bytes as f64),
     ]
