@@ -1,33 +1,28 @@
-//! Fifteen hostile sites among 400, with all but honest sites' range proofs. Each takes up to half an hour of one core:
+//! Fifteen hostile sites among 400. Each test takes several minutes:
 //!
 //! ```text
 //! cargo test --release -p wardround-dst --test inquest -- --ignored --nocapture
 //! ```
 
-use wardround_protocol::Event;
-
-use crate::alliance::Alliance;
-use crate::assert_clean;
-use crate::plot::{Defence, Garbage, Plot};
+use crate::*;
 
 /// In every round 2% of the counted honest sites vanish, for up to `absence` further rounds.
 fn attack(together: bool, defence: Defence, absence: u64, most_rounds_lost: usize) {
-    let mut alliance = Alliance::new(400, "invite = 300\nquorum = 200\nspot_check_rate = 0");
+    let mut alliance =
+        Alliance::with_model(400, "invite = 300\nquorum = 200", wardround_fixtures::zeros(100));
     alliance.save(1);
     alliance.plot = Plot::new((0..15).map(|site| site * 26), Garbage::Noise, defence);
     (alliance.plot.together, alliance.dropouts) = (together, (0.02, absence));
-    alliance.plot.trusts_honest_proofs = true;
     alliance.save(2);
     alliance.dropouts.0 = 0.0;
     alliance.save(absence + 2);
-    let (lost, convicted, spoilers) = (alliance.rounds_lost(), alliance.convicted(), &alliance.plot.spoilers);
-    let strict = alliance.count(|event| matches!(event, Event::Strict { .. }));
-    println!(
-        "together: {together}, {defence:?}: {lost} rounds lost, {} spoilers, {} convicted, {strict} strict rounds",
-        spoilers.len(),
-        convicted.len()
+    let (lost, convicted) = (alliance.rounds_lost(), alliance.convicted());
+    println!("together: {together}, {defence:?}: {lost} rounds lost, {} convicted", convicted.len());
+    assert!(
+        convicted.iter().eq(&alliance.plot.hostile)
+            && alliance.suspended().is_empty()
+            && lost <= most_rounds_lost
     );
-    assert!(convicted.iter().eq(spoilers) && alliance.suspended().is_empty() && lost <= most_rounds_lost);
     assert_clean(&mut alliance);
 }
 
@@ -51,6 +46,6 @@ fn hiding_behind_absent_neighbours() {
 
 #[test]
 #[ignore = "a measurement"]
-fn pooling_their_bounds() {
-    attack(false, Defence::Pool, 2, 30);
+fn relaying_their_errors() {
+    attack(false, Defence::Relay, 2, 30);
 }

@@ -1,61 +1,115 @@
-//! A site that spoils a round and then stays silent holds a small study until the root signs a waiver.
+//! A site that never answers is suspended. It stalls no study, and it cannot spoil rounds at will either.
 
 use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
-use wardround_protocol::RetryWait;
-use wardround_site::machine::Input;
+use wardround_protocol::{Operation, Standing, Steering};
+use wardround_site::machine::Memory;
 
-use crate::alliance::{Alliance, NOW};
-use crate::plot::{Defence, Garbage, Plot};
+use crate::*;
 
-/// Release 0.2.0 went on without the site after this time.
-const DEADLINE: Duration = Duration::from_secs(120);
-/// This harness counts a twentieth more than the quorum, so here the spoiled sum holds all 21 sites.
-const STUDY: &str = "invite = 21\nquorum = 20\nspot_check_rate = 0\nanswer_deadline_s = 120";
-
-fn spoil_a_round(alliance: &mut Alliance, garbage: Garbage) {
-    alliance.save(1);
-    alliance.plot = Plot::new([3], garbage, Defence::Silence);
-    alliance.plot.trusts_honest_proofs = true;
-    alliance.run_until(|alliance| alliance.rounds_lost() == 1);
-}
+/// Several times the leader's timeout.
+const LONG: Duration = Duration::from_secs(60);
 
 #[test]
-fn the_study_waits_for_the_silent_site_until_the_root_lets_it_go_on_without() {
-    let mut alliance = Alliance::new(21, STUDY);
-    spoil_a_round(&mut alliance, Garbage::Noise);
-    let silent = vec![alliance.hospitals[3].me.name.clone()];
-    alliance.now = NOW + DEADLINE;
-    alliance.run_for(Duration::from_secs(60));
-    assert_eq!(alliance.ledger.cursor().round, 2);
+fn a_silent_cheat_is_suspended_after_one_round_and_the_study_goes_on_without_it() {
+    let mut alliance = small([CHEAT], Garbage::Noise, Defence::Silence);
+    alliance.save(5);
     assert_eq!(
-        alliance.ledger.retry_wait(alliance.now, |_| true),
-        Some(RetryWait::Sites {
-            missing: silent.clone(),
-            failing: Vec::new(),
-            exposed: silent,
-            version: 1,
-            repeats_a_saved_step: false
-        })
+        (alliance.rounds_lost(), alliance.convicted(), alliance.suspended()),
+        (1, vec![], vec![CHEAT])
     );
-
-    assert_eq!(alliance.waive_as_asked(), [3]);
-    alliance.save(2);
-    assert_eq!((alliance.rounds_lost(), alliance.convicted(), alliance.suspended()), (1, vec![], vec![3]));
-    alliance.export();
+    assert_eq!(alliance.standing(CHEAT), Standing::Suspended);
+    assert_clean(&mut alliance);
 }
 
-/// A boost opens an inquest that suspects no sabotage. An independent review stalled a study for good in this way.
 #[test]
-fn a_site_that_boosts_once_and_leaves_is_named_and_a_waiver_for_it_alone_frees_the_study() {
-    let mut alliance = Alliance::new(21, STUDY);
-    alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
-    spoil_a_round(&mut alliance, Garbage::Boost);
-    alliance.hospitals[3].away_through = u64::MAX;
-    alliance.now = NOW + DEADLINE;
-    alliance.run_for(Duration::from_secs(60));
-    assert_eq!((alliance.version(), alliance.waive_as_asked()), (1, vec![3]));
-    alliance.run_for(Duration::from_secs(60));
-    assert!(alliance.version() > 1, "{:?}, {} lost", alliance.ledger.cursor(), alliance.rounds_lost());
+fn each_suspension_that_a_cheat_sits_out_is_twice_as_long_as_its_last() {
+    let mut alliance =
+        Alliance::with_model(9, "invite = 9\nquorum = 4\ncolluders = 1", wardround_fixtures::zeros(100));
+    alliance.save(1);
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Silence);
+    let versions = [1, 2, 3].map(|lost| {
+        alliance.run_until(|alliance| alliance.rounds_lost() == lost);
+        alliance.version()
+    });
+    assert_eq!(versions, [1, 1 + 16, 1 + 16 + 32]);
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_site_that_lost_its_state_is_invited_again_with_no_operator() {
+    let (mut alliance, counted) = after_a_flip();
+    lose_state(&mut alliance, counted[0]);
+    alliance.save(15);
+    assert_eq!((alliance.suspended(), alliance.convicted()), (vec![counted[0]], vec![]));
+    alliance.save(1);
+    assert_eq!((alliance.standing(counted[0]), verdicts_on_nodes(&alliance)), (Standing::Clear, vec![false]));
+    assert!(alliance.hospitals.iter().all(|site| alliance.standing(site.number) == Standing::Clear));
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_study_that_needs_every_site_goes_on_with_one_that_lost_its_state() {
+    let mut alliance = Alliance::new(3, "invite = 3\nquorum = 3");
+    alliance.save(1);
+    alliance.flips = 1;
+    until_inquest(&mut alliance);
+    lose_state(&mut alliance, 0);
+    alliance.save(17);
+    assert_eq!((alliance.rounds_lost(), alliance.suspended()), (1, vec![]));
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_silent_cheat_that_the_quorum_needs_costs_two_rounds_and_then_waits_for_an_operator() {
+    let mut alliance = Alliance::new(4, "invite = 4\nquorum = 4\ncolluders = 1");
+    alliance.save(1);
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Silence);
+    alliance.run_until(|alliance| alliance.rounds_lost() == 2);
+    alliance.run_for(3 * LONG);
+    assert_eq!((alliance.ledger.cursor().round, alliance.standing(CHEAT)), (3, Standing::Suspect));
+
+    alliance.plot.garbage = Garbage::None;
+    alliance.operate(Operation::Reinstate(alliance.hospitals[CHEAT].me.name.clone()));
+    alliance.save(1);
+    assert_eq!(alliance.suspended(), NO_SITE);
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_pause_is_no_standstill_and_brings_no_suspended_site_back() {
+    let mut alliance = Alliance::new(4, "invite = 4\nquorum = 4\ncolluders = 1");
+    alliance.save(1);
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Silence);
+    until_inquest(&mut alliance);
+    alliance.steer(Steering::Pause { at_version: 0 });
+    alliance.run_for(LONG);
+    alliance.steer(Steering::Resume);
+    alliance.run_for(Duration::from_secs(10));
+    assert_eq!(alliance.ledger.cursor().round, 2);
+    alliance.run_for(LONG);
+    assert_eq!(alliance.ledger.cursor().round, 3);
+}
+
+/// A sum without the cheat, set against the spoiled one, would show the update that it committed to.
+#[test]
+fn with_one_site_to_spare_the_root_must_let_the_study_go_on_without_the_cheat() {
+    for (defence, rounds) in [(Defence::Bluff, 1), (Defence::Silence, 2)] {
+        let mut alliance = Alliance::new(8, "invite = 8\nquorum = 7\ncolluders = 1");
+        alliance.counts_all = true;
+        alliance.save(1);
+        alliance.plot = Plot::new([CHEAT], Garbage::Noise, defence);
+        alliance.run_for(3 * LONG);
+        assert_eq!((alliance.version(), alliance.waive_as_asked()), (1, vec![CHEAT]));
+        alliance.save(2);
+        assert_eq!(alliance.rounds_lost(), rounds);
+        assert_clean(&mut alliance);
+    }
+}
+
+fn lose_state(alliance: &mut Alliance, site: usize) {
+    let site = &mut alliance.hospitals[site];
+    (site.stored, site.kept_upload) = (Memory::default(), None);
+    site.reboot();
 }
