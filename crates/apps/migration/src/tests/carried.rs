@@ -1,8 +1,7 @@
 //! What outlives a round is in the new ledger.
 
-use wardround_identity::{Name, Time};
-use wardround_ledger::{Command, Entry, Outcome};
-use wardround_protocol::{Act, Operation, Order, Proof, RetryWait, Standing};
+use wardround_identity::Time;
+use wardround_protocol::{RetryWait, Standing};
 
 use super::*;
 use crate::convert;
@@ -94,43 +93,4 @@ fn a_set_that_was_saved_in_format_6_is_outdated_and_its_waiver_is_used_up() {
     let first = &alliance.studies[0].opened_sums.eras[0];
     assert_eq!((first.opened.len(), first.outdated), (1, 1));
     assert!(first.exempt.is_empty());
-}
-
-#[tokio::test]
-async fn the_sites_that_owed_an_inquest_are_suspects_and_a_conviction_stands() {
-    let stored = Stored::unpack(IN_AN_INQUEST);
-    stored.migrate(&[1, 2, 3, 4, 5], Vec::new(), &[]).await.unwrap();
-    let ledger = stored.ledger(1);
-    let standings = ledger.standings(ledger.studies().iter().next(), Time(0));
-    let count = |wanted| standings.iter().filter(|(.., standing)| *standing == wanted).count();
-    // One of the eight was not in that sum.
-    assert_eq!([Standing::Suspect, Standing::Convicted, Standing::Clear].map(count), [6, 1, 1]);
-    wardround_audit::verify(stored.audit(1).as_bytes(), &stored.kit(1).root, &Default::default()).unwrap();
-}
-
-#[test]
-fn a_suspect_stays_suspended_until_an_operator_reinstates_it() {
-    let stored = Stored::unpack(FORMAT_7);
-    let (kit, operator) = (stored.kit(1), Kit::load(stored.0.path().join("operator")).unwrap());
-    let (old, _) = stored.prepare(1, &[]).log().unwrap().replay(&kit).unwrap();
-    let authority = wardround_coordinator::seed::authority(&kit, old.rotation()).unwrap();
-    let mut alliance = convert::alliance(old).unwrap();
-    let at = alliance.last_line_at;
-    alliance.studies[0].suspects.insert(name("a"), 2);
-    let (mut ledger, lines) = Ledger::import(alliance, &authority);
-    let standing_of_a = |ledger: &Ledger| ledger.standings(ledger.studies().iter().next(), at)[0].2;
-    assert_eq!(standing_of_a(&ledger), Standing::Suspect);
-    assert!(lines.iter().any(|line| line.contains(r#""kind":"suspended","round":2,"site":"a""#)));
-
-    let operation = Operation::Reinstate(name("a"));
-    let order =
-        operator.key.sign(Order { origin: ledger.origin().unwrap(), id: 1, act: Act::of(&operation) });
-    let proof = Some(Proof::Order { operator: operator.membership().into(), order: order.into() });
-    let command = Command::Operate { id: 1, by: operator.membership().body, operation };
-    assert_eq!(ledger.apply(&authority, Entry { proof, ..Entry::new(at, command) }).outcome, Outcome::Done);
-    assert_eq!(standing_of_a(&ledger), Standing::Clear);
-}
-
-fn name(text: &str) -> Name {
-    text.parse().unwrap()
 }

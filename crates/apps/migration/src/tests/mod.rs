@@ -1,6 +1,7 @@
 //! These tests run on the folders that the old releases wrote. `python/tests/test_migration.py` also starts the nodes.
 
 mod carried;
+mod decided;
 mod interruptions;
 mod replicas;
 
@@ -12,7 +13,7 @@ use std::process::Command;
 use anyhow::Result;
 use tempfile::TempDir;
 use wardround_disk::Disk;
-use wardround_identity::Kit;
+use wardround_identity::{Kit, Name};
 use wardround_ledger::Ledger;
 
 use crate::{Folder, Report, Summary};
@@ -25,11 +26,20 @@ const NEVER_RAISED: &str = "clusters/0.3.0-in-format-6.tar.xz";
 const IN_AN_INQUEST: &str = "clusters/0.3.0-in-an-inquest.tar.xz";
 const ALL: [u64; 3] = [1, 2, 3];
 
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
 /// An unpacked alliance.
 struct Stored(TempDir);
 
 impl Stored {
     fn unpack(name: &str) -> Self {
+        Self::unpack_with(name, &[])
+    }
+
+    /// `folders` are wanted beside the nodes' and the operator's.
+    fn unpack_with(name: &str, folders: &[&str]) -> Self {
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../testing/samples").join(name);
         // The faulty disk keeps its own account of what is durable, so real syncs would only take time.
         let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
@@ -40,7 +50,7 @@ impl Stored {
             "./data-*",
             "./operator",
         ]);
-        assert!(tar.status().unwrap().success());
+        assert!(tar.args(folders).status().unwrap().success());
         Self(folder)
     }
 

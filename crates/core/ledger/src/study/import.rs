@@ -31,13 +31,13 @@ impl Study {
             ..Self::with_versions(old.charter, old.settings, versions)
         };
         study.encoding_record.status = old.encoding_status;
+        for (site, round) in old.suspects.into_iter().filter(|_| !old.finished) {
+            audit.record(Event::Excused { round, site });
+        }
         if old.has_open_round {
             audit.record(Event::Aborted { round: old.last_round, reason: AbortReason::Operator });
             study.participation.count_uploads_of(old.last_round);
             study.between_rounds(audit);
-        }
-        for (site, round) in old.suspects.into_iter().filter(|_| !study.finished) {
-            audit.record(Event::Excused { round, site });
         }
         study
     }
