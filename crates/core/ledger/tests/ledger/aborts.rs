@@ -2,9 +2,9 @@
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Event, InquestCause, Stage, Steering};
+use wardround_plan::RepeatCause;
+use wardround_protocol::{AbortReason, Event, Stage, Steering};
 use wardround_secagg::RingIndex;
-use wardround_secagg::encoding::RepeatCause;
 
 use crate::rig::*;
 
@@ -77,16 +77,16 @@ fn batch_lost_after_the_seal() {
 #[test]
 fn recalibrate_when_updates_outgrow_the_bound_and_the_next_round_succeeds() {
     let mut rig = Rig::new();
-    rig.update = 1e-14;
-    // So small a step needs a third word.
+    rig.update = 1e-17;
+    // So small a step needs further digits.
     rig.play_until(Stage::Unmask);
     let sum = rig.send_releases(0..THRESHOLD).masked_sum();
     rig.order(rig.unmask(&sum).err().unwrap());
     rig.play_until(Stage::Keys);
     rig.play_until(Stage::Ended);
     rig.update = 1e-3;
-    rig.play_until(Stage::Histograms);
-    let decision = rig.send_mask_keys(0..THRESHOLD).review_histograms();
+    rig.play_until(Stage::Reports);
+    let decision = rig.send_mask_keys(0..THRESHOLD).review_reports();
     rig.order(decision);
     let lines = [
         Event::Recalibrated { round: 3, cause: RepeatCause::UpdatesGrew },
@@ -101,10 +101,13 @@ fn recalibrate_when_updates_outgrow_the_bound_and_the_next_round_succeeds() {
 #[test]
 fn garbage_when_the_sum_is_not_of_the_counted_uploads() {
     let mut rig = Rig::at(Stage::Unmask);
-    let one_upload = rig.send_releases(0..THRESHOLD).masked_update(0);
-    rig.order(rig.unmask(&one_upload).err().unwrap());
-    let (reason, cause) = (AbortReason::Garbage, InquestCause::Garbage);
-    let ending = [Event::Aborted { round: 1, reason }, Event::InquestOpened { round: 1, cause }];
+    let mut sum = rig.send_releases(0..THRESHOLD).masked_sum();
+    sum.words[0] ^= 1;
+    rig.order(rig.unmask(&sum).err().unwrap());
+    let ending = [
+        Event::Aborted { round: 1, reason: AbortReason::Garbage },
+        Event::InquestOpened { round: 1, row: 0 },
+    ];
     assert!(rig.events.split_last().unwrap().1.ends_with(&ending));
     assert!(rig.ledger.round().is_none());
     assert_eq!(rig.version(), 0);

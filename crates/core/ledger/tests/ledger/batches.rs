@@ -132,7 +132,7 @@ fn bytes_that_were_refused_as_a_duplicate_stay_refused_when_the_other_upload_is_
     let lost = rig.accept([0]);
     let other = rig.upload(0, |upload| upload.hash = Digest::of(b"other"));
     rig.order(Decision::Void(lost));
-    let batch = rig.batch_of(vec![other]);
+    let batch = rig.batch_of(vec![rig.vouched_for(other)]);
     assert_eq!(rig.judge(&batch), [Verdict::Refused(Refusal::Duplicate)]);
     rig.accept([0]);
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use wardround_fixtures::{CurrentStudy, UnmaskAtOnce};
+use wardround_fixtures::{CurrentStudy, MaskedSum, UnmaskAtOnce};
 use wardround_identity::{Name, Signed, SigningKey, Statement, Time, codec};
 use wardround_ledger::{Command, Decision, Entry, Ledger};
 use wardround_protocol::{AbortReason, Poll, SiteMessage};
@@ -64,7 +64,7 @@ proptest! {
                 read_everything(&ledger);
             }
         }
-        let versions = ledger.study().into_iter().flat_map(|study| &study.versions);
+        let versions = ledger.study().into_iter().flat_map(|study| study.versions.iter());
         prop_assert!(versions.zip(0..).all(|(version, number)| version.number == number));
     }
 }
@@ -97,16 +97,13 @@ fn signed_again(mut command: Command) -> Command {
     let key_of = |site: &Name| key((0..INVITED).find(|&number| name(number) == *site).unwrap_or(INVITED));
     match &mut command {
         Command::StartStudy { charter, .. } => sign(charter, &root()),
-        Command::Batch(batch) => {
-            batch.uploads.iter_mut().for_each(|upload| sign(upload, &key_of(&upload.body.site)))
-        }
         Command::Site { sender, message, .. } => match message {
-            SiteMessage::Prove(_) => {}
+            SiteMessage::Reply(_) => {}
             SiteMessage::Keys(keys) => sign(keys, &key_of(sender)),
             SiteMessage::Deal(deal) => sign(&mut deal.dealing, &key_of(sender)),
             SiteMessage::Confirm(confirm) => {
                 sign(&mut confirm.confirmation, &key_of(sender));
-                sign(&mut confirm.histogram_seeds, &key_of(sender));
+                sign(&mut confirm.report_seeds, &key_of(sender));
             }
             SiteMessage::Release(release) => sign(release, &key_of(sender)),
             SiteMessage::Complain(complaint) => sign(complaint, &key_of(sender)),
@@ -128,9 +125,16 @@ fn read_everything(ledger: &Ledger) {
     let study = ledger.study().map(|study| study.digest).unwrap_or_default();
     (0..INVITED).for_each(|site| _ = ledger.site_events(&name(site), Poll { study, ..Poll::default() }));
     _ = ledger.round().map(|round| round.progress());
-    if let Some(unmasking) = ledger.unmasking_after(Pass::Histograms) {
-        let words = unmasking.encoding(&STUDY.model).map_or(0, |encoding| encoding.words());
-        _ = unmasking.unmask_histograms(&[&vec![0; words]], &STUDY.model);
-        _ = unmasking.unmask_updates(&[&vec![0; words]], &STUDY.model, None);
+    let Some(unmasking) = ledger.unmasking_after(Pass::Reports) else { return };
+    let Ok(format) = unmasking.format(&STUDY.model) else { return };
+    let mut sum = MaskedSum::default();
+    for site in unmasking.counted.batches.iter().flat_map(|(_, sites)| sites) {
+        let body = STUDY.bodies.get(&(unmasking.round, site.clone()));
+        let Some(body) = body.filter(|body| body.len() as u64 == format.body_bytes(10)) else { return };
+        sum.add(&format, site, body);
+    }
+    if unmasking.counted.total(&format, 0..0, |site| sum.commitments.get(site)).is_ok() {
+        _ = unmasking.unmask_reports(&sum, &STUDY.model);
+        _ = unmasking.unmask_updates(&sum, &STUDY.model, None);
     }
 }

@@ -15,7 +15,7 @@ const STAGES_WITH_HOLDERS: [(Stage, AbortReason); 5] = [
     (Stage::Deal, AbortReason::TooFewConfirmations),
     (Stage::Upload, AbortReason::TooFewConfirmations),
     (Stage::Confirm, AbortReason::TooFewConfirmations),
-    (Stage::Histograms, AbortReason::TooFewShares),
+    (Stage::Reports, AbortReason::TooFewShares),
     (Stage::Unmask, AbortReason::TooFewShares),
 ];
 
@@ -78,7 +78,7 @@ fn a_round_is_given_up_at_once_when_no_further_upload_could_meet_the_window_rule
 
 #[test]
 fn every_stage_waits_out_an_outage_of_half_the_alliance_and_then_gives_the_sites_their_time() {
-    for stage in [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask] {
+    for stage in [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Reports, Stage::Unmask] {
         let (rig, mut leader) = (Rig::at(stage), Leader::new(0..QUORUM - 1));
         assert_eq!(leader.within(OUTAGE, &rig), None, "{stage:?}");
         leader.online = 0..INVITED;

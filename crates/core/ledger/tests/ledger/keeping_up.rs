@@ -2,7 +2,7 @@
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
-use wardround_ledger::{Decision, NewVersion};
+use wardround_ledger::Decision;
 use wardround_protocol::{Cursor, KeepUp, Operation, Poll, SiteEvent, Stage};
 
 use crate::rig::*;
@@ -11,14 +11,15 @@ use crate::rig::*;
 fn second_round(compact_step: Option<Digest>) -> Rig {
     let mut rig = Rig::at(Stage::Unmask);
     let new = rig.send_releases(0..THRESHOLD).new_version(&[0, 1]);
-    rig.order(Decision::Save(NewVersion { compact_step, ..new }));
+    rig.order(Decision::Save(edited(new, |it| it.compact_step = compact_step)));
     rig.play_until(Stage::Upload);
     rig
 }
 
 fn advice(rig: &Rig, site: usize, after: Cursor) -> Option<KeepUp> {
-    let site_events =
-        rig.ledger.site_events(&name(site), Poll { after, pending_proofs: Digest::of(b""), ..rig.poll() })?;
+    let site_events = rig
+        .ledger
+        .site_events(&name(site), Poll { after, pending_questions: Digest::of(b""), ..rig.poll() })?;
     site_events.events.into_iter().find_map(|event| match event {
         SiteEvent::KeepUp(advice) => Some(advice),
         _ => None,

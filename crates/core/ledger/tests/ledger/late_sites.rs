@@ -161,7 +161,7 @@ pub fn retry_with_its_quorum(mut rig: Rig) -> Rig {
     rig.play_until(Stage::Upload);
     rig.accept(0..QUORUM + 1);
     rig.seal();
-    rig.send_confirmations(0..INVITED).send_mask_keys(0..INVITED).order(opening());
+    rig.send_confirmations(0..INVITED).send_mask_keys(0..INVITED).open();
     rig.order(Decision::Abort(AbortReason::TooFewShares));
     rig.play_until(Stage::Upload);
     rig.accept(0..QUORUM);

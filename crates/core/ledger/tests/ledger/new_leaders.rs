@@ -18,7 +18,7 @@ fn a_doomed_round_is_given_up_although_the_leader_keeps_changing() {
 
 #[test]
 fn every_stage_and_every_outage_ends_although_the_leader_keeps_changing() {
-    for stage in [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask] {
+    for stage in [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Reports, Stage::Unmask] {
         for online in [0, INVITED] {
             assert_decides_as_one_leader_would(&Rig::at(stage), || Leader::new(0..online));
         }

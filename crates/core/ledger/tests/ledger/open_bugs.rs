@@ -5,6 +5,7 @@ use std::time::Duration;
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::Outcome;
 use wardround_protocol::{Settings, Stage, Steering};
+use wardround_secagg::Pass;
 
 use crate::late_sites::{lacks_one_upload, timed};
 use crate::retries::{open_and_abort, seals};
@@ -47,4 +48,16 @@ fn a_hung_trainer_holds_a_round_that_lacks_its_quorum_for_ten_boxes_at_most_howe
     let rig = lacks_one_upload(timed(Rig::new(), time_box));
     let decided = Leader::new(0..INVITED).within(11 * time_box, &rig);
     assert!(decided.is_some(), "known issue: more-than-ten-boxes: the round is open after eleven boxes");
+}
+
+/// The first attempt ends once its size reports are open, as it always does with `clip_norm = "median"`. Then one site drops out.
+#[test]
+#[should_panic(expected = "known issue: size-classes")]
+fn two_opened_sums_of_size_reports_do_not_differ_by_one_site() {
+    let mut rig = Rig::sized(10, 5);
+    rig.seal_with(0..10);
+    let repeat = rig.send_confirmations(0..10).repeat_after(Pass::Reports);
+    rig.order(repeat);
+    let is_sealed = seals(&mut rig, 0..9);
+    assert!(!is_sealed, "known issue: size-classes: the two differ only in {}", name(9));
 }

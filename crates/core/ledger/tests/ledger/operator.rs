@@ -104,16 +104,12 @@ fn a_pause_lets_the_round_finish_and_starts_no_other() {
 }
 
 #[test]
-fn a_later_study_has_its_spot_checks_too() {
+fn an_order_for_a_spot_check_is_told_that_none_is_needed() {
     let mut rig = Rig::new();
-    for stage in [Stage::Keys, Stage::Ended].repeat(VERSIONS as usize) {
-        rig.play_until(stage);
-    }
-    assert_eq!(rig.start_another("stroke"), Outcome::Done);
-    rig.steer(Steering::SpotCheck);
-    rig.play_until(Stage::Keys);
-    rig.play_until(Stage::Ended);
-    assert!(rig.events.iter().any(|event| matches!(event, Event::InquestOpened { .. })));
+    let lines = rig.events.len();
+    let Outcome::Rejected(rejection) = rig.steer(Steering::SpotCheck) else { panic!("it was taken") };
+    assert!(rejection.to_string().contains("no longer needed"));
+    assert_eq!(rig.events.len(), lines);
 }
 
 #[test]

@@ -54,10 +54,10 @@ fn forbidden_is_a_confirmation_from_a_site_without_a_holder_index() {
 fn forbidden_is_a_confirmation_from_a_holder_with_a_new_key() {
     let mut rig = Rig::at(Stage::Confirm);
     rig.operate(Operation::Enrol(vec![membership(QUORUM, &key(100))]));
-    let Confirm { confirmation, histogram_seeds } = rig.confirmation(QUORUM, |_| {});
+    let Confirm { confirmation, report_seeds } = rig.confirmation(QUORUM, |_| {});
     let confirm = Confirm {
         confirmation: key(100).sign(confirmation.body),
-        histogram_seeds: key(100).sign(histogram_seeds.body),
+        report_seeds: key(100).sign(report_seeds.body),
     };
     rig.refuses(QUORUM, SiteMessage::Confirm(confirm), Refusal::Forbidden);
 }
@@ -238,8 +238,11 @@ impl Rig {
     fn refuses_upload(&mut self, upload: Signed<Upload>, reason: Refusal) {
         let before = (self.events.len(), self.accepted());
         assert_eq!(self.ledger.admit(&upload, self.now), Err(reason));
-        let batch = self.batch_of(vec![upload]);
-        assert_eq!(self.judge(&batch), [Verdict::Refused(reason)]);
+        // A forged upload gets no further, since the check of its proof refuses it too.
+        if reason != Refusal::BadSignature {
+            let batch = self.batch_of(vec![self.vouched_for(upload)]);
+            assert_eq!(self.judge(&batch), [Verdict::Refused(reason)]);
+        }
         assert_eq!((self.events.len(), self.accepted()), before);
     }
 }

@@ -3,12 +3,9 @@
 use std::collections::BTreeMap;
 
 use wardround_fixtures::CurrentStudy;
-use wardround_identity::{Digest, Name};
-use wardround_ledger::{Decision, NewVersion};
-use wardround_protocol::{
-    AbortReason, Operation, RetryWait, RetryWaiver, Settings, Stage, Steering, Version,
-};
-use wardround_secagg::encoding::Width;
+use wardround_identity::Name;
+use wardround_ledger::Decision;
+use wardround_protocol::{AbortReason, Operation, RetryWait, RetryWaiver, Settings, Stage, Steering};
 
 use crate::rig::*;
 
@@ -103,6 +100,7 @@ struct Study {
 impl Study {
     fn new(online: usize, invite: usize, quorum: usize) -> Self {
         let mut rig = Rig::sized(invite, quorum);
+        rig.proves = false;
         rig.steer(Steering::Amend(Settings {
             rounds: 1_000,
             ..rig.ledger.study().unwrap().settings.clone()
@@ -122,7 +120,7 @@ impl Study {
             let sites = self.open_a_sum();
             if !is_rejected(&sites, attempt) {
                 sites.into_iter().for_each(|site| *self.counted.entry(site).or_default() += 1);
-                self.rig.order(Decision::Save(self.next_version()));
+                self.rig.order(Decision::Save(self.rig.numbered_version()));
                 return true;
             }
             self.rig.order(Decision::Abort(AbortReason::RejectedByValidation));
@@ -152,27 +150,9 @@ impl Study {
         }
         holders.iter().for_each(|&site| _ = rig.send_confirmations(site..site + 1));
         holders.iter().for_each(|&site| _ = rig.send_mask_keys(site..site + 1));
-        rig.order(opening());
+        rig.open();
         holders.iter().for_each(|&site| _ = rig.send_releases(site..site + 1));
         sites
-    }
-
-    /// The ledger does not look into a model, so this one has only a number.
-    fn next_version(&self) -> NewVersion {
-        let number = self.rig.version() + 1;
-        NewVersion {
-            version: Version { number, hash: Digest::of(&number.to_le_bytes()), bytes: 1 },
-            optimizer_state: None,
-            compact_step: None,
-            calibration: Default::default(),
-            clipped_sites: 0,
-            zeroed_variances: 0,
-            clip_norm: None,
-            width: Width { words: 0, parameters: 0, doubled: None },
-            metrics: None,
-            inquiry: None,
-            storing_nodes: boot_ids(&[0, 1]),
-        }
     }
 
     fn implicated(&self) -> Vec<Name> {

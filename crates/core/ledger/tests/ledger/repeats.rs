@@ -30,7 +30,7 @@ fn the_eventful_study_has_every_kind_of_command_decision_operation_and_message()
             _ => {}
         }
     }
-    assert!(kinds.0.len() >= 7 && kinds.1.len() >= 8 && kinds.2.len() >= 10 && kinds.3.len() >= 5);
+    assert!(kinds.0.len() >= 8 && kinds.1.len() >= 8 && kinds.2.len() >= 10 && kinds.3.len() >= 5);
 }
 
 #[test]
@@ -111,9 +111,11 @@ pub fn eventful_study() -> Rig {
     });
     rig.apply(Command::Checkpoint);
     rig.term += 1;
-    rig.play_until(Stage::Keys);
-    rig.play_until(Stage::Histograms);
-    let repeat = rig.send_mask_keys(0..THRESHOLD).repeat_after(Pass::Histograms);
+    rig.play_until(Stage::Upload);
+    rig.apply(Command::FalseProof { id: 1 << 40, conviction: crate::proven::false_proof(&rig, QUORUM) });
+    rig.operate(Operation::Reinstate(name(QUORUM)));
+    rig.play_until(Stage::Reports);
+    let repeat = rig.send_mask_keys(0..THRESHOLD).repeat_after(Pass::Reports);
     rig.order(repeat);
     for ending in std::iter::repeat_n(Decision::Abort(AbortReason::RetryRule), 8) {
         rig.play_until(Stage::Keys);

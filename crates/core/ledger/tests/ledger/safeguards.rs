@@ -11,8 +11,7 @@ use wardround_protocol::release::formats;
 use wardround_protocol::{
     Complaint, Confirm, Line, MAX_INVITED, NodeChange, Operation, Refusal, SiteMessage, Stage,
 };
-use wardround_secagg::inquest::{Projection, UpdateCheck};
-use wardround_secagg::{HolderIndex, Pass, RingIndex};
+use wardround_secagg::{HolderIndex, RingIndex};
 
 use crate::rig::*;
 use crate::upkeep::{address, advance, replacement};
@@ -60,12 +59,9 @@ fn a_deal_is_not_taken_if_a_node_that_stored_its_shares_has_restarted() {
 }
 
 #[test]
-fn a_batch_has_at_least_one_site_and_for_each_one_upload_and_one_projection() {
+fn a_batch_has_at_least_one_site_and_for_each_one_upload() {
     let mut rig = Rig::at(Stage::Upload);
-    let (empty, mut twice, mut short) = (rig.batch([]), rig.batch([0, 0]), rig.batch([0, 1]));
-    twice.projections.pop();
-    short.projections.pop();
-    for batch in [empty, twice, short] {
+    for batch in [rig.batch([]), rig.batch([0, 0])] {
         assert!(rig.judge(&batch).iter().all(|verdict| *verdict == Verdict::Again));
         assert_eq!(rig.ledger.round().unwrap().batches().count(), 0);
     }
@@ -235,13 +231,12 @@ fn remove(node: u64) -> Operation {
 
 #[test]
 fn an_inquest_into_the_largest_round_fits_in_the_log_although_no_audit_line_could_hold_its_claims() {
-    let Decision::Recalibrate(.., mut inquiry) = Rig::new().repeat_after(Pass::Updates) else {
-        unreachable!()
-    };
-    inquiry.scope.update = UpdateCheck::Length;
-    let bounds = serde_json::from_str(r#"{"elements": 2147483647}"#).unwrap();
-    let claim = inquiry.scope.claim(Projection::from_fn(|_| u32::MAX), bounds);
-    inquiry.claims = (0..MAX_INVITED).map(|index| (RingIndex(index), claim)).collect();
+    let mut inquiry = Rig::at(Stage::Unmask).inquiry();
+    // The norms that a cohort proves add up to no more than the largest that one site could.
+    let most = wardround_proofs::MAX_LIMIT / u128::from(MAX_INVITED).pow(2);
+    let limits = wardround_proofs::Limits::Reported { classes: vec![most; 96], further: Vec::new() };
+    inquiry.sites =
+        (0..MAX_INVITED).map(|index| (RingIndex(index), (limits.clone(), opened_masks()))).collect();
     let decision = Decision::Investigate(inquiry);
     let command = Command::Decide { term: 1, study: Digest::default(), round: 1, decision };
     assert!(serde_json::to_vec(&command).unwrap().len() > Line::MAX_BYTES);

@@ -40,7 +40,10 @@ fn a_version_needs_a_majority_of_the_replicas() {
     let (mut rig, new) = ready();
     rig.apply(Command::Join { boot_id: boot_ids(&[9])[0], replaces: None });
     for storing_nodes in [boot_ids(&[0]), boot_ids(&[0, 0]), boot_ids(&[0, 9])] {
-        assert_eq!(rig.decide(Decision::Save(NewVersion { storing_nodes, ..new.clone() })), Outcome::NotKept);
+        assert_eq!(
+            rig.decide(Decision::Save(edited(new.clone(), |it| it.storing_nodes = storing_nodes))),
+            Outcome::NotKept
+        );
     }
 }
 
@@ -113,7 +116,7 @@ fn no_round_follows_the_last_version() {
         rig.ledger.site_events(&name(INVITED), Poll { study, after, ..Poll::default() }).unwrap();
     assert!(site_events.finished);
     let for_the_next_study =
-        Poll { after, pending_proofs: site_events.pending_proofs.unwrap().digest, ..Poll::default() };
+        Poll { after, pending_questions: site_events.pending_questions.unwrap().digest, ..Poll::default() };
     assert_eq!(rig.ledger.site_events(&name(INVITED), for_the_next_study), None);
 }
 

@@ -46,19 +46,19 @@ fn a_holder_cannot_answer_for_another_holder_index() {
 
 #[test]
 fn a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice() {
-    let mut rig = Rig::at(Stage::Histograms);
+    let mut rig = Rig::at(Stage::Reports);
     let absent = rig.placement(LIAR).own.ring_index;
     let lie =
         rig.release_of(Secret::MaskKey, UNCOUNTED, |it| it.shares[absent] = Some(Share::from_bytes([1; 32])));
     rig.send(UNCOUNTED, SiteMessage::Release(lie));
     assert!(matches!(rig.only_conviction(UNCOUNTED), Offence::WrongShare(_)));
-    assert!(!rig.send_mask_keys(0..THRESHOLD - 1).ledger.can_review_histograms());
-    assert!(matches!(rig.send_mask_keys(THRESHOLD - 1..UNCOUNTED).review_histograms(), Decision::Open(_)));
+    assert!(!rig.send_mask_keys(0..THRESHOLD - 1).ledger.can_review());
+    assert!(matches!(rig.send_mask_keys(THRESHOLD - 1..UNCOUNTED).review_reports(), Decision::Open(_)));
 }
 
 #[test]
 fn a_counted_holder_that_is_convicted_before_the_opening_is_in_no_sum() {
-    let mut rig = Rig::at(Stage::Histograms);
+    let mut rig = Rig::at(Stage::Reports);
     let absent = rig.placement(LIAR).own.ring_index;
     let lie = rig.release_of(Secret::MaskKey, 0, |it| it.shares[absent] = Some(Share::from_bytes([1; 32])));
     rig.send(0, SiteMessage::Release(lie));
@@ -72,30 +72,25 @@ fn a_wrong_share_of_a_histogram_seed_convicts_its_holder_and_a_later_confirmatio
     let counted = rig.placement(1).own.ring_index;
     // The share of another secret of the same site.
     let other = rig.release(UNCOUNTED, |_| {}).body.shares[counted].clone();
-    let histogram_seeds =
-        rig.release_of(Secret::HistogramSeed, UNCOUNTED, |release| release.shares[counted] = other);
+    let report_seeds =
+        rig.release_of(Secret::ReportSeed, UNCOUNTED, |release| release.shares[counted] = other);
     rig.send(
         UNCOUNTED,
-        SiteMessage::Confirm(Confirm { histogram_seeds, ..rig.confirmation(UNCOUNTED, |_| {}) }),
+        SiteMessage::Confirm(Confirm { report_seeds, ..rig.confirmation(UNCOUNTED, |_| {}) }),
     );
     assert!(matches!(rig.only_conviction(UNCOUNTED), Offence::WrongShare(_)));
-    assert!(
-        !rig.send_confirmations(0..THRESHOLD - 1).send_mask_keys(0..UNCOUNTED).ledger.can_review_histograms()
-    );
+    assert!(!rig.send_confirmations(0..THRESHOLD - 1).send_mask_keys(0..UNCOUNTED).ledger.can_review());
     let is_wanted = |rig: &Rig, site| {
         rig.ledger.screen(&name(site), &SiteMessage::Confirm(rig.confirmation(site, |_| {})))
     };
     assert_eq!(is_wanted(&rig, THRESHOLD - 1), Ok(true));
-    assert!(matches!(
-        rig.send_confirmations(THRESHOLD - 1..THRESHOLD).review_histograms(),
-        Decision::Open(_)
-    ));
+    assert!(matches!(rig.send_confirmations(THRESHOLD - 1..THRESHOLD).review_reports(), Decision::Open(_)));
     assert_eq!(is_wanted(&rig, THRESHOLD), Ok(false));
 }
 
 #[test]
 fn shares_of_a_wrong_secret_convict_their_dealer_whichever_secret_it_is() {
-    for (liar, wrong) in [(0, Secret::SelfSeed), (0, Secret::HistogramSeed), (LIAR, Secret::MaskKey)] {
+    for (liar, wrong) in [(0, Secret::SelfSeed), (0, Secret::ReportSeed), (LIAR, Secret::MaskKey)] {
         let mut rig = Rig::at(Stage::Deal);
         let mut deal = rig.deal(liar, |dealing| {
             if wrong == Secret::MaskKey {
@@ -106,11 +101,11 @@ fn shares_of_a_wrong_secret_convict_their_dealer_whichever_secret_it_is() {
         // The commitments to the two seeds.
         edit_terms(liar, &mut deal, |terms| match wrong {
             Secret::SelfSeed => terms[2] ^= 1,
-            Secret::HistogramSeed => terms[34] ^= 1,
+            Secret::ReportSeed => terms[34] ^= 1,
             Secret::MaskKey => {}
         });
-        rig.form_cohort_with(liar, deal).play_until(Stage::Histograms);
-        let decision = rig.send_mask_keys(0..THRESHOLD).review_histograms();
+        rig.form_cohort_with(liar, deal).play_until(Stage::Reports);
+        let decision = rig.send_mask_keys(0..THRESHOLD).review_reports();
         assert_eq!(matches!(decision, Decision::Open(_)), wrong == Secret::SelfSeed);
         rig.order(decision);
         if wrong == Secret::SelfSeed {

@@ -28,7 +28,7 @@ fn a_revoked_sites_upload_does_not_make_the_quorum_and_the_rest_of_its_batch_sen
 
 #[test]
 fn a_revocation_between_the_seal_and_the_opening_aborts_the_round_only_if_that_site_is_counted() {
-    for stage in [Stage::Confirm, Stage::Histograms] {
+    for stage in [Stage::Confirm, Stage::Reports] {
         let mut rig = Rig::at(stage);
         rig.operate(Operation::Revoke(name(QUORUM)));
         assert_eq!(rig.ledger.cursor().stage, stage);

@@ -2,8 +2,7 @@
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Time;
-use wardround_ledger::Decision;
-use wardround_protocol::{AbortReason, Operation, Stage, Standing, Steering};
+use wardround_protocol::{Operation, Standing};
 
 use crate::rig::*;
 
@@ -19,16 +18,10 @@ fn standing(rig: &Rig, site: usize, now: Time) -> Standing {
 #[test]
 fn a_site_has_the_gravest_standing_that_applies() {
     let mut rig = Rig::new();
-    rig.steer(Steering::SpotCheck);
-    rig.play_until(Stage::Keys);
-    rig.play_until(Stage::Ended);
-    // A proof for a spot check is due after two more rounds.
-    for _ in 0..2 {
-        assert_eq!(standing(&rig, 0, rig.now), Standing::Clear);
-        rig.order(Decision::Invite((QUORUM..=INVITED).map(name).collect()));
-        rig.order(Decision::Abort(AbortReason::TooFewKeys));
+    for owed in [Standing::Suspended, Standing::Suspect] {
+        rig.spoil_a_sum_of(0..QUORUM);
+        assert_eq!([0, QUORUM].map(|site| standing(&rig, site, rig.now)), [owed, Standing::Clear]);
     }
-    assert_eq!(standing(&rig, 0, rig.now), Standing::Suspended);
     let far_future = Time(u64::MAX);
     assert_eq!(standing(&rig, 0, far_future), Standing::Expired);
     rig.operate(Operation::Revoke(name(0)));

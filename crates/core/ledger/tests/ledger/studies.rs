@@ -10,7 +10,7 @@ use wardround_protocol::{
 use crate::rig::*;
 
 const STAGES: [Stage; 6] =
-    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask];
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Reports, Stage::Unmask];
 
 #[test]
 fn each_study_numbers_its_versions_from_0_and_its_rounds_from_1() {
@@ -159,9 +159,9 @@ fn a_sites_message_is_refused_if_it_is_relabelled_for_another_study() {
             SiteMessage::Deal(deal) => (Stage::Deal, &mut deal.dealing.body.study),
             SiteMessage::Confirm(confirm) => (Stage::Confirm, &mut confirm.confirmation.body.study),
             SiteMessage::Release(release)
-                if release.body.secret.pass() == wardround_secagg::Pass::Histograms =>
+                if release.body.secret.pass() == wardround_secagg::Pass::Reports =>
             {
-                (Stage::Histograms, &mut release.body.study)
+                (Stage::Reports, &mut release.body.study)
             }
             SiteMessage::Release(release) => (Stage::Unmask, &mut release.body.study),
             other => panic!("an honest round has no {other:?}"),
@@ -180,7 +180,7 @@ fn a_sites_message_is_refused_if_it_is_relabelled_for_another_study() {
 fn an_upload_that_one_study_accepted_gets_neither_a_ring_index_nor_a_receipt_in_another() {
     let mut rig = stroke_after_sepsis();
     let accepted = rig.entries.iter().find_map(|entry| match &entry.command {
-        Command::Batch(batch) => Some(batch.uploads[0].clone()),
+        Command::Batch(batch) => Some(batch.uploads[0].upload().clone()),
         _ => None,
     });
     let (accepted, stroke) = (accepted.unwrap(), rig.study());
@@ -188,13 +188,10 @@ fn an_upload_that_one_study_accepted_gets_neither_a_ring_index_nor_a_receipt_in_
     let mut relabelled = accepted.clone();
     relabelled.body.study = stroke;
     let signed_again = key(0).sign(relabelled.body.clone());
-    let cases = [
-        (accepted, Refusal::WrongContext),
-        (relabelled, Refusal::BadSignature),
-        (signed_again, Refusal::WrongContext),
-    ];
+    assert_eq!(rig.ledger.admit(&relabelled, rig.now), Err(Refusal::BadSignature));
+    let cases = [(accepted, Refusal::WrongContext), (signed_again, Refusal::WrongContext)];
     for (upload, reason) in cases {
-        let batch = Batch { study: stroke, ..rig.batch_of(vec![upload]) };
+        let batch = Batch { study: stroke, ..rig.batch_of(vec![rig.vouched_for(upload)]) };
         assert_eq!(rig.apply(Command::Batch(batch)), Outcome::Judged(vec![Verdict::Refused(reason)]));
     }
     assert_eq!(rig.accepted(), 0);

@@ -1,7 +1,7 @@
 //! What a round's pooled figures do to a study that has a target.
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Decision, NewVersion, Outcome, Study};
+use wardround_ledger::{Decision, Outcome, Study};
 use wardround_model::{Metrics, Provenance};
 use wardround_protocol::{Event, Settings, Stage, Steering, Target};
 
@@ -63,7 +63,7 @@ fn after_a_round(mut rig: Rig, metrics: Option<Metrics>) -> Rig {
     rig.steer(Steering::Amend(Settings { target: TARGET, ..study(&rig).settings.clone() }));
     rig.play_until(Stage::Unmask);
     let new = rig.send_releases(0..THRESHOLD).new_version(&[0, 1]);
-    rig.order(Decision::Save(NewVersion { metrics, ..new }));
+    rig.order(Decision::Save(edited(new, |it| it.metrics = metrics)));
     rig
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{NodeAddress, codec};
-use wardround_ledger::{Backup, Command, Decision, NewVersion, Outcome, Rejection};
+use wardround_ledger::{Backup, Command, Decision, Outcome, Rejection};
 use wardround_protocol::release::formats;
 use wardround_protocol::{NodeChange, Operation, RetryWait, Stage, Steering};
 
@@ -18,7 +18,7 @@ fn from_the_commitment_to_the_finish_a_version_needs_a_majority_of_the_old_repli
         rig.operate(Operation::ChangeNodes(replacement()));
         rig.apply(Command::Join { boot_id: boot_ids(&[3])[0], replaces: None });
         (0..steps).for_each(|_| assert_eq!(advance(&mut rig), Outcome::Done));
-        rig.decide(Decision::Save(NewVersion { storing_nodes: boot_ids(storing_nodes), ..new }))
+        rig.decide(Decision::Save(edited(new, |it| it.storing_nodes = boot_ids(storing_nodes))))
             == Outcome::Done
     };
     for (storing_nodes, expected) in

@@ -11,7 +11,7 @@ use crate::rig::*;
 /// For a study whose training takes a second.
 const ABORT_TIMEOUT: u128 = 15_000;
 const STAGES: [Stage; 6] =
-    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask];
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Reports, Stage::Unmask];
 
 #[test]
 fn no_round_starts_without_a_quorum_online() {
@@ -259,7 +259,7 @@ fn time_in_which_the_leader_was_frozen_counts_against_nobody() {
 
 #[test]
 fn a_round_with_enough_shares_is_never_given_up() {
-    assert!(Leader::new(0..0).never_decides(Rig::at(Stage::Histograms).send_mask_keys(0..THRESHOLD)));
+    assert!(Leader::new(0..0).never_decides(Rig::at(Stage::Reports).send_mask_keys(0..THRESHOLD)));
     assert!(Leader::new(0..0).never_decides(Rig::at(Stage::Unmask).send_releases(0..THRESHOLD)));
 }
 
@@ -282,11 +282,9 @@ fn a_batch_that_a_living_storing_node_does_not_list_is_voided_only_much_later() 
 }
 
 #[test]
-fn sites_that_owe_a_spot_check_are_taken_back_when_a_bare_quorum_keeps_failing() {
+fn sites_that_owe_an_answer_are_taken_back_when_a_bare_quorum_keeps_failing() {
     let mut rig = Rig::new();
-    rig.steer(Steering::SpotCheck);
-    rig.play_until(Stage::Keys);
-    rig.play_until(Stage::Ended);
+    rig.owe_answers_from_an_earlier_version();
     let others = || Decision::Invite((QUORUM..=INVITED).map(name).collect());
     let invited = [(); 3].map(|()| {
         rig.order(others());

@@ -1,9 +1,7 @@
 //! The same search over histories that also have restores, revocations in mid-round and a site that spoils every sum.
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::Inquiry;
-use wardround_protocol::{InquestCause, Operation, Stage};
-use wardround_secagg::inquest::UpdateCheck;
+use wardround_protocol::{Operation, Stage};
 
 use super::{Draws, FAULTS, Site, World, search};
 use crate::retries::restore;
@@ -16,11 +14,11 @@ pub enum Act {
 }
 
 const STAGES: [Stage; 6] =
-    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask];
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Reports, Stage::Unmask];
 
 #[test]
 fn a_study_goes_on_or_says_why_not_amid_restores_revocations_and_garbage() {
-    // The last four once retried for ever, where a search for garbage met a failing site.
+    // The last four once retried for ever, where a sender of garbage met a failing site.
     search((0..40).chain([85, 186, 1370, 2399]), play);
 }
 
@@ -32,22 +30,17 @@ fn thousands_of_histories() {
     });
 }
 
-/// Three of five sites spoil a sum. The only other set that the retry rule allows needs the fourth and the fifth.
+/// Three of five sites are in the spoiled sum. Every other set that the retry rule allows needs the fourth and the fifth.
 #[test]
-fn a_search_that_needs_a_failing_site_names_the_suspects() {
+fn a_study_that_a_silent_spoiler_and_failing_sites_hold_up_names_the_spoiler() {
     let mut world = World::new(5, 5, 3);
     world.spoiler = Some(0);
     world.sites[3..].fill(Site::Withdraws);
     (0..8).for_each(|_| world.play_round(0));
-    let (ledger, now) = (&world.rig.ledger, world.rig.now);
-    let wait = ledger.study().unwrap().search_wait(ledger.roster(), now, |site| site < 5);
-    assert_eq!(wait.map(|wait| wait.suspects), Some(vec![name(0), name(1), name(2)]), "{}", world.story());
+    assert_eq!(Vec::from_iter(world.rig.ledger.suspended()), [&name(0)], "{}", world.story());
 
-    // The leader still tries, so the study needs no operator if those sites are mended.
     world.sites.fill(Site::Healthy);
-    let round = world.rig.round();
-    world.play_round(0);
-    assert!(world.rig.round() > round);
+    assert_eq!((world.goes_on(), world.rig.version()), (Ok(()), 1), "{}", world.story());
 }
 
 fn play(seed: u64) -> Result<(), String> {
@@ -87,29 +80,9 @@ impl World {
         }
     }
 
-    /// Returns whether the study named it among the suspects.
-    pub(super) fn revoke_the_spoiler_if_it_is_named(&mut self) -> bool {
-        let (ledger, online) = (&self.rig.ledger, |site| self.is_online(site as usize));
-        let Some(wait) = ledger.study().unwrap().search_wait(ledger.roster(), self.rig.now, online) else {
-            return false;
-        };
-        let spoiler = self.spoiler.filter(|&site| wait.suspects.contains(&name(site)));
-        self.carry_out(Act::Revoke(spoiler.expect("the spoiler is among the suspects")));
-        true
-    }
-
     pub(super) fn counts_the_spoiler(&self) -> bool {
         let accepted = self.rig.ledger.round().unwrap().progress().accepted;
         self.spoiler.is_some_and(|site| accepted.contains(&name(site)))
-    }
-
-    /// Its bounds are tight, so a search follows if it convicts nobody.
-    pub(super) fn inquiry_into_garbage(&self) -> Inquiry {
-        let mut inquiry = self.next_version(3).inquiry.unwrap();
-        (inquiry.cause, inquiry.scope.update) = (InquestCause::Garbage, UpdateCheck::Length);
-        let bounds = serde_json::from_str(r#"{"elements": 5}"#).unwrap();
-        inquiry.claims.values_mut().for_each(|claim| claim.bounds = Some(bounds));
-        inquiry
     }
 
     fn draw_faults(&mut self, draw: &mut Draws) {

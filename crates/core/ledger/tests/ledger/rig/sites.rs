@@ -8,7 +8,6 @@ use wardround_protocol::{
     Committee, Confirm, Confirmation, Deal, Dealing, Holding, Keys, Placement, Poll, Release, SiteEvent,
     SiteMessage, Upload, Withdrawal, WithdrawalCause, binding,
 };
-use wardround_secagg::encoding::{Rounding, UploadFormat};
 use wardround_secagg::{Secret, Secrets};
 
 use super::{Rig, key, name};
@@ -71,6 +70,7 @@ impl Rig {
             possession,
             weight: WEIGHT,
             terms,
+            noise: None,
         };
         edit(&mut dealing);
         Deal { dealing: key(site).sign(dealing), encrypted_shares }
@@ -96,32 +96,6 @@ impl Rig {
         Poll { study: self.study(), ..Poll::default() }
     }
 
-    pub fn masked_update(&self, site: usize) -> Vec<u32> {
-        let (Placement { context, own, neighbours }, layout) = (self.placement(site), self.model.layout());
-        let Some(UploadFormat::Learned(encoding)) = self.ledger.round().unwrap().encoding(layout) else {
-            panic!("the round has a cohort, and no noise")
-        };
-        let update = vec![self.update; layout.parameters()];
-        let mut words = encoding
-            .encode(
-                update,
-                &self.model,
-                WEIGHT,
-                &vec![0; encoding.extra_words()],
-                &Rounding { seed: own.ring_index.0, split_key: self.secrets(site).split_key() },
-            )
-            .unwrap()
-            .words;
-        let keys: Vec<_> =
-            neighbours.iter().map(|other| (other.ring_index, other.member.dealing.body.mask_key)).collect();
-        let (secrets, context) = (self.secrets(site), context.digest());
-        let pairwise = secrets.pairwise_masks(context.as_bytes(), own.ring_index, &keys).unwrap();
-        pairwise
-            .and(secrets.own_masks(context.as_bytes(), own.ring_index, encoding.histogram_words().start))
-            .apply(0, &mut words);
-        words
-    }
-
     pub fn confirmation(&self, site: usize, edit: impl FnOnce(&mut Confirmation)) -> Confirm {
         // `site` may hold no shares, so what it signs is taken from one that does.
         let holder = (0..=self.invited)
@@ -142,8 +116,8 @@ impl Rig {
         } else {
             holder
         };
-        let histogram_seeds = key(site).sign(self.release_of(Secret::HistogramSeed, holder, |_| {}).body);
-        Confirm { confirmation: key(site).sign(confirmation), histogram_seeds }
+        let report_seeds = key(site).sign(self.release_of(Secret::ReportSeed, holder, |_| {}).body);
+        Confirm { confirmation: key(site).sign(confirmation), report_seeds }
     }
 
     /// Of the self seeds.

@@ -2,29 +2,35 @@
 
 use std::ops::Range;
 
-use wardround_fixtures::{CurrentStudy, UnmaskAtOnce};
-use wardround_identity::{Digest, Signed};
-use wardround_ledger::{Batch, BootId, Command, Decision, Inquiry, NewVersion, Outcome, Unmasked, Verdict};
-use wardround_protocol::{InquestCause, Refusal, SiteMessage, Stage, Upload, Version};
-use wardround_secagg::encoding::{RepeatCause, Width};
-use wardround_secagg::inquest::{Scope, Shape, UpdateCheck};
+use wardround_fixtures::{CurrentStudy, MaskedSum, UnmaskAtOnce};
+use wardround_identity::Digest;
+use wardround_ledger::{
+    Batch, BootId, Command, Decision, NewVersion, Outcome, ProvenUpload, Unmasked, Verdict,
+};
+use wardround_plan::RepeatCause;
+use wardround_protocol::{SiteMessage, Stage, Version};
 use wardround_secagg::{Pass, Secret};
 
 use super::{Rig, boot_ids, name};
 
-/// A decision to open the updates, whatever the size histograms say.
-pub fn opening() -> Decision {
-    Decision::Open(Default::default())
+pub fn edited(mut new: NewVersion, edit: impl FnOnce(&mut NewVersion)) -> NewVersion {
+    edit(&mut new);
+    new
 }
 
 impl Rig {
-    /// A decision to repeat the round after this pass, whatever the size histograms say. It opens no inquest.
+    /// A decision to open the updates, whatever the size reports say.
+    pub fn opening(&self) -> Decision {
+        Decision::Open(self.ledger.study().unwrap().forecast.clone())
+    }
+
+    /// A decision to repeat the round after this pass, whatever the size reports say.
     pub fn repeat_after(&self, after: Pass) -> Decision {
-        let shape = Shape { elements: 0, limbs: 0, extra_words: 0, tensors: 0 };
-        let scope = Scope { histograms: Default::default(), update: UpdateCheck::None };
-        let inquiry =
-            Inquiry { cause: InquestCause::SizeChange, after, shape, scope, claims: Default::default() };
-        Decision::Recalibrate(RepeatCause::TooCoarse, Default::default(), inquiry)
+        Decision::Repeat { after, cause: RepeatCause::TooCoarse, next: Default::default() }
+    }
+
+    pub fn open(&mut self) {
+        self.order(self.opening());
     }
 
     /// A first round that has just entered `stage`.
@@ -47,7 +53,7 @@ impl Rig {
                     self.seal();
                 }
                 Stage::Confirm => _ = self.send_confirmations(everyone.clone()),
-                Stage::Histograms => self.send_mask_keys(everyone.clone()).order(opening()),
+                Stage::Reports => self.send_mask_keys(everyone.clone()).open(),
                 Stage::Unmask => {
                     let new = self.send_releases(everyone.clone()).new_version(&[0, 1]);
                     self.order(Decision::Save(new));
@@ -107,27 +113,32 @@ impl Rig {
         self.send_each(sites, |rig, _| rig.withdrawal())
     }
 
-    /// Node 0's next batch, which node 1 keeps too. Like a real node, it vouches for the signatures that hold.
-    pub fn batch_of(&mut self, uploads: Vec<Signed<Upload>>) -> Batch {
-        let (round, storing_nodes) = (self.round(), boot_ids(&[0, 1]));
+    /// Node 0's next batch, which node 1 keeps too.
+    pub fn batch_of(&mut self, uploads: Vec<ProvenUpload>) -> Batch {
+        let (study, round, storing_nodes) = (self.study(), self.round(), boot_ids(&[0, 1]));
         self.serial += 1;
-        let projections = vec![Default::default(); uploads.len()];
-        let is_forged = |upload| self.ledger.admit(upload, self.now) == Err(Refusal::BadSignature);
         Batch {
-            were_admitted: !uploads.iter().any(is_forged),
-            study: self.study(),
+            study,
             round,
             maker: storing_nodes[0],
             serial: self.serial,
             parent: None,
             uploads,
-            projections,
             storing_nodes,
         }
     }
 
     pub fn batch(&mut self, sites: impl IntoIterator<Item = usize>) -> Batch {
-        self.batch_of(sites.into_iter().map(|site| self.upload(site, |_| {})).collect())
+        let upload = |site| {
+            let has_place = self.ledger.round().is_some_and(|it| it.weight_of(&name(site)).is_some());
+            if self.proves && has_place {
+                self.send_upload(site, |_| {})
+            } else {
+                self.vouched_for(self.upload(site, |_| {}))
+            }
+        };
+        let uploads = sites.into_iter().map(upload).collect();
+        self.batch_of(uploads)
     }
 
     pub fn judge(&mut self, batch: &Batch) -> Vec<Verdict> {
@@ -143,45 +154,56 @@ impl Rig {
         batch.id()
     }
 
-    /// Of the uploads of the first quorum.
-    pub fn masked_sum(&self) -> Vec<u32> {
-        let add =
-            |sum: Vec<u32>, words: Vec<u32>| sum.iter().zip(words).map(|(a, b)| a.wrapping_add(b)).collect();
-        (0..self.quorum).map(|site| self.masked_update(site)).reduce(add).unwrap()
+    /// What the leader decides from the size reports.
+    pub fn review_reports(&self) -> Decision {
+        self.ledger.unmasking_after(Pass::Reports).unwrap().unmask_reports(&self.masked_sum(), &self.model)
     }
 
-    /// What the leader decides from the size histograms of the first quorum.
-    pub fn review_histograms(&self) -> Decision {
-        self.ledger
-            .unmasking_after(Pass::Histograms)
-            .unwrap()
-            .unmask_histograms(&[&self.masked_sum()], &self.model)
-    }
-
-    pub fn unmask(&self, sum: &[u32]) -> Result<Unmasked, Decision> {
-        self.ledger.unmasking().unwrap().unmask_updates(&[sum], &self.model, None)
+    pub fn unmask(&self, sum: &MaskedSum) -> Result<Unmasked, Decision> {
+        self.ledger.unmasking_after(Pass::Updates).unwrap().unmask_updates(sum, &self.model, None)
     }
 
     pub fn new_version(&self, storing_nodes: &[u64]) -> NewVersion {
-        NewVersion { storing_nodes: boot_ids(storing_nodes), ..self.unmask(&self.masked_sum()).unwrap().new }
+        edited(self.unmask(&self.masked_sum()).unwrap().new, |it| it.storing_nodes = boot_ids(storing_nodes))
     }
 
-    /// The ledger does not look into a model, so this one has only a number, and suits any set of sites.
+    /// The ledger does not look into a model, so this one has only a number. It comes as from another replica.
     pub fn numbered_version(&self) -> NewVersion {
         let number = self.version() + 1;
-        NewVersion {
-            version: Version { number, hash: Digest::of(&number.to_le_bytes()), bytes: 1 },
-            optimizer_state: None,
-            compact_step: None,
-            calibration: Default::default(),
-            clipped_sites: 0,
-            zeroed_variances: 0,
-            clip_norm: None,
-            width: Width { words: 0, parameters: 0, doubled: None },
-            metrics: None,
-            inquiry: None,
-            storing_nodes: boot_ids(&[0, 1]),
+        let new = serde_json::json!({
+            "version": Version { number, hash: Digest::of(&number.to_le_bytes()), bytes: 1 },
+            "forecast": wardround_plan::Forecast::default(),
+            "clipped_sites": 0,
+            "zeroed_variances": 0,
+            "upload": { "bytes": 0, "parameters": 0 },
+            "storing_nodes": boot_ids(&[0, 1]),
+        });
+        serde_json::from_str(&new.to_string()).unwrap()
+    }
+
+    /// Plays a round up to the seal, in which these sites upload.
+    pub fn seal_with(&mut self, sites: impl IntoIterator<Item = usize>) {
+        self.play_until(Stage::Upload);
+        self.accept(sites);
+        self.seal();
+    }
+
+    /// Plays a sealed round to its end as a real leader would, and returns the decision that ended it.
+    pub fn conclude(&mut self) -> Decision {
+        let holders = self.ledger.round().unwrap().progress().holders;
+        let holders = Vec::from_iter((0..=self.invited).filter(|&site| holders.contains(&name(site))));
+        holders.iter().for_each(|&site| _ = self.send_confirmations(site..site + 1));
+        holders.iter().for_each(|&site| _ = self.send_mask_keys(site..site + 1));
+        let mut decision = self.review_reports();
+        if let Decision::Open(_) = decision {
+            self.order(decision);
+            holders.iter().for_each(|&site| _ = self.send_releases(site..site + 1));
+            let save =
+                |it: Unmasked| Decision::Save(edited(it.new, |it| it.storing_nodes = boot_ids(&[0, 1])));
+            decision = self.unmask(&self.masked_sum()).map_or_else(|end| end, save);
         }
+        self.order(decision.clone());
+        decision
     }
 
     fn send_each(&mut self, sites: Range<usize>, message: impl Fn(&Self, usize) -> SiteMessage) -> &mut Self {
