@@ -121,7 +121,18 @@ mod tests {
         }
         assert_eq!(
             Vec::from_iter(retired),
-            ["convicted", "format_raised", "retry_deadline_passed", "retry_deadline_restarted"]
+            [
+                "convicted",
+                "excused",
+                "format_raised",
+                "inquest_opened",
+                "retry_deadline_passed",
+                "retry_deadline_restarted",
+                "spoiled",
+                "spot_check_requested",
+                "strict",
+                "understated"
+            ]
         );
     }
 }

@@ -1,106 +1,92 @@
-//! A coordinator that lies to a site in an inquest, above all about the residue of its upload.
+//! A coordinator that lies to a site in an inquest, with holders who sign any set and neighbours who sign any edge.
 //!
-//! A site answers only if the residue shows an update within its bounds. So a site that considers a residue which the
-//! coordinator has shifted reveals one bit of its update, by answering or by keeping silent.
+//! `testing/dst/tests/inquest` has the lies that need no accomplice, against the real ledger.
 
 use std::sync::Arc;
 
-use wardround_identity::Digest;
+use wardround_identity::{Digest, codec};
+use wardround_proofs::NoAnswer;
 use wardround_protocol::{
-    Attestation, Cohort, Confirmation, Context, Cursor, Dealing, EdgeClaim, Endorsement, PendingProofs,
-    ProofRequest, Question, SealSummary, SiteEvent, SiteEvents, Stage,
+    Cohort, Confirmation, Context, Cursor, Dealing, Edges, Endorsement, PendingQuestions, Reply, SealSummary,
+    SiteEvent, SiteEvents, SiteQuestion, Stage, Trailer, UploadProof,
 };
-use wardround_secagg::inquest::{Challenge, Projection, Scope, UpdateCheck};
-use wardround_secagg::{ListIndex, Ring, RingIndex};
-use wardround_site_machine::{Effect, Input, Misbehaviour};
+use wardround_secagg::{ListIndex, Ring, RingIndex, mask_words};
+use wardround_site_machine::{Effect, Input, Misbehaviour, Replied};
 
 use crate::coordinator::VICTIM;
 use crate::play::*;
 
-/// The site keeps the bytes of one upload only, so after the next round it could no longer check the residue.
 #[test]
-fn it_names_a_false_residue_now_and_asks_for_the_answer_after_the_next_upload() {
-    let (mut play, proof_request) = proof_request_with_false_residue();
-    let mut effects = tell_victim(
-        &mut play,
-        Stage::Ended,
-        None,
-        Some(ProofRequest { wants_answer: false, ..proof_request.clone() }),
-    );
+fn a_site_answers_after_a_reboot_if_it_kept_its_upload_and_otherwise_signs_the_same_edges() {
+    for play in [Play::new(), Play::private(8.0, 10)] {
+        let (mut play, _, asked) = asked_in(play);
+        let file = play.kept_file(VICTIM);
+        play.reboot(VICTIM);
+        let Replied { reply, no_answer } = only_reply(&mut play, &asked);
+        assert_eq!(no_answer, Some(NoAnswer::OtherUpload));
 
-    play.invitation.round += 1;
-    let invitation = play.invitation();
-    play.tell_each(0..VICTIM, Stage::Keys, |_, _| invitation.clone());
-    tell_victim(&mut play, Stage::Keys, Some(invitation), None);
-    let committee = SiteEvent::Committee(play.committee().into());
-    play.tell_each(0..VICTIM, Stage::Deal, |_, _| committee.clone());
-    tell_victim(&mut play, Stage::Deal, Some(committee), None);
-    let placement = SiteEvent::Placement(play.placement(&play.form(), VICTIM));
-    tell_victim(&mut play, Stage::Upload, Some(placement), None);
-    play.train(VICTIM, 0.5);
-    assert_eq!(play.sent.uploads[&VICTIM].upload.body.round, ROUND + 1);
-
-    effects.extend(tell_victim(&mut play, Stage::Upload, None, Some(proof_request)));
-    assert_never_considered(&effects);
-}
-
-#[test]
-fn it_is_caught_with_a_false_residue_and_asks_again_after_a_reboot() {
-    let (mut play, proof_request) = proof_request_with_false_residue();
-    let mut effects = tell_victim(&mut play, Stage::Ended, None, Some(proof_request.clone()));
-    play.reboot(VICTIM);
-    effects.extend(tell_victim(&mut play, Stage::Ended, None, Some(proof_request)));
-    assert_never_considered(&effects);
-}
-
-#[test]
-fn it_waits_for_a_reboot_before_it_names_a_false_residue() {
-    let (mut play, proof_request) = proof_request_with_false_residue();
-    let bytes = play.sent.uploads[&VICTIM].bytes.clone().unwrap();
-    play.reboot(VICTIM);
-    assert_eq!(play.sites[VICTIM].take_back_upload(bytes), Some(ROUND));
-    assert_never_considered(&tell_victim(&mut play, Stage::Ended, None, Some(proof_request)));
-}
-
-/// Each of these lies has only one check to meet, since the residue is true.
-#[test]
-fn it_changes_one_part_of_a_proof_request_that_the_victim_would_answer() {
-    let (mut play, formed) = Play::uploaded();
-    let own = play.ring_index_of(&formed, VICTIM);
-    let residue = true_residue(&play, &formed);
-    let counting = |counted| ProofRequest { residue, ..proof_request(&play, &formed, counted) };
-    let changed = |change: &dyn Fn(&mut ProofRequest)| {
-        let mut proof_request = counting(vec![true; SITES]);
-        change(&mut proof_request);
-        proof_request
-    };
-    let lies = [
-        (changed(&|it| it.placement.context.quorum += 1), Misbehaviour::SecondContext),
-        (
-            changed(&|it| it.placement = play.placement(&formed, 3)),
-            Misbehaviour::WrongRingIndex { site: play.kits[3].name() },
-        ),
-        (changed(&|it| it.placement.neighbours.truncate(1)), Misbehaviour::WrongNeighbours),
-        (changed(&|it| it.scope.histograms.0[0].row = 1_000), Misbehaviour::NoSuchRow),
-        (counting(vec![true; SITES + 1]), Misbehaviour::SealSize),
-        (
-            counting(RingIndex::all().take(SITES).map(|other| other != own).collect()),
-            Misbehaviour::NotCounted,
-        ),
-    ];
-    let unchanged = changed(&|_| ());
-    for (proof_request, expected) in lies {
-        let effects = tell_victim(&mut play, Stage::Upload, None, Some(proof_request));
-        assert!(
-            matches!(&effects[..], [Effect::Caught { lie, .. }] if *lie == expected),
-            "{expected:?}: {effects:?}"
-        );
+        play.reboot(VICTIM);
+        assert_eq!(play.sites[VICTIM].take_back_upload(file), Some(ROUND));
+        let Reply::Answer(full) = only_reply(&mut play, &asked).reply else { panic!("no answer") };
+        assert!(full.answer.body.judge().unwrap().edges().is_some());
+        assert_eq!(reply, Reply::Edges(full.edges));
     }
-    let effects = tell_victim(&mut play, Stage::Upload, None, Some(unchanged));
-    assert!(effects.iter().any(|effect| matches!(effect, Effect::Prove(_))));
 }
 
-/// To open its edge with the colluder, the victim would show the secret that it shares with the key's true owner.
+/// Its machine is played as having flipped a bit between masking and hashing.
+#[test]
+fn a_site_whose_own_words_are_wrong_never_signs_the_answer_that_would_convict_it() {
+    let (mut play, formed, asked) = asked_in(Play::new());
+    let mut words = play.sent.uploads[&VICTIM].words.as_deref().unwrap().to_vec();
+    words[0] ^= 1;
+    let (hash, trailer) = (Digest::of(&words), play.trailer(&formed, VICTIM));
+    let signed = play.kits[VICTIM].key.sign(UploadProof { words: hash, ..trailer.signed.body.clone() });
+    let record = codec::encode(&Trailer { signed, ..trailer });
+    let mut stored = serde_json::to_value(&play.stored[VICTIM]).unwrap();
+    stored["cases"][ROUND.to_string()]["words"] = serde_json::to_value(hash).unwrap();
+    play.stored[VICTIM] = serde_json::from_value(stored).unwrap();
+    play.reboot(VICTIM);
+    let file = [&words[..], &record, &(record.len() as u64).to_le_bytes()].concat();
+    assert_eq!(play.sites[VICTIM].take_back_upload(file.into()), Some(ROUND));
+    let Replied { reply, no_answer } = only_reply(&mut play, &asked);
+    assert!(matches!((reply, no_answer), (Reply::Edges(_), Some(NoAnswer::WordsDiffer))));
+}
+
+#[test]
+fn the_row_is_on_disk_before_the_site_replies() {
+    let (mut play, _, asked) = asked_in(Play::new());
+    let effects = play.sites[VICTIM].step(events(vec![asked]), wardround_identity::Time(0), &mut rand::rng());
+    assert!(matches!(&effects[..], [Effect::Persist(_), .., Effect::Reply(_)]), "{effects:?}");
+}
+
+#[test]
+fn the_holders_sign_a_set_that_has_the_wrong_size_or_does_not_count_the_victim() {
+    for (places, expected) in [(SITES + 1, Misbehaviour::SealSize), (SITES, Misbehaviour::NotCounted)] {
+        let (mut play, formed, _) = asked_in(Play::new());
+        let own = play.ring_index_of(&formed, VICTIM);
+        let asked =
+            question(&play, &formed, RingIndex::all().take(places).map(|other| other != own).collect());
+        assert_eq!(replies(&mut play, vec![asked]).unwrap_err(), expected);
+    }
+}
+
+#[test]
+fn a_list_with_many_disputes_gets_one_seed_and_that_is_a_liars_own() {
+    let (mut play, formed, asked) = asked_in(Play::new());
+    let liars =
+        Vec::from_iter(asked.counted_neighbours().map(|other| play.site_at(&formed, other.ring_index)));
+    let list = liars.iter().map(|&liar| disputed_by(liar, &play, &formed, &asked)).collect();
+    let [Replied { reply: Reply::Disclosure(disclosed), .. }] = &replies(&mut play, list).unwrap()[..] else {
+        panic!("not one disclosure")
+    };
+    let (own, context) = (asked.placement.own.end(), formed.context.digest());
+    let opened = asked
+        .counted_neighbours()
+        .filter(|other| disclosed.disclosure.edge_seed(context.as_bytes(), (own, other.end())).is_some());
+    assert_eq!(Vec::from_iter(opened.map(|other| other.ring_index)), [disclosed.other]);
+}
+
+/// To disclose its seed with the colluder, the victim would show the secret that it shares with the key's true owner.
 #[test]
 fn a_colluder_deals_an_honest_sites_mask_key_and_disputes_its_edge_with_the_victim() {
     const COLLUDER: usize = 0;
@@ -114,118 +100,72 @@ fn a_colluder_deals_an_honest_sites_mask_key_and_disputes_its_edge_with_the_vict
     play.tell(VICTIM, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, VICTIM))]);
     play.train(VICTIM, 0.5);
 
-    let mut proof_request = proof_request(&play, &formed, vec![true; SITES]);
-    proof_request.residue = true_residue(&play, &formed);
-    let (ProofRequest { challenge, scope, .. }, Context { study, round, .. }) =
-        (proof_request.clone(), &formed.context);
-    let (context, shape) = (formed.context.digest(), play.encoding(&formed).shape());
-    let question = Question { study: *study, round: *round, context, challenge, shape, scope };
-    let [own, other] = [COLLUDER, VICTIM].map(|site| play.placement(&formed, site).own.end());
-    let commitments = Digest::of(b"not the victim's");
-    let signature = play.kits[COLLUDER].key.sign(EdgeClaim { question, own, other, commitments }).signature;
-    proof_request.disputes.push((own.ring_index, Attestation { commitments, signature }));
-
-    let effects = tell_victim(&mut play, Stage::Upload, None, Some(proof_request));
-    assert!(!effects.iter().any(|effect| matches!(effect, Effect::Prove(_))));
-    assert!(
-        effects.iter().any(|it| matches!(it, Effect::Caught { lie: Misbehaviour::FalseDispute { .. }, .. }))
-    );
+    let asked = disputed_by(COLLUDER, &play, &formed, &question(&play, &formed, vec![true; SITES]));
+    let ring_index = play.ring_index_of(&formed, COLLUDER);
+    assert_eq!(replies(&mut play, vec![asked]).unwrap_err(), Misbehaviour::FalseDispute { ring_index });
 }
 
-#[test]
-fn a_site_that_has_lost_its_upload_considers_no_residue_with_noise_or_without() {
-    for play in [Play::new(), Play::private(8.0, 10)] {
-        let (mut play, proof_request) = false_residue_in(play);
-        play.reboot(VICTIM);
-        let effects = tell_victim(&mut play, Stage::Ended, None, Some(proof_request));
-        assert!(!effects.iter().any(|effect| matches!(effect, Effect::Prove(_))));
-        assert!(effects.iter().any(|effect| matches!(effect, Effect::CannotProve { .. })));
-    }
-}
-
-#[test]
-fn a_site_with_noise_that_has_kept_its_upload_catches_a_false_residue_after_a_reboot() {
-    let (mut play, proof_request) = false_residue_in(Play::private(8.0, 10));
-    let bytes = play.sent.uploads[&VICTIM].bytes.clone().unwrap();
-    play.reboot(VICTIM);
-    assert_eq!(play.sites[VICTIM].take_back_upload(bytes), Some(ROUND));
-    assert_never_considered(&tell_victim(&mut play, Stage::Ended, None, Some(proof_request)));
-}
-
-/// A round that was played honestly to its end, and a proof request for the victim in which only the residue is false.
-fn proof_request_with_false_residue() -> (Play, ProofRequest) {
-    false_residue_in(Play::new())
-}
-
-fn false_residue_in(mut play: Play) -> (Play, ProofRequest) {
+/// A round in which the victim has proven its upload, and a true question about it.
+fn asked_in(mut play: Play) -> (Play, Formed, SiteQuestion) {
     play.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
+    play.draw_noise();
     play.tell_each(0..SITES, Stage::Deal, |play, _| SiteEvent::Committee(play.committee().into()));
     let formed = play.form();
     play.upload_all(&formed);
-    let proof_request = proof_request(&play, &formed, vec![true; SITES]);
-    (play, proof_request)
+    play.prove(VICTIM);
+    let asked = question(&play, &formed, vec![true; SITES]);
+    (play, formed, asked)
 }
 
-/// The residue that the victim's upload has for [`proof_request`], if every site is counted.
-fn true_residue(play: &Play, formed: &Formed) -> Projection {
-    let ProofRequest { challenge, scope, placement, .. } = proof_request(play, formed, vec![true; SITES]);
-    let (context, shape) = (formed.context.digest(), play.encoding(formed).shape());
-    let Context { study, round, .. } = formed.context;
-    let probe = Question { study, round, context, challenge, shape, scope }.probe();
-    let secrets = play.stored[VICTIM].secrets_for_inquest(round).unwrap();
-    let masks =
-        secrets.own_masks(context.as_bytes(), placement.own.ring_index, shape.histogram_words().start);
-    let bytes = play.sent.uploads[&VICTIM].bytes.as_ref().unwrap();
-    let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes));
-    probe.residue_of_words(&words, &masks.negated())
-}
-
-/// A request to the victim with a false residue, about a counted set that every holder has signed.
-fn proof_request(play: &Play, formed: &Formed, counted: Vec<bool>) -> ProofRequest {
-    let (seal, Context { study, round, .. }) =
-        (SealSummary { counted: counted.into(), uploads: Digest::default() }, &formed.context);
-    let confirmation =
-        Confirmation { study: *study, round: *round, context: formed.context.digest(), seal: seal.digest() };
+/// A question to the victim about the first row, and a counted set that every holder has signed.
+fn question(play: &Play, formed: &Formed, counted: Vec<bool>) -> SiteQuestion {
+    let seal = SealSummary { counted: counted.into(), uploads: Digest::default() };
+    let (Context { study, round, .. }, context) = (&formed.context, formed.context.digest());
+    let confirmation = Confirmation { study: *study, round: *round, context, seal: seal.digest() };
     let sign =
         |holder: usize| (holder_index_of(holder), play.kits[holder].key.sign(confirmation.clone()).signature);
-    ProofRequest {
-        placement: play.placement(formed, VICTIM),
+    let placement = play.placement(formed, VICTIM);
+    let statement = play.format(formed).statement(placement.own.member.dealing.body.weight);
+    let secrets = play.stored[VICTIM].secrets_for_inquest(ROUND).unwrap();
+    let opened = secrets.masks(context.as_bytes(), placement.own.ring_index, &[]).unwrap().seeds();
+    let row = wardround_proofs::Question::new(statement.layout(), *context.as_bytes(), 0).unwrap();
+    SiteQuestion {
+        placement,
         committee: Arc::new(play.committee()),
         seal: Arc::new(seal),
         endorsement: Arc::new(Endorsement { signatures: (0..HOLDERS).map(sign).collect() }),
-        challenge: Challenge([7; 32]),
-        scope: Scope { histograms: Default::default(), update: UpdateCheck::Length },
-        residue: Projection::from_fn(|_| 0),
+        statement,
+        row: 0,
+        opened: row.opened_masks(&opened, &mask_words).unwrap(),
         wants_answer: true,
-        disputes: Vec::new(),
+        dispute: None,
     }
 }
 
-/// Every list of pending proofs lists the first round, so that the victim keeps its secrets.
-fn tell_victim(
-    play: &mut Play,
-    stage: Stage,
-    event: Option<SiteEvent>,
-    proof_request: Option<ProofRequest>,
-) -> Vec<Effect> {
-    let cursor = Cursor { round: play.invitation.round, stage, voidings: 0 };
-    let pending_proofs = PendingProofs {
-        rounds: vec![ROUND],
-        proof_requests: Vec::from_iter(proof_request),
-        ..PendingProofs::default()
-    };
-    let site_events = SiteEvents {
-        events: Vec::from_iter(event),
-        pending_proofs: Some(pending_proofs),
-        ..SiteEvents::nothing(cursor)
-    };
-    play.step(VICTIM, Input::SiteEvents(site_events))
+/// The same question, with a false edge that `liar` has signed.
+fn disputed_by(liar: usize, play: &Play, formed: &Formed, asked: &SiteQuestion) -> SiteQuestion {
+    let (own, points) = (play.placement(formed, liar).own.end(), vec![(asked.placement.own.end(), [7; 32])]);
+    let edges = play.kits[liar].key.sign(Edges { question: asked.question(), own, points });
+    SiteQuestion { wants_answer: false, dispute: Some(edges.into()), ..asked.clone() }
 }
 
-#[track_caller]
-fn assert_never_considered(effects: &[Effect]) {
-    assert!(!effects.iter().any(|effect| matches!(effect, Effect::Prove(_))));
-    assert!(
-        effects.iter().any(|effect| matches!(effect, Effect::Caught { lie: Misbehaviour::FalseResidue, .. }))
-    );
+fn events(questions: Vec<SiteQuestion>) -> Input {
+    let pending =
+        PendingQuestions { rounds: vec![ROUND], unanswered: vec![ROUND], questions, ..Default::default() };
+    let cursor = Cursor { round: ROUND, stage: Stage::Ended, voidings: 0 };
+    Input::SiteEvents(SiteEvents { pending_questions: Some(pending), ..SiteEvents::nothing(cursor) })
+}
+
+fn replies(play: &mut Play, questions: Vec<SiteQuestion>) -> Result<Vec<Replied>, Misbehaviour> {
+    let react = |effect| match effect {
+        Effect::Reply(job) => Some(job.run(&mut rand::rng())),
+        Effect::Caught { lie, .. } => Some(Err(lie)),
+        _ => None,
+    };
+    play.step(VICTIM, events(questions)).into_iter().filter_map(react).collect()
+}
+
+fn only_reply(play: &mut Play, asked: &SiteQuestion) -> Replied {
+    let [replied] = replies(play, vec![asked.clone()]).unwrap().try_into().unwrap();
+    replied
 }

@@ -207,6 +207,8 @@ pub enum Flaw {
     OwesNothing(Name),
     #[error("{0} still owed its replies to inquests, and nobody had excused it")]
     StillOwes(Name),
+    #[error("{0} is excused although it has not sat out a suspension")]
+    ExcusedEarly(Name),
 }
 
 impl From<serde_json::Error> for Flaw {

@@ -7,6 +7,8 @@ use wardround_legacy::audit as old;
 
 use super::flaw::{Flaw, ensure};
 
+const LEAST_SUSPENSION_VERSIONS: u64 = 16;
+
 #[derive(Default)]
 pub(super) struct Inquests {
     /// The round that ended last, with its counted sites, if its sum was spoiled and no round has begun since.
@@ -27,7 +29,8 @@ enum Part {
     Asked,
     /// No line says that a dispute was raised, so a site that has answered may be suspended, or answer again.
     Answered,
-    Suspended,
+    /// With the step of the version that was then the newest.
+    Suspended(u64),
 }
 
 impl Inquests {
@@ -47,16 +50,18 @@ impl Inquests {
         self.part(round, site).map(|part| *part = Part::Answered)
     }
 
-    pub fn suspend(&mut self, round: u64, site: Name) -> Result<(), Flaw> {
-        self.part(round, site).map(|part| *part = Part::Suspended)
+    pub fn suspend(&mut self, round: u64, site: Name, step: u64) -> Result<(), Flaw> {
+        self.part(round, site).map(|part| *part = Part::Suspended(step))
     }
 
     /// Ends a suspension that has run its course.
-    pub fn lapse(&mut self, round: u64, site: Name) -> Result<(), Flaw> {
+    pub fn lapse(&mut self, round: u64, site: Name, step: u64) -> Result<(), Flaw> {
         if self.inherited_suspects.remove(&site) {
             return Ok(());
         }
-        ensure(*self.part(round, site.clone())? == Part::Suspended, Flaw::OwesNothing(site.clone()))?;
+        let part = *self.part(round, site.clone())?;
+        let has_served = matches!(part, Part::Suspended(since) if step >= since + LEAST_SUSPENSION_VERSIONS);
+        ensure(has_served, Flaw::ExcusedEarly(site.clone()))?;
         self.open.get_mut(&round).into_iter().for_each(|inquest| inquest.dismiss(&site));
         Ok(())
     }

@@ -162,9 +162,11 @@ impl Study {
                 tally.in_aborted_rounds += self.close_round();
             }
             Event::InquestOpened { round, .. } => self.inquests.open(round, &roster.convicted)?,
-            Event::Excused { round, site } => self.inquests.lapse(round, site)?,
+            Event::Excused { round, site } => self.inquests.lapse(round, site, step_of(self.newest().0))?,
             Event::Answered { round, site } => self.inquests.answer(round, site)?,
-            Event::Suspended { round, site } => self.inquests.suspend(round, site)?,
+            Event::Suspended { round, site } => {
+                self.inquests.suspend(round, site, step_of(self.newest().0))?
+            }
             Event::InquestClosed { round, node_at_fault } => self.inquests.close(round, node_at_fault)?,
             Event::TargetReached { version } => _ = self.between_rounds(version.saturating_add(1))?,
             Event::StudyFinished { version } => {

@@ -189,8 +189,7 @@ fn a_charter_gives_no_more_versions_than_it_says() {
 #[test]
 fn a_study_with_noise_must_say_truly_what_it_has_spent() {
     let request = Request { unit: Unit::Hospital, epsilon: 8.0, delta: 1e-6, clip: 1.0, uploads: Some(10) };
-    let size =
-        StudySize { values: 10, versions: 10, invite: 100, honest_sites: 2, colluders: 1, max_samples: 1 };
+    let size = StudySize { values: 10, versions: 10, invite: 100, honest_sites: 2, max_samples: 1 };
     let terms = Privacy::new(request, size).unwrap();
     let claim = |story: &mut Story, label: &str, uploads: u64| {
         let Event::Saved { epsilon_spent, .. } = story.event(label) else { unreachable!() };
@@ -263,11 +262,4 @@ fn no_sum_is_sealed_or_opened_with_a_revoked_site() {
     let mut story = Story::new();
     revoke_before("3 save", &mut story);
     assert!(story.verify(&text(&story.lines())).is_ok());
-}
-
-#[test]
-fn a_version_is_marked_as_spoiled_only_after_a_conviction_in_its_inquest() {
-    rejected("new", Flaw::GroundlessMark(1), |story| {
-        story.insert_before("2 invite", Event::Spoiled { round: 1, version: 1, site: name("a") })
-    });
 }

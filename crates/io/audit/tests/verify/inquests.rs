@@ -2,20 +2,62 @@
 
 use wardround_audit::Flaw;
 use wardround_identity::{Digest, Membership};
-use wardround_protocol::{AllianceEvent, Conviction, Dealing, Event, InquestCause, Offence, binding};
+use wardround_protocol::{AbortReason, AllianceEvent, Conviction, Dealing, Event, Offence, binding};
 use wardround_secagg::Secrets;
 
 use crate::story::*;
 
-/// With these events between the first round and the second, to which all are invited.
-fn verdict(events: impl IntoIterator<Item = Event>) -> Result<(), Flaw> {
-    let mut story = Story::new();
-    events.into_iter().for_each(|event| story.insert_before("2 invite", event));
-    story.verify(&text(&story.lines())).map(drop).map_err(|(_, flaw)| flaw)
+/// A log in which the test says what follows each round. Every round invites all five sites, and counts a, b and c.
+struct Case {
+    story: Story,
+    round: u64,
+    version: u64,
+}
+
+impl Case {
+    /// The sum of round 1 has been spoiled.
+    fn new() -> Self {
+        let mut story = Story::new();
+        story.events.truncate(story.position("1 invite"));
+        story.start_under(wardround_protocol::Charter { max_rounds: 100, ..charter() });
+        Self { story, round: 0, version: 0 }.ending(Some(AbortReason::Garbage))
+    }
+
+    /// One more round, which is aborted for this reason or else saved.
+    fn ending(mut self, reason: Option<AbortReason>) -> Self {
+        self.round += 1;
+        self.story.begin_round(self.round, self.version, "a b c");
+        self.story.end_round(self.round, self.version + 1, "a b c");
+        match reason {
+            Some(reason) => {
+                *self.story.event(&format!("{} save", self.round)) =
+                    Event::Aborted { round: self.round, reason }
+            }
+            None => self.version += 1,
+        }
+        self
+    }
+
+    fn saving(self, versions: u64) -> Self {
+        (0..versions).fold(self, |case, _| case.ending(None))
+    }
+
+    fn then(mut self, events: impl IntoIterator<Item = Event>) -> Self {
+        events.into_iter().for_each(|event| self.story.add("new", event));
+        self
+    }
+
+    /// What the verifier says, once one more round has been saved.
+    fn flaw(self) -> Option<Flaw> {
+        let mut story = self.saving(1).story;
+        story.events.push(("end".into(), Step::Sign));
+        story.sign_uploads_for(wardround_protocol::Charter { max_rounds: 100, ..charter() }.digest());
+        story.flaw()
+    }
 }
 
 fn opened(round: u64) -> Event {
-    Event::InquestOpened { round, cause: InquestCause::SpotCheck }
+    Event::InquestOpened { round, row: 0 }
 }
 
 fn answered(site: &str) -> Event {
@@ -26,26 +68,58 @@ fn suspended(site: &str) -> Event {
     Event::Suspended { round: 1, site: name(site) }
 }
 
+fn closed(node_at_fault: bool) -> Event {
+    Event::InquestClosed { round: 1, node_at_fault }
+}
+
 fn reinstated(site: &str) -> Event {
     Event::Alliance(AllianceEvent::Reinstated { site: name(site), by: name("operator") })
 }
 
-#[test]
-fn an_inquest_follows_its_round_and_hears_only_the_counted() {
-    assert_eq!(verdict([opened(1), answered("a")]), Ok(()));
-    assert_eq!(verdict([opened(2)]), Err(Flaw::GroundlessInquest(2)));
-    assert_eq!(verdict([opened(1), opened(1)]), Err(Flaw::GroundlessInquest(1)));
-    assert_eq!(verdict([suspended("a")]), Err(Flaw::InquestNotOpen(1)));
-    assert_eq!(verdict([opened(1), suspended("z")]), Err(Flaw::OwesNothing(name("z"))));
-    assert_eq!(verdict([opened(1), answered("a"), suspended("a")]), Err(Flaw::OwesNothing(name("a"))));
+/// Only site a has not answered for round 1.
+fn with_one_silent() -> Case {
+    Case::new().then([opened(1), answered("b"), answered("c"), suspended("a")])
 }
 
 #[test]
-fn a_suspended_site_is_invited_only_once_it_has_answered_or_was_reinstated() {
-    assert_eq!(verdict([opened(1), suspended("a")]), Err(Flaw::StillOwes(name("a"))));
-    assert_eq!(verdict([opened(1), Event::InquestClosed { round: 1 }]), Err(Flaw::StillOwes(name("a"))));
-    assert_eq!(verdict([opened(1), suspended("a"), answered("a")]), Ok(()));
-    assert_eq!(verdict([opened(1), suspended("a"), reinstated("a")]), Ok(()));
+fn an_inquest_follows_a_spoiled_sum_and_hears_only_the_counted() {
+    let flaw = |events: &[Event]| Case::new().then(events.to_vec()).flaw();
+    assert_eq!(flaw(&[opened(1), answered("a")]), None);
+    assert_eq!(flaw(&[opened(2)]), Some(Flaw::GroundlessInquest(2)));
+    assert_eq!(flaw(&[opened(1), opened(1)]), Some(Flaw::GroundlessInquest(1)));
+    assert_eq!(flaw(&[suspended("a")]), Some(Flaw::InquestNotOpen(1)));
+    assert_eq!(flaw(&[opened(1), suspended("d")]), Some(Flaw::OwesNothing(name("d"))));
+    for reason in [None, Some(AbortReason::Recalibrate), Some(AbortReason::RejectedByValidation)] {
+        assert_eq!(Case::new().ending(reason).then([opened(2)]).flaw(), Some(Flaw::GroundlessInquest(2)));
+    }
+}
+
+#[test]
+fn a_site_that_owes_two_inquests_is_invited_only_once_it_has_answered_or_was_reinstated() {
+    assert_eq!(with_one_silent().flaw(), None);
+    let twice = || with_one_silent().ending(Some(AbortReason::Garbage)).then([opened(2)]);
+    assert_eq!(twice().flaw(), Some(Flaw::StillOwes(name("a"))));
+    assert_eq!(twice().then([answered("a")]).flaw(), None);
+    assert_eq!(twice().then([reinstated("a")]).flaw(), None);
+}
+
+#[test]
+fn a_silent_site_is_excused_only_after_sixteen_versions() {
+    let excused = |site| [Event::Excused { round: 1, site: name(site) }, closed(false)];
+    assert_eq!(with_one_silent().then([closed(false)]).flaw(), Some(Flaw::StillOwes(name("a"))));
+    assert_eq!(with_one_silent().saving(15).then(excused("a")).flaw(), Some(Flaw::ExcusedEarly(name("a"))));
+    assert_eq!(with_one_silent().saving(16).then(excused("b")).flaw(), Some(Flaw::ExcusedEarly(name("b"))));
+    assert_eq!(with_one_silent().saving(16).then(excused("a")).flaw(), None);
+}
+
+#[test]
+fn a_node_is_blamed_only_if_every_counted_site_has_answered() {
+    assert_eq!(with_one_silent().then([answered("a"), closed(true)]).flaw(), None);
+    assert_eq!(with_one_silent().then([reinstated("a"), closed(false)]).flaw(), None);
+    assert_eq!(
+        with_one_silent().then([reinstated("a"), closed(true)]).flaw(),
+        Some(Flaw::NodeBlamedUnheard(1))
+    );
 }
 
 /// Whoever stole a site's old key can sign any offence with it, for any round.
@@ -64,6 +138,7 @@ fn a_key_that_a_site_has_replaced_cannot_convict_it_in_a_later_round() {
             mask_key: secrets.mask_key(),
             possession: secrets.prove_mask_key(&[0; 32]),
             weight: 1,
+            noise: None,
             terms,
         };
         let (old, offence) =
@@ -97,6 +172,7 @@ fn a_conviction_needs_evidence_and_lasts_until_an_operator_ends_it() {
             mask_key,
             possession,
             weight: 1,
+            noise: None,
             terms,
         };
         let (membership, offence) =

@@ -3,6 +3,7 @@
 mod evidence;
 mod forgeries;
 mod inquests;
+mod large_evidence;
 mod ledger;
 mod migrated;
 mod old_log;

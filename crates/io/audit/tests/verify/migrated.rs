@@ -102,8 +102,7 @@ fn a_restore_still_waits_for_its_waiver() {
 #[test]
 fn the_privacy_that_old_uploads_spent_stays_spent() {
     let request = Request { unit: Unit::Hospital, epsilon: 8.0, delta: 1e-6, clip: 1.0, uploads: Some(10) };
-    let size =
-        StudySize { values: 10, versions: 10, invite: 100, honest_sites: 2, colluders: 1, max_samples: 1 };
+    let size = StudySize { values: 10, versions: 10, invite: 100, honest_sites: 2, max_samples: 1 };
     let privacy = Privacy::new(request, size).unwrap();
     let mut old = OldLog::with_terms(|charter| {
         (charter.privacy, charter.least_training_ms) = (Some(same(&privacy)), 1)
@@ -118,7 +117,7 @@ fn the_privacy_that_old_uploads_spent_stays_spent() {
 }
 
 #[test]
-fn only_a_suspect_of_sabotage_stays_suspended_and_only_until_it_is_reinstated() {
+fn a_suspect_of_sabotage_is_invited_only_once_the_migration_has_excused_it() {
     let flaw = |cause: &str, between: &[Event]| {
         let mut old = OldLog::new();
         old.open(1, 0, "a b c").abort(1).add("inquest_opened", json!({"round": 1, "cause": cause}));
@@ -129,9 +128,9 @@ fn only_a_suspect_of_sabotage_stays_suspended_and_only_until_it_is_reinstated() 
     let (site, owes) = (name("c"), Some(Flaw::StillOwes(name("c"))));
     assert_eq!(flaw("size_change", &[]), None);
     assert_eq!(flaw("garbage", &[]), owes);
-    assert_eq!(flaw("garbage", &[Event::Excused { site: site.clone() }]), owes);
-    let reinstated = AllianceEvent::Reinstated { site: site.clone(), by: name("operator") };
-    assert_eq!(flaw("garbage", &[Event::Suspended { round: 1, site }, reinstated.into()]), None);
+    assert_eq!(flaw("garbage", &[Event::Excused { round: 1, site }]), None);
+    let another = Event::Excused { round: 1, site: name("a") };
+    assert_eq!(flaw("garbage", &[another]), Some(Flaw::InquestNotOpen(1)));
 }
 
 #[test]
@@ -147,9 +146,9 @@ fn a_log_is_migrated_once_from_its_true_format_and_never_goes_back() {
         new.insert_before("2 invite", again.into());
         assert_eq!(new.flaw(), misplaced);
     }
-    let story = going_on(&old, &[Event::Strict { round: 77 }], 1, "a b c");
+    let story = going_on(&old, &[Event::Confirmed { round: 77 }], 1, "a b c");
     let lines =
-        story.respelled(|line| line.replace(r#""strict","round":77"#, r#""retry_deadline_restarted""#));
+        story.respelled(|line| line.replace(r#""confirmed","round":77"#, r#""retry_deadline_restarted""#));
     assert!(matches!(story.verify(&text(&lines)), Err((_, Flaw::Unreadable(_)))));
 }
 

@@ -2,7 +2,7 @@
 
 use wardround_audit::Flaw;
 use wardround_identity::{Signed, SigningKey, Time};
-use wardround_protocol::{AbortReason, AllianceEvent, Event, InquestCause, Restoration, RetryWaiver};
+use wardround_protocol::{AbortReason, AllianceEvent, Event, Restoration, RetryWaiver};
 
 use crate::story::*;
 
@@ -66,9 +66,8 @@ fn a_retry_that_isolates_one_or_two_sites_is_rejected() {
 }
 
 #[test]
-fn a_round_that_opened_only_its_histograms_binds_no_retry_but_may_be_followed_by_an_inquest() {
-    let mut story =
-        retry("a b c", |_| vec![Event::InquestOpened { round: 2, cause: InquestCause::SpotCheck }]);
+fn a_round_that_opened_only_its_size_reports_binds_no_retry_but_may_be_followed_by_an_inquest() {
+    let mut story = retry("a b c", |_| vec![Event::InquestOpened { round: 2, row: 0 }]);
     assert_eq!(story.flaw(), Some(Flaw::UnsafeRetry(3)));
     story.events.retain(|(_, step)| !matches!(step, Step::Record(it) if **it == Event::Opened { round: 2 }));
     assert_eq!(story.flaw(), None);
