@@ -280,6 +280,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Under `torchrun` an update was counted in a later version, and under other launchers a script trained alone](bug-launchers.md)
 - [Unequal weights kept a hospital out for good, and nothing said so](bug-unequal-weights.md)
 - [An honest heavy site could be left out of a version](bug-heavy-site-sits-out.md)
+- [A step of a float64 tensor is inexact or lost if it is too small for float32](bug-steps-below-float32.md)
+- [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [A study with too much optimizer state never saved, and said nothing](bug-files-too-large.md)
 - [Logs that were damaged in both their files could not always be mended](bug-logs-damaged-in-different-records.md)
 - [`mend-logs` could take a snapshot from a history that a forced start gave up](bug-mending-across-a-forced-start.md)
@@ -298,7 +300,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A patched agent can exceed its bound unseen](bug-hidden-boost.md)
 - [A forger can hide that a sum clipped honest sites](bug-forged-cut.md)
-- [A step of a float64 tensor is inexact or lost if it is too small for float32](bug-steps-below-float32.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
@@ -308,7 +309,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
-- [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)

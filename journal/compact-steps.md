@@ -1,5 +1,7 @@
 # Fewer bytes for thin links
 
+Release 0.4.0 [rounds within the signed precision](one-encoding.md#the-download) instead. This entry describes the releases before it.
+
 **Problem.** At 10 Mbit/s, 80 MB takes 64 s each way: a fifth of a ten-minute time box, taken from the rural sites' training.
 
 ## Downloads: round the step before it is applied

@@ -35,6 +35,8 @@ DROPOUTS = 0.05
 def main() -> None:
     parser = command_line.experiment(__doc__, "models and results.json")
     parser.add_argument("--rounds", type=int, default=80)
+    parser.add_argument("--size", choices=["small", "wide"], default="small", help="the network")
+    parser.add_argument("--precision", type=float, default=0.001, help="it affects only the wide network")
     arguments = parser.parse_args()
     if arguments.out.exists():
         parser.error(f"{arguments.out} exists; name a new folder")
@@ -42,12 +44,13 @@ def main() -> None:
     test = records.held_out(arguments.data)
     models, counted, facts = run_study(arguments)
     sites = [Records.of_files(files) for files in records.split(arguments.data, arguments.sites)]
-    replayed = list(replay(sites, counted))
+    first, rounds = models[0], arguments.rounds
+    replayed = list(replay(first, sites, counted))
     curves = {
         "wardround": [auroc_of(model, test) for model in models],
         "replay": [auroc_of(model, test) for model in replayed],
-        "pooled": [auroc_of(model, test) for model in pooled(sites, arguments.rounds)],
-        "alone": [[auroc_of(model, test) for model in alone(site, arguments.rounds)] for site in sites[::5]],
+        "pooled": [auroc_of(model, test) for model in pooled(first, sites, rounds)],
+        "alone": [[auroc_of(model, test) for model in alone(first, site, rounds)] for site in sites[::5]],
     }
     facts["largest_weight_gap"] = max(float(abs(models[-1][n] - replayed[-1][n]).max()) for n in models[-1])
     (arguments.out / "results.json").write_text(json.dumps({"facts": facts, "curves": curves}))
@@ -58,8 +61,9 @@ def main() -> None:
 def run_study(arguments: argparse.Namespace) -> tuple[list[Weights], list[list[int]], dict]:
     """Returns every version, the sites counted in each, and what the audit log says of the run."""
     sites, rounds, folder = arguments.sites, arguments.rounds, arguments.out
-    wardround.save_model(network.initial("small"), folder / study.DEFAULT["model"])
+    wardround.save_model(network.initial(arguments.size), folder / study.DEFAULT["model"])
     size = {"rounds": rounds, "invite": sites * 4 // 5, "quorum": sites * 3 // 5}
+    size["precision"] = arguments.precision
     # The replay cannot know how far a site got whose time ran out.
     size["expected_training_s"] = 60
     trainer = [sys.executable, Path(__file__).with_name("train_numpy.py"), "--data", arguments.data]
@@ -76,6 +80,8 @@ def run_study(arguments: argparse.Namespace) -> tuple[list[Weights], list[list[i
         facts["sites_counted"] = len(set().union(*counted))
         facts["updates_clipped"] = sum(line["clipped_sites"] for line in saved)
         facts["aborts"] = [line["reason"] for line in cluster.audit("aborted")]
+        facts["repeats"] = [line["cause"] for line in cluster.audit("recalibrated")]
+        facts["last_upload"] = cluster.status()["encoding"]["upload"]
         return [cluster.model(version) for version in range(rounds + 1)], counted, facts
 
 
@@ -102,9 +108,8 @@ def suffer(cluster: Cluster, sites: int, rounds: int, trainer: list) -> dict:
     return facts
 
 
-def replay(sites: list[Records], counted: list[list[int]]) -> Iterator[Weights]:
+def replay(weights: Weights, sites: list[Records], counted: list[list[int]]) -> Iterator[Weights]:
     """FedAvgM on plain float64 means, with no masks and no encoding."""
-    weights = network.initial("small")
     velocity = dict.fromkeys(weights, 0.0)
     yield weights
     for version, members in enumerate(counted):
@@ -117,20 +122,19 @@ def replay(sites: list[Records], counted: list[list[int]]) -> Iterator[Weights]:
         yield weights
 
 
-def pooled(sites: list[Records], rounds: int) -> Iterator[Weights]:
+def pooled(first: Weights, sites: list[Records], rounds: int) -> Iterator[Weights]:
     """Sees about as many records in a round as the study's sites do together."""
     inputs, labels = zip(*((site.inputs, site.labels) for site in sites), strict=True)
-    return _central(Records(np.concatenate(inputs), np.concatenate(labels)), rounds, steps=1200)
+    return _central(first, Records(np.concatenate(inputs), np.concatenate(labels)), rounds, steps=1200)
 
 
-def alone(site: Records, rounds: int) -> Iterator[Weights]:
+def alone(first: Weights, site: Records, rounds: int) -> Iterator[Weights]:
     """Sees as many records in a round as it would in the study."""
-    return _central(site, rounds, steps=RECIPE.steps)
+    return _central(first, site, rounds, steps=RECIPE.steps)
 
 
-def _central(data: Records, rounds: int, steps: int) -> Iterator[Weights]:
+def _central(weights: Weights, data: Records, rounds: int, steps: int) -> Iterator[Weights]:
     """With the best settings found for pooled training; see journal/sepsis-model.md."""
-    weights = network.initial("small")
     yield weights
     for version in range(rounds):
         rate = 0.1 / (1 + (version + 1) / 10)

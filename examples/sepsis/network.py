@@ -7,7 +7,7 @@ import numpy as np
 import features
 from wardround import Weights
 
-SIZES = {"linear": [], "small": [64], "20m": [4400, 4400]}
+SIZES = {"linear": [], "small": [64], "wide": [640], "20m": [4400, 4400]}
 """The widths of the hidden layers."""
 
 

@@ -40,6 +40,20 @@ def links(cluster: Cluster) -> list[str]:
     return re.findall(r"http://\S+", cluster.log("dashboard"))
 
 
+def show_an_inquest(page: Page) -> None:
+    """Only a patched agent or a faulty node brings one about, so the page is given the view that it would then get."""
+    inquest = {"round": 2, "open": False, "asked": 3, "answered": 3, "convicted": 0, "node_at_fault": True}
+
+    def with_inquest(route) -> None:
+        view = route.fetch().json()
+        view["history"]["inquests"] = [inquest]
+        route.fulfill(json=view)
+
+    page.route("**/api/view*", with_inquest)
+    expect(page.locator("#inquests")).to_contain_text("23 of 3a node was at fault")
+    page.unroute_all(behavior="wait")
+
+
 def search(page: Page, words: str):
     page.get_by_label("Search the audit log").fill(words)
     page.get_by_role("button", name="Search").click()
@@ -71,6 +85,7 @@ def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(
         expect(page.locator("#nodes tr", has_text="leader")).not_to_contain_text(f"node {dead}")
         expect(page.locator("#times .finishing")).to_have_count(3)
         expect(page.locator("#inquests")).to_contain_text("None has been held.")
+        show_an_inquest(page)
         expect(search(page, "kind:saved")).to_contain_text(["version 3", "version 2", "version 1"])
         expect(search(page, "kind:saved version:2")).to_have_count(1)
 
@@ -86,17 +101,16 @@ def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(
         expect(page.locator("#title")).to_have_text("Finished")
 
 
-# Site 0 is broken from version 2 to 4. Site 1 then starts to train a head. Site 2 sends only signs.
+# Site 0 is broken from version 2 to 4, and at first wraps the sum although it is clipped. Site 2 sends only signs.
 UNUSUAL = """
 import sys, numpy as np, wardround
 site, random = int(sys.argv[1]), np.random.default_rng()
 for task in wardround.connect(samples=100):
     size = 0.1 if site == 0 and 1 <= task.version <= 3 else 1e-4
-    sizes = {"trunk": size, "head": 5e-3 if site == 1 and task.version >= 4 else size}
     steps = {name: random.normal(1, 1, array.shape) for name, array in task.weights.items()}
     if site == 2:
         steps["trunk"] = np.sign(steps["trunk"])
-    task.submit({name: array + sizes[name] * steps[name] for name, array in task.weights.items()})
+    task.submit({name: array + size * steps[name] for name, array in task.weights.items()})
 """
 
 
@@ -112,7 +126,7 @@ def test_clipping_a_repeat_and_wider_uploads_show_everywhere_that_people_look(pa
         page.goto(cluster.start_dashboard())
         sentences = {
             "clipping": "So far 3 versions had an outlier",
-            "repeats": "Round 5 was repeated, because a value of the sum may have been too large",
+            "repeats": "Round 2 was repeated, because a value of the sum may have been too large",
             "uploads": "MB and a proof for the last version, which is",
         }
         for row, sentence in sentences.items():

@@ -181,7 +181,7 @@ def test_a_hospital_reads_the_terms_and_its_budget_outlasts_the_loss_of_its_reco
     sign("first", privacy=HOSPITAL)
     terms = approve("first.json")
     assert "had always sent zeros" in terms and "77% of the time" in terms and "is now the limit" in terms
-    assert "adds no noise" not in terms and "hide poison in its noise" in terms
+    assert "adds no noise" not in terms and "commits to its noise before it could aim" in terms
     assert "budget does not limit" in approve("plain.json")
 
     (alliance.folder / "a/budget-records.jsonl").unlink()

@@ -229,7 +229,7 @@ mod tests {
             json!({"kind": "saved", "version": round, "hash": zeros, "parent": zeros, "sites": sites,
                 "clipped_sites": 0, "metrics": metrics}),
             json!({"kind": "inquest_opened", "row": 0}),
-            json!({"kind": if closes_inquest { "inquest_closed" } else { "opened" }, "node_at_fault": false}),
+            json!({"kind": if closes_inquest { "inquest_closed" } else { "opened" }, "node_at_fault": true}),
         ];
         for (step, mut line) in (0..).zip(events) {
             (line["seq"], line["round"]) = (history.lines_read.into(), round.into());
@@ -265,5 +265,10 @@ mod tests {
         let history = history.of("sepsis".parse().ok());
         assert_eq!(history.curve.iter().last().unwrap().version, 29_999);
         assert!(history.inquests.iter().any(|inquest| inquest.round == 7 && inquest.open));
+        let newest = serde_json::to_value(history.inquests.back()).unwrap();
+        assert_eq!(
+            [&newest["open"], &newest["node_at_fault"], &newest["asked"]],
+            [&json!(false), &json!(true), &json!(1)]
+        );
     }
 }

@@ -28,6 +28,7 @@ pub struct State {
     pub cursor: Cursor,
     pub events: Vec<(Cursor, SiteEvent)>,
     pub finished: bool,
+    pub pending_questions: wardround_protocol::PendingQuestions,
     pub round_age_ms: Option<u64>,
     /// Served to whoever asks for a version's file.
     pub model: Bytes,
@@ -199,7 +200,7 @@ impl Link for FakeNode {
             finished: state.finished,
             behind: false,
             stepped_aside: state.nodes[self.id].has_stepped_aside,
-            pending_questions: Some(Default::default()),
+            pending_questions: Some(state.pending_questions.clone()),
             cluster_config_revision: 0,
             round_age_ms: state.round_age_ms,
             other_studies: Vec::new(),

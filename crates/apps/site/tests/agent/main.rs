@@ -9,6 +9,7 @@ mod keeping_up;
 mod open_bugs;
 #[path = "../../../../core/site-machine/tests/play/mod.rs"]
 mod play;
+mod policy;
 mod privacy;
 mod proofs;
 mod receipts;

@@ -14,6 +14,7 @@ use wardround_faulty_disk as faulty;
 use wardround_identity::{Approvals, Digest};
 use wardround_model::Update;
 use wardround_protocol::{Cursor, Receipt, SiteEvent, SiteMessage, Stage, WithdrawalCause};
+use wardround_site::policy::Policy;
 use wardround_site::{Agent, Stopped};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
@@ -29,6 +30,8 @@ pub struct Rig {
     pub play: Play,
     pub cluster: Cluster,
     pub script: Arc<watch::Sender<Script>>,
+    /// The hospital's rules at the next boot.
+    pub policy: Policy,
     folder: TempDir,
     agent: Option<JoinHandle<Result<(), Stopped>>>,
 }
@@ -65,7 +68,14 @@ impl Rig {
     pub fn of(play: Play) -> Self {
         let cluster =
             Cluster::new(play.root.cluster.clone(), play.kits[0].clone(), play.model.bytes().clone());
-        Self { play, cluster, script: Arc::default(), folder: TempDir::new().unwrap(), agent: None }
+        Self {
+            play,
+            cluster,
+            script: Arc::default(),
+            policy: Policy::default(),
+            folder: TempDir::new().unwrap(),
+            agent: None,
+        }
     }
 
     /// The agent is polling its home node, which this returns too.
@@ -82,6 +92,7 @@ impl Rig {
         self.approvals().add_unsynced(&self.play.invitation.charter.body.name, self.play.approved).unwrap();
         let approval = self.approvals().choose(None).unwrap();
         let agent = Agent::new(self.play.kits[0].clone(), approval, disk, FakeTrainer(self.script.clone()))
+            .with_policy(self.policy.clone())
             .map_links(|node| FakeNode { cluster: self.cluster.clone(), id: node.id() as usize });
         self.agent = Some(tokio::spawn(agent.run()));
     }
@@ -91,6 +102,10 @@ impl Rig {
         // Virtual time stands still until the agent's blocking work has ended.
         sleep(TICK).await;
         faulty::lose_power(self.path("")).unwrap();
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.agent.as_ref().is_some_and(|agent| !agent.is_finished())
     }
 
     pub async fn exit(&mut self) -> Result<(), Stopped> {

@@ -327,3 +327,18 @@ fn cluster(status: &Status) -> String {
     let troubles = sick.chain(status.cannot_validate.iter().map(ToString::to_string));
     troubles.fold(lead, |text, trouble| format!("{text}\n         {trouble}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn between_rounds_it_says_that_a_site_owes_an_answer() {
+        let status = serde_json::json!({"study": "sepsis", "studies": [], "unfinished": [], "version": 3, "rounds": 9,
+            "round": 4, "stage": "ended", "invited": 0, "accepted": 0, "quorum": 3, "finished": false, "paused": false,
+            "retry_blocked": false, "silent_nodes": [], "sites_enrolled": 4, "sites_online": 4,
+            "standings": {"clear": 3, "suspended": 1}, "node": 1, "in_touch": true, "term": 1, "sick_nodes": []});
+        let text = describe(&serde_json::from_value(status).unwrap());
+        assert!(text.contains("between rounds; 1 site(s) owe an inquest an answer."), "{text}");
+    }
+}
