@@ -104,7 +104,7 @@ impl Reference {
     }
 
     pub fn mark_key(&self) -> [u8; 32] {
-        hash("mark key", &[&self.seed])
+        blake3::derive_key("wardround secagg v1 mark key", &self.seed)
     }
 
     fn secret(&self, label: &str) -> Scalar {
