@@ -9,14 +9,14 @@ pub mod activity;
 mod agent;
 pub mod budget;
 pub mod policy;
-mod proving_time;
 #[cfg(test)]
 mod samples;
+mod workers;
 
 pub use agent::{
     ACCUSATION, Agent, RECEIPTS_FILE, SpendingHold, Stopped, accept_restore, charter_served_by,
     is_state_folder, memory_on, receipts_before_restores, stored_memory,
 };
-pub use proving_time::proving_time;
 pub use wardround_client::failover::{Link, ModelPieces, UploadPieces};
 pub use wardround_site_machine as machine;
+pub use workers::proving_time;

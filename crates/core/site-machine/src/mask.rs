@@ -80,6 +80,11 @@ pub(super) struct PlannedUpdate {
 pub(super) struct Rounded(Zeroizing<Vec<i64>>);
 
 impl MaskJob {
+    /// How many integers it works on.
+    pub fn values(&self) -> u64 {
+        self.body.format.layout().values()
+    }
+
     /// What the hospital's budget must record before this job is run, if its study has differential privacy.
     pub fn charge(&self) -> Option<Charge> {
         self.charge

@@ -42,6 +42,11 @@ pub(crate) struct NoiseStock {
 }
 
 impl NoiseJob {
+    /// How many integers it works on.
+    pub fn values(&self) -> u64 {
+        self.terms.values
+    }
+
     /// `sample` must give one exact, secret sample of the discrete Gaussian with that deviation.
     pub fn draw(self, sample: fn(u32) -> i64) -> Drawn {
         Drawn { noise: Noise::draw(&self.terms, sample), statement: self.statement }

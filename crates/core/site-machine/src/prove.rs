@@ -40,12 +40,22 @@ pub struct Proven {
 }
 
 impl PrepareJob {
+    /// How many integers it works on.
+    pub fn values(&self) -> u64 {
+        self.statement.layout().values()
+    }
+
     pub fn run(self, rng: &mut impl CryptoRng) -> Input {
         Input::Prepared(Prepared { round: self.round, prover: Prover::prepare(&self.statement, rng).into() })
     }
 }
 
 impl ProveJob {
+    /// How many integers it works on.
+    pub fn values(&self) -> u64 {
+        self.witness.body.format.layout().values()
+    }
+
     /// Runs on the current `rayon` pool. Without noise, it ends early once the site has left the round.
     pub fn run(self, rng: &mut impl CryptoRng) -> Input {
         let Self { round, prover, witness: Witness { body, integers }, wanted } = self;

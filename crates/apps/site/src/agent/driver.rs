@@ -42,7 +42,7 @@ use crate::machine::{
     Charge, Effect, Input, MaskJob, Misbehaviour, NoiseJob, Outgoing, ProveJob, Replied, ReplyJob, Site,
     TrainJob,
 };
-use crate::proving_time::prove;
+use crate::workers::{encode, prove};
 
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
@@ -82,6 +82,9 @@ pub(super) struct Records {
     /// The state folder, for the model's frozen and local tensors.
     pub disk: Disk,
 }
+
+/// A reply to an inquest is about one row, and gets the threads of an upload with this many values.
+const REPLY_VALUES: u64 = 1 << 20;
 
 type TaskResult = Result<Option<Input>, Stopped>;
 
@@ -273,7 +276,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Effect::KeepUp(advice) => self.keep_up(advice),
             Effect::DrawNoise(job) => self.draw_noise(job),
             Effect::Prepare(job) => {
-                _ = self.spawn(prove(|| job.run(&mut rand::rng())).map(|it| Ok(Some(it))))
+                _ = self.spawn(prove(job.values(), || job.run(&mut rand::rng())).map(|it| Ok(Some(it))))
             }
             Effect::Mask(job) => self.mask(job),
             Effect::Upload(outgoing) => self.upload(outgoing).await,
@@ -385,8 +388,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn draw_noise(&mut self, job: NoiseJob) {
         self.spawn_until(self.study_over.clone(), async move {
+            let values = job.values();
             let drawn = blocking(|| job.draw(wardround_gaussian::sample)).await;
-            Ok(Some(prove(|| drawn.commit(&mut rand::rng())).await))
+            Ok(Some(prove(values, || drawn.commit(&mut rand::rng())).await))
         });
     }
 
@@ -400,9 +404,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 return Ok(Some(Input::Failed { round, cause: WithdrawalCause::UpdateLost }));
             }
             if let Some(delay) = job.fixed_delay() {
-                (_, job) = tokio::join!(sleep(delay), blocking(|| job.round_update()));
+                (_, job) = tokio::join!(sleep(delay), encode(job.values(), || job.round_update()));
             }
-            let masked = blocking(|| job.run()).await;
+            let masked = encode(job.values(), || job.run()).await;
             update_log::report(&masked);
             Ok(Some(masked))
         });
@@ -411,7 +415,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     fn prove(&mut self, job: ProveJob) {
         let (uplink, began) = (self.uplink.clone(), Instant::now());
         self.spawn_until(self.study_over.clone(), async move {
-            let proven = prove(|| job.run(&mut rand::rng())).await;
+            let proven = prove(job.values(), || job.run(&mut rand::rng())).await;
             uplink.note_proof(began.elapsed(), matches!(&proven, Input::Proven(it) if it.is_made()));
             update_log::report(&proven);
             Ok(Some(proven))
@@ -450,7 +454,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let (nodes, round) = (self.nodes.clone(), job.round());
         info!(round, "answering an inquest");
         self.spawn_until(self.study_over.clone(), async move {
-            match prove(|| job.run(&mut rand::rng())).await {
+            match prove(REPLY_VALUES, || job.run(&mut rand::rng())).await {
                 Ok(Replied { reply, no_answer }) => {
                     if let Some(why) = no_answer {
                         error!(round, "the site cannot answer the inquest, and sits out for a while: {why}");

@@ -15,6 +15,7 @@ use wardround_client::failover::{Link, Nodes, Route};
 use wardround_protocol::{MAX_SPEED_TEST_BYTES, SpeedTest};
 
 use crate::agent::stopped::Stopped;
+use crate::workers::threads_for;
 
 /// Clones share what has been learned of the link.
 #[derive(Clone, Default)]
@@ -64,7 +65,7 @@ impl Uplink {
 
     /// How long the site needs to prove an update of so many values. It does not depend on the values.
     pub fn time_to_prove(&self, values: usize) -> Duration {
-        let cores = rayon::current_num_threads().min(FIRST_PROOF_CORES);
+        let cores = threads_for(values as u64).min(FIRST_PROOF_CORES);
         self.0.lock().last_proof.unwrap_or(FIRST_PROOF_PER_VALUE.mul_f64(values as f64 / cores as f64))
     }
 

@@ -1,0 +1,107 @@
+//! The threads that mask and prove, and the processor time that they have spent on proofs.
+//!
+//! Each job gets threads of its own, and only as many as its size repays. Those of a large job run at a low priority.
+//! So a proof holds up neither the agent's polls and shares, nor the other agents and nodes on a shared machine.
+
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use rayon::{ThreadBuilder, ThreadPoolBuilder};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::Semaphore;
+use wardround_threads::{blocking, is_simulated};
+
+/// The processor time of all threads that this process has spent on commitments, proofs and answers to inquests.
+/// A job counts once it has ended.
+pub fn proving_time() -> Duration {
+    Duration::from_nanos(PROVING_NANOSECONDS.load(Relaxed))
+}
+
+/// Runs `work`, which commits to or proves so many values.
+pub(crate) async fn prove<T: Send + 'static>(values: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
+    let count = || {
+        let spent = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        PROVING_NANOSECONDS.fetch_add(spent.as_nanos() as u64, Relaxed);
+    };
+    run(values, work, count).await
+}
+
+/// Runs `work`, which encodes or masks so many values.
+pub(crate) async fn encode<T: Send + 'static>(values: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
+    run(values, work, || {}).await
+}
+
+pub(crate) fn threads_for(values: u64) -> usize {
+    if is_simulated() { 1 } else { ((values / VALUES_PER_THREAD) as usize).clamp(1, *CORES) }
+}
+
+/// Proving this many values takes one core about 50 ms.
+const VALUES_PER_THREAD: u64 = 1 << 18;
+/// Such a thread gets about a tenth of a core that it shares with an ordinary one.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 10;
+
+static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
+/// Bounds the threads of large jobs, in a simulator that runs hundreds of agents in one process.
+static LARGE_JOBS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2 * *CORES));
+static PROVING_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
+
+/// Each of the job's threads calls `at_exit` as it ends.
+async fn run<T: Send + 'static>(values: u64, work: impl FnOnce() -> T + Send + 'static, at_exit: fn()) -> T {
+    if is_simulated() {
+        return blocking(work).await;
+    }
+    let threads = threads_for(values);
+    let is_large = threads > 1;
+    let permits = if is_large { LARGE_JOBS.acquire_many(threads as u32).await.ok() } else { None };
+    let each_thread = move |thread: ThreadBuilder| {
+        // On other systems this would lower the priority of the whole process.
+        #[cfg(target_os = "linux")]
+        if is_large {
+            _ = rustix::process::nice(NICENESS);
+        }
+        thread.run();
+        at_exit();
+    };
+    blocking(move || {
+        let _permits = permits;
+        let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "prover".into());
+        builder.build_scoped(each_thread, |pool| pool.install(work)).expect("the system can start threads")
+    })
+    .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EACH: Duration = Duration::from_millis(20);
+
+    /// Keeps every thread of the job busy for a while, and returns how many there are.
+    fn spin() -> u32 {
+        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        rayon::broadcast(|_| while now() < EACH {}).len() as u32
+    }
+
+    #[tokio::test]
+    async fn the_time_of_every_thread_of_a_proof_is_counted_and_that_of_masking_is_not() {
+        encode(3 * VALUES_PER_THREAD, spin).await;
+        assert_eq!(proving_time(), Duration::ZERO);
+        let threads = prove(3 * VALUES_PER_THREAD, spin).await;
+        assert_eq!(threads as usize, CORES.min(3));
+        assert!(proving_time() >= EACH * threads, "{:?} on {threads} threads", proving_time());
+    }
+
+    #[tokio::test]
+    #[cfg(target_os = "linux")]
+    async fn a_small_job_gets_one_thread_and_a_large_one_lowers_the_priority_of_its_own_threads_alone() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let (usual, of_each) = (niceness(), move || rayon::broadcast(|_| niceness()));
+        let lowered = if *CORES > 1 { (usual + NICENESS).min(19) } else { usual };
+        assert_eq!(encode(u64::MAX, of_each).await, vec![lowered; *CORES]);
+        assert_eq!(encode(100_000, of_each).await, [usual]);
+        assert_eq!(blocking(niceness).await, usual);
+    }
+}
