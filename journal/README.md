@@ -31,6 +31,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Opening the size histograms before the updates](votes-first.md)
 - [The inquest](inquest.md)
 - [Proving every upload](proven-uploads.md)
+- [Blame for a spoiled sum](blame.md)
 - [Differential privacy that the sites enforce](privacy.md)
 - [A crafted model that makes a trainer late](late-trainers.md)
 - [Any metric, and counts that cannot be solved for](metrics.md)
@@ -288,6 +289,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A revoked site's overtaken upload was told to try again, and was not refused](bug-overtaken-upload-gets-no-refusal.md)
 - [A proxy that could not be read was bypassed](bug-proxy-bypassed.md)
 - [Renewing a membership reset the hospital's network settings](bug-renewal-resets-settings.md)
+- [A study waited for an operator if its quorum needed a suspect that lost its state](bug-suspect-without-state.md)
+- [Colluding sites could stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 
 ## Bugs that are open
 
@@ -305,7 +308,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
-- [A study waits for an operator if its quorum needs a suspect that lost its state](bug-suspect-without-state.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)

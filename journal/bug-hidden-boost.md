@@ -10,7 +10,7 @@ The simulator [now reports that](bug-simulator-passes-a-boost.md), so `wardround
 ## Fixed: the inquest's slack
 
 An inquest asked for a range on each of 26 random projections. A range must allow for one row's worst luck, so six times the bound could pass.
-In format 7 it now asks that the squares of 192 projections add up to at most 2.5 times their honest average. [The specification](../docs/inquest.md#the-answer) has the proof, which joins Bulletproofs+ and a Schnorr proof from the two libraries that we already used.
+In format 7 it now asks that the squares of 192 projections add up to at most 2.5 times their honest average. The specification has the proof, which joins Bulletproofs+ and a Schnorr proof from the two libraries that we already used.
 
 | A site's norm, over its bound | It passes |
 |---|---|
@@ -31,7 +31,7 @@ Some slack must stay in any test by sampling. Four neighbours who pool their bou
 | Its size | 77 kB | 129 kB |
 
 In every round, a node also spends up to about 6 ms more on each upload, and logs 768 bytes more for it. The inquest's messages changed, and the log has new variants. What 0.2.0 stored keeps its bytes.
-The tighter limit also makes it easier for a lying coordinator to [search for a challenge](../docs/inquest.md#what-still-gets-through) on which a guessed update fails, in a study without noise.
+The tighter limit also makes it easier for a lying coordinator to search for a challenge on which a guessed update fails, in a study without noise.
 
 **The tests.** `with_every_round_checked_a_version_with_twice_the_bound_is_marked` was an expected failure, and now passes. [`inquest/tests/length.rs`](../crates/core/secagg/src/inquest/tests/length.rs) attacks the proof.
 The larger claims would have made the entry that opens an inquest too long from about 5,900 sites on, because its length was measured as if they were in an audit line. They are now left out of that measure, and a test has 10,000.
@@ -146,4 +146,4 @@ By the table of costs above, a full-size round would take each site 4 s more, be
 - **A batch is a sum, and cannot be split.** Nearly every round has a site to take out. So the nodes must store each upload, which is 20 GB a round on a majority of the replicas, or the sites must upload twice.
 - **A round needs a new stage,** with its deadline and its disputes, in the ledger, the agent and the simulators.
 
-**The tests that still fail.** `an_update_of_ten_times_the_bound_is_not_saved_unseen` and `with_every_round_checked_the_version_of_a_booster_that_keeps_silent_is_marked`, in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs). What does work is tested in [`inquest/spoiled.rs`](../testing/dst/tests/inquest/spoiled.rs).
+**The tests that still fail.** `an_update_of_ten_times_the_bound_is_not_saved_unseen` and `with_every_round_checked_the_version_of_a_booster_that_keeps_silent_is_marked`, in `inquest/open_bugs.rs`. What does work is tested in `inquest/spoiled.rs`.

@@ -55,4 +55,4 @@ The tighter proof alone has cut the room for poison in a checked round to two fi
 They used to print four times that norm. That was too much for format 7, and too little for format 6, where poison in a single value always passes at six times.
 `the_stated_room_for_poison_is_what_an_inquest_lets_through` checks both figures against the real projections.
 
-**The test.** `a_site_that_passes_an_inquest_moves_a_noised_sum_by_no_more_than_a_few_clips` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs).
+**The test.** `a_site_that_passes_an_inquest_moves_a_noised_sum_by_no_more_than_a_few_clips` in `inquest/open_bugs.rs`.

@@ -14,4 +14,4 @@
 
 **The planned fix.** The same, once the verifier and the checkers count confirmed sets too, and that stall is understood.
 
-**The test.** `two_opened_sums_of_size_histograms_do_not_differ_by_one_site` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs).
+**The test.** `two_opened_sums_of_size_histograms_do_not_differ_by_one_site` in `inquest/open_bugs.rs`.

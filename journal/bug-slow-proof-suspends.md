@@ -12,7 +12,7 @@ So a site has at least as long to prove as it has to train. A leader that has on
 Some limit must stay, because a site that is still proving looks like one that never will. A proof that takes longer than this wait is late, as an upload can be, and its site is suspended until it arrives.
 We did not let the site take part for longer instead. A silent booster would then spoil more versions. No round runs during the wait, so it spoils as many as before.
 
-**The tests** are in [the ledger's `slow_proofs.rs`](../crates/core/ledger/tests/ledger/slow_proofs.rs). The first is the case above, with three lengths of the time box. The others show that a silent site is awaited only once and is not invited, that an offline one is not awaited, and that a new leader does not begin the wait again.
+**The tests** are in [the ledger's `slow_answers.rs`](../crates/core/ledger/tests/ledger/slow_answers.rs). The first is the case above, with three lengths of the time box. The others show that a silent site is awaited only once and is not invited, that an offline one is not awaited, and that a new leader does not begin the wait again.
 
 **An independent review** found that accomplices could double the wait, each in turn, by answering at the last moment. The silence had to last as long as the answers had been coming, and that could now be a whole time box. One answer now adds 30 s at most, which `accomplices_that_answer_at_the_last_moment_do_not_double_the_wait` shows.
 On real processes, a killed site cost no wait, also with a killed leader. A site without its secrets held the study up once, and a new leader went on with that wait. `test_it_says_that_the_study_waits_for_a_proof` in [`test_status.py`](../python/tests/test_status.py) checks what `status` says meanwhile.

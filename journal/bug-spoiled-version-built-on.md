@@ -4,7 +4,7 @@
 
 **The cause.** A conviction changed only the roster and the strict mode. A version had no place for a mark.
 
-**The fix.** In format 7, a conviction in the inquest into a saved round marks that round's version as *spoiled* ([`study/spoiled.rs`](../crates/core/ledger/src/study/spoiled.rs)). Nothing is withdrawn.
+**The fix.** In format 7, a conviction in the inquest into a saved round marks that round's version as *spoiled* (`study/spoiled.rs`). Nothing is withdrawn.
 
 - The audit log gets a `spoiled` line, and `audit verify` checks that it follows from a conviction.
 - `status`, the dashboard, `model list` and `model get` show the mark on that version and on all that were built on it, restored copies included.
@@ -14,7 +14,7 @@ A round that is under way at the conviction may still end, and its version has t
 
 Only a conviction marks a version. A booster that is never asked, or keeps silent, [leaves no mark](bug-hidden-boost.md).
 
-**The tests.** [`inquest/spoiled.rs`](../testing/dst/tests/inquest/spoiled.rs), and with real processes `a_boost_that_a_spot_check_finds_marks_its_version_and_stops_the_study_until_it_is_resumed` in [`sim.rs`](../testing/sim/tests/sim.rs).
+**The tests.** `inquest/spoiled.rs`, and with real processes `a_boost_that_a_spot_check_finds_marks_its_version_and_stops_the_study_until_it_is_resumed` in [`sim.rs`](../testing/sim/tests/sim.rs).
 
 **The cost.** Each such conviction stops the study until an operator acts. No honest agent can be convicted, so a hostile trainer alone cannot cause that. `model get` makes two more small requests.
 

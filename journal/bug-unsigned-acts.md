@@ -4,7 +4,7 @@
 
 **The cause.** Operators and withdrawing sites proved themselves only in the handshake with one node. The log and the audit lines held that node's word.
 
-**The fix.** From format 7 on, an operator signs an *order* for each act, and a site signs its withdrawal. The entry carries the signature, and [every replica checks it](../crates/core/ledger/src/ledger/proofs.rs).
+**The fix.** From format 7 on, an operator signs an *order* for each act, and a site signs its withdrawal. The entry carries the signature, and [every replica checks it](../crates/core/ledger/src/ledger/signatures.rs).
 The first audit line of the act has it too, and [the verifier](../crates/io/audit/src/verify/authors.rs) requires each line that names an operator to say what that operator signed.
 
 An order cannot be used again. It has a random id, and the ledger keeps the ids of all operations. It also names the log's *origin*, which is the root hash at the moment when the cluster was founded, restored or raised to format 7.

@@ -142,7 +142,7 @@ The first replacement, `9d40c96`, was **not** as strict, since probes of home al
 
 ## A new test whose first form failed
 
-`a_study_with_sites_to_spare_gets_over_a_swamping_boost_with_no_operator` was first written with 20 sites and a quorum of 15. It failed before it was committed: there the boost hid in the sum, as [a boost may](../docs/inquest.md#what-still-gets-through),
+`a_study_with_sites_to_spare_gets_over_a_swamping_boost_with_no_operator` was first written with 20 sites and a quorum of 15. It failed before it was committed: there the boost hid in the sum, as a boost may,
 and opened no inquest. It has 24 sites and a quorum of 19. An independent reading found it as strict for its claim, and that the first form asked for more than the documents promise.
 We did not confirm which condition of `swamped` the first form missed. Recovery where the spare sites are invited ones is not tested.
 

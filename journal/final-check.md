@@ -60,7 +60,7 @@ While a minority was down, the longest gap between two steps of a round was 2.5 
 1. **A site can leave a healthy node that has its whole upload.** It happened once, when the leader came back from a partition. The site's poll went home, and its upload took that for a failed poll.
    With under 100 ms at stake it does not ask whether its node is alive, so it sent 400 kB again. It had no receipt yet, and was counted once.
 2. **A spot check can hold the study for 5 s.** If a site that is online has not answered after two more rounds, the next invitation waits for it. Three of seven did so on the first three fleets, for 5.0 to 6.5 s.
-   [The inquest's page](../docs/inquest.md) told only of the two rounds.
+   The inquest's page told only of the two rounds.
 3. **The simulator cannot judge a replacement on separate machines, or one beside a partition.** It says so, and does not pass such a run.
 
 ## Runs that did not exit 0

@@ -2,7 +2,7 @@
 
 **The problem.** With 300 of 400 sites invited, one site that hides noise under its mask spoils three rounds in four. Proving every update in zero knowledge takes a site
 minutes to hours at 20M parameters, and splitting a failed round into groups reveals the groups' sums. So sites pay only when a round fails, and prove something only of 64 random
-projections. [`docs/inquest.md`](../docs/inquest.md) is the result.
+projections. `docs/inquest.md` is the result.
 
 ## What a review found before anything was built
 

@@ -11,7 +11,7 @@ So it commits at the width of its *public bound*. We measure at 32 bits, which i
 ## The machine
 
 All figures are from a Xeon (Sapphire Rapids) at 2.5 GHz, in a virtual machine of 32 hardware threads. Unless we say otherwise, all of those were busy with other work, so each core was shared by two threads.
-A core did a 512-bit operation in 0.21 ns, IFMA included, and a 256-bit one in 0.14 ns. [The crate's README](../crates/core/proofs/README.md#costs) has the final figures.
+A core did a 512-bit operation in 0.21 ns, IFMA included, and a 256-bit one in 0.14 ns. [The page on proofs](../docs/proofs.md#costs) has the final figures.
 
 ## The roofline
 

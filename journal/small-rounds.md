@@ -16,7 +16,7 @@ These are four runs of `wardround sim scenarios/small_rounds.toml --report r.jso
 | After them, at `8aad3f9` | 9.1, 7.9\*, 7.3\*, 7.3\* | 21 to 25 s | 129 to 135 MB |
 | The same, with a log line at each step | 8.8, 9.0, 8.3, 8.4 | 22 to 23 s | 133 MB |
 
-\* In these runs each site used about one more second of CPU time, and the run took that much longer. Profiles of such runs show the proofs of a [spot check](../docs/inquest.md), which follows one round in a hundred and so comes in 45% of the runs.
+\* In these runs each site used about one more second of CPU time, and the run took that much longer. Profiles of such runs show the proofs of a spot check, which follows one round in a hundred and so comes in 45% of the runs.
 `875819e` has spot checks too, and happened to draw none here. Compare the runs without a star, or add `--set spot_check_rate=0`.
 
 On an 8-core VM, with spot checks off and four runs each in turn, `875819e` made 9.6, 8.1, 8.6 and 8.7 versions a second, and the new code 9.7, 7.9, 9.1 and 9.3. The nodes wrote 340 to 394 MB, against 135 to 140 MB.

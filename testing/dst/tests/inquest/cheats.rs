@@ -107,7 +107,6 @@ fn colluders_who_relay_an_error_lose_one_of_their_number_for_each_round() {
     assert_clean(&mut alliance);
 }
 
-/// The model's noise is too long for any bound on colluders' words to help, as it was before uploads were proven.
 #[test]
 fn colluders_in_a_study_with_noise_cannot_share_out_their_garbage_and_are_convicted() {
     for (together, defence, rounds) in [(true, Defence::Bluff, 1), (false, Defence::Relay, 4)] {
