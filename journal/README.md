@@ -32,6 +32,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The inquest](inquest.md)
 - [Proving every upload](proven-uploads.md)
 - [Blame for a spoiled sum](blame.md)
+- [Proofs in the ledger, and what the migration does with the old inquest](proofs-in-the-ledger.md)
 - [Differential privacy that the sites enforce](privacy.md)
 - [A crafted model that makes a trainer late](late-trainers.md)
 - [Any metric, and counts that cannot be solved for](metrics.md)
@@ -283,6 +284,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An honest heavy site could be left out of a version](bug-heavy-site-sits-out.md)
 - [A step of a float64 tensor is inexact or lost if it is too small for float32](bug-steps-below-float32.md)
 - [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
+- [A patched agent could exceed its bound unseen](bug-hidden-boost.md)
+- [A forger could hide that a sum clipped honest sites](bug-forged-cut.md)
+- [After a lost sum that clipped a site, one hostile site could make a study wait for the root](bug-fixed-bounds-wait.md)
 - [A study with too much optimizer state never saved, and said nothing](bug-files-too-large.md)
 - [Logs that were damaged in both their files could not always be mended](bug-logs-damaged-in-different-records.md)
 - [`mend-logs` could take a snapshot from a history that a forced start gave up](bug-mending-across-a-forced-start.md)
@@ -301,8 +305,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
-- [A patched agent can exceed its bound unseen](bug-hidden-boost.md)
-- [A forger can hide that a sum clipped honest sites](bug-forged-cut.md)
 - [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
@@ -317,11 +319,10 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [A study whose newest version has no sound copy waits, and `status` does not say why](bug-lost-model-unexplained.md)
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
-- [After a lost sum that clipped a site, one hostile site can make a study wait for the root](bug-fixed-bounds-wait.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
-- [Two attempts at a round show the nodes one site's size classes](bug-size-classes.md)
+- [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [A start with most volumes unmounted can give up saved versions](bug-unmounted-volumes.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)

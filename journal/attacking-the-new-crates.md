@@ -54,7 +54,6 @@ The test fails if the verdict tolerates twice the error. It is weaker about prog
 
 ## What remains
 
-- **One false mark can keep uploads long for good.** A tensor that nobody moves keeps its history. In a model that was mostly one frozen tensor of zeros, one mark raised the bits for each value from 31 to 180, and they were still 180 after 100 versions.
+- One false mark could keep uploads at 180 bits for each value for good. That [is now fixed](proofs-in-the-ledger.md#open-bugs-that-we-tried-again).
 - **The format noise follows each site's own value.** Where updates cancel almost exactly, it can exceed the step, as it did in 9 of the 2,500 studies that made those 10,000 versions. The specification promised more than that, and now says what holds.
 - `compact::read` takes some bytes that `round` never writes, such as a unit that is not finite. A caller must check the hash of the version that it makes.
-- [The wait for a fixed bound](bug-fixed-bounds-wait.md) has its expected failure only in the old encoding's tests. It needs one here before those go.

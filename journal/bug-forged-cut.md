@@ -1,6 +1,6 @@
 # A forger can hide that a sum clipped honest sites
 
-**This bug is open.**
+**This bug is fixed.** Each site now [proves that it casts one size report](proven-uploads.md), and the sum of the reports must open their commitments before any update is opened. The rest of this page describes release 0.3.0.
 
 **How it shows.** An independent review found it while attacking [the fix for unfair clipping](bug-unfair-clipping.md). Two honest sites outgrow the bound, which should have the round repeated with a wider one. A patched agent cancels their size reports.
 The sum is saved with both clipped, and the log says that nobody was. The same works for a packed tensor's bound while the bounds are fixed.
@@ -23,7 +23,7 @@ Three fixes were then built in the encoding, and run against its tests and again
 The earlier plan was to keep the very same sum closed until an inquest has checked its reports. That was not built, since these runs show that it is not enough. An inquest proves only the total of each pair of classes.
 With two sites just above a bound that lies within such a pair, the forger moved both reports down by one class. The sum was saved, and the rows that the forger would have to prove were those of an honest site.
 
-**What is left.** No fix is planned. A complete one would put bounds only between pairs of classes, and have every counted site prove its reports before any sum with a mark is opened.
+**What was left.** A complete fix within that design would put bounds only between pairs of classes, and have every counted site prove its reports before any sum with a mark is opened.
 A forger that keeps silent looks like a site that dropped out after its upload. So a study with one honest outlier would lose every round in which any counted site drops out, and tolerating dropouts is what the protocol is for.
 
-**The tests.** `no_sum_is_saved_in_which_a_forger_has_hidden_that_honest_sites_were_clipped` and `a_forger_cannot_hide_one_clipped_site_behind_another` in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs).
+**The test.** `no_sum_is_opened_in_which_a_forger_has_hidden_that_honest_sites_were_clipped` in [the ledger's `proven.rs`](../crates/core/ledger/tests/ledger/proven.rs) hides one report, and then both.

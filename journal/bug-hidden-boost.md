@@ -1,6 +1,7 @@
 # A patched agent can exceed its bound unseen
 
-**This bug is open.** One part of it is fixed: a site that answers an inquest can no longer pass with words of twice the norm that they may have. [That is not always twice the clip](#what-the-proof-does-not-measure).
+**This bug is fixed.** [Every upload now proves its norm](proven-uploads.md), and a sum is saved only if it opens the sites' commitments. The test is `a_light_site_beyond_its_bound_is_never_saved_whether_it_proves_its_boost_or_hides_it` in [the ledger's `proven.rs`](../crates/core/ledger/tests/ledger/proven.rs), at 1.1 and 20 times the bound.
+The rest of this page describes release 0.3.0, whose inquest and tests have gone.
 
 **How it shows.** An independent review found it (G4). Beside large hospitals, a site with 0.02% of the records sent 20 times its bound. Two versions were 33% off the honest step, and the log said `clipped_sites: 0`.
 The simulator [now reports that](bug-simulator-passes-a-boost.md), so `wardround sim scenarios/inquests.toml` and some `--any` worlds with a `boosted_update` do not pass.

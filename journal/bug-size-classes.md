@@ -1,10 +1,10 @@
-# Two attempts at a round show the nodes one site's size classes
+# Two attempts at a round show the nodes one site's size class
 
 **This bug is open.**
 
-**How it shows.** An independent review recorded it (K32). A round is repeated after its size histograms were opened, and one site drops out in between. The difference between the two histograms is that site's report: the size of its update, and of each large tensor, to half an octave.
+**How it shows.** An independent review recorded it (K32). A round is repeated after its size reports were opened, and one site drops out in between. The difference between the two sums is that site's report: the size of its update, to half an octave. Release 0.3.0 also showed the size of each large tensor, which is no longer reported.
 
-**The cause.** The retry rule counts only sums of updates, and the histograms are opened before those.
+**The cause.** The retry rule counts only sums of updates, and the reports are opened before those.
 
 **What was tried.** The ledger noted every confirmed set for the retry rule, which takes about ten lines. It was not kept:
 
@@ -12,6 +12,10 @@
 - The ledger's search for stalls failed too. Its model knows only the sums of updates, and so do `audit verify`, both checkers and the simulator's root.
 - Every study with `clip_norm = "median"` would be under the retry rule from its second attempt. So would the retry without a site that forged its reports, or that outweighs the others. With fewer than three sites to spare, each would wait for the root's waiver.
 
-**The planned fix.** The same, once the verifier and the checkers count confirmed sets too, and that stall is understood.
+**Tried again with one proven report.** The ledger noted the set of every round that ended during its first pass, in four lines. This time there was no stall: the test passed, and so did the search for stalls.
+But of 45 studies with 4 to 12 sites and every quorum that leaves a site to spare, 17 then waited for the root after one dropout. Those are all that have fewer than three sites to spare, which is most real ones.
+The leak would also stay. A site's size changes little from one version to the next, so the reports of two *saved* versions show it as well, whenever that site is in only one of them. No retry rule covers those. We argued this last point, and did not measure it.
 
-**The test.** `two_opened_sums_of_size_histograms_do_not_differ_by_one_site` in `inquest/open_bugs.rs`.
+**The planned fix.** There is none. It would take reports that the nodes can judge without seeing their exact counts.
+
+**The test.** `two_opened_sums_of_size_reports_do_not_differ_by_one_site` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).
