@@ -6,7 +6,7 @@
 
 **The fix.** The earlier run's bounds always hold. Entries of format 6 keep the old rule.
 
-**The test.** `a_site_that_moves_the_median_after_a_restore_gets_no_outliers_update` in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs).
+**The test.** `a_site_that_moves_the_median_after_a_restore_gets_no_outliers_update` in `encoding/colluders.rs`.
 
 **The cost.** If the earlier run's updates collapsed, its bounds can clip the new run until that has got as far. That happens with `clip_norm = "median"`, or in a step in which the earlier run clipped a site. In the second case, a round that would clip more sites than the charter allows [is repeated as `bounds_fixed`](bug-unfair-clipping.md) until the root signs a waiver.
 

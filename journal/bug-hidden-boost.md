@@ -34,7 +34,7 @@ Some slack must stay in any test by sampling. Four neighbours who pool their bou
 In every round, a node also spends up to about 6 ms more on each upload, and logs 768 bytes more for it. The inquest's messages changed, and the log has new variants. What 0.2.0 stored keeps its bytes.
 The tighter limit also makes it easier for a lying coordinator to search for a challenge on which a guessed update fails, in a study without noise.
 
-**The tests.** `with_every_round_checked_a_version_with_twice_the_bound_is_marked` was an expected failure, and now passes. [`inquest/tests/length.rs`](../crates/core/secagg/src/inquest/tests/length.rs) attacks the proof.
+**The tests.** `with_every_round_checked_a_version_with_twice_the_bound_is_marked` was an expected failure, and now passes. `inquest/tests/length.rs` attacks the proof.
 The larger claims would have made the entry that opens an inquest too long from about 5,900 sites on, because its length was measured as if they were in an audit line. They are now left out of that measure, and a test has 10,000.
 
 ## What the proof does not measure
@@ -48,7 +48,7 @@ But the limit is on the norm of a site's high words, and that is not always the 
   This is fixed for a study that clips every update, but for its light sites, and **open under the default `clip_norm`**.
 - **No row measures the low limbs.** They are worth little beside the heaviest site's bound, but a very light site's bound is worth less. A site with a millionth of the records passed with ten times the clip. A larger model has more limbs, so at full size a hundred records are light enough. **This is open.**
 
-The open cases are the expected failures in [`encoding/boosts.rs`](../crates/core/secagg/tests/encoding/boosts.rs). The figures below are from [`encoding/boost_trials.rs`](../crates/core/secagg/tests/encoding/boost_trials.rs), which compares rows in the clear and makes no proofs.
+The open cases are the expected failures in `encoding/boosts.rs`. The figures below are from `encoding/boost_trials.rs`, which compares rows in the clear and makes no proofs.
 
 ### Fixed: a packed model that is clipped
 

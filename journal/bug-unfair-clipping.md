@@ -8,7 +8,7 @@
 | Among the loosened tests | A site was clipped although it was only 2.5 times as large as the next | An outlier had to be four times as large as all but `2c` sites, where the promise once said `c`. Here `c` is the number of colluders | It is `c` again, in the simulator's check too. The others are compared with the outlier's own size and not with the bound, so a site that is far beyond an honest giant still costs no repeat |
 | K11 | Forged size reports on one tensor had an honest site cut, round after round, until a spot check | Only a large change in the reports on the whole update opened an inquest | A clip mark that no report explains opens one too. A site that overflows sends a second mark, so that an outlier's report cannot explain its first |
 
-**The tests.** `test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_the_root_waives_them` in [`test_accuracy.py`](../python/tests/test_accuracy.py), three tests in [`encoding/repeats.rs`](../crates/core/secagg/tests/encoding/repeats.rs), and the last two in [`encoding/colluders.rs`](../crates/core/secagg/tests/encoding/colluders.rs).
+**The tests.** `test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_the_root_waives_them` in [`test_accuracy.py`](../python/tests/test_accuracy.py), three tests in `encoding/repeats.rs`, and the last two in `encoding/colluders.rs`.
 
 **The cost.** After such a lost sum, rounds are repeated until the updates fit or the root signs. If only one site may collude, two honest giants are enough for that, and so are one and a hostile trainer. That is [a known issue](bug-fixed-bounds-wait.md).
 A hostile trainer just above the bound, beside an honest site just below it, now causes a repeat. A false mark costs an inquest.
