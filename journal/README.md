@@ -20,6 +20,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One bound on the whole update](one-bound.md)
 - [Does the format's noise harm a model that is tuned in bfloat16?](format-noise.md)
 - [Forecasting each tensor's unit and width](forecast.md)
+- [Putting the one encoding to work](one-encoding.md)
 - [Adding and masking words without unpacking them](packed-words.md)
 - [Attacking the encoding](attacking-the-encoding.md)
 - [Attacking the proofs, the encoding and the chunk store](attacking-the-new-crates.md)

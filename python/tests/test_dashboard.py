@@ -41,7 +41,7 @@ def links(cluster: Cluster) -> list[str]:
 
 
 def show_an_inquest(page: Page) -> None:
-    """Only a patched agent or a faulty node brings one about, so the page is given the view that it would then get."""
+    """Only a patched agent or a faulty node causes one, so the page is given such a view."""
     inquest = {"round": 2, "open": False, "asked": 3, "answered": 3, "convicted": 0, "node_at_fault": True}
 
     def with_inquest(route) -> None:
@@ -101,7 +101,7 @@ def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(
         expect(page.locator("#title")).to_have_text("Finished")
 
 
-# Site 0 is broken from version 2 to 4, and at first wraps the sum although it is clipped. Site 2 sends only signs.
+# Site 0 is broken from version 2 to 4, and at first wraps the sum. Site 2 sends only signs.
 UNUSUAL = """
 import sys, numpy as np, wardround
 site, random = int(sys.argv[1]), np.random.default_rng()
