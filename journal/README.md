@@ -284,7 +284,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Unequal weights kept a hospital out for good, and nothing said so](bug-unequal-weights.md)
 - [An honest heavy site could be left out of a version](bug-heavy-site-sits-out.md)
 - [A step of a float64 tensor is inexact or lost if it is too small for float32](bug-steps-below-float32.md)
-- [Colluding sites can stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [A patched agent could exceed its bound unseen](bug-hidden-boost.md)
 - [A forger could hide that a sum clipped honest sites](bug-forged-cut.md)
 - [After a lost sum that clipped a site, one hostile site could make a study wait for the root](bug-fixed-bounds-wait.md)

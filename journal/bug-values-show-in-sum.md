@@ -11,4 +11,4 @@ Signs with a strong weight decay, as Lion sends them, are such a grid too: with 
 
 **A census showed it too,** since a total of 0 leaves only one count for each hospital. Such a total is [now hidden](small-counts.md) from everyone but the node that unmasks.
 
-**The tests.** `values_that_only_one_site_moved_are_hidden` and `an_update_on_a_fine_grid_of_its_own_is_hidden_or_warned_of` in [`encoding/digits.rs`](../crates/core/secagg/tests/encoding/digits.rs).
+**The tests.** `values_that_only_one_site_moved_are_hidden` and `an_update_on_a_fine_grid_of_its_own_is_hidden_or_warned_of` in [`encoder/digits.rs`](../crates/core/encoding/tests/encoder/digits.rs).

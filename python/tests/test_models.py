@@ -93,7 +93,9 @@ def test_the_lora_example_learns_and_sends_about_its_adapter_each_round(alliance
     up = firewall.bytes_sent / 3 / rounds
     down = (firewall.bytes_received / 3 - whole) / (rounds - 1)
     print(f"model {whole}, adapter {adapter}, up {up:.0f}, down after round 1 {down:.0f}, AUROC {aurocs}")
-    assert adapter < up < 2.3 * adapter and adapter < down < 1.2 * adapter
+    words, proof = alliance.operate("status")["encoding"]["upload"]["bytes"], 170_000
+    print(words)
+    assert adapter < words < up < 2.3 * adapter + proof and adapter < down < 1.2 * adapter
 
 
 def test_local_tensors_stay_at_their_site_and_survive_its_reboot(alliance):

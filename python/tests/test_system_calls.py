@@ -242,5 +242,5 @@ def write_ahead_comes_first(study: Study, line: dict, calls: list[Call]) -> Iter
     reached_a_node = min(
         call.began for call in calls if upload in call.data and not call.path.is_relative_to(state)
     )
-    if not Disk(calls, reached_a_node).keeps(state, upload):
+    if not Disk(calls, reached_a_node).keeps(state / "memory", upload):
         yield f"{line['site']} sent its upload of round {line['round']} before it had recorded it"

@@ -29,15 +29,14 @@ pub fn few_valued_tensors(extents: &[Extent], trained: Trained) -> Vec<usize> {
     let (update, old): (Vec<Vec<f64>>, Vec<Vec<f64>>) = samples.unzip();
     let extents =
         Vec::from_iter(extents.iter().zip(&update).map(|(&it, sample)| Extent { len: sample.len(), ..it }));
-    let noises = noise::for_update(&extents, Trained { update: &update, base: &old }, |_| false);
+    let noises = noise::for_float32_update(&extents, Trained { update: &update, base: &old });
     let is_few_valued = |&tensor: &usize| {
         let (values, old) = (&update[tensor], &old[tensor]);
         // Any evenly spread words will do here, since nothing is sent.
         let random = (0u32..).map(|index| index.wrapping_mul(0x9e37_79b9));
         let noisy = values.iter().zip(old).zip(random);
-        let noisy: Vec<f64> = noisy
-            .map(|((&value, &old), random)| noises[tensor].in_range_of_float32().add(value, old, random))
-            .collect();
+        let noisy: Vec<f64> =
+            noisy.map(|((&value, &old), random)| noises[tensor].add(value, old, random)).collect();
         let few = if values.len() == SAMPLE { FEW } else { values.len() / VALUES_PER_MAGNITUDE };
         let is_judged = extents[tensor].is_real() && few > 0;
         is_judged && magnitudes(&noisy).min(new_magnitudes(&noisy, old)) <= few

@@ -8,13 +8,12 @@
 use wardround_plan::{Extent, Format, power_of_two};
 
 use crate::error::UpdateError;
-pub use crate::floats::{centred, greater};
-use crate::floats::{lesser, power_of_two_in};
+use crate::floats::{centred, greater, lesser, power_of_two_in};
 use crate::scan::{Chunk, Trained};
 
 /// The noise for one tensor of one update.
 #[derive(Clone, Copy)]
-pub struct Noise {
+pub(crate) struct Noise {
     spacing: Spacing,
     reach: f64,
     /// The relative step of the format in which the trainer gave the update itself.
@@ -37,13 +36,34 @@ const CONVINCING_ENDINGS: u32 = 4;
 /// Noise above this share of a tensor's update would spoil a mean of counts.
 const SPOILING_NOISE: f64 = 9.5e-4;
 
-/// The noise for each tensor: that of the coarsest format which its new values fill. `is_fine` says whether the trainer of a
-/// float64 tensor really works in float64.
-pub fn for_update(extents: &[Extent], trained: Trained, is_fine: impl Fn(usize) -> bool) -> Vec<Noise> {
+/// The relative step of a float32 and its remainder in float32, in which some trainers hand over a float64 tensor's update.
+const PAIR_EPSILON: f64 = power_of_two(-48);
+
+/// The noise for each tensor: that of the coarsest format which its new values fill.
+pub(crate) fn for_update(extents: &[Extent], trained: Trained) -> Vec<Noise> {
+    let own_epsilon = |tensor: usize| match extents[tensor].format {
+        Format::Float64 => own_epsilon(trained, tensor, extents[tensor].len),
+        _ => f32::EPSILON.into(),
+    };
+    with_own_epsilons(extents, trained, own_epsilon)
+}
+
+/// The same, as if every tensor's update had been handed over in float32.
+pub(crate) fn for_float32_update(extents: &[Extent], trained: Trained) -> Vec<Noise> {
+    with_own_epsilons(extents, trained, |_| f32::EPSILON.into())
+        .into_iter()
+        .map(Noise::in_range_of_float32)
+        .collect()
+}
+
+fn with_own_epsilons(extents: &[Extent], trained: Trained, own_epsilon: impl Fn(usize) -> f64) -> Vec<Noise> {
     let of_file = |(tensor, extent): (usize, &Extent)| {
-        let is_fine = extent.format == Format::Float64 && is_fine(tensor);
-        let own_epsilon = if is_fine { f64::EPSILON } else { f32::EPSILON.into() };
-        Noise { spacing: Spacing::of(extent.format), reach: extent.reach(), own_epsilon }
+        let noise = Noise {
+            spacing: Spacing::of(extent.format),
+            reach: extent.reach(),
+            own_epsilon: own_epsilon(tensor),
+        };
+        if noise.own_epsilon == PAIR_EPSILON { noise.in_range_of_float32() } else { noise }
     };
     let mut noises: Vec<Noise> = extents.iter().enumerate().map(of_file).collect();
     for coarse in [Format::Bfloat16, Format::Float16, Format::Float32].map(Spacing::of) {
@@ -67,33 +87,36 @@ pub fn for_update(extents: &[Extent], trained: Trained, is_fine: impl Fn(usize) 
     noises
 }
 
-/// Whether the trainer of a float64 tensor really works in float64. If its new values or its steps are all float32 numbers,
-/// they need that format's noise.
-pub(crate) fn is_finer_than_float32(trained: Trained, tensor: usize, len: usize) -> bool {
+/// The relative step of a float64 tensor's update. If its new values or its steps are all float32 numbers, they need that
+/// format's noise. If its steps are all the sum of two, the digits below those must be filled.
+fn own_epsilon(trained: Trained, tensor: usize, len: usize) -> f64 {
+    let remainder = |value: f64| value - f64::from(value as f32);
     let of_chunk = |chunk: &mut Chunk| {
-        let (mut has_fine_steps, mut has_fine_values) = (false, false);
+        let mut found = [false; 3];
         for (update, old) in moved(chunk) {
-            let slack = 2.0 * float64_step(old.abs() + update.abs());
-            let is_fine = |value: f64| (value - f64::from(value as f32)).abs() > slack;
-            has_fine_steps |= is_fine(update);
-            has_fine_values |= is_fine(old + update);
+            let slack = 2.0 * Spacing::of(Format::Float64).near(old.abs() + update.abs())
+                + PAIR_EPSILON * update.abs();
+            found[0] |= remainder(update).abs() > slack;
+            found[1] |= remainder(old + update).abs() > slack;
+            found[2] |= remainder(remainder(update)) != 0.0;
         }
-        (has_fine_steps, has_fine_values)
+        found
     };
     let found = trained.scan(tensor, len, of_chunk);
-    found.iter().any(|it| it.0) && found.iter().any(|it| it.1)
-}
-
-/// The gap between neighbouring float64 numbers near `value`.
-pub fn float64_step(value: f64) -> f64 {
-    Spacing::of(Format::Float64).near(value)
+    let [has_fine_steps, has_fine_values, is_finer_than_pairs] =
+        [0, 1, 2].map(|at| found.iter().any(|it| it[at]));
+    match (has_fine_steps && has_fine_values, is_finer_than_pairs) {
+        (false, _) => f32::EPSILON.into(),
+        (true, false) => PAIR_EPSILON,
+        (true, true) => f64::EPSILON,
+    }
 }
 
 /// Refuses an update whose noise would be more than the rounding of its trainer's own number format.
 ///
 /// That is so if the file is in half precision and the trainer's steps are far finer. It is also so if only whole numbers
 /// fill a coarser format than the file's. Those are counts, and not the work of a trainer in that format.
-pub fn check(extents: &[Extent], noises: &[Noise], trained: Trained) -> Result<(), UpdateError> {
+pub(crate) fn check(extents: &[Extent], noises: &[Noise], trained: Trained) -> Result<(), UpdateError> {
     let (mut in_half_precision, mut coarser_than_file) = (Vec::new(), Vec::new());
     for (tensor, (extent, noise)) in extents.iter().zip(noises).enumerate() {
         if noise.spacing.at_one > Spacing::of(extent.format).at_one {
@@ -120,8 +143,7 @@ pub fn check(extents: &[Extent], noises: &[Noise], trained: Trained) -> Result<(
 /// The expected norm of the noise in an update's floating-point tensors, over their own norm. It is `None` if none of them
 /// moved.
 pub fn relative_size(extents: &[Extent], trained: Trained) -> Option<f64> {
-    let noises =
-        for_update(extents, trained, |tensor| is_finer_than_float32(trained, tensor, extents[tensor].len));
+    let noises = for_update(extents, trained);
     let mut total = Sizes::default();
     for (tensor, (extent, noise)) in extents.iter().zip(noises).enumerate() {
         if extent.is_real() {
@@ -151,7 +173,7 @@ impl Noise {
 
     /// Adds `noise` to an element that moved, and holds it within its limit.
     #[inline(always)]
-    pub fn shift(self, update: f64, noise: f64) -> f64 {
+    fn shift(self, update: f64, noise: f64) -> f64 {
         if update == 0.0 { 0.0 } else { greater(lesser(update + noise, self.reach), -self.reach) }
     }
 
@@ -161,14 +183,14 @@ impl Noise {
         greater(self.spacing.near(old + update), power_of_two_in(update) * self.own_epsilon)
     }
 
-    /// Whether the update has the digits of a float64.
+    /// Whether the update has more digits than a float32.
     #[inline(always)]
-    pub fn is_fine(self) -> bool {
-        self.own_epsilon == f64::EPSILON
+    fn is_fine(self) -> bool {
+        self.own_epsilon < f32::EPSILON.into()
     }
 
     /// The same noise for an update that was handed over in float32, and so holds nothing smaller than that format does.
-    pub fn in_range_of_float32(mut self) -> Self {
+    fn in_range_of_float32(mut self) -> Self {
         self.spacing.least = self.spacing.least.max(Spacing::of(Format::Float32).least);
         self
     }
@@ -238,6 +260,6 @@ fn moved(chunk: &Chunk) -> impl Iterator<Item = (f64, f64)> {
 
 /// The step of the update itself, if the trainer has rounded it to float32.
 #[inline(always)]
-pub fn own_rounding(update: f64) -> f64 {
+fn own_rounding(update: f64) -> f64 {
     power_of_two_in(update) * f64::from(f32::EPSILON)
 }

@@ -36,7 +36,6 @@ pub struct UploadFormat {
 
 /// How a round's updates become integers.
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "a round has only one")]
 pub enum Encoder {
     Planned(Encoding),
     /// For a study with differential privacy. Its uploads have no size report, marks or metrics.

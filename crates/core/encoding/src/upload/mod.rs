@@ -81,8 +81,7 @@ impl Encoding {
         self.check_and_hash_sums(contribution.sums, &mut hasher)?;
         self.hash_units(weight, &mut hasher);
         let rounding_words = stream_of(&hasher);
-        let is_fine = |tensor: usize| noise::is_finer_than_float32(trained, tensor, extents[tensor].len);
-        let noises = noise::for_update(extents, trained, is_fine);
+        let noises = noise::for_update(extents, trained);
         noise::check(extents, &noises, trained)?;
 
         let measure = |(tensor, &noise): (usize, &Noise)| {
