@@ -197,7 +197,13 @@ impl Env {
 
     fn wipe_a_debtor(&mut self, aftermath: &mut Aftermath) -> Option<()> {
         self.history.events().find(|event| matches!(event, Event::InquestOpened { .. }))?;
-        self.wipe_site(1, aftermath);
+        let debtor = self.history.lines.iter().rev().find_map(|line| match &line.event {
+            Event::Sealed { sites, .. } => {
+                self.cast.number_of(sites.iter().find(|site| !self.is_liar(site))?)
+            }
+            _ => None,
+        })?;
+        self.wipe_site(debtor, aftermath);
         Some(())
     }
 

@@ -17,6 +17,7 @@ use crate::wiretap::{Answer, Answered, Subject};
 #[derive(Default)]
 struct Facts<'a> {
     revoked: BTreeMap<&'a Name, u64>,
+    convicted: BTreeMap<&'a Name, u64>,
     rounds: BTreeMap<u64, RoundFacts<'a>>,
 }
 
@@ -47,7 +48,7 @@ pub fn check(env: &Env) -> Finding {
         }
     }
     env.history.answers.iter().try_for_each(|answered| facts.judge(answered, env))?;
-    env.history.probes.iter().try_for_each(probe_was_refused)?;
+    env.history.probes.iter().try_for_each(|probe| probe_was_refused(probe, &facts))?;
     each_refusal_is_counted(env)?;
     outsiders_are_counted_exactly(env)
 }
@@ -67,6 +68,7 @@ impl<'a> Facts<'a> {
             let seq = line.seq;
             match &line.event {
                 Event::Alliance(AllianceEvent::Revoked { site, .. }) => _ = facts.revoked.insert(site, seq),
+                Event::Convicted { site, .. } => _ = facts.convicted.entry(site).or_insert(seq),
                 Event::Invited { round, sites, .. } => facts.round(*round).invited = (seq, sites),
                 Event::CohortFormed { round, context, .. } => {
                     facts.round(*round).context = Some((seq, *context))
@@ -99,6 +101,7 @@ impl<'a> Facts<'a> {
         let has_begun = |number| self.rounds.get(&number).filter(|round| round.invited.0 < lines);
         let mut reasons = vec![
             (Refusal::Revoked, holds(self.revoked.get(site))),
+            (Refusal::Convicted, holds(self.convicted.get(site))),
             (Refusal::WrongRound, has_begun(number).is_none() || has_begun(number + 1).is_some()),
         ];
         if let Some(round) = has_begun(number) {
@@ -156,7 +159,11 @@ impl<'a> Facts<'a> {
             Answer::Refused(reason, seq) => {
                 let then = seq.unwrap_or_default();
                 let is_true = match reason {
-                    Refusal::Revoked | Refusal::WrongRound | Refusal::NotInvited | Refusal::Late => {
+                    Refusal::Revoked
+                    | Refusal::Convicted
+                    | Refusal::WrongRound
+                    | Refusal::NotInvited
+                    | Refusal::Late => {
                         against(*lines_before).contains(&reason) || against(then).contains(&reason)
                     }
                     Refusal::WrongContext | Refusal::Withdrawn | Refusal::LeftOut => {
@@ -199,8 +206,9 @@ fn is_its_own(subject: &Subject, site: &Name, round: u64, env: &Env) -> bool {
     })
 }
 
-fn probe_was_refused(Probe { what, caller, owed, refusal, is_excused }: &Probe) -> Finding {
+fn probe_was_refused(Probe { what, caller, owed, refusal, is_excused }: &Probe, facts: &Facts) -> Finding {
     let is_right = match refusal {
+        Some(Refusal::Convicted) => facts.convicted.contains_key(caller),
         Some(reason) => owed.contains(reason) || OF_THE_CALLER.contains(reason),
         None => *is_excused,
     };

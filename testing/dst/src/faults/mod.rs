@@ -379,10 +379,11 @@ impl Env {
         self.ailments_mut(party).misled_by_clock = Ms::MAX;
     }
 
-    /// Never so many that the study could not finish, also once the last site's membership has ended.
+    /// Never so many that the study could not finish, also once the last site's membership has ended and a liar is shut out.
     fn revoke(&self, site: usize, aftermath: &mut Aftermath) -> bool {
         let mut lost = &aftermath.revoked | &[site].into();
         lost.extend(self.plan.membership_ends.map(|_| self.plan.sites - 1));
+        lost.extend((0..self.plan.sites).filter(|&site| self.lie_of(site).is_some()));
         let can_be_spared = lost.len() <= self.plan.sites - self.plan.quorum as usize;
         if can_be_spared {
             aftermath.revoked.insert(site);

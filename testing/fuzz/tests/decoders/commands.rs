@@ -9,11 +9,11 @@ use std::sync::LazyLock;
 
 use wardround_audit::Store;
 use wardround_disk::Disk;
-use wardround_fixtures::{CurrentStudy, operator, root, signed};
+use wardround_fixtures::{operator, root, signed};
 use wardround_identity::{NodeAddress, codec};
-use wardround_ledger::{Command, Decision, Entry, Inquiry, Ledger, Outcome};
+use wardround_ledger::{Command, Entry, Ledger, Outcome};
 use wardround_protocol::release::formats;
-use wardround_protocol::{NodeChange, Operation, Stage, Steering};
+use wardround_protocol::{NodeChange, Operation, Steering};
 use wardround_replica::MAX_COMMAND_BYTES;
 use wardround_samples::Maker;
 
@@ -30,24 +30,14 @@ struct Case {
 }
 
 /// The story's ledger after each entry, and one with an open inquest.
-static LEDGERS: LazyLock<Vec<Ledger>> = LazyLock::new(|| {
-    let mut ledger = STORY.ledgers[STORY.ledgers.len() - 2].clone();
-    assert_eq!(ledger.cursor().stage, Stage::Unmask);
-    let made: Inquiry = Maker::default().make();
-    let claim = *made.claims.values().next().unwrap();
-    let claims = (0..4u8).map(|index| (codec::decode(&[index]).unwrap(), claim)).collect();
-    let inquiry = Inquiry { after: codec::decode(&[1]).unwrap(), claims, ..made };
-    let (study, decision) = (ledger.study().unwrap().digest, Decision::Investigate(inquiry));
-    let command = Command::Decide { term: 1, study, round: 1, decision };
-    let lines = ledger.apply(&STORY.authority, Entry::new(NOW, command)).lines;
-    assert!(lines.iter().any(|line| line.contains("inquest_opened")));
-    STORY.ledgers.iter().cloned().chain([ledger]).collect()
-});
+static LEDGERS: LazyLock<Vec<Ledger>> =
+    LazyLock::new(|| STORY.ledgers.iter().chain([&STORY.inquest.ledger]).cloned().collect());
 
 static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     let mut maker = Maker::default();
     let made = (0..COMMANDS_MADE).flat_map(|_| about_the_story(&codec::encode(&authorized(maker.make()))));
-    let told = STORY.entries.iter().map(|entry| codec::encode(&entry.command));
+    let told =
+        STORY.entries.iter().map(|entry| &entry.command).chain(&STORY.inquest.commands).map(codec::encode);
     // The maker's change also removes a node, which the story's one replica does not allow.
     let add = Some(NodeAddress { id: 2, url: "https://a".into(), voter: false });
     let operation = Operation::ChangeNodes(NodeChange { add, remove: None });

@@ -86,7 +86,7 @@ fn no_safetensors_file_upsets_its_reader() {
     let read = |bytes: Vec<u8>| {
         let Ok(model) = Model::parse(bytes) else { return false };
         assert!(model.tensors().all(|(tensor, data)| tensor.byte_len() == data.len()));
-        model.check_finite().is_ok() && model.layout().most_upload_words() > 0
+        model.check_finite().is_ok()
     };
     let file = story::model().bytes().to_vec();
     fuzz("safetensors", Shape::Binary, std::slice::from_ref(&file), |bytes| read(bytes.to_vec()));

@@ -2,5 +2,6 @@
 
 mod commands;
 mod files;
+mod proven;
 mod story;
 mod wire;

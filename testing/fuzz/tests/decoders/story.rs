@@ -1,17 +1,20 @@
-//! One honest round between a real ledger and real sites, with all that passed between them.
+//! One honest round between a real ledger and real sites, with all that passed between them, and an inquest into it.
 
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_fixtures::{
-    CurrentStudy, START, ShareStore, UnmaskAtOnce, admit, authority, define, founding, root, start_study,
+    CurrentStudy, MaskedSum, START, ShareStore, UnmaskAtOnce, admit, authority, define, founding, root,
+    start_study,
 };
-use wardround_identity::{Digest, Role, SigningKey, Time};
+use wardround_identity::{Digest, Name, Role, Signed, SigningKey, Time};
 use wardround_ledger::{Authority, Batch, BootId, Command, Decision, Entry, Ledger};
-use wardround_model::{DType, Model, Tensor};
+use wardround_model::{DType, Model, Tensor, Update};
 use wardround_protocol::*;
-use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
+use wardround_secagg::Pass;
+use wardround_site::machine::{Effect, Identity, Input, Memory, Site};
 use wardround_trainer::Trained;
 
 pub static STORY: LazyLock<Story> = LazyLock::new(Story::play);
@@ -46,7 +49,24 @@ pub struct Story {
     pub lines: Vec<String>,
     /// At each stage: what the first site had stored, and all that it would hear after a reboot.
     pub site_events: Vec<(Memory, SiteEvents)>,
-    pub uploads: Vec<Outgoing>,
+    pub uploads: Vec<Sent>,
+    pub inquest: Inquest,
+}
+
+pub struct Sent {
+    pub upload: Signed<Upload>,
+    pub words: Bytes,
+    pub trailer: Bytes,
+}
+
+/// What would have happened in place of the saving, had a node flipped a bit of the sum.
+#[derive(Default)]
+pub struct Inquest {
+    /// Before any reply.
+    pub ledger: Ledger,
+    /// The decision that opens it, and the finding on each reply.
+    pub commands: Vec<Command>,
+    pub replies: Vec<(Name, Reply)>,
 }
 
 pub fn model() -> Model {
@@ -62,23 +82,35 @@ pub fn site(index: u8, memory: Memory) -> Site {
     Site::new(Identity { name, key: key(index), root: root().public() }, *CHARTER, memory, 100)
 }
 
-/// Steps a site, and trains and masks for it. Returns its other effects.
+/// Steps a site, and does its jobs. Returns its other effects.
 pub fn step(site: &mut Site, input: Input, rng: &mut StdRng) -> Vec<Effect> {
-    let perform = |effect| match effect {
-        Effect::Train(job) => {
-            let round = job.invitation().round;
-            let base = model();
-            let step =
-                |tensor: &Tensor| vec![if tensor.dtype.is_float() { 0.25 } else { 0.0 }; tensor.elements()];
-            let update = base.layout().tensors().iter().flat_map(step).collect();
-            let trained = Trained { update, remainders: [].into(), evaluation: None, local: None };
-            Err(Input::Trained { round, base, trained })
-        }
-        Effect::Mask(job) => Err(Input::Masked(job.run())),
-        other => Ok(other),
-    };
-    let effects = site.step(input, NOW, rng).into_iter().map(perform);
-    effects.flat_map(|next| next.map_or_else(|input| step(site, input, rng), |effect| vec![effect])).collect()
+    let mut others = Vec::new();
+    for effect in site.step(input, NOW, rng) {
+        let result = match effect {
+            Effect::Train(job) => trained(job.invitation().round),
+            Effect::Prepare(job) => job.run(rng),
+            Effect::Mask(job) => job.run(),
+            Effect::Prove(job) => job.run(rng),
+            Effect::Reply(job) => {
+                others.extend(job.run(rng).map(|replied| Effect::Send(SiteMessage::Reply(replied.reply))));
+                continue;
+            }
+            other => {
+                others.push(other);
+                continue;
+            }
+        };
+        others.extend(step(site, result, rng));
+    }
+    others
+}
+
+fn trained(round: u64) -> Input {
+    let base = model();
+    let step = |tensor: &Tensor| vec![if tensor.dtype.is_float() { 0.25 } else { 0.0 }; tensor.elements()];
+    let update =
+        Update::from_flat(base.layout(), &Vec::from_iter(base.layout().tensors().iter().flat_map(step)));
+    Input::Trained { round, base, trained: Trained { update, evaluation: None, local: None } }
 }
 
 impl Story {
@@ -92,16 +124,17 @@ impl Story {
             story.decide(decision);
             story.tell(&mut sites, &mut rng);
         }
-        let uploads = story.uploads.iter().map(|outgoing| outgoing.upload.clone()).collect();
+        let (round, format) = (story.ledger().round().unwrap(), story.format());
+        let verify =
+            |sent: &Sent| round.proof_check(&format, &sent.upload).unwrap().verify(&sent.trailer).unwrap();
+        let uploads = story.uploads.iter().map(verify).collect();
         let batch = Batch {
-            were_admitted: false,
             study: story.study.charter.body.digest(),
             round: 1,
             maker: BOOT_ID,
             serial: 0,
             parent: None,
             uploads,
-            projections: vec![Default::default(); story.uploads.len()],
             storing_nodes: vec![BOOT_ID],
         };
         let batches = vec![batch.id()];
@@ -113,8 +146,10 @@ impl Story {
             batches,
         });
         story.tell(&mut sites, &mut rng);
-        story.decide(Decision::Open(Default::default()));
+        let first_pass = story.ledger().unmasking_after(Pass::Reports).unwrap();
+        story.decide(first_pass.unmask_reports(&story.sum(), &model()));
         story.tell(&mut sites, &mut rng);
+        story.hold_inquest(&mut sites, &mut rng);
         story.save();
         story
     }
@@ -123,7 +158,7 @@ impl Story {
         let Definition { charter, settings, first_model } = define(STUDY, &model(), NOW);
         let study =
             NewStudy { charter: root().sign(charter), settings, first_model: first_model.bytes().clone() };
-        let (entries, lines, site_events, uploads) = Default::default();
+        let (entries, lines, site_events, uploads, inquest) = Default::default();
         Self {
             authority: authority(),
             study,
@@ -133,6 +168,7 @@ impl Story {
             lines,
             site_events,
             uploads,
+            inquest,
         }
     }
 
@@ -164,21 +200,59 @@ impl Story {
                         sender.clone(),
                         message,
                     )),
-                    Effect::Upload(outgoing) => self.uploads.push(outgoing),
+                    Effect::Upload(outgoing) => {
+                        let (upload, words) = (outgoing.upload, outgoing.words.unwrap());
+                        self.uploads.push(Sent { upload, words, trailer: Bytes::new() });
+                    }
+                    Effect::Trailer { bytes, .. } => self.uploads.last_mut().unwrap().trailer = bytes,
                     _ => {}
                 }
             }
         }
     }
 
+    fn hold_inquest(&mut self, sites: &mut [(Site, Memory)], rng: &mut StdRng) {
+        let (mut ledger, mut sum) = (self.ledger().clone(), self.sum());
+        sum.words[0] ^= 1;
+        let decision = ledger.unmasking().unwrap().unmask_updates(&sum, &model(), None).err().unwrap();
+        let command = Command::Decide { term: 1, study: *CHARTER, round: 1, decision };
+        ledger.apply(&self.authority, Entry::new(NOW, command.clone()));
+        self.inquest.commands.push(command);
+        for (index, (site, stored)) in sites.iter_mut().enumerate() {
+            let sender: Name = format!("site-{index}").parse().unwrap();
+            let site_events = ledger.site_events(&sender, site.poll()).unwrap();
+            self.site_events.extend((index == 0).then(|| (stored.clone(), site_events.clone())));
+            for effect in step(site, Input::SiteEvents(site_events), rng) {
+                if let Effect::Send(SiteMessage::Reply(reply)) = effect {
+                    self.inquest.commands.push(examine(&ledger, &sender, &reply).unwrap());
+                    self.inquest.replies.push((sender.clone(), reply));
+                }
+            }
+        }
+        assert!(matches!(self.inquest.replies[..], [(_, Reply::Answer(_)), _, _, _]));
+        self.inquest.ledger = ledger;
+    }
+
+    /// A ledger whose round takes uploads.
+    pub fn at_intake(&self) -> &Ledger {
+        self.ledgers.iter().find(|ledger| ledger.cursor().stage == Stage::Upload).unwrap()
+    }
+
+    pub fn format(&self) -> UploadFormat {
+        self.at_intake().round().unwrap().format(model().layout()).unwrap()
+    }
+
+    fn sum(&self) -> MaskedSum {
+        let (format, mut sum) = (self.format(), MaskedSum::default());
+        for Sent { upload, words, trailer } in &self.uploads {
+            sum.add(&format, &upload.body.site, &[&words[..], trailer].concat());
+        }
+        sum
+    }
+
     fn save(&mut self) {
-        let words = |outgoing: &Outgoing| -> Vec<u32> {
-            outgoing.rest(0).unwrap().as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)).collect()
-        };
-        let uploads: Vec<_> = self.uploads.iter().map(words).collect();
-        let sums: Vec<_> = uploads.iter().map(Vec::as_slice).collect();
         let mut new =
-            self.ledger().unmasking().unwrap().unmask_updates(&sums, &model(), None).ok().unwrap().new;
+            self.ledger().unmasking().unwrap().unmask_updates(&self.sum(), &model(), None).unwrap().new;
         new.storing_nodes = vec![BOOT_ID];
         self.decide(Decision::Save(new));
         assert_ne!(self.ledger().study().unwrap().newest().hash, Digest::of(model().bytes()));
@@ -201,6 +275,11 @@ impl Story {
     }
 }
 
-fn key(index: u8) -> SigningKey {
+/// What a node would propose for this reply.
+pub fn examine(ledger: &Ledger, sender: &Name, reply: &Reply) -> Option<Command> {
+    ledger.study()?.examination(sender, reply).ok()??.run().ok()
+}
+
+pub fn key(index: u8) -> SigningKey {
     SigningKey::from_seed([index; 32])
 }

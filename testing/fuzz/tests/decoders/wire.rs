@@ -25,7 +25,7 @@ fn no_message_from_a_site_upsets_a_node_at_any_stage() {
     fuzz_value("site message", &messages, |message| {
         STORY.ledgers.iter().for_each(|ledger| _ = ledger.screen(&sender, &message));
     });
-    let uploads: Vec<_> = STORY.uploads.iter().map(|outgoing| outgoing.upload.clone()).collect();
+    let uploads: Vec<_> = STORY.uploads.iter().map(|sent| sent.upload.clone()).collect();
     fuzz_value("offer", &uploads, |upload| {
         let is_welcome =
             STORY.ledgers.iter().rev().step_by(4).any(|ledger| ledger.admit(&upload, NOW).is_ok());
@@ -122,7 +122,7 @@ fn commands<T>(pick: impl Fn(&Command) -> Option<T>) -> Vec<T> {
 }
 
 /// Mutates the bytes. Then mutates the values, written as text, so that every field is reached in a valid encoding.
-fn fuzz_value<T: Serialize + DeserializeOwned>(name: &str, values: &[T], mut take: impl FnMut(T)) {
+pub fn fuzz_value<T: Serialize + DeserializeOwned>(name: &str, values: &[T], mut take: impl FnMut(T)) {
     let seeds: Vec<_> = values.iter().map(codec::encode).collect();
     fuzz(name, Shape::Binary, &seeds, |bytes| codec::decode(bytes).map(&mut take).is_ok());
     let ron = ron::Options::default().with_default_extension(Extensions::UNWRAP_NEWTYPES);
