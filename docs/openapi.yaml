@@ -551,7 +551,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/batch:
     get:
-      summary: A range of a sum of masked updates
+      summary: A range of a batch's bytes, which are its sum of masked words and then each upload's commitments
       tags: [peer]
       x-roles: [node]
       parameters:
@@ -560,7 +560,7 @@ paths:
         - {name: end, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
       responses:
         "200":
-          description: Its words.
+          description: Those bytes.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "404": {$ref: "#/components/responses/Missing"}
@@ -576,8 +576,8 @@ paths:
         - {name: parent, in: query, schema: {$ref: "#/components/schemas/Hash"}}
         - {name: maker_nonce, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - {name: serial, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-        - {name: words, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-      requestBody: {description: "Its words.", content: {application/octet-stream: {}}}
+        - {name: bytes, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      requestBody: {description: "Its bytes.", content: {application/octet-stream: {}}}
       responses:
         "200":
           description: The `BootId` that promises to.
@@ -597,7 +597,8 @@ paths:
         - {name: context, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
         - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
         - {name: signature, in: query, required: true, schema: {type: string}}
-        - {name: len, in: query, required: true, description: "The length of the whole upload.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: word_bytes, in: query, required: true, description: "The length of its words.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: len, in: query, required: true, description: "The length of the whole upload, with its trailer.", schema: {$ref: "#/components/schemas/Count"}}
         - {name: offset, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
       requestBody: {description: "Some of the upload's bytes, from `offset` on.", content: {application/octet-stream: {}}}
       responses:
@@ -608,13 +609,13 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/unmask_range:
     post:
-      summary: Have the node add up a range of the sealed batches, and remove its masks
+      summary: Have the node add up some rows of the sealed batches, unmask them and check them against their commitments
       tags: [peer]
       x-roles: [node]
       requestBody: {description: "A `Part`.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: That range of the sum.
+          description: A `RangeOutcome`, which has those rows of the sum, or names one that fails its check.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}

@@ -84,7 +84,7 @@ pub fn site(index: u8, memory: Memory) -> Site {
 
 /// Steps a site, and does its jobs. Returns its other effects.
 pub fn step(site: &mut Site, input: Input, rng: &mut StdRng) -> Vec<Effect> {
-    let mut others = Vec::new();
+    let (mut others, mut results) = (Vec::new(), Vec::new());
     for effect in site.step(input, NOW, rng) {
         let result = match effect {
             Effect::Train(job) => trained(job.invitation().round),
@@ -100,8 +100,9 @@ pub fn step(site: &mut Site, input: Input, rng: &mut StdRng) -> Vec<Effect> {
                 continue;
             }
         };
-        others.extend(step(site, result, rng));
+        results.push(result);
     }
+    others.extend(results.into_iter().flat_map(|result| step(site, result, rng)));
     others
 }
 
@@ -277,7 +278,7 @@ impl Story {
 
 /// What a node would propose for this reply.
 pub fn examine(ledger: &Ledger, sender: &Name, reply: &Reply) -> Option<Command> {
-    ledger.study()?.examination(sender, reply).ok()??.run().ok()
+    ledger.examination(sender, reply).ok()??.run().ok()
 }
 
 pub fn key(index: u8) -> SigningKey {
