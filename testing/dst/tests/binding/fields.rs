@@ -41,7 +41,7 @@ impl Survey {
         message: &T,
         occasion: &str,
     ) -> Vec<Change<T>> {
-        let whole = serde_json::to_value(message).unwrap();
+        let whole = to_value(message);
         let mut spots = Vec::new();
         walk(Spot { field: String::new(), pointer: String::new(), value: &whole }, &mut spots);
         spots.iter().for_each(|spot| self.note(spot));
@@ -56,7 +56,7 @@ impl Survey {
             let with = |other: Value| {
                 let mut copy = whole.clone();
                 *copy.pointer_mut(&pointer).unwrap() = other;
-                serde_json::from_value::<T>(copy)
+                from_value::<T>(&copy)
             };
             let variants = with(json!("?")).err().map(|error| variants_in(&error)).unwrap_or_default();
             self.expected.extend(variants.iter().map(|variant| format!("{field}.{variant}")));
@@ -103,6 +103,27 @@ pub fn unit_variants<T: DeserializeOwned>() -> Vec<T> {
     names.into_iter().map(|name| serde_json::from_value(name.into()).unwrap()).collect()
 }
 
+/// A proof's limits have up to 124 bits, and a [`Value`] holds 64. So wider numbers become texts that begin with this.
+const WIDE: &str = "wide ";
+
+fn to_value(message: &impl Serialize) -> Value {
+    let quote = |piece: &str| {
+        let (number, end) = piece.split_at(piece.len() - 1);
+        let is_wide = number.parse::<u128>().is_ok_and(|it| it > u64::MAX.into());
+        if is_wide { format!("\"{WIDE}{number}\"{end}") } else { piece.into() }
+    };
+    let text = serde_json::to_string(message).unwrap();
+    serde_json::from_str(&String::from_iter(text.split_inclusive(['[', ',', ':', ']', '}']).map(quote)))
+        .unwrap()
+}
+
+fn from_value<T: DeserializeOwned>(value: &Value) -> serde_json::Result<T> {
+    let (text, start) = (value.to_string(), format!("\"{WIDE}"));
+    let mut pieces = text.split(&start);
+    let first = pieces.next().unwrap().to_owned();
+    serde_json::from_str(&pieces.fold(first, |text, piece| text + &piece.replacen('"', "", 1)))
+}
+
 fn walk<'a>(spot: Spot<'a>, spots: &mut Vec<Spot<'a>>) {
     let Spot { field, pointer, value } = &spot;
     let mut enter = |step: String, ring_index: &dyn ToString, value| {
@@ -147,8 +168,9 @@ fn others_than(value: &Value) -> Vec<Value> {
             Some(whole) => vec![json!(whole.wrapping_add(1)), json!(whole / 2)],
             None => vec![json!(it.as_f64().unwrap() / 2.0), json!(it.as_i64().unwrap_or(0) + 1)],
         },
-        // An inquest's check of the update has one of two names.
-        Value::String(text) if text == "length" => vec![json!("none")],
+        Value::String(text) if text.starts_with(WIDE) => {
+            vec![json!(format!("{WIDE}{}", text[WIDE.len()..].parse::<u128>().unwrap() - 1))]
+        }
         // The first keeps hexadecimal valid, and the second keeps JSON valid.
         Value::String(text) => {
             let first = if text.starts_with('a') { 'b' } else { 'a' };

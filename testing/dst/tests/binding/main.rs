@@ -59,15 +59,15 @@ const HARMLESS: &[&str] = &[
     // Any list will do that holds a threshold of true signatures by distinct holders.
     ".events[].Endorsed.signatures",
     ".events[].Opened.signatures",
-    ".pending_proofs.proof_requests[].endorsement.signatures",
+    ".pending_questions.questions[].endorsement.signatures",
     // These say which secrets of earlier rounds to keep, and which checked questions to answer now.
-    ".pending_proofs",
-    ".pending_proofs.digest",
-    ".pending_proofs.rounds",
-    ".pending_proofs.rounds[]",
-    ".pending_proofs.proof_requests",
-    ".pending_proofs.proof_requests[].disputes",
-    ".pending_proofs.proof_requests[].wants_answer",
+    ".pending_questions",
+    ".pending_questions.digest",
+    ".pending_questions.rounds",
+    ".pending_questions.rounds[]",
+    ".pending_questions.questions",
+    ".pending_questions.questions[].dispute",
+    ".pending_questions.questions[].wants_answer",
 ];
 
 static STUDY: LazyLock<Vec<Recording>> = LazyLock::new(Recording::of_honest_sites);
@@ -104,7 +104,7 @@ fn every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless() {
     assert_eq!(&ignored - &harmless, [].into(), "check or bind these, or add them to HARMLESS with a reason");
     assert_eq!(&harmless - &ignored, [].into(), "remove these from HARMLESS");
     // A site cannot tell these from the truth, so they show that the careful lies get as far as an upload.
-    let unknowable = [".events[].Invited.base.hash", ".events[].Placement.context.calibration.strict_mode"];
+    let unknowable = [".events[].Invited.base.hash", ".events[].Placement.context.plan.has_safe_widths"];
     assert!(fields_with(Outcome::Noise).is_superset(&unknowable.into()));
 }
 

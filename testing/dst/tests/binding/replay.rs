@@ -1,14 +1,15 @@
 //! Records what the sites of a short study hear, and tells what becomes of a site's uploads if it hears something else.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wardround_fixtures::{CurrentStudy, zeros};
-use wardround_identity::Digest;
-use wardround_model::UpdateLimits;
-use wardround_protocol::{CapPermit, KeepUp, Restoration, SiteEvent, SiteEvents, Stage, Steering};
-use wardround_secagg::RingIndex;
-use wardround_secagg::encoding::{Calibration, Weights};
+use wardround_model::{Trained, Update};
+use wardround_protocol::{
+    CapPermit, Charter, KeepUp, Placement, Restoration, SiteEvent, SiteEvents, Stage, Steering,
+};
+use wardround_secagg::Secrets;
 use wardround_site::machine::{Effect, Input, TrainJob};
+use wardround_words::Words;
 
 use crate::alliance::{Alliance, ELEMENTS};
 use crate::hospital::Hospital;
@@ -31,7 +32,7 @@ pub enum Outcome {
 pub struct Recording {
     pub site_events: Vec<SiteEvents>,
     number: usize,
-    approved: Digest,
+    charter: Charter,
     truth: Run,
 }
 
@@ -39,7 +40,7 @@ pub struct Recording {
 #[derive(Default)]
 struct Run {
     jobs: Vec<TrainJob>,
-    /// By round. Each is less its self mask and histogram mask, which the coordinator learns for every counted site.
+    /// By round. Each is less its self mask and report mask, which the coordinator learns for every counted site.
     uploads: BTreeMap<u64, Vec<u32>>,
     has_caught_a_lie: bool,
 }
@@ -48,57 +49,48 @@ const HOSTILE: usize = 0;
 
 impl Recording {
     /// A study in which sites hear every kind of notice. One site spoils a round and lies in the inquest, so that
-    /// there are proof requests and disputes too. Later rounds give whatever a site heard a chance to change an upload.
+    /// there are questions and disputes too. Later rounds give whatever a site heard a chance to change an upload.
     pub fn of_honest_sites() -> Vec<Self> {
-        const STUDY: &str = "invite = 5\nquorum = 4\ncolluders = 1\nspot_check_rate = 0\n";
+        const STUDY: &str = "invite = 5\nquorum = 4\ncolluders = 1\n";
         let mut alliance = Alliance::new(7, STUDY);
         alliance.save(1);
         alliance.plot = Plot::new([HOSTILE], Garbage::Noise, Defence::FalseEdge);
-        // A proof would draw on the site's random numbers, and a replay makes none.
-        alliance.plot.trusts_honest_proofs = true;
         alliance.run_until(|alliance| !alliance.convicted().is_empty());
         alliance.save(2);
 
         // Only a study that clips to the median tells its sites one.
         let mut with_median = Alliance::new(5, &format!("{STUDY}clip_norm = 'median'"));
-        with_median.plot.trusts_honest_proofs = true;
-        with_median.steer(Steering::SpotCheck);
+        with_median.flips = 2;
         with_median.save(2);
-
-        // Only a large model has packings, and is too slow to replay so often. A small one's sites must bind them too.
-        let mut with_packings = Alliance::new(5, STUDY);
-        let mut calibration = serde_json::to_value(Calibration::default()).unwrap();
-        calibration["packings"] = serde_json::json!([{ "bound": 80, "spread": 1, "fineness": 40 }]);
-        calibration["precision"] =
-            serde_json::json!({ "more_limbs": [1], "refusals": 1, "held_versions": 0 });
-        with_packings.learns = Some(serde_json::from_value(calibration).unwrap());
-        with_packings.save(1);
-        with_packings.plot.trusts_honest_proofs = true;
-        with_packings.steer(Steering::SpotCheck);
-        with_packings.save(2);
 
         // Only a study that has gone back lists its returns.
         let mut gone_back = Alliance::new(5, STUDY);
-        gone_back.plot.trusts_honest_proofs = true;
         let (study, root) = (gone_back.study(), wardround_fixtures::root());
         gone_back.steer(Steering::Restore(root.sign(Restoration { study, from_version: 0, version: 1 })));
-        gone_back.steer(Steering::SpotCheck);
+        gone_back.flips = 1;
         gone_back.save(2);
 
         // Only a study whose cap on weights is below the charter's least shows its sites the root's permit.
         let mut capped = Alliance::new(5, &format!("{STUDY}least_weight_cap = 20"));
-        capped.plot.trusts_honest_proofs = true;
         capped.hospitals[HOSTILE].step(Input::Samples(5000));
         capped.steer(Steering::AllowCap(root.sign(CapPermit { study: capped.study(), least_weight_cap: 5 })));
-        capped.steer(Steering::SpotCheck);
+        capped.flips = 1;
         capped.save(2);
-        [alliance, with_median, with_packings, gone_back, capped].into_iter().flat_map(Self::of).collect()
+
+        // Only a study with noise has a rotation. Its noise is zero here, so that a replay draws the same.
+        const PRIVACY: &str =
+            "[privacy]\nunit = 'hospital'\nepsilon = 1e4\ndelta = 1e-6\nclip = 0.1\nuploads = 5\n";
+        let mut noised = Alliance::new(5, &format!("{STUDY}{PRIVACY}"));
+        noised.hospitals.iter_mut().for_each(|site| site.sample = |_| 0);
+        noised.flips = 1;
+        noised.save(1);
+        [alliance, with_median, gone_back, capped, noised].into_iter().flat_map(Self::of).collect()
     }
 
     fn of(alliance: Alliance) -> Vec<Self> {
         // The ledger gives this advice only for a larger model.
         let advice = KeepUp { base: alliance.ledger.study().unwrap().newest(), after_ms: 250 };
-        let approved = alliance.ledger.study().unwrap().charter.body.digest();
+        let charter = &alliance.ledger.study().unwrap().charter.body;
         let record = |(number, hospital): (usize, Hospital)| {
             let mut site_events = hospital.heard;
             let first =
@@ -108,9 +100,10 @@ impl Recording {
             first.other_studies.push(("stroke".parse().unwrap(), Default::default()));
             first.charter = vec![1, 2];
             let truth =
-                run(number, approved, site_events.iter().cloned().map(Input::SiteEvents).collect(), |_| true);
-            assert!(!truth.has_caught_a_lie && truth.uploads.keys().eq(hospital.secrets.keys()));
-            Self { site_events, number, approved, truth }
+                run(number, charter, site_events.iter().cloned().map(Input::SiteEvents).collect(), |_| true);
+            let placed = site_events.iter().flat_map(placements).map(|it| &it.context.round);
+            assert!(!truth.has_caught_a_lie && truth.uploads.keys().eq(BTreeSet::from_iter(placed)));
+            Self { site_events, number, charter: charter.clone(), truth }
         };
         alliance
             .hospitals
@@ -123,13 +116,13 @@ impl Recording {
 
     /// The trainer here is as easy to steer as any can be: it submits zero if its job differs at all from the true one.
     pub fn replay(&self, story: Vec<Input>) -> Outcome {
-        self.judge(&run(self.number, self.approved, story, |job| self.truth.jobs.contains(job)))
+        self.judge(&run(self.number, &self.charter, story, |job| self.truth.jobs.contains(job)))
     }
 
     pub fn replay_with_idle_trainer(&self) -> Outcome {
         self.judge(&run(
             self.number,
-            self.approved,
+            &self.charter,
             self.site_events.iter().cloned().map(Input::SiteEvents).collect(),
             |_| false,
         ))
@@ -151,45 +144,41 @@ impl Recording {
 }
 
 /// A site with the same number draws the same secrets and the same updates as it did in the study.
-fn run(number: usize, approved: Digest, story: Vec<Input>, trains_on: impl Fn(&TrainJob) -> bool) -> Run {
-    let (mut site, model, mut run) = (Hospital::new(number, approved), zeros(ELEMENTS), Run::default());
-    let (mut inputs, mut ring_indices) = (VecDeque::from(story), BTreeMap::new());
-    // The number of size histograms depends only on the model.
-    let histograms = model
-        .layout()
-        .encoding(&UpdateLimits::uniform(1.0), &Default::default(), Weights::of([1]))
-        .unwrap()
-        .histogram_words()
-        .len();
+fn run(number: usize, charter: &Charter, story: Vec<Input>, trains_on: impl Fn(&TrainJob) -> bool) -> Run {
+    let (mut site, model, mut run) =
+        (Hospital::new(number, charter.digest()), zeros(ELEMENTS), Run::default());
+    (site.charter, site.sample) = (Some(charter.clone()), |_| 0);
+    let (mut inputs, mut placed) = (VecDeque::from(story), BTreeMap::new());
     while let Some(input) = inputs.pop_front() {
-        ring_indices.extend(ring_indices_in(&input));
+        if let Input::SiteEvents(site_events) = &input {
+            placed.extend(placements(site_events).map(|it| (it.context.digest(), it.clone())));
+        }
         for effect in site.step(input) {
             match effect {
                 Effect::Train(job) => {
                     let mut result = site.train(job.invitation().round, &model);
-                    if let Input::Trained { trained, .. } = &mut result
+                    if let Input::Trained { trained: Trained { update, .. }, .. }
+                    | Input::Noised { update: Some(update), .. } = &mut result
                         && !trains_on(&job)
                     {
-                        trained.update.fill(0.0);
+                        *update = Update::zeros(model.layout());
                     }
                     run.jobs.push(job);
                     inputs.push_front(result);
                 }
-                Effect::Mask(job) => inputs.push_front(Input::Masked(job.run())),
+                Effect::DrawNoise(job) => inputs.push_front(site.draw_noise(job)),
+                Effect::Mask(job) => inputs.push_front(job.run()),
                 Effect::Upload(outgoing) => {
-                    let (upload, bytes) = (outgoing.upload.body, outgoing.bytes.unwrap());
-                    let mut words: Vec<_> =
-                        bytes.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it)).collect();
-                    let secrets = site.stored.secrets().unwrap();
-                    let own = secrets.own_masks(
-                        upload.context.as_bytes(),
-                        ring_indices[&upload.round],
-                        words.len() - histograms,
+                    let (upload, secrets) = (outgoing.upload.body, site.stored.secrets().unwrap());
+                    let words = without_own_masks(
+                        &outgoing.words.unwrap(),
+                        &placed[&upload.context],
+                        charter,
+                        secrets,
                     );
-                    own.negated().apply(0, &mut words);
                     run.uploads.insert(upload.round, words);
                 }
-                Effect::Caught { .. } | Effect::CannotProve { .. } => run.has_caught_a_lie = true,
+                Effect::Caught { .. } | Effect::CannotAnswer { .. } => run.has_caught_a_lie = true,
                 _ => {}
             }
         }
@@ -197,18 +186,30 @@ fn run(number: usize, approved: Digest, story: Vec<Input>, trains_on: impl Fn(&T
     run
 }
 
-/// The round and the place of each placement in an input.
-fn ring_indices_in(input: &Input) -> Vec<(u64, RingIndex)> {
-    let Input::SiteEvents(site_events) = input else { return Vec::new() };
-    let ring_index = |event: &SiteEvent| match event {
-        SiteEvent::Placement(placement) => Some((placement.context.round, placement.own.ring_index)),
-        _ => None,
-    };
-    site_events.events.iter().filter_map(ring_index).collect()
+fn placements(site_events: &SiteEvents) -> impl Iterator<Item = &Placement> {
+    site_events
+        .events
+        .iter()
+        .filter_map(|event| if let SiteEvent::Placement(it) = event { Some(it) } else { None })
+}
+
+/// The upload's bytes, four at a time, under its pairwise masks alone.
+fn without_own_masks(bytes: &[u8], placement: &Placement, charter: &Charter, secrets: &Secrets) -> Vec<u32> {
+    let format = placement.context.format(zeros(ELEMENTS).layout(), charter).unwrap();
+    let own = secrets.masks(placement.context.digest().as_bytes(), placement.own.ring_index, &[]).unwrap();
+    let (masker, mut rest) = (own.masker(format.layout()), Vec::new());
+    for (index, row) in format.rows().map(|index| (index, format.row(index))) {
+        let mut words = format.words(index, &bytes[row.bytes.start as usize..row.bytes.end as usize]);
+        let mut mask = Words::zeros(row.width, row.len);
+        masker.apply(index, &mut mask);
+        words.subtract(&mask);
+        rest.extend(words.as_bytes());
+    }
+    rest.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it)).collect()
 }
 
 /// Whether the words' top four bits take each value about equally often, to within eight standard deviations.
-/// Those of an encoded update are nearly all 0 or 15.
+/// Those of an encoded update are far more often 0 or 15.
 fn is_noise(words: impl ExactSizeIterator<Item = u32>) -> bool {
     let (mean, mut counts) = (words.len() / 16, [0usize; 16]);
     words.for_each(|word| counts[word as usize >> 28] += 1);

@@ -19,7 +19,7 @@ pub type Edge = [u8; 32];
 /// The point `O`, which commits to one row of those masks of a site that unmasking opened. The log keeps it, so that
 /// an inquest needs no seeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpenedMasks(#[serde(with = "hex")] pub(super) [u8; 32]);
+pub struct OpenedMasks(pub(super) [u8; 32]);
 
 impl Question {
     /// For a node. `opened` has the seeds of one counted site that unmasking opened. There is no result if they are of
