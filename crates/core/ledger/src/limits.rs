@@ -7,7 +7,7 @@ use std::io::{self, Write};
 
 use wardround_identity::{NodeAddress, codec};
 use wardround_protocol::release::formats;
-use wardround_protocol::{Line, NodeChange, Operation, Steering};
+use wardround_protocol::{Line, NodeChange, Operation, Packed, Steering};
 
 use crate::{Command, Decision, Entry, Rejection};
 
@@ -43,13 +43,7 @@ impl Command {
     /// Audit lines are JSON, which can be many times longer than the command's own encoding.
     fn check_length(&self, room: usize) -> Result<(), String> {
         // These can be long or are frequent, but each of their lines holds only one site's name and what it signed.
-        if matches!(
-            self,
-            Self::Site { .. }
-                | Self::Batch(_)
-                | Self::Stored { .. }
-                | Self::Decide { decision: Decision::BlameDealers(_), .. }
-        ) {
+        if matches!(self, Self::Site { .. } | Self::Batch(_) | Self::Stored { .. }) {
             return Ok(());
         }
         let written = match self {
@@ -58,6 +52,10 @@ impl Command {
                 decision: Decision::Open(_) | Decision::Repeat { .. } | Decision::Investigate(_),
                 ..
             } => Ok(()),
+            // Each dealer's evidence has a line of its own.
+            Self::Decide { decision: Decision::BlameDealers(evidence), .. } => {
+                evidence.iter().try_for_each(|wrong| serde_json::to_writer(Room(room), &Packed::from(wrong)))
+            }
             Self::Decide { decision: Decision::Save(new), .. } => {
                 serde_json::to_writer(Room(room), &new.metrics)
             }
