@@ -12,12 +12,15 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 
-/// A proof's statement is refused unless its limits match its layout, so it is given in its encoding: one run of two
-/// words of 8 bits, no size report, and a public limit of 4.
-const STATEMENT: (&str, &[u8]) = (
-    "(wardround_proofs::layout::Layout, wardround_proofs::statement::Limits)",
-    &[1, 1, 2, 8, 8, 1, 0, 1, 1, 4],
-);
+/// Types that refuse the fixed values, each with the encoding of a value that it takes. The layout has one run of two words
+/// of 8 bits and no size report, and the statement adds a public limit of 4.
+const GIVEN: [(&str, &[u8]); 2] = [
+    ("wardround_proofs::layout::Recipe", &[1, 1, 2, 8, 8, 1, 0]),
+    (
+        "(wardround_proofs::layout::Layout, wardround_proofs::statement::Limits)",
+        &[1, 1, 2, 8, 8, 1, 0, 1, 1, 4],
+    ),
+];
 
 #[derive(Default)]
 pub struct Maker {
@@ -152,8 +155,8 @@ impl<'de> Deserializer<'de> for &mut Maker {
 
     fn deserialize_tuple<V: Visitor<'de>>(self, left: usize, visitor: V) -> Result<V::Value, Error> {
         self.note::<V::Value>();
-        if type_name::<V::Value>() == STATEMENT.0 {
-            let mut given = postcard::Deserializer::from_bytes(STATEMENT.1);
+        if let Some((_, bytes)) = GIVEN.iter().find(|(name, _)| *name == type_name::<V::Value>()) {
+            let mut given = postcard::Deserializer::from_bytes(bytes);
             return (&mut given).deserialize_tuple(left, visitor).map_err(Error::custom);
         }
         visitor.visit_seq(Entries { maker: self, left })

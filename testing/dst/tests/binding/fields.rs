@@ -73,8 +73,10 @@ impl Survey {
                     self.seen.extend(other.as_str().map(|variant| format!("{field}.{variant}")));
                 }
             }
+            // A statement with another number of classes, and as many limits as before, cannot even be read.
+            let is_fixed = field.ends_with(".statement[].classes");
             assert!(
-                !is_plain || !messages.is_empty(),
+                !is_plain || is_fixed || !messages.is_empty(),
                 "teach `others_than` to change {field}, which is {value}"
             );
             changes.extend(messages.into_iter().map(|message| Change { field: field.clone(), message }));

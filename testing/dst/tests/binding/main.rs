@@ -65,9 +65,14 @@ const HARMLESS: &[&str] = &[
     ".pending_questions.digest",
     ".pending_questions.rounds",
     ".pending_questions.rounds[]",
+    ".pending_questions.unanswered",
+    ".pending_questions.unanswered[]",
     ".pending_questions.questions",
     ".pending_questions.questions[].dispute",
     ".pending_questions.questions[].wants_answer",
+    // The site checks this as it works out its answer, which a replay does not do. No upload depends on an answer.
+    ".pending_questions.questions[].opened",
+    ".pending_questions.questions[].opened[]",
 ];
 
 static STUDY: LazyLock<Vec<Recording>> = LazyLock::new(Recording::of_honest_sites);
@@ -83,7 +88,9 @@ fn every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless() {
         }
     }
     // A signature covers every form of its body, and the changes to the signature show that the site checks it.
-    let unseen: Vec<_> = survey.never_seen().into_iter().filter(|field| !field.contains(".body.")).collect();
+    // So does the digest of a proof's statement, whose other fields show that the site compares it with its own.
+    let is_covered = |field: &&str| field.contains(".body.") || field.contains(".statement[].");
+    let unseen: Vec<_> = survey.never_seen().into_iter().filter(|field| !is_covered(field)).collect();
     assert_eq!(unseen, [""; 0], "extend `Recording::of_honest_sites` until a site hears these");
 
     let outcomes: Vec<_> = lies
