@@ -1022,7 +1022,14 @@ components:
       properties:
         membership: {$ref: "#/components/schemas/Membership"}
         standing: {$ref: "#/components/schemas/Standing"}
+        signature: {description: The root's signature over the membership., type: string}
         online: {type: boolean}
+        absence:
+          description: Why the site is offline, by the calls that this node has had. It is null if the site is online.
+          type: [object, "null"]
+          properties:
+            cause: {enum: [shut_out, not_in_study, resting, other_study, silent]}
+            last_call: {oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]}
         participation: {$ref: "#/components/schemas/Participation"}
         updates:
           description: The last saved version that counts the site, and the version that the round under way will make if it has accepted the site's update.

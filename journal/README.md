@@ -86,6 +86,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 
 ## Running a study
 
+- [Admitting, renewing and watching 400 hospitals](many-hospitals.md)
 - [Credentials](credentials.md)
 - [The replicas agree on the time](clocks.md)
 - [Revoking a node, and rotating the cluster key](key-rotation.md)

@@ -11,10 +11,13 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::watch;
 use wardround_identity::Digest;
 use wardround_ledger::BootId;
-use wardround_protocol::Timing;
+use wardround_protocol::{AbsenceCause, Timing};
 
 use crate::open_rounds::OpenRounds;
 use crate::training_reports::TrainingReports;
+
+/// An agent that runs polls well within this time.
+const STILL_CALLING: Duration = Duration::from_secs(60);
 
 /// Sites are known by their enrolment numbers.
 pub struct Presence {
@@ -49,6 +52,8 @@ struct Seen {
     here: Option<Instant>,
     /// When it last sent a poll here.
     began_here: Option<Instant>,
+    /// When it last sent a poll here that said that it joins no rounds.
+    rested_here: Option<Instant>,
     elsewhere: Option<Instant>,
     /// The peer that named this site last, until its next report does not name it.
     named_by: Option<BootId>,
@@ -75,6 +80,34 @@ impl Presence {
     pub fn resting(&self, study: PolledFor, site: u32) {
         let mut seen = self.seen(study, site);
         seen.here = seen.here.min(Some(Instant::now()));
+        seen.rested_here = Some(Instant::now());
+    }
+
+    /// Why a site that is offline for this study is so, by its polls at this node, and the age of the last of them.
+    pub fn absence(&self, study: PolledFor, site: u32) -> (AbsenceCause, Option<Duration>) {
+        let (studies, now) = (self.studies.lock(), Instant::now());
+        let mut calls = Vec::new();
+        for (polled_for, seen) in
+            studies.iter().filter_map(|(key, sites)| Some((key, sites.get(site as usize)?)))
+        {
+            let polled = if seen.open_polls > 0 { Some(now) } else { seen.here };
+            if *polled_for == study {
+                calls.extend(polled.map(|at| (at, AbsenceCause::Silent)));
+                calls.extend(seen.rested_here.map(|at| (at, AbsenceCause::Resting)));
+            } else {
+                calls.extend(polled.max(seen.rested_here).map(|at| (at, AbsenceCause::OtherStudy)));
+            }
+        }
+        let is_fresh = |at: Instant| now.saturating_duration_since(at) < STILL_CALLING;
+        // A site that rests for this study may well work for another.
+        let rest = calls.iter().find(|(at, cause)| *cause == AbsenceCause::Resting && is_fresh(*at));
+        let last = calls.iter().max_by_key(|(at, _)| *at);
+        let cause = match last {
+            Some(&(_, AbsenceCause::OtherStudy)) if rest.is_some() => AbsenceCause::Resting,
+            Some(&(at, cause)) if is_fresh(at) => cause,
+            _ => AbsenceCause::Silent,
+        };
+        (cause, last.map(|&(at, _)| now.saturating_duration_since(at)))
     }
 
     /// Changes when one of the study's sites comes online, or gets further in its round. A site goes offline without any

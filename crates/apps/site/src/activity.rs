@@ -8,7 +8,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -22,12 +22,14 @@ use wardround_protocol::{
     SpeedTest, Upload, UploadQuery, Version, WithdrawalCause,
 };
 
+use crate::vitals::Vitals;
 use crate::{Link, ModelPieces, UploadPieces};
 
 /// `activity.jsonl` in the state folder.
 pub struct Activity {
     file: File,
     has_failed: AtomicBool,
+    vitals: Arc<Vitals>,
 }
 
 /// One line of the record.
@@ -76,13 +78,13 @@ const FILE: &str = "activity.jsonl";
 const PART_BYTES: u64 = 16 << 20;
 
 impl Activity {
-    pub fn open(state: &Path) -> io::Result<Arc<Self>> {
+    pub fn open(state: &Path, vitals: Arc<Vitals>) -> io::Result<Arc<Self>> {
         let mut file = File::options().append(true).create(true).open(state.join(FILE))?;
         // This ends a line that a power cut has torn.
         if file.metadata()?.len() > 0 {
             file.write_all(b"\n")?;
         }
-        Ok(Arc::new(Self { file, has_failed: false.into() }))
+        Ok(Arc::new(Self { file, has_failed: false.into(), vitals }))
     }
 
     /// Skips torn lines.
@@ -96,6 +98,15 @@ impl Activity {
     }
 
     fn note(&self, round: Option<u64>, act: Act, bytes: u64) {
+        self.vitals.change(|now| {
+            now.sent_bytes += bytes;
+            match act {
+                Act::Invited => now.invitations.note(round),
+                Act::Withdrew { cause } => now.withdrawals.entry(cause).or_default().note(round),
+                Act::Refused { reason } => now.refusals.entry(reason).or_default().note(round),
+                _ => {}
+            }
+        });
         let entry = Entry { at: Time::now(), round, act, bytes };
         let line = serde_json::to_string(&entry).expect("an entry holds only strings and numbers") + "\n";
         if let Err(error) = (&self.file).write_all(line.as_bytes())
@@ -105,17 +116,35 @@ impl Activity {
         }
     }
 
-    fn note_refusal<T>(&self, round: u64, answer: Result<T, Error>) -> Result<T, Error> {
-        if let Err(Error::Refused { reason, .. }) = answer {
-            self.note(Some(round), Act::Refused { reason }, 0);
+    fn note_verdict(&self, round: u64, answer: Result<Offer, Error>) -> Result<Offer, Error> {
+        match answer {
+            Ok(Offer::Accepted(_)) => self.vitals.change(|now| now.receipts.note(Some(round))),
+            Err(Error::Refused { reason, .. }) => self.note(Some(round), Act::Refused { reason }, 0),
+            _ => {}
         }
         answer
+    }
+
+    fn note_contact(&self, poll: &Poll) {
+        self.vitals.change(|now| {
+            (now.heard_at, now.refusal, now.is_resting) = (Some(Instant::now()), None, poll.resting)
+        });
     }
 }
 
 impl<L: Link> Link for Recorded<L> {
     async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
-        let site_events = self.link.poll(poll, on_heartbeat).await?;
+        let on_heartbeat = || {
+            self.activity.note_contact(poll);
+            on_heartbeat();
+        };
+        let site_events = self.link.poll(poll, on_heartbeat).await.inspect_err(|error| {
+            if let Error::Refused { reason, .. } = error {
+                self.activity.vitals.change(|now| now.refusal = Some(*reason));
+            }
+        })?;
+        self.activity.note_contact(poll);
+        self.activity.vitals.change(|now| now.round = site_events.cursor.round);
         if site_events.events.iter().any(|event| matches!(event, SiteEvent::Invited(_))) {
             self.activity.note(Some(site_events.cursor.round), Act::Invited, 0);
         }
@@ -138,13 +167,13 @@ impl<L: Link> Link for Recorded<L> {
 
     async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
         self.activity.note(Some(upload.body.round), Act::Offer, codec::encode(upload).len() as u64);
-        self.activity.note_refusal(upload.body.round, self.link.offer(upload).await)
+        self.activity.note_verdict(upload.body.round, self.link.offer(upload).await)
     }
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
         let mut meter = Meter { activity: self.activity.clone(), round: query.round, bytes: 0 };
         let rest = rest.inspect_ok(move |piece| meter.add(piece.len())).boxed();
-        self.activity.note_refusal(query.round, self.link.upload(query, rest).await)
+        self.activity.note_verdict(query.round, self.link.upload(query, rest).await)
     }
 
     async fn test_speed(&self, body: Bytes) -> Result<SpeedTest, Error> {
@@ -165,7 +194,11 @@ impl<L: Link> Link for Recorded<L> {
     }
 
     async fn renew(&self) -> Result<Certificate, Error> {
-        self.link.renew().await
+        let certificate = self.link.renew().await?;
+        self.activity
+            .vitals
+            .change(|now| now.membership_ends = Some(certificate.membership().body.not_after));
+        Ok(certificate)
     }
 
     fn limit_idleness(&self, limit: Duration) {

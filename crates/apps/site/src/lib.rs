@@ -11,6 +11,7 @@ pub mod budget;
 pub mod policy;
 #[cfg(test)]
 mod samples;
+pub mod vitals;
 mod workers;
 
 pub use agent::{

@@ -63,9 +63,14 @@ impl Admission {
         terms: &Terms,
     ) -> Result<Self, BadSignature> {
         let EnrolmentRequest { name, key } = request.verify(&request.body.key)?;
-        let membership = root.admit(name.clone(), Role::Site, *key, terms);
+        Ok(Self::of_key(root, name.clone(), *key, terms))
+    }
+
+    /// Admits a site whose key the caller has checked, against its request or against an earlier membership.
+    pub fn of_key(root: &Root, name: Name, key: PublicKey, terms: &Terms) -> Self {
+        let membership = root.admit(name, Role::Site, key, terms);
         let certificate = root.issue(&membership, Time::now(), terms.certificate_lifetime);
-        Ok(Self { root: root.public(), certificate, nodes: root.nodes.clone(), round_trip: root.round_trip })
+        Self { root: root.public(), certificate, nodes: root.nodes.clone(), round_trip: root.round_trip }
     }
 
     /// Completes the kit in the folder where the request was made.

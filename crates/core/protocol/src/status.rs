@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, Time};
+use wardround_identity::{Digest, Membership, Name, Signature, Time};
 use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
@@ -202,6 +202,32 @@ pub struct SiteStatus {
     pub online: bool,
     pub participation: Participation,
     pub updates: CountedUpdates,
+    /// The root's signature over the membership, by which the root knows it again for a renewal.
+    #[serde(default)]
+    pub signature: Option<Signature>,
+    /// Set if the site is offline.
+    #[serde(default)]
+    pub absence: Option<Absence>,
+}
+
+/// Why a site is offline for a study, as far as one node knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    pub cause: AbsenceCause,
+    /// When it last polled this node, if it has since the node started.
+    pub last_call: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AbsenceCause {
+    /// It is revoked or convicted, or its membership has ended.
+    ShutOut,
+    NotInStudy,
+    /// Its agent polls, but its policy or its trainer lets it join no round.
+    Resting,
+    OtherStudy,
+    Silent,
 }
 
 /// Which of a study's versions have a site's latest updates.

@@ -3,9 +3,9 @@
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -13,6 +13,21 @@ use serde::de::DeserializeOwned;
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     serde_json::from_slice(&bytes).with_context(|| format!("{} is not {what}", path.display()))
+}
+
+/// The path itself or, if it is a folder, the files in it in order of name. Hidden files are left out, since file managers
+/// add those.
+pub fn file_or_files_in(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let entries = fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let entries = entries.with_context(|| format!("cannot read {}", path.display()))?;
+    let visible = entries.iter().filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
+    let mut files = Vec::from_iter(visible.map(fs::DirEntry::path).filter(|path| !path.is_dir()));
+    ensure!(!files.is_empty(), "{} holds no files", path.display());
+    files.sort();
+    Ok(files)
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use wardround_identity::{Digest, Role};
+use wardround_identity::{Digest, Name, Role};
 use wardround_ledger::{Round, Study};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Health, ListedVersion, ModelQuery, Progress, Refusal, SiteStatus, Status, StatusQuery, Version,
-    VersionQuery,
+    Absence, AbsenceCause, Health, ListedVersion, ModelQuery, Progress, Refusal, SiteStatus, Standing,
+    Status, StatusQuery, Version, VersionQuery,
 };
 
 use super::call::Call;
@@ -67,13 +67,31 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
     let (ledger, now) = (call.log.ledger(), call.log.now());
     let study = study.and_then(|digest| ledger.studies().get(digest));
     // Between studies, the sites that are online are those that wait for the next.
-    let online = presence.online(study.filter(|study| !study.finished).map(|study| study.digest));
-    let sites = ledger.standings(study, now).into_iter().map(|(name, site, standing)| SiteStatus {
-        membership: site.membership.body.clone(),
-        standing,
-        online: online.get(site.number as usize) == Some(&true),
-        participation: study.map(|study| study.participation(name)).unwrap_or_default(),
-        updates: study.map(|study| study.counted_updates(name)).unwrap_or_default(),
+    let running = study.filter(|study| !study.finished);
+    let polled_for = running.map(|study| study.digest);
+    let online = presence.online(polled_for);
+    let absence = |name: &Name, number, standing| {
+        let (cause, age) = presence.absence(polled_for, number);
+        let cause = match standing {
+            Standing::Revoked | Standing::Convicted | Standing::Expired => AbsenceCause::ShutOut,
+            _ if running.is_some_and(|study| !study.charter.body.members.has_site(name)) => {
+                AbsenceCause::NotInStudy
+            }
+            _ => cause,
+        };
+        Absence { cause, last_call: age.map(|age| now - age) }
+    };
+    let sites = ledger.standings(study, now).into_iter().map(|(name, site, standing)| {
+        let online = online.get(site.number as usize) == Some(&true);
+        SiteStatus {
+            membership: site.membership.body.clone(),
+            standing,
+            online,
+            participation: study.map(|study| study.participation(name)).unwrap_or_default(),
+            updates: study.map(|study| study.counted_updates(name)).unwrap_or_default(),
+            signature: Some(site.membership.signature),
+            absence: (!online).then(|| absence(name, site.number, standing)),
+        }
     });
     Ok(Json(sites.collect()))
 }

@@ -28,6 +28,8 @@ fn healthy() -> Look {
         "clock": 0, "audit_lines": 0, "disk_free_bytes": 1u64 << 40, "bytes_to_come": 0, "peers": [],
         "certificate_not_after": year, "membership_not_after": year, "cluster_key_not_after": year});
     let site = |name| SiteStatus {
+        signature: None,
+        absence: None,
         membership: member(name),
         standing: Standing::Clear,
         online: true,

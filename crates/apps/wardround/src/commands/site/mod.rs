@@ -1,9 +1,12 @@
 //! `wardround site`: runs a hospital's agent, with its trainer.
 
+mod monitor;
 mod series;
 
 use std::ffi::OsString;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -13,6 +16,7 @@ use wardround_identity::{Approvals, Kit, Name, Role};
 use wardround_site::activity::Activity;
 use wardround_site::budget::Budget;
 use wardround_site::policy::Policy;
+use wardround_site::vitals::Vitals;
 use wardround_site::{Agent, Stopped};
 
 use crate::confined_trainer::{self, Recipe};
@@ -35,12 +39,15 @@ pub struct Args {
     /// The longest that a connection is left silent. Lower it if a firewall cuts idle connections sooner
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration, value_name = "TIME")]
     longest_poll: Duration,
+    /// Serve /metrics, /healthz and /readyz here, in plain HTTP and to anyone. Keep it inside the hospital
+    #[arg(long, value_name = "IP:PORT")]
+    monitor: Option<SocketAddr>,
     /// The command that trains, such as `python train.py`
     #[arg(last = true, required = true, value_name = "TRAINER")]
     trainer: Vec<OsString>,
 }
 
-pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Args) -> Result<()> {
+pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, trainer }: Args) -> Result<()> {
     ensure!(longest_poll >= Duration::from_secs(1), "--longest-poll is too short; set it to 1s or more");
     // A file has no reader to wait for. Written directly, it has the last lines even of an agent that is killed.
     if !fstat(std::io::stderr()).is_ok_and(|log| FileType::from_raw_mode(log.st_mode).is_file()) {
@@ -50,6 +57,11 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Arg
     let kit = Kit::load(&kit_dir)?;
     wardround_net::check_proxy(&kit)?;
     ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
+    let vitals = Arc::new(Vitals::default());
+    vitals.change(|now| now.membership_ends = Some(kit.membership().body.not_after));
+    if let Some(address) = monitor {
+        monitor::start(address, vitals.clone(), longest_poll).await?;
+    }
     let approvals = Approvals::in_kit(&kit_dir);
     let work_for = async |study: Option<&Name>, folder: &Path| -> Result<()> {
         let (study, policy) = (approvals.choose(study)?.study, Policy::in_kit(&kit_dir)?);
@@ -62,7 +74,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Arg
         recipe.check()?;
         confined_trainer::claim(&kit_dir, &StateFolder::new(study.clone(), folder.clone())?).await?;
         let (approval, disk) = (Approvals::in_kit(&kit_dir).choose(Some(&study))?, Disk::open(&folder)?);
-        let activity = Activity::open(&folder)?;
+        let activity = Activity::open(&folder, vitals.clone())?;
         let (trainer, keep_confined) = recipe.start()?;
         let has_budget = Budget::charged_for(&kit_dir, approval.charter)?.is_some();
         let agent = Agent::new(Kit::load(&kit_dir)?, approval, disk, trainer)

@@ -1,13 +1,16 @@
 //! `wardround roster`: who may take part.
 
+mod list;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use wardround_identity::{Membership, Name, Role};
+use wardround_identity::{Name, Role};
+use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Operation, Participation, SiteStatus, Standing};
+use wardround_protocol::{Operation, SiteStatus, Standing};
 
 use crate::commands::alliance::Staff;
 use crate::commands::cluster;
@@ -20,7 +23,7 @@ pub enum Command {
     Add {
         #[command(flatten)]
         session: Session,
-        /// Made by `wardround alliance admit`
+        /// Files or folders, made by `wardround alliance admit` or `renew`
         #[arg(required = true)]
         admissions: Vec<PathBuf>,
     },
@@ -45,10 +48,13 @@ pub enum Command {
         session: Session,
         name: Name,
     },
-    /// Show every site that was ever added, its standing, and how often it was counted
+    /// Show every site that was ever added, its standing, how often it was counted, and why it is offline
     List {
         #[command(flatten)]
         session: Session,
+        /// Show only the sites that are offline
+        #[arg(long)]
+        offline: bool,
     },
 }
 
@@ -60,14 +66,20 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             session.operate(Operation::Reinstate(name.clone())).await?;
             output.print(json!({ "reinstated": name }), format!("Reinstated {name}."))
         }
-        Command::List { session } => list(&session, output).await,
+        Command::List { session, offline } => list::run(&session, offline, output).await,
     }
 }
 
 async fn add(session: &Session, admissions: &[PathBuf], output: Output) -> Result<()> {
-    let membership = |path: &PathBuf| Ok(read_admission(path)?.certificate.membership().clone());
-    session.operate(Operation::Enrol(admissions.iter().map(membership).collect::<Result<_>>()?)).await?;
-    output.print(json!({ "added": admissions.len() }), format!("Added {} site(s).", admissions.len()))
+    let mut memberships = Vec::new();
+    for place in admissions {
+        for path in files::file_or_files_in(place)? {
+            memberships.push(read_admission(&path)?.certificate.membership().clone());
+        }
+    }
+    let added = memberships.len();
+    session.operate(Operation::Enrol(memberships)).await?;
+    output.print(json!({ "added": added }), format!("Added {added} site(s)."))
 }
 
 async fn revoke(session: &Session, name: Name, staff: Option<Staff>, output: Output) -> Result<()> {
@@ -142,45 +154,4 @@ async fn counted_in(session: &Session, name: &Name) -> Result<Vec<(Name, SiteSta
         found.push((study, site));
     }
     Ok(found)
-}
-
-async fn list(session: &Session, output: Output) -> Result<()> {
-    let sites = session.client()?.sites().await?;
-    if output.json {
-        println!("{}", serde_json::to_string(&sites)?);
-        return Ok(());
-    }
-    let width = sites.iter().map(|site| site.membership.name.as_str().len()).max().unwrap_or(0);
-    for SiteStatus {
-        membership: Membership { name, key, region, not_after, .. },
-        standing,
-        online,
-        participation,
-        ..
-    } in &sites
-    {
-        let standing = match standing {
-            Standing::Clear => format!("until {not_after}"),
-            Standing::BenchedForValidation => "in every rejected sum".into(),
-            Standing::BenchedForStrikes => "benched after strikes".into(),
-            Standing::Suspended => "suspended by an inquest".into(),
-            Standing::Suspect => "suspended as a suspect".into(),
-            Standing::Expired => format!("ended {not_after}"),
-            Standing::Convicted | Standing::Revoked => standing.word().into(),
-        };
-        let Participation { invited, counted, wasted_ms, .. } = participation;
-        let (online, wasted_min) = (if *online { "online" } else { "offline" }, wasted_ms / 60_000);
-        let region = region.as_ref().map_or("-", Name::as_str);
-        println!(
-            "{name:width$}  {standing:26}  {online:7}  counted in {counted:4} of {invited:4}  {wasted_min:4} min wasted  {key}  {region}"
-        );
-    }
-    let left_out =
-        sites.iter().filter(|site| site.participation.invited > 0 && site.participation.counted == 0).count();
-    if left_out > 0 {
-        eprintln!(
-            "{left_out} invited site(s) were never counted. Time-box their training, or raise `inclusion`."
-        );
-    }
-    Ok(())
 }

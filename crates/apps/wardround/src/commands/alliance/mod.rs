@@ -1,5 +1,10 @@
 //! What the root key does. None of it needs a network.
 
+mod admit;
+mod admitter;
+mod renew;
+mod site_list;
+
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -8,8 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use wardround_identity::{
-    Admission, EnrolmentRequest, Kit, Membership, Name, NodeAddress, PublicKey, RequestFile, Role, Root,
-    Rotation, RoundTrip, Signed, Terms, Time,
+    Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, RoundTrip, Signed, Terms, Time,
 };
 use wardround_migration::backup;
 use wardround_program::files;
@@ -50,22 +54,10 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
-    /// Answer a hospital's enrolment request
-    Admit {
-        /// Made by `wardround enrol request`
-        request: PathBuf,
-        /// The site's key, as the hospital told it to you by other means than the request
-        #[arg(long, value_name = "HEX")]
-        expect_key: Option<PublicKey>,
-        /// Sites that one outage could cut off together should share a region
-        #[arg(long, value_name = "NAME")]
-        region: Option<Name>,
-        #[command(flatten)]
-        grant: Grant,
-        /// The admission, for the hospital and the operator; it holds no secret
-        #[arg(long, value_name = "FILE")]
-        out: PathBuf,
-    },
+    /// Answer a hospital's enrolment request, or a folder of them
+    Admit(admit::Args),
+    /// Extend the memberships of the sites on the roster; the hospitals need to do nothing
+    Renew(renew::Args),
     /// Make a new cluster key, so that the kit of a node that was stolen or retired becomes useless
     ///
     /// Nothing changes until an operator gives the file to `wardround cluster rotate-key`. Do that next, since kits
@@ -132,21 +124,8 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::RotateKey { root, nodes, checkpoint, out } => {
             rotate_key(&root, nodes, &checkpoint, &out, output)
         }
-        Command::Admit { request, expect_key, region, grant, out } => {
-            let RequestFile { request, renews } =
-                files::read_json(&request, "a request from `wardround enrol request`")?;
-            let key = request.body.key;
-            ensure!(
-                expect_key.is_none_or(|expected| expected == key),
-                "the request is for another key, {key}; do not admit it"
-            );
-            let (root, name) = (grant.root()?, &request.body.name);
-            let record = grant.root.join(format!("admitted-{name}.json"));
-            let earlier =
-                if record.exists() { Some(files::read_json(&record, "a membership")?) } else { renews };
-            let region = region.or_else(|| region_of(name, &earlier?, &root));
-            admit(&request, &root, &Terms { region, ..grant.terms() }, &out, &record, output)
-        }
+        Command::Admit(args) => admit::run(args, output),
+        Command::Renew(args) => renew::run(args, output),
     }
 }
 
@@ -254,36 +233,6 @@ fn last_checkpoint(export: &Path, root: &PublicKey) -> Result<(Checkpoint, Time)
         bail!("{} does not end with a checkpoint; make it with `wardround audit export`", export.display());
     };
     Ok((*Checkpoint::verify(&checkpoint, &signer, root)?, at))
-}
-
-/// The region that this root gave the site in an earlier membership.
-fn region_of(site: &Name, earlier: &Signed<Membership>, root: &Root) -> Option<Name> {
-    earlier.verify(&root.public()).ok().filter(|member| member.name == *site)?.region.clone()
-}
-
-/// `record` is the file in the root's folder that keeps the site's membership for its next renewal.
-fn admit(
-    request: &Signed<EnrolmentRequest>,
-    root: &Root,
-    terms: &Terms,
-    out: &Path,
-    record: &Path,
-    output: Output,
-) -> Result<()> {
-    let admission = Admission::grant(root, request, terms)
-        .context("the request was altered; ask the hospital to send it again")?;
-    files::write_json(out, &admission)?;
-    // The root's folder may be on a read-only medium.
-    if let Err(error) = files::write_json(record, admission.certificate.membership()) {
-        tracing::warn!("{error:#}; to renew this site from the same request, give --region again");
-    }
-    let region = terms.region.as_ref().map_or("no region".into(), |region| format!("the region {region}"));
-    let (EnrolmentRequest { name, key }, end, out) = (&request.body, terms.not_after, out.display());
-    let text = format!(
-        "Admitted {name}, with the key {key}, in {region}, until {end}.\n\
-         Give {out} to the hospital for `enrol accept`, and to the operator for `roster add`."
-    );
-    output.print(json!({ "membership": admission.certificate.membership().body }), text)
 }
 
 impl Grant {

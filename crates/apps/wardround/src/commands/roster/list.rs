@@ -1,0 +1,93 @@
+//! `wardround roster list`.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use futures::future::join_all;
+use wardround_client::{Client, Node};
+use wardround_identity::{Membership, Name};
+use wardround_program::output::Output;
+use wardround_protocol::{Absence, AbsenceCause, Participation, SiteStatus, Standing};
+
+use crate::session::Session;
+
+pub async fn run(session: &Session, only_offline: bool, output: Output) -> Result<()> {
+    let client = session.client()?;
+    let mut sites = client.sites().await?;
+    if sites.iter().any(|site| !site.online) {
+        hear_every_node(&client, &mut sites).await;
+    }
+    sites.retain(|site| !(only_offline && site.online));
+    if output.json {
+        println!("{}", serde_json::to_string(&sites)?);
+        return Ok(());
+    }
+    let width = sites.iter().map(|site| site.membership.name.as_str().len()).max().unwrap_or(0);
+    for SiteStatus {
+        membership: Membership { name, key, region, not_after, .. },
+        standing,
+        online,
+        absence,
+        participation,
+        ..
+    } in &sites
+    {
+        let standing = match standing {
+            Standing::Clear => format!("until {not_after}"),
+            Standing::BenchedForValidation => "in every rejected sum".into(),
+            Standing::BenchedForStrikes => "benched after strikes".into(),
+            Standing::Suspended => "suspended by an inquest".into(),
+            Standing::Suspect => "suspended as a suspect".into(),
+            Standing::Expired => format!("ended {not_after}"),
+            Standing::Convicted | Standing::Revoked => standing.word().into(),
+        };
+        let Participation { invited, counted, wasted_ms, .. } = participation;
+        let (online, wasted_min) = (if *online { "online" } else { "offline" }, wasted_ms / 60_000);
+        let region = region.as_ref().map_or("-", Name::as_str);
+        let why = absence.map_or(String::new(), |absence| format!("  {}", in_words(absence)));
+        println!(
+            "{name:width$}  {standing:26}  {online:7}  counted in {counted:4} of {invited:4}  {wasted_min:4} min wasted  {key}  {region}{why}"
+        );
+    }
+    let left_out =
+        sites.iter().filter(|site| site.participation.invited > 0 && site.participation.counted == 0).count();
+    if left_out > 0 {
+        eprintln!(
+            "{left_out} invited site(s) were never counted. Time-box their training, or raise `inclusion`."
+        );
+    }
+    Ok(())
+}
+
+/// A node knows why a site is offline only from the calls that it has had itself, so the latest call to any node counts.
+async fn hear_every_node(client: &Client, sites: &mut [SiteStatus]) {
+    let ask = async |node: &Node| {
+        tokio::time::timeout(client.timing().delayed_answer(), node.sites()).await.ok()?.ok()
+    };
+    let answers = join_all(client.nodes().into_iter().map(ask)).await;
+    let mut offline = BTreeMap::from_iter(
+        sites.iter_mut().filter_map(|site| Some((&site.membership.name, site.absence.as_mut()?))),
+    );
+    for SiteStatus { membership, absence, .. } in answers.into_iter().flatten().flatten() {
+        if let Some((known, theirs)) = offline.get_mut(&membership.name).zip(absence)
+            && theirs.last_call > known.last_call
+        {
+            **known = theirs;
+        }
+    }
+}
+
+fn in_words(Absence { cause, last_call }: Absence) -> String {
+    match (cause, last_call) {
+        (AbsenceCause::ShutOut, _) => "the nodes refuse its calls".into(),
+        (AbsenceCause::NotInStudy, _) => "the study's charter does not name it".into(),
+        (AbsenceCause::Resting, _) => {
+            "its agent calls, but its policy or its trainer lets it join no round now".into()
+        }
+        (AbsenceCause::OtherStudy, _) => "its agent calls only for another study".into(),
+        (AbsenceCause::Silent, Some(at)) => format!("its agent last called at {at}"),
+        (AbsenceCause::Silent, None) => {
+            "no call since the nodes started; have the hospital run `wardround doctor`".into()
+        }
+    }
+}
