@@ -43,6 +43,17 @@ An honest site that lost its state looks just like a cheat that keeps silent. [W
 
 We kept strikes. A cheat that knows which neighbour will never return can hide in that edge, and strikes are the only thing that tells on it.
 
+## Measurements
+
+`crowds.rs` has 15 hostile sites among 400, with a model of 100 values. In each round 2% of the counted honest sites vanish for up to two rounds. These are single runs, and we did not run its other two cases.
+
+| The hostile sites | Rounds lost | Convicted |
+|---|---|---|
+| Send garbage together. A round invites only 300 of the 400. | 2 | All 15, and no honest site |
+| Take turns, and hide in an edge with a neighbour that has vanished | 21 | All 15, and no honest site |
+
+The new tests passed at once, so we removed seven rules to see them fail: the second verification, the signature on logged edges, one dispute at a time, asking again, the doubling, the match with the upload's hashes, and the site's comparison before it discloses. Seven tests failed, one for each.
+
 ## What it cannot do
 
 "Convicted or suspended within two lost rounds" holds for a lone sender. Four colluders who relay the error lose one member in each round, and the sender is the last, so they cost four rounds.
