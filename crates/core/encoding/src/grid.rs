@@ -157,7 +157,8 @@ pub(crate) fn place_of_digit(index: usize) -> f64 {
     power_of_two(512 - DIGIT_BITS * index as i32)
 }
 
-/// The minor tensors are the smallest that are forecast, up to 1/128 of the model together.
+/// The smallest tensors are wide too, up to half of a small model together. That costs about as many bytes as the proof, and a
+/// head that only some hospitals train cannot be forecast. The minor tensors are the next, up to 1/128 of the model together.
 pub(crate) fn roles(terms: &Terms) -> Vec<Role> {
     let values: usize = terms.tensors.iter().map(|tensor| tensor.len).sum();
     let role = |(tensor, extent): (usize, &Extent)| match extent {
@@ -170,11 +171,13 @@ pub(crate) fn roles(terms: &Terms) -> Vec<Role> {
     let mut roles = Vec::from_iter(terms.tensors.iter().enumerate().map(role));
     let mut smallest_first = Vec::from_iter((0..roles.len()).filter(|&tensor| roles[tensor] == Role::Major));
     smallest_first.sort_by_key(|&tensor| terms.tensors[tensor].len);
-    let mut used = 0;
+    let (mut wide, mut minor) = (0, 0);
     for tensor in smallest_first {
-        used += terms.tensors[tensor].len;
-        if used <= values / 128 {
-            roles[tensor] = Role::Minor;
+        let len = terms.tensors[tensor].len;
+        if wide + len <= terms.small_model / 2 {
+            (roles[tensor], wide) = (Role::Wide, wide + len);
+        } else if minor + len <= values / 128 {
+            (roles[tensor], minor) = (Role::Minor, minor + len);
         }
     }
     roles

@@ -164,3 +164,10 @@ fn terms_that_suit_a_first_round_suit_every_later_plan() {
         assert_eq!(suits(&Plan::default()), suits(&finest), "{sums} sums");
     }
 }
+
+#[test]
+fn the_smallest_tensors_have_64_bits_up_to_half_of_a_small_model_together() {
+    let terms = Terms::uniform([300_000, 30_000, 20_000, 30_000, 1000], 1.0);
+    let encoding = Encoding::new(&terms, &Plan::default(), Weights::of([1; 5])).unwrap();
+    assert_eq!([0, 1, 2, 3, 4].map(|tensor| encoding.unit_and_width(tensor).1.bits()), [32, 64, 64, 32, 64]);
+}
