@@ -5,9 +5,8 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed};
 use wardround_planted::{Bug, is_planted};
 use wardround_proofs::verify_batch;
-use wardround_protocol::{Conviction, Obligation, Refusal, Trailer, Upload, UploadFormat, UploadProof};
+use wardround_protocol::{Conviction, Obligation, Refusal, Trailer, Upload, UploadProof};
 
-use crate::Round;
 use crate::outcome::require;
 
 /// An upload whose signatures and proof a replica has verified. Only a [`ProofCheck`] makes one.
@@ -21,9 +20,9 @@ pub struct ProvenUpload {
 
 /// All that is needed to verify one upload. That is slow, so it needs the ledger no more.
 pub struct ProofCheck {
-    upload: Signed<Upload>,
-    membership: Signed<Membership>,
-    obligation: Obligation,
+    pub(crate) upload: Signed<Upload>,
+    pub(crate) membership: Signed<Membership>,
+    pub(crate) obligation: Obligation,
 }
 
 /// Why an upload may not join a batch.
@@ -33,33 +32,6 @@ pub enum BadTrailer {
     Refused(Refusal),
     /// Propose this in a [`Command::FalseProof`](crate::Command::FalseProof).
     FalseProof(Box<Conviction>),
-}
-
-impl Round {
-    /// Prepares the check of an upload to this round, in the round's [format](Self::format).
-    pub fn proof_check(&self, format: &UploadFormat, upload: &Signed<Upload>) -> Result<ProofCheck, Refusal> {
-        let dealt = &self.intake().ok_or(Refusal::NotInCohort)?.dealt;
-        let &ring_index = dealt.ring_indices.get(&upload.body.site).ok_or(Refusal::NotInCohort)?;
-        let Upload { study, round, context, .. } = upload.body;
-        let is_for_this = (study, round, context) == (self.id().study, self.number(), dealt.context_digest);
-        require(is_for_this, Refusal::WrongContext)?;
-        let member = &dealt.cohort.members[ring_index];
-        Ok(ProofCheck {
-            obligation: format.obligation(&upload.body, ring_index, &member.dealing.body),
-            upload: upload.clone(),
-            membership: member.membership.clone(),
-        })
-    }
-
-    /// The weight that a member of the cohort has dealt. The length of its trailer depends on it.
-    pub fn weight_of(&self, site: &Name) -> Option<u32> {
-        Some(self.intake()?.dealt.member(site)?.dealing.body.weight)
-    }
-
-    /// The site's upload, if it has been accepted.
-    pub fn proven(&self, site: &Name) -> Option<&ProvenUpload> {
-        self.intake()?.accepted.get(site)
-    }
 }
 
 impl ProofCheck {

@@ -6,7 +6,7 @@ use wardround_identity::{Membership, PublicKey, Signed, codec};
 use wardround_secagg::Culprit;
 
 use crate::{
-    Answer, Charter, Context, Dealing, FalseEdge, Grievance, Line, Question, Trailer, WrongSecret, WrongShare,
+    Answer, Charter, Context, Dealing, FalseEdge, Grievance, Question, Trailer, WrongSecret, WrongShare,
 };
 
 /// A charge against one site, with all that is needed to check it.
@@ -47,7 +47,7 @@ pub struct Packed<T>(pub Box<T>);
 
 impl Conviction {
     /// The most bytes of evidence. An audit line spells each as two digits, and needs a little room for its other fields.
-    pub const MAX_EVIDENCE_BYTES: usize = (Line::MAX_BYTES - (128 << 10)) / 2;
+    pub const MAX_EVIDENCE_BYTES: usize = (8 << 20) - (64 << 10);
 
     /// The charge against the member that signed this trailer.
     pub fn false_proof(membership: Signed<Membership>, trailer: Trailer) -> Self {

@@ -10,7 +10,7 @@ use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, SigningKey}
 use wardround_proofs::{FalseProof, NoisePledge, Proven, Statement, Verified};
 use wardround_secagg::RingIndex;
 
-use crate::{Dealing, Refusal, Upload, UploadFormat};
+use crate::{Refusal, Upload};
 
 const SIGNATURE_BYTES: usize = 64;
 
@@ -52,14 +52,6 @@ pub struct Trailer {
     pub statement: Statement,
     pub commitments: Bytes,
     pub proof: Bytes,
-}
-
-impl UploadFormat {
-    /// What the site at `ring_index`, which signed `dealing`, must prove of this upload.
-    pub fn obligation(&self, upload: &Upload, ring_index: RingIndex, dealing: &Dealing) -> Obligation {
-        let statement = self.statement(dealing.weight);
-        Obligation { upload: upload.clone(), ring_index, pledge: dealing.noise, statement }
-    }
 }
 
 impl Obligation {

@@ -12,12 +12,12 @@ use wardround_identity::Digest;
 use wardround_model::Evaluation;
 use wardround_plan::{Plan, Weights};
 use wardround_proofs::{Layout, Rotation, Row, Rows, Statement};
-use wardround_secagg::Masker;
+use wardround_secagg::{Masker, RingIndex};
 use wardround_words::{Width, Words};
 use zeroize::Zeroize;
 
 use crate::trailer::trailer_bytes;
-use crate::{Charter, Context, UploadSize, capped};
+use crate::{Charter, Context, Dealing, Obligation, Upload, UploadSize, capped};
 
 /// The width of the metrics' words.
 const METRIC_WIDTH: Width = Width::new(32).unwrap();
@@ -199,6 +199,12 @@ impl UploadFormat {
     /// The length of that site's whole body.
     pub fn body_bytes(&self, weight: u32) -> u64 {
         self.word_bytes() + self.trailer_bytes(weight)
+    }
+
+    /// What the site at `ring_index`, which signed `dealing`, must prove of this upload.
+    pub fn obligation(&self, upload: &Upload, ring_index: RingIndex, dealing: &Dealing) -> Obligation {
+        let statement = self.statement(dealing.weight);
+        Obligation { upload: upload.clone(), ring_index, pledge: dealing.noise, statement }
     }
 
     /// Cuts `rows` into consecutive ranges. Each is the shortest that has `about_bytes`, and the last takes what is left.

@@ -11,7 +11,8 @@ use wardround_words::{Sign, Stream, Width, Words};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::kdf::Label;
-use crate::{MaskKey, RingIndex};
+use crate::proof::Purpose;
+use crate::{Disclosure, MaskKey, RingIndex};
 
 /// The masks on one site's upload. The site has them all, and a node has those that unmasking has [opened](crate::Opened).
 ///
@@ -86,6 +87,16 @@ impl Masks {
 
     pub(crate) fn merge(&mut self, others: Self) {
         self.seeds.extend(others.seeds);
+    }
+}
+
+impl Disclosure {
+    /// The seed of the mask between two sites, if this is what [`Secrets::open_edge`](crate::Secrets::open_edge) gave the
+    /// first of them.
+    pub fn edge_seed(&self, context: &[u8; 32], (opener, other): (End, End)) -> Option<Seed> {
+        let agreed =
+            self.agreed(Purpose(Label::EdgeOpening, context), opener.key.point()?, other.key.point()?)?;
+        Some(MaskSeed::agreed(context, &agreed, opener, other).0)
     }
 }
 

@@ -11,11 +11,9 @@ use serde::{Deserialize, Serialize};
 use sigma_proofs::{
     DefaultHash, Instance, LinearRelation, ProverRng, derive_session_id, prove_compact_with, verify_compact,
 };
-use wardround_proofs::Seed;
 use zeroize::Zeroizing;
 
 use crate::kdf::Label;
-use crate::masks::{End, MaskSeed};
 
 /// Shows that one secret takes the generator to a key, and perhaps other points to their images.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,14 +61,6 @@ impl KeyProof {
 }
 
 impl Disclosure {
-    /// The seed of the mask between two sites, if this is what [`Secrets::open_edge`](crate::Secrets::open_edge) gave the
-    /// first of them.
-    pub fn edge_seed(&self, context: &[u8; 32], (opener, other): (End, End)) -> Option<Seed> {
-        let agreed =
-            self.agreed(Purpose(Label::EdgeOpening, context), opener.key.point()?, other.key.point()?)?;
-        Some(MaskSeed::agreed(context, &agreed, opener, other).0)
-    }
-
     /// Check first that `other`'s owner has proved that it knows its secret. Otherwise it may be a third party's
     /// key in disguise, and this would disclose the agreement with that party.
     pub(crate) fn new(purpose: Purpose, secret: &Scalar, other: RistrettoPoint) -> Self {

@@ -2,30 +2,20 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, Signed, codec};
-use wardround_proofs::{Layout, Question};
-use wardround_protocol::{Conviction, EdgeDisclosure, Edges, FalseEdge, FullAnswer, Offence, Refusal, Reply};
+use wardround_identity::{Digest, Membership, Name, Signed};
+use wardround_proofs::Layout;
+use wardround_protocol::{
+    Conviction, EdgeDisclosure, Edges, FalseEdge, FullAnswer, Offence, Question, Refusal, Reply,
+};
 use wardround_secagg::RingIndex;
 
 use super::record::Record;
-use crate::Command;
 use crate::outcome::require;
-
-/// What a node found on checking a reply.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Finding {
-    /// The site that signed these edges has given an answer that holds.
-    Answered(Signed<Edges>),
-    /// The site has signed its edges, and still owes its answer.
-    Edges(Signed<Edges>),
-    /// Every replica verifies the evidence again before it convicts.
-    Guilty(Vec<Conviction>),
-}
+use crate::{Command, Finding};
 
 /// The slow part of checking a reply, which needs the ledger no more.
 pub struct Examination<'a> {
-    question: wardround_protocol::Question,
+    question: Question,
     sender: Signed<Membership>,
     matter: Matter<'a>,
 }
@@ -164,19 +154,4 @@ impl Examination<'_> {
     fn conviction(&self, member: &Signed<Membership>, offence: Offence) -> Conviction {
         Conviction { round: self.question.round, membership: member.clone(), offence }
     }
-}
-
-/// A bound on the parts of an answer that grow with the model or the cohort.
-pub(super) fn answer_allowance(question: &Question, layout: &Layout, neighbours: usize) -> usize {
-    /// A word takes at most 10 bytes in the answer, and under 9 in the slice.
-    const WORD_BYTES: usize = 19;
-    /// A row has a second commitment if there is noise.
-    const ROW_BYTES: usize = 2 * 32;
-    /// An edge is listed with its other end, which is also among the answer's neighbours.
-    const EDGE_BYTES: usize = 80;
-    WORD_BYTES * question.row().len
-        + ROW_BYTES * layout.row_count()
-        + EDGE_BYTES * neighbours
-        + question.answer_bytes(neighbours)
-        + codec::encode(layout).len()
 }

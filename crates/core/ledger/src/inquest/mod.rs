@@ -3,7 +3,6 @@
 //! It outlives its round, and the study goes on beside it. `docs/proofs.md` has the rules and their reasons.
 
 mod examine;
-mod inquiry;
 mod questions;
 mod record;
 
@@ -13,8 +12,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_protocol::Event;
 
-pub use self::examine::{Examination, Finding};
-pub use self::inquiry::Inquiry;
+pub use self::examine::Examination;
 pub(crate) use self::record::Record;
 use crate::Roster;
 use crate::audit::Audit;

@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Signed};
+use wardround_identity::{Digest, Name, Signed, codec};
 use wardround_proofs::{Layout, Limits, OpenedMasks, Statement};
 use wardround_protocol::{Edges, Endorsement, Event, Member, Question, SealSummary};
 use wardround_secagg::{End, RingIndex};
 
-use super::examine::answer_allowance;
 use crate::audit::Audit;
 use crate::round::{Dealt, Phase, Releasing};
 use crate::{Inquiry, Roster, Round};
@@ -230,4 +229,19 @@ impl Record {
             }
         }
     }
+}
+
+/// A bound on the parts of an answer that grow with the model or the cohort.
+fn answer_allowance(question: &wardround_proofs::Question, layout: &Layout, neighbours: usize) -> usize {
+    /// A word takes at most 10 bytes in the answer, and under 9 in the slice.
+    const WORD_BYTES: usize = 19;
+    /// A row has a second commitment if there is noise.
+    const ROW_BYTES: usize = 2 * 32;
+    /// An edge is listed with its other end, which is also among the answer's neighbours.
+    const EDGE_BYTES: usize = 80;
+    WORD_BYTES * question.row().len
+        + ROW_BYTES * layout.row_count()
+        + EDGE_BYTES * neighbours
+        + question.answer_bytes(neighbours)
+        + codec::encode(layout).len()
 }

@@ -16,7 +16,7 @@ use wardround_protocol::{
     Obligation, Placed, Placement, SiteMessage, Upload, UploadFormat, Withdrawal, WithdrawalCause,
 };
 
-use crate::inquest::Case;
+use crate::case::Case;
 use crate::kept::Kept;
 use crate::mask::{Charge, MaskedWords, PlannedUpdate, Witness, Work, rounding_seed};
 use crate::memory::Contribution;

@@ -4,42 +4,21 @@
 //! signed, and the counted set against the holders' signatures. It considers one row for each round, and records which
 //! before it replies.
 
-mod reply;
-
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Signed};
-use wardround_proofs::Statement;
-use wardround_protocol::{Confirmation, Cursor, Edges, PendingQuestions, SiteQuestion, Stage};
-use wardround_secagg::{RingIndex, Secrets};
+use wardround_protocol::{Cursor, Edges, PendingQuestions, SiteQuestion, Stage};
+use wardround_secagg::RingIndex;
 
-use self::reply::Task;
-pub use self::reply::{Replied, ReplyJob};
+use crate::case::{Case, Cases};
 use crate::kept::Kept;
 use crate::memory::only;
 use crate::misbehaviour::require;
+use crate::reply::{ReplyJob, Task};
 use crate::{Effect, Identity, Misbehaviour};
 
 /// The most rounds for which a site keeps what an inquest needs. An honest coordinator lists fewer.
 const MOST_CASES: usize = 8;
-
-/// What a site must remember of a round in which it signed an upload.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Case {
-    context: Digest,
-    /// The hash of the masked words, by which the site knows them again after a reboot.
-    pub words: Digest,
-    threshold: u32,
-    pub secrets: Secrets,
-    /// The digest of what the upload proved.
-    statement: Digest,
-    /// The one row that the site considers.
-    row: Option<u32>,
-}
-
-/// What the site keeps for possible inquests, by round.
-pub(crate) type Cases = BTreeMap<u64, Case>;
 
 /// A site's part in inquests since it booted.
 #[derive(Default)]
@@ -51,54 +30,6 @@ pub(crate) struct Respondent {
     /// For each reply so far, the round that was under way when the site gave it. A reply is named by its inquest's round,
     /// and by the neighbour if it is a disclosure. The site gives it again if it is still asked in a later round.
     given: BTreeMap<(u64, Option<RingIndex>), u64>,
-}
-
-impl Case {
-    pub fn new(
-        context: Digest,
-        threshold: u32,
-        secrets: Secrets,
-        statement: &Statement,
-        words: Digest,
-    ) -> Self {
-        Self { context, words, threshold, secrets, statement: statement.digest().into(), row: None }
-    }
-
-    /// The context's digest fixes the committee and the cohort, which the site checked before it uploaded.
-    fn check(&self, me: &Identity, asked: &SiteQuestion) -> Result<(), Misbehaviour> {
-        let SiteQuestion { placement, committee, seal, statement, .. } = asked;
-        let (context, own) = (&placement.context, &placement.own);
-        let is_this_round = context.digest() == self.context && committee.digest() == context.committee;
-        require(is_this_round, Misbehaviour::SecondContext)?;
-        let site = own.member.site().clone();
-        require(me.is(&own.member.membership.body), Misbehaviour::WrongRingIndex { site })?;
-        for placed in std::iter::once(own).chain(&placement.neighbours) {
-            let is_placed = placed.is_in(&context.cohort, context.ring.size());
-            require(is_placed, Misbehaviour::NotInCohort { ring_index: placed.ring_index })?;
-        }
-        let ring_indices = placement.neighbours.iter().map(|neighbour| neighbour.ring_index);
-        require(ring_indices.eq(context.ring.neighbours(own.ring_index)), Misbehaviour::WrongNeighbours)?;
-        self.check_endorsement(asked)?;
-        require(seal.counted.len() == context.ring.size() as usize, Misbehaviour::SealSize)?;
-        require(seal.counted[own.ring_index], Misbehaviour::NotCounted)?;
-        require(statement.digest() == *self.statement.as_bytes(), Misbehaviour::OtherStatement)?;
-        require((asked.row as usize) < statement.layout().row_count(), Misbehaviour::NoSuchRow)
-    }
-
-    fn check_endorsement(&self, asked: &SiteQuestion) -> Result<(), Misbehaviour> {
-        let (study, round) = (asked.placement.context.study, asked.placement.context.round);
-        let confirmation = Confirmation { study, round, context: self.context, seal: asked.seal.digest() };
-        let by_holder_index: BTreeMap<_, _> = asked.endorsement.signatures.iter().copied().collect();
-        let (signed, threshold) = (by_holder_index.len(), self.threshold);
-        require(signed >= threshold as usize, Misbehaviour::TooFewConfirmations { signed, threshold })?;
-        for (holder_index, signature) in by_holder_index {
-            let signed = Signed { body: confirmation.clone(), signature };
-            let holder = asked.committee.holders.get(holder_index);
-            let is_genuine = holder.is_some_and(|holder| signed.verify(&holder.membership.body.key).is_ok());
-            require(is_genuine, Misbehaviour::ForgedConfirmation { holder_index })?;
-        }
-        Ok(())
-    }
 }
 
 impl Respondent {
