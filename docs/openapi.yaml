@@ -493,14 +493,28 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/file:
     get:
-      summary: A model or an optimizer state
+      summary: The hashes of the chunks of a model or an optimizer state
       tags: [peer]
       x-roles: [node]
       parameters:
         - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
       responses:
         "200":
-          description: Its bytes.
+          description: A shipment, which is the file's length and those hashes, and then some chunks. Only a small file's are all here.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    post:
+      summary: Some chunks of a model or an optimizer state
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+      requestBody: {description: "A `ChunkSet`.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: A shipment of those that the node can read.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "404": {$ref: "#/components/responses/Missing"}
@@ -513,10 +527,10 @@ paths:
         - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
         - {name: study, in: query, required: true, description: "The digest of its charter.", schema: {$ref: "#/components/schemas/Hash"}}
         - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-      requestBody: {description: "Its bytes.", content: {application/octet-stream: {}}}
+      requestBody: {description: "A shipment of some of its chunks.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: The `BootId` that promises to.
+          description: The `BootId` that promises to, or else the `ChunkSet` that the node still lacks.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}

@@ -2,11 +2,13 @@
 
 import json
 import re
+import shlex
 import subprocess
 
 import pytest
 
 from agent import ROOT
+from alliance import command
 from cluster import wait_for
 from known_issue import known_issue, promise
 from mishaps import Mishaps
@@ -81,6 +83,7 @@ def rescue(mishaps: Mishaps) -> tuple[int, bytes]:
     runbook = (ROOT / "docs/runbook.md").read_text()
     section = runbook.partition("### Take a model from a lone survivor")[2].partition("\n#")[0]
     script = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL)).replace("sepsis", "test")
+    script = script.replace("wardround ", f"{shlex.join(command(''))} ")
     run = subprocess.run(
         ["sh", "-ec", script], cwd=mishaps.folder, capture_output=True, text=True, check=True
     )

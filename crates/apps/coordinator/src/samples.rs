@@ -10,6 +10,7 @@ use wardround_protocol::*;
 use wardround_samples::{Maker, Samples, assert_every_type_is_sampled, variants};
 
 use crate::backup::Snapshot;
+use crate::chunk_transfer::{ChunkSet, Received};
 use crate::milestone::Milestone;
 use crate::peers::vitals::Condition;
 use crate::peers::{BatchLabel, FileLabel, FileList, Part, Relay, Report, StandbyLabel, Wanted, WantedWords};
@@ -121,6 +122,8 @@ fn peer_messages() -> Samples {
         .binary::<FileList>("FileList")
         .binary::<Option<Signed<Rotation>>>("Rotation")
         .binary::<Result<(), String>>("search of the archive")
+        .binary::<ChunkSet>("ChunkSet")
+        .binary::<Received<BootId>>("answer to a shipment")
         .json::<Wanted>("Wanted")
         .json::<WantedWords>("WantedWords")
         .json::<FileLabel>("FileLabel")

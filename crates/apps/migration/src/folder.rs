@@ -4,7 +4,7 @@
 //! |---|---|
 //! | the mark of an old format | The old release can run on it. |
 //! | also the mark of the *hold* | No release starts on it. All of the old data are intact, and the hold can be cancelled. |
-//! | also the file `migration` | It has the seed. The old log may be gone, so the only way is forward. |
+//! | also the file `migration` | It has the seed. The old log and model files may be gone, so the only way is forward. |
 //! | today's mark, and no hold | This release can run on it. The file stays, for nodes that are migrated later. |
 
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use std::io;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use wardround_audit::{Rewound, Store};
-use wardround_coordinator::seed::{MIGRATING, replace_log};
+use wardround_coordinator::seed::{MIGRATING, convert_models, replace_log};
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit, Role, codec};
 use wardround_legacy::protocol::release::FORMATS;
@@ -29,6 +29,7 @@ pub struct Folder {
     node: u64,
     kit: Kit,
     disk: Disk,
+    progress: Box<dyn Fn(u64, u64) + Send + Sync>,
 }
 
 /// The folder's last report, which has the seed in place of the log.
@@ -47,7 +48,12 @@ impl Folder {
             kit.nodes.iter().any(|node| node.id == id),
             "the kit's cluster.toml does not list node {id}; add it"
         );
-        Ok(Self { node: id, kit, disk })
+        Ok(Self { node: id, kit, disk, progress: Box::new(|_, _| {}) })
+    }
+
+    /// `progress` is told how many of all the folder's model files have been converted.
+    pub fn with_progress(self, progress: impl Fn(u64, u64) + Send + Sync + 'static) -> Self {
+        Self { progress: Box::new(progress), ..self }
     }
 
     pub fn node(&self) -> u64 {
@@ -107,6 +113,7 @@ impl Folder {
             self.disk.sub("audit")?.sync_dir()?;
         }
         replace_log(&self.kit, &self.disk, &seed.snapshot, &seed.summary.replicas, &seed.learners).await?;
+        convert_models(&self.disk, &self.progress)?;
         self.disk.write_atomically(&mark(formats().newest), &[])?;
         FORMATS.into_iter().try_for_each(|old| self.disk.remove(&mark(old)))?;
         Ok(self.release()?)

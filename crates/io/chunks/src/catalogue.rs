@@ -9,7 +9,8 @@ use std::fmt;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
 
-use crate::error::Result;
+use crate::chunking::Chunking;
+use crate::error::{Error, Result};
 use crate::file::{ChunkFile, Trailer};
 
 #[derive(Debug)]
@@ -22,8 +23,12 @@ pub struct Catalogue {
     promoted: BTreeSet<(Digest, FileName)>,
     /// The drafts in which a sync may have failed: those of an earlier process, and those that could not be removed.
     pub doubtful: BTreeSet<String>,
-    /// The drafts that somebody is writing.
-    pub in_use: BTreeSet<String>,
+    /// The objects of several chunks, with the newest last. A new object looks for its base among them.
+    bases: Vec<(Digest, Chunking)>,
+    /// The objects that an unreadable file may need, each with its file's length if that is known.
+    possible_origins: BTreeMap<Digest, Option<u64>>,
+    /// Whether a power cut could still undo a change of names on which sharing or deleting would rely.
+    has_unsynced_change: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,27 +43,23 @@ pub enum FileName {
 enum Needs {
     Nothing,
     Origin(Digest),
-    /// The file's trailer could not be read, so it may need any other.
-    Unknown,
+    /// The file's trailer could not be read when the store opened. It may need any file of that time that has its length,
+    /// which is given if it is known.
+    Unknown(Option<u64>),
 }
+
+/// How many origins a new object is compared with.
+const MOST_BASES: usize = 3;
 
 impl Catalogue {
     pub fn read(disk: Disk) -> Result<Self> {
         let names = disk.list()?;
-        let (files, durable, promoted, doubtful, in_use) = Default::default();
-        let mut catalogue = Self { disk, files, durable, promoted, doubtful, in_use };
+        let (files, durable, promoted, doubtful, bases, possible_origins, has_unsynced_change) =
+            Default::default();
+        let mut catalogue =
+            Self { disk, files, durable, promoted, doubtful, bases, possible_origins, has_unsynced_change };
         for name in names.iter().filter_map(|name| FileName::parse(name)) {
-            let trailer = ChunkFile::open(&catalogue.disk, &name.to_string()).and_then(|file| file.trailer());
-            let needs = match (trailer, &name) {
-                (Ok(trailer), _) => Needs::of(trailer),
-                (Err(_), FileName::Object(_)) => Needs::Unknown,
-                // A draft can do without its origin until it is opened, and an origin needs no other file.
-                (Err(_), FileName::Draft(_) | FileName::Shared(_)) => Needs::Nothing,
-            };
-            if let FileName::Object(hash) = name {
-                catalogue.durable.insert(hash);
-            }
-            catalogue.files.insert(name, needs);
+            catalogue.take_in(name);
         }
         catalogue.doubtful = catalogue.drafts().cloned().collect();
         // The last process may have died between a rename and its sync.
@@ -88,8 +89,16 @@ impl Catalogue {
         match self.files.get(&FileName::Object(base)).filter(|_| self.durable.contains(&base))? {
             Needs::Nothing => Some(base),
             Needs::Origin(origin) => Some(*origin),
-            Needs::Unknown => None,
+            Needs::Unknown(_) => None,
         }
+    }
+
+    /// The newest objects of this chunking that have different origins.
+    pub fn likely_bases(&self, chunking: Chunking) -> Vec<Digest> {
+        let mut origins = BTreeSet::new();
+        let alike = self.bases.iter().rev().filter(|(_, theirs)| *theirs == chunking).map(|(hash, _)| *hash);
+        let is_new = |base: &Digest| self.origin_for(*base).is_some_and(|origin| origins.insert(origin));
+        alike.filter(is_new).take(MOST_BASES).collect()
     }
 
     /// Keeps the origin that a draft's trailer names for as long as that draft exists.
@@ -111,9 +120,12 @@ impl Catalogue {
                 return Ok(false);
             }
             // Otherwise a power cut could keep this name, and yet undo an earlier change that made the sharing safe.
-            self.disk.sync_dir()?;
+            self.sync_changes()?;
         }
+        self.has_unsynced_change |= self.files.contains_key(&FileName::Object(hash));
         self.rename(draft, FileName::Object(hash), Needs::of(trailer))?;
+        self.bases.retain(|(base, _)| *base != hash);
+        self.note_base(hash, trailer.chunking);
         self.promoted.insert((hash, draft.clone()));
         Ok(true)
     }
@@ -129,11 +141,15 @@ impl Catalogue {
     pub fn remove_object(&mut self, hash: Digest) -> Result<()> {
         let name = FileName::Object(hash);
         // It may be the origin of an object whose own removal is not synced yet, so the sweep decides.
-        if matches!(self.files.get(&name), Some(Needs::Nothing | Needs::Unknown)) {
+        let needs = self.files.get(&name).copied();
+        let may_be_needed = self.has_unsynced_change || self.may_be_origin(hash);
+        self.has_unsynced_change |= needs.is_some_and(|needs| needs != Needs::Nothing);
+        if may_be_needed && matches!(needs, Some(Needs::Nothing | Needs::Unknown(_))) {
             self.rename(&name, FileName::Shared(hash), Needs::Nothing)?;
         } else {
             self.unlink(&name)?;
         }
+        self.bases.retain(|(base, _)| *base != hash);
         self.durable.remove(&hash);
         self.promoted.retain(|(promoted, _)| *promoted != hash);
         self.sweep()
@@ -155,13 +171,59 @@ impl Catalogue {
         let spare = Vec::from_iter(self.files.keys().filter(is_spare).cloned());
         if !spare.is_empty() {
             // Otherwise a power cut could bring an object back without its origin.
-            self.disk.sync_dir()?;
+            self.sync_changes()?;
         }
         spare.iter().try_for_each(|name| self.unlink(name))
     }
 
+    /// Notes a file that was there when the store opened.
+    fn take_in(&mut self, name: FileName) {
+        let file = ChunkFile::open(&self.disk, &name.to_string());
+        let len = file.as_ref().ok().and_then(|file| file.len().ok());
+        let trailer = file.and_then(|file| file.trailer());
+        if let FileName::Object(hash) | FileName::Shared(hash) = name
+            && matches!(trailer, Ok(Trailer { origin: None, .. }) | Err(Error::Disk(_)))
+            // An object of one chunk has nothing to share.
+            && !trailer.as_ref().is_ok_and(|trailer| trailer.chunking.chunks() == 1)
+        {
+            self.possible_origins.insert(hash, len);
+        }
+        if let FileName::Object(hash) = name {
+            self.durable.insert(hash);
+            trailer.iter().for_each(|trailer| self.note_base(hash, trailer.chunking));
+        }
+        let needs = match (trailer, &name) {
+            (Ok(trailer), _) => Needs::of(trailer),
+            (Err(_), FileName::Object(_)) => Needs::Unknown(len),
+            // A draft can do without its origin until it is opened, and an origin needs no other file.
+            (Err(_), FileName::Draft(_) | FileName::Shared(_)) => Needs::Nothing,
+        };
+        self.files.insert(name, needs);
+    }
+
     fn may_be_origin(&self, hash: Digest) -> bool {
-        self.files.values().any(|needs| [Needs::Origin(hash), Needs::Unknown].contains(needs))
+        let may_have = |len: Option<u64>| {
+            self.possible_origins.get(&hash).is_some_and(|own| own.zip(len).is_none_or(|(a, b)| a == b))
+        };
+        self.files.values().any(|needs| match *needs {
+            Needs::Nothing => false,
+            Needs::Origin(origin) => origin == hash,
+            Needs::Unknown(len) => may_have(len),
+        })
+    }
+
+    fn note_base(&mut self, hash: Digest, chunking: Chunking) {
+        if chunking.chunks() > 1 {
+            self.bases.push((hash, chunking));
+        }
+    }
+
+    fn sync_changes(&mut self) -> Result<()> {
+        if self.has_unsynced_change {
+            self.disk.sync_dir()?;
+            self.has_unsynced_change = false;
+        }
+        Ok(())
     }
 
     fn rename(&mut self, from: &FileName, to: FileName, needs: Needs) -> Result<()> {

@@ -21,6 +21,8 @@ const USUAL_CHUNK_BYTES: u64 = 256 << 10;
 const CHUNK_BYTES: std::ops::RangeInclusive<u64> = blake3::CHUNK_LEN as u64..=USUAL_CHUNK_BYTES;
 /// With the usual chunks that is 256 GiB, which holds FedAdam's state for a bfloat16 model of 64 GiB.
 const MOST_CHUNKS: u64 = 1 << 20;
+/// An object shares chunks only if that saves at least one in this many. Sharing keeps the origin's whole file on the disk.
+const LEAST_SHARE: usize = 8;
 
 impl Chunking {
     pub fn new(len: u64) -> Result<Self> {
@@ -53,9 +55,24 @@ impl Chunking {
         start..self.len.min(start + self.chunk_bytes)
     }
 
-    pub fn len_of(self, chunk: usize) -> usize {
+    /// Like [`Self::bytes_of`], for an object that is in memory.
+    pub fn range_of(self, chunk: usize) -> Range<usize> {
         let bytes = self.bytes_of(chunk);
-        (bytes.end - bytes.start) as usize
+        bytes.start as usize..bytes.end as usize
+    }
+
+    pub fn len_of(self, chunk: usize) -> usize {
+        self.range_of(chunk).len()
+    }
+
+    /// The room that an object takes, if its first `shared_bytes` are those of a stored one.
+    pub fn bytes_beyond(self, shared_bytes: u64) -> u64 {
+        let shared = (shared_bytes / self.chunk_bytes) as usize;
+        self.len - if self.is_worth_sharing(shared) { self.bytes_of(shared).start } else { 0 }
+    }
+
+    pub(crate) fn is_worth_sharing(self, chunks: usize) -> bool {
+        chunks.saturating_mul(LEAST_SHARE) >= self.chunks()
     }
 
     /// Fails if there is no such chunk, or it has another length.

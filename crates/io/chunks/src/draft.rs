@@ -1,11 +1,13 @@
 //! An object while its chunks are arriving.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use wardround_identity::Digest;
+use wardround_planted::{Bug, is_planted};
 
 use crate::catalogue::{Catalogue, FileName};
 use crate::chunking::{ChunkHash, Chunking, root_of};
@@ -33,7 +35,11 @@ pub struct Draft {
 pub(crate) struct Lease {
     name: String,
     catalogue: Arc<Mutex<Catalogue>>,
+    leased: Leased,
 }
+
+/// The drafts that somebody is writing. Their lock is never held while the disk works, so dropping a draft does not block.
+pub(crate) type Leased = Arc<Mutex<BTreeSet<String>>>;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Chunk {
@@ -109,9 +115,14 @@ impl Draft {
         self.read(chunk, slot.ok_or(Error::Missing(chunk))?)
     }
 
+    /// The hash of the bytes, once all have arrived.
+    pub fn hash(&self) -> Result<Digest> {
+        Ok(root_of(&Vec::from_iter(self.slots()?.iter().map(|slot| slot.hash))))
+    }
+
     /// Makes the object durable, under the hash of its bytes. It replaces any stored copy, which may be damaged.
     pub fn finish(self) -> Result<Object> {
-        let hash = root_of(&Vec::from_iter(self.slots()?.iter().map(|slot| slot.hash)));
+        let hash = self.hash()?;
         while !self.take_name(hash)? {
             self.stop_sharing()?;
         }
@@ -142,8 +153,9 @@ impl Draft {
             catalogue.keep_origin(&lease.file_name(), trailer);
             // A failed call may have let the origin go meanwhile. Unless it can be read and holds all its chunks, the draft
             // stores every chunk itself.
-            let read = |hash| Object::read(hash, catalogue.open_origin(hash)?.ok()?, &catalogue).ok();
-            let origin = trailer.origin.and_then(read).filter(|origin| !origin.shares_chunks());
+            let read = |hash| Object::read(hash, catalogue.open_origin(hash)?.ok()?, |_| None).ok();
+            let is_fit = |origin: &Object| origin.chunking() == chunking && !origin.shares_chunks();
+            let origin = trailer.origin.and_then(read).filter(is_fit);
             (file, origin, catalogue.doubtful.contains(&lease.name))
         };
         let (chunks, written_bytes, has_failed_sync) = Default::default();
@@ -179,10 +191,7 @@ impl Draft {
     }
 
     fn read(&self, chunk: usize, Slot { place, hash }: Slot) -> Result<Vec<u8>> {
-        let has_it = |origin: &&Object| {
-            origin.chunking().bytes_of(chunk) == self.chunking.bytes_of(chunk)
-                && origin.manifest().chunks().get(chunk) == Some(&hash)
-        };
+        let has_it = |origin: &&Object| origin.manifest().chunks().get(chunk) == Some(&hash);
         match place {
             Place::Own => self.file.read_chunk(self.chunking, chunk, &hash),
             Place::Origin => self.origin.as_ref().filter(has_it).ok_or(Error::Missing(chunk))?.chunk(chunk),
@@ -220,7 +229,9 @@ impl Draft {
         let origin = self.origin.as_ref().filter(|_| shares).map(Object::hash);
         let trailer = Trailer { chunking: self.chunking, origin };
         self.file.write_trailer(trailer)?;
-        self.sync()?;
+        if !is_planted(Bug::ModelNotSynced) {
+            self.sync()?;
+        }
         self.lease.catalogue.lock().promote(&self.lease.file_name(), hash, trailer)
     }
 
@@ -256,10 +267,10 @@ impl Chunk {
 }
 
 impl Lease {
-    pub fn take(catalogue: &Arc<Mutex<Catalogue>>, name: &str) -> Result<Self> {
-        let is_free = catalogue.lock().in_use.insert(name.into());
+    pub fn take(catalogue: &Arc<Mutex<Catalogue>>, leased: &Leased, name: &str) -> Result<Self> {
+        let is_free = leased.lock().insert(name.into());
         is_free
-            .then(|| Self { name: name.into(), catalogue: catalogue.clone() })
+            .then(|| Self { name: name.into(), catalogue: catalogue.clone(), leased: leased.clone() })
             .ok_or_else(|| Error::Busy(name.into()))
     }
 
@@ -270,6 +281,6 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.catalogue.lock().in_use.remove(&self.name);
+        self.leased.lock().remove(&self.name);
     }
 }

@@ -5,12 +5,17 @@ use std::path::PathBuf;
 pub enum Error {
     #[error(transparent)]
     Disk(#[from] io::Error),
+    /// The file that was to be stored could not be read. That says nothing about the store's own disk.
+    #[error(transparent)]
+    Source(io::Error),
     #[error("{len} bytes are more than the {most} that one object may have")]
     TooLarge { len: u64, most: u64 },
     #[error("the list of chunks is not this object's; fetch it from another node")]
     WrongManifest,
     #[error("these bytes are not chunk {0} of this object; fetch it from another node")]
     WrongChunk(usize),
+    #[error("its bytes do not match its hash")]
+    WrongHash,
     #[error("chunk {0} has not been stored yet")]
     Missing(usize),
     #[error("another transfer is writing {0}; try again when it has ended")]
@@ -21,6 +26,16 @@ pub enum Error {
     DamagedChunk { path: PathBuf, chunk: usize },
     #[error("{0} is damaged, or a file whose chunks it shares is gone; store it again from another copy")]
     Damaged(PathBuf),
+}
+
+/// Every error but the disk's own says that some bytes are not what they should be, or are not there yet.
+impl From<Error> for io::Error {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Disk(error) | Error::Source(error) => error,
+            other => Self::new(io::ErrorKind::InvalidData, other),
+        }
+    }
 }
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;

@@ -55,8 +55,12 @@ impl ChunkFile {
         Ok(Self { file: disk.open_file(name)?, path: disk.path().join(name) })
     }
 
+    pub fn len(&self) -> Result<u64> {
+        Ok(self.file.len()?)
+    }
+
     pub fn trailer(&self) -> Result<Trailer> {
-        let at = self.file.len()?.checked_sub(TRAILER_BYTES as u64).ok_or_else(|| self.damaged())?;
+        let at = self.len()?.checked_sub(TRAILER_BYTES as u64).ok_or_else(|| self.damaged())?;
         let mut bytes = [0; TRAILER_BYTES];
         self.file.read_at(at, &mut bytes)?;
         Trailer::parse(&bytes).filter(|trailer| trailer.offset() == at).ok_or_else(|| self.damaged())

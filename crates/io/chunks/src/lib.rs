@@ -7,7 +7,7 @@
 //! process, so a transfer goes on from its last good chunk. A draft that has a *base*, such as the version before it,
 //! stores only the chunks that differ from a stored copy.
 //!
-//! Every call blocks. The product does not use this crate yet; `journal/chunk-store.md` has the design.
+//! Every call blocks. `journal/chunk-store.md` has the design.
 //!
 //! ```
 //! use wardround_chunks::{ChunkStore, Chunking, Manifest};

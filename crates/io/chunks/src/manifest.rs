@@ -1,3 +1,4 @@
+use rayon::prelude::*;
 use wardround_identity::Digest;
 
 use crate::chunking::{ChunkHash, Chunking, root_of};
@@ -22,6 +23,13 @@ impl Manifest {
         }
     }
 
+    /// Hashes an object that is in memory. It panics unless the chunking is for that many bytes.
+    pub fn of_bytes(chunking: Chunking, bytes: &[u8]) -> Self {
+        assert_eq!(chunking.object_bytes(), bytes.len() as u64);
+        let hash = |chunk| chunking.hash(chunk, &bytes[chunking.range_of(chunk)]).expect("the lengths agree");
+        Self::of(chunking, (0..chunking.chunks()).into_par_iter().with_min_len(4).map(hash).collect())
+    }
+
     /// There are 32 bytes for each chunk.
     pub fn as_bytes(&self) -> &[u8] {
         self.chunks.as_flattened()
@@ -39,6 +47,13 @@ impl Manifest {
     pub fn check(&self, chunk: usize, bytes: &[u8]) -> Result<()> {
         let hash = self.chunking.hash(chunk, bytes)?;
         if hash == self.chunks[chunk] { Ok(()) } else { Err(Error::WrongChunk(chunk)) }
+    }
+
+    /// The chunks that the other object has too.
+    pub fn shared_with(&self, other: &Self) -> Vec<usize> {
+        let is_shared =
+            |chunk: &usize| self.chunking == other.chunking && self.chunks[*chunk] == other.chunks[*chunk];
+        (0..self.chunks.len()).filter(is_shared).collect()
     }
 
     pub(crate) fn of(chunking: Chunking, chunks: Vec<ChunkHash>) -> Self {

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use wardround_disk::Disk;
 use wardround_identity::Digest;
 
-use crate::catalogue::Catalogue;
+use crate::catalogue::FileName;
 use crate::chunking::Chunking;
 use crate::error::{Error, Result};
 use crate::file::{ChunkFile, Place, Slot};
@@ -20,6 +21,14 @@ pub struct Object {
 }
 
 impl Object {
+    /// Opens an object without its store, which may be running in another process. It changes nothing.
+    pub fn look_at(disk: &Disk, hash: Digest) -> Result<Self> {
+        let open = |name: FileName| ChunkFile::open(disk, &name.to_string());
+        let open_origin =
+            |origin| Some(open(FileName::Object(origin)).or_else(|_| open(FileName::Shared(origin))));
+        Self::read(hash, open(FileName::Object(hash))?, open_origin)
+    }
+
     pub fn hash(&self) -> Digest {
         self.manifest.hash()
     }
@@ -62,11 +71,15 @@ impl Object {
         file.sync()
     }
 
-    pub(crate) fn read(hash: Digest, file: ChunkFile, catalogue: &Catalogue) -> Result<Self> {
+    pub(crate) fn read(
+        hash: Digest,
+        file: ChunkFile,
+        open: impl FnOnce(Digest) -> Option<Result<ChunkFile>>,
+    ) -> Result<Self> {
         let trailer = file.trailer()?;
         let slots: Option<Vec<Slot>> = file.slots(trailer.chunking)?.into_iter().collect();
         let slots = slots.ok_or_else(|| file.damaged())?;
-        let open_origin = |origin| catalogue.open_origin(origin).unwrap_or_else(|| Err(file.damaged()));
+        let open_origin = |origin| open(origin).unwrap_or_else(|| Err(file.damaged()));
         let origin = trailer.origin.map(open_origin).transpose()?;
         let object = Self::of(trailer.chunking, &slots, file, origin);
         if object.hash() == hash { Ok(object) } else { Err(object.file.damaged()) }

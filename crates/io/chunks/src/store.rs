@@ -1,3 +1,4 @@
+use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -6,34 +7,96 @@ use wardround_identity::Digest;
 
 use crate::catalogue::{Catalogue, FileName};
 use crate::chunking::Chunking;
-use crate::draft::{Draft, Lease};
-use crate::error::Result;
+use crate::draft::{Draft, Lease, Leased};
+use crate::error::{Error, Result};
+use crate::manifest::Manifest;
 use crate::object::Object;
 
 /// The objects and drafts in one folder. Clones share it, and there must be no other store on that folder.
 #[derive(Clone, Debug)]
 pub struct ChunkStore {
     catalogue: Arc<Mutex<Catalogue>>,
+    leased: Leased,
 }
 
 impl ChunkStore {
     pub fn open(disk: Disk) -> Result<Self> {
-        Ok(Self { catalogue: Arc::new(Mutex::new(Catalogue::read(disk)?)) })
+        Ok(Self { catalogue: Arc::new(Mutex::new(Catalogue::read(disk)?)), leased: Leased::default() })
     }
 
     /// Begins the draft of this name, or goes on with its good chunks if it was begun with the same chunking.
     ///
     /// The name must say what the bytes are, or else [`Draft::expect`] must. The draft shares the chunks that are equal in
-    /// `base` and in the object with which `base` shares its own. A base that is not stored is passed over.
+    /// `base` and in the object with which `base` shares its own. A base that is not stored, or has another chunking, is
+    /// passed over.
     pub fn draft(&self, name: &str, chunking: Chunking, base: Option<Digest>) -> Result<Draft> {
-        Draft::open(Lease::take(&self.catalogue, name)?, chunking, base)
+        Draft::open(Lease::take(&self.catalogue, &self.leased, name)?, chunking, base)
+    }
+
+    /// Begins or goes on with the draft of a known object, which is named by its hash. It lacks only the chunks that the
+    /// [best base](Self::base_for) does not have.
+    pub fn draft_of(&self, manifest: &Manifest) -> Result<Draft> {
+        let base = self.base_for(manifest).map(|(base, _)| base);
+        let mut draft = self.draft(&manifest.hash().to_string(), manifest.chunking(), base)?;
+        draft.expect(manifest)?;
+        Ok(draft)
+    }
+
+    /// The stored object whose origin has the most of these chunks, if it has enough, and that origin. It looks only among
+    /// the newest objects of this length.
+    pub fn base_for(&self, manifest: &Manifest) -> Option<(Digest, Object)> {
+        let catalogue = self.catalogue.lock();
+        let bases = catalogue.likely_bases(manifest.chunking()).into_iter().filter_map(|base| {
+            let hash = catalogue.origin_for(base).filter(|origin| *origin != manifest.hash())?;
+            let origin = Object::read(hash, catalogue.open_origin(hash)?.ok()?, |_| None).ok()?;
+            Some((manifest.shared_with(origin.manifest()).len(), (base, origin)))
+        });
+        let (shared, best) = bases.max_by_key(|(shared, _)| *shared)?;
+        manifest.chunking().is_worth_sharing(shared).then_some(best)
+    }
+
+    /// The newest object of this chunking, unless they have just one chunk.
+    pub fn newest_like(&self, chunking: Chunking) -> Option<Digest> {
+        self.catalogue.lock().likely_bases(chunking).first().copied()
+    }
+
+    /// Stores an ordinary file that should have this hash. `read_at` fills a buffer from an offset in it.
+    ///
+    /// The file is read twice, so that nothing is written if it is damaged, and only what no stored object has.
+    pub fn import(
+        &self,
+        hash: Digest,
+        chunking: Chunking,
+        read_at: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+    ) -> Result<Object> {
+        let read = |chunk| {
+            let mut bytes = vec![0; chunking.len_of(chunk)];
+            read_at(chunking.bytes_of(chunk).start, &mut bytes).map(|()| bytes).map_err(Error::Source)
+        };
+        let hashes = (0..chunking.chunks()).map(|chunk| chunking.hash(chunk, &read(chunk)?));
+        let manifest = Manifest::of(chunking, hashes.collect::<Result<_>>()?);
+        if manifest.hash() != hash {
+            return Err(Error::WrongHash);
+        }
+        let draft = self.draft_of(&manifest)?;
+        draft.missing().into_iter().try_for_each(|chunk| draft.put(chunk, &read(chunk)?))?;
+        draft.finish()
+    }
+
+    /// Converts an ordinary file that lies in the store's folder under its hash, as an old release or an operator leaves it.
+    /// The file keeps its name until the object takes it, so a crash leaves one or the other.
+    pub fn adopt(&self, hash: Digest, chunking: impl FnOnce(u64) -> Result<Chunking>) -> Result<Object> {
+        let disk = self.catalogue.lock().disk.clone();
+        let file = disk.open_file(&hash.to_string()).map_err(Error::Source)?;
+        let chunking = chunking(file.len().map_err(Error::Source)?)?;
+        self.import(hash, chunking, |offset, bytes| file.read_at(offset, bytes))
     }
 
     /// Opens an object, if it is stored.
     pub fn get(&self, hash: Digest) -> Result<Option<Object>> {
         let catalogue = self.catalogue.lock();
         let file = catalogue.objects().get(&hash).and_then(|_| catalogue.open(&FileName::Object(hash)));
-        file.map(|file| Object::read(hash, file?, &catalogue)).transpose()
+        file.map(|file| Object::read(hash, file?, |origin| catalogue.open_origin(origin))).transpose()
     }
 
     pub fn has(&self, hash: Digest) -> bool {
@@ -55,7 +118,7 @@ impl ChunkStore {
 
     /// Removes a draft that nobody is writing, if there is one.
     pub fn discard(&self, name: &str) -> Result<()> {
-        let _lease = Lease::take(&self.catalogue, name)?;
+        let _lease = Lease::take(&self.catalogue, &self.leased, name)?;
         self.catalogue.lock().remove_draft(name)
     }
 }

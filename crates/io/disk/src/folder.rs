@@ -27,6 +27,11 @@ impl Disk {
         Self::open_on(path.as_ref(), Arc::new(Plain))
     }
 
+    /// A folder that another process may own, only to read its files. Nothing is locked or tidied.
+    pub fn look_at(path: impl Into<PathBuf>) -> Self {
+        Self::on(Arc::new(Local::for_reading()), path)
+    }
+
     /// The folder at `path` of another file system than the operating system's.
     pub fn on(volume: Arc<dyn Volume>, path: impl Into<PathBuf>) -> Self {
         Self { path: path.into(), volume, waits: Arc::default() }
@@ -116,11 +121,22 @@ impl Disk {
 
     /// Durably replaces a file. A crash at any moment leaves the old bytes or the new, whole.
     pub fn write_atomically(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.write_pieces_atomically(name, [Ok(bytes)])
+    }
+
+    /// Like [`Self::write_atomically`], for bytes that come a piece at a time.
+    pub fn write_pieces_atomically(
+        &self,
+        name: &str,
+        pieces: impl IntoIterator<Item = io::Result<impl AsRef<[u8]>>>,
+    ) -> io::Result<()> {
         static WRITES: AtomicU64 = AtomicU64::new(0);
         let path = self.path_of(name)?;
         let unfinished = self.path.join(format!("{UNFINISHED}{}", WRITES.fetch_add(1, Ordering::Relaxed)));
         let file = self.open_or_create_path(unfinished.clone())?;
-        let written = (file.write_at(0, bytes).and_then(|()| file.sync()))
+        let append = |end, piece: &[u8]| file.write_at(end, piece).map(|()| end + piece.len() as u64);
+        let written = (pieces.into_iter().try_fold(0, |end, piece| append(end, piece?.as_ref())))
+            .and_then(|_| file.sync())
             .and_then(|()| self.perform("replace", &path, || self.volume.rename(&unfinished, &path)));
         if written.is_err() {
             // Gives a full disk its space back. If this fails too, the next `open` tidies up.

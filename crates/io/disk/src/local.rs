@@ -17,7 +17,8 @@ const LOCK: &str = ".lock";
 #[derive(Debug)]
 pub(crate) struct Local {
     device: Arc<dyn Device>,
-    lock: fs::File,
+    /// A folder that is only looked at has no lock.
+    lock: Option<fs::File>,
 }
 
 #[derive(Debug)]
@@ -31,7 +32,11 @@ impl Local {
         create_folder(path).explain("create", path)?;
         let lock = lock(path).explain("lock", path)?;
         remove_unfinished(path).explain("tidy", path)?;
-        Ok(Self { device, lock })
+        Ok(Self { device, lock: Some(lock) })
+    }
+
+    pub fn for_reading() -> Self {
+        Self { device: Arc::new(Plain), lock: None }
     }
 
     fn wrap(&self, file: fs::File) -> Box<dyn OpenFile> {
@@ -42,13 +47,13 @@ impl Local {
 /// Closing the file is not enough to unlock the folder, because a child process that is just being started shares it.
 impl Drop for Local {
     fn drop(&mut self) {
-        _ = self.lock.unlock();
+        _ = self.lock.as_ref().map(fs::File::unlock);
     }
 }
 
 impl Volume for Local {
     fn open(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
-        Ok(self.wrap(fs::File::options().read(true).write(true).open(path)?))
+        Ok(self.wrap(fs::File::options().read(true).write(self.lock.is_some()).open(path)?))
     }
 
     fn open_or_create(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {

@@ -47,3 +47,10 @@ pub fn progress(what: String, total_bytes: Option<u64>) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is valid");
     bar.with_style(style).with_message(what).with_finish(ProgressFinish::AndClear)
 }
+
+/// Like [`progress`], for work that is counted in files. The caller sets its message and length.
+pub fn progress_in_files() -> ProgressBar {
+    let style =
+        ProgressStyle::with_template("{msg} {wide_bar} {pos} of {len} files").expect("the template is valid");
+    ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear)
+}

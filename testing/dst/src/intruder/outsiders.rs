@@ -49,7 +49,7 @@ const FOR_OPERATORS: [Route; 4] = [
     (Method::POST, route::ARCHIVE),
     (Method::POST, route::BACKUP),
 ];
-const FOR_NODES: [Route; 14] = [
+const FOR_NODES: [Route; 15] = [
     (Method::GET, peer_route::ADDRESSES),
     (Method::GET, peer_route::SHARES),
     (Method::PUT, peer_route::SHARES),
@@ -58,6 +58,7 @@ const FOR_NODES: [Route; 14] = [
     (Method::GET, peer_route::BARRIER),
     (Method::GET, peer_route::ROTATION),
     (Method::GET, peer_route::FILE),
+    (Method::POST, peer_route::FILE),
     (Method::PUT, peer_route::FILE),
     (Method::GET, peer_route::BATCH),
     (Method::PUT, peer_route::BATCH),

@@ -119,9 +119,28 @@ impl MemoryDisk {
             .count()
     }
 
-    /// The model file with this hash, if it would outlast a power cut whole.
+    /// The model with this hash, if it would outlast a power cut whole. This reads the chunk store's files by their
+    /// documented layout, and shares no code with it.
     pub fn durable_model(&self, hash: &Digest) -> Option<Vec<u8>> {
-        self.durable_file(hash).filter(|bytes| Digest::of(bytes) == *hash)
+        let contents = self.0.lock();
+        let read = |name: String| {
+            let index = contents.names.durable.get(&Path::new(ROOT).join("models").join(name))?;
+            Some(contents.files[*index].durable.to_vec())
+        };
+        let mut file = read(hash.to_string())?;
+        let trailer: [u8; 64] = *file.last_chunk()?;
+        let [len, chunk_bytes] = [0, 1].map(|word| u64::from_le_bytes(trailer.as_chunks().0[word]) as usize);
+        let origin = Digest::from(*trailer[16..].first_chunk::<32>()?);
+        let origin = read(origin.to_string()).or_else(|| read(format!("{origin}.shared")));
+        let (model, slots) = file.split_at_mut_checked(len).filter(|_| chunk_bytes > 0)?;
+        for (number, chunk) in model.chunks_mut(chunk_bytes).enumerate() {
+            match slots.get(33 * number)? {
+                1 => {}
+                2 => chunk.copy_from_slice(origin.as_ref()?.get(number * chunk_bytes..)?.get(..chunk.len())?),
+                _ => return None,
+            }
+        }
+        (Digest::of(model) == *hash).then(|| model.to_vec())
     }
 
     fn after_losing(&self, mut what_is_left: impl FnMut(&Cached<Pages>) -> Pages) -> Self {

@@ -2,8 +2,6 @@
 //!
 //! A body that held its whole file would let a member fill memory by asking for many versions and reading none.
 
-use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use axum::BoxError;
@@ -11,7 +9,7 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use wardround_identity::Digest;
 use wardround_ledger::Study;
 use wardround_protocol::Version;
@@ -19,7 +17,7 @@ use wardround_protocol::Version;
 use super::cluster::unreadable;
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
-use crate::files::Files;
+use crate::files::{Files, MOST_SERVED_FROM_MEMORY};
 use crate::log::LogView;
 use crate::study_queues::StudyQueues;
 use crate::throttle::Throttle;
@@ -43,35 +41,27 @@ impl Downloads {
         offset: u64,
         heartbeats: Heartbeats,
     ) -> Reply<Response> {
-        let len = version.bytes - offset;
-        if self.must_use_archive(study, version, offset).await? {
-            let pieces =
-                heartbeats.during(self.archive.stream(version.hash, offset)).await.map_err(unreadable)?;
-            return Ok(respond(len, self.throttled(study, pieces)));
-        }
-        Ok(respond(len, self.throttled(study, self.pieces(version.hash, offset..version.bytes))))
-    }
-
-    /// Whether only the archive can give this version. If not, this node has fetched and checked its own copy.
-    async fn must_use_archive(&self, study: Digest, version: Version, offset: u64) -> Reply<bool> {
-        // Only the model that sites train on earns a place in memory.
-        let has_it_as_newest =
-            |in_use: &Study| in_use.digest == study && in_use.newest().hash == version.hash;
-        let is_newest = self.log.ledger().studies().in_use().any(has_it_as_newest);
-        if offset < version.bytes
-            && self.log.ledger().studies().get(study).is_some_and(|study| study.is_archived(version))
-        {
-            return Ok(true);
-        }
-        if is_newest {
+        let (is_archived, is_newest) = {
+            let ledger = self.log.ledger();
+            let has_it_as_newest = |it: &Study| it.digest == study && it.newest().hash == version.hash;
+            let is_archived = ledger.studies().get(study).is_some_and(|study| study.is_archived(version));
+            (is_archived, ledger.studies().in_use().any(has_it_as_newest))
+        };
+        let pieces = if offset == version.bytes {
+            stream::empty().boxed()
+        } else if is_archived {
+            heartbeats.during(self.archive.stream(version.hash, offset)).await.map_err(unreadable)?
+        } else if is_newest && version.bytes <= MOST_SERVED_FROM_MEMORY {
+            // Only the model that sites train on earns a place in memory.
             self.files.load(study, version.hash).await?;
-        } else if self.files.cache().peek(version.hash).is_none() {
-            if !self.log.keeps_versions() {
-                return Err(Failure::unavailable("it keeps only the newest version; ask a replica"));
-            }
-            self.files.check(version.hash).await?;
-        }
-        Ok(false)
+            self.files.stream(version.hash, offset).await?
+        } else if is_newest || self.log.keeps_versions() || self.files.cache().peek(version.hash).is_some() {
+            // Without heartbeats the caller soon asks another node, which may have the file already.
+            self.files.stream(version.hash, offset).await?
+        } else {
+            return Err(Failure::unavailable("it keeps only the newest version; ask a replica"));
+        };
+        Ok(respond(version.bytes - offset, self.throttled(study, pieces)))
     }
 
     /// Steps live only in memory, so there may be none to be had. The site then fetches the whole model.
@@ -81,32 +71,8 @@ impl Downloads {
         let hash = self.log.ledger().studies().get(study).and_then(step);
         let hash = hash.ok_or_else(none)?;
         let len = self.files.load(study, hash).await.map_err(|_| none())?.len() as u64;
-        Ok(respond(
-            len.saturating_sub(offset),
-            self.throttled(study, self.pieces(hash, offset.min(len)..len)),
-        ))
-    }
-
-    /// Sends a file to another node. This is not throttled, because a round may be waiting for it, and a peer fetches
-    /// only a few files at a time.
-    pub async fn send_to_peer(&self, hash: Digest) -> Reply<Response> {
-        let len = self.files.local_len(hash).await.ok_or(Failure::Missing)?;
-        Ok(respond(len, Body::from_stream(self.pieces(hash, 0..len))))
-    }
-
-    fn pieces(
-        &self,
-        hash: Digest,
-        Range { start, end }: Range<u64>,
-    ) -> impl Stream<Item = io::Result<Bytes>> + use<> {
-        stream::try_unfold((self.files.clone(), start), move |(files, offset)| async move {
-            if offset == end {
-                return Ok(None);
-            }
-            let piece = files.piece(hash, offset..end).await?;
-            let next = offset + piece.len() as u64;
-            Ok(Some((piece, (files, next))))
-        })
+        let pieces = self.files.stream_from_memory(hash, offset.min(len)..len);
+        Ok(respond(len.saturating_sub(offset), self.throttled(study, pieces)))
     }
 
     fn throttled<E: Into<BoxError> + Send + 'static>(

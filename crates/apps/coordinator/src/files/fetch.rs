@@ -1,18 +1,26 @@
-//! Gets a file from the other nodes.
+//! Gets the chunks that this node lacks from the other nodes, or else the whole file from the archive.
 //!
 //! The replicas are asked first. An aggregator may have the last copy of a study's newest model, so it is asked for that
 //! too. But it is not trusted to end its answer, so it gets no more memory and time than a model of that length needs.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{sleep, timeout};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep, timeout};
+use wardround_chunks::Manifest;
 use wardround_identity::Digest;
 use wardround_net::blocking;
 
-use super::checked;
-use crate::peers::Peers;
+use super::arrival::Arrival;
+use super::{Content, Files, PARALLEL_RESTORES, Work};
+use crate::chunk_transfer::{self, ChunkSet, Shipment};
+use crate::peers::Peer;
 
 /// Gives the length of the file with this hash, if that is the newest version of a study.
 pub type NewestLength = Box<dyn Fn(Digest) -> Option<u64> + Send + Sync>;
@@ -20,41 +28,217 @@ pub type NewestLength = Box<dyn Fn(Digest) -> Option<u64> + Send + Sync>;
 /// An aggregator that is slower than this must give the next one its turn.
 const LEAST_BYTES_PER_S: u64 = 64 << 10;
 
-pub async fn from_peers(peers: &Peers, hash: Digest, newest_length: &NewestLength) -> io::Result<Bytes> {
-    let error = match from_replicas(peers, hash).await {
-        Ok(bytes) => return Ok(bytes),
-        Err(error) => error,
-    };
-    let Some(len) = newest_length(hash) else { return Err(error) };
-    // A replica may have failed only for a moment, and a slow aggregator must not keep it from being asked again.
-    let from_replicas_later = async {
+/// Where fetched chunks go.
+trait Destination: Sync {
+    /// The chunks that are still missing. It is called before any is put.
+    fn missing(&self, manifest: &Manifest) -> impl Future<Output = io::Result<ChunkSet>> + Send;
+    fn put(&self, chunk: usize, bytes: Bytes) -> impl Future<Output = io::Result<()>> + Send;
+}
+
+struct ToDisk<'a> {
+    files: &'a Files,
+    arrival: OnceCell<(Arc<Arrival>, Option<super::TurnGuard>)>,
+}
+
+struct ToMemory<'a> {
+    files: &'a Files,
+    buffer: OnceCell<Arc<Buffer>>,
+}
+
+struct Buffer {
+    manifest: Manifest,
+    bytes_and_missing: Mutex<(Vec<u8>, BTreeSet<usize>)>,
+}
+
+impl Files {
+    /// Tries once to restore each of these files that is missing, and says whether all are here now.
+    pub async fn restore_all(&self, wanted: &BTreeSet<Digest>) -> bool {
+        let missing = Vec::from_iter(wanted.difference(&self.on_disk()).copied());
+        let restores =
+            stream::iter(missing).map(|hash| self.restore(hash)).buffer_unordered(PARALLEL_RESTORES);
+        restores.fold(true, |all, restored| async move { all && restored.is_ok() }).await
+    }
+
+    /// Puts a file that is missing here, or was found damaged, back on disk. Callers that waited share a failure.
+    pub(super) async fn restore(&self, hash: Digest) -> io::Result<()> {
+        let asked_at = Instant::now();
+        let mut failed_at = self.turn(hash, Work::Restore).await;
+        // The file may be on its way to the disk already, and then needs no fetch.
+        drop(self.turn(hash, Work::Disk).await);
+        if self.has(hash) {
+            return Ok(());
+        } else if *failed_at > Some(asked_at) {
+            return Err(io::Error::other("no peer has sent the file"));
+        }
+        let _room = self.0.restoring.acquire().await.map_err(io::Error::other)?;
+        // Whoever loads the file, or has it relayed, is waited for.
+        drop(self.turn(hash, Work::Fetch).await);
+        let restored = match self.0.cache.get(hash) {
+            Some(bytes) => self.write(Content::of(bytes).await?).await,
+            None => self.fetch_to_disk(hash).await,
+        };
+        restored.inspect_err(|_| *failed_at = Some(Instant::now()))
+    }
+
+    /// The file goes to the disk only if it comes from the archive. So a round does not wait for a sync, and a compact
+    /// step is never stored.
+    pub(super) async fn fetch_into_memory(&self, hash: Digest) -> io::Result<Bytes> {
+        let destination = ToMemory { files: self, buffer: OnceCell::new() };
+        if let Err(error) = self.fetch_from_peers(hash, &destination).await {
+            let from_archive = async { self.fetch_from_archive(hash).await.ok().and(self.read(hash).await) };
+            return from_archive.await.ok_or(error);
+        }
+        let buffer = destination.buffer.get().expect("a fetch has asked what is missing");
+        Ok(std::mem::take(&mut buffer.bytes_and_missing.lock().0).into())
+    }
+
+    async fn fetch_to_disk(&self, hash: Digest) -> io::Result<()> {
+        if let Some(arrival) = self.arrival_begun(hash).await?.filter(|it| it.missing().is_empty()) {
+            return self.finish(arrival).await;
+        }
+        let destination = ToDisk { files: self, arrival: OnceCell::new() };
+        if let Err(error) = self.fetch_from_peers(hash, &destination).await {
+            drop(destination);
+            return self.fetch_from_archive(hash).await.map_err(|_| error);
+        }
+        let (arrival, _first) = destination.arrival.into_inner().expect("a fetch has asked what is missing");
+        self.finish(arrival).await
+    }
+
+    /// A study that went back has a version with the bytes of an earlier one, so the archive may have the last copies.
+    async fn fetch_from_archive(&self, hash: Digest) -> io::Result<()> {
+        let (len, pieces) = (self.0.from_archive)(hash).await.ok_or(io::ErrorKind::NotFound)?;
+        self.create_from(hash, len, pieces).await?.finish().await.map(drop)
+    }
+
+    async fn fetch_from_peers(&self, hash: Digest, destination: &impl Destination) -> io::Result<()> {
+        let Err(error) = self.fetch_from_replicas(hash, destination).await else { return Ok(()) };
+        let Some(len) = (self.0.newest_length)(hash) else { return Err(error) };
+        let peers = &self.0.peers;
+        let from_aggregators = async {
+            let limit = 2 * peers.timing().silence() + Duration::from_secs(len / LEAST_BYTES_PER_S);
+            for peer in peers.all().filter(|peer| peers.is_aggregator(peer.id)) {
+                let fetching = async {
+                    let opening = Shipment::open(hash, Some(len), peer.chunks(hash, None).await?).await?;
+                    take_from(peer, opening, destination).await
+                };
+                if let Ok(Ok(())) = timeout(limit, fetching).await {
+                    return Ok(());
+                }
+            }
+            Err(error)
+        };
+        // A replica may have failed only for a moment, and a slow aggregator must not keep it from being asked again.
+        let from_replicas_later = async {
+            loop {
+                sleep(peers.timing().suspicion()).await;
+                if self.fetch_from_replicas(hash, destination).await.is_ok() {
+                    return Ok(());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            fetched = from_aggregators => fetched,
+            fetched = from_replicas_later => fetched,
+        }
+    }
+
+    /// Each replica is asked once, for what the others have not sent. So copies that are damaged in different chunks
+    /// make a whole one.
+    async fn fetch_from_replicas(&self, hash: Digest, destination: &impl Destination) -> io::Result<()> {
+        let (mut asked, mut failure) = (BTreeSet::new(), None);
         loop {
-            sleep(peers.timing().suspicion()).await;
-            if let Ok(bytes) = from_replicas(peers, hash).await {
-                return bytes;
+            let (peer, opening) = match self.0.peers.opening(hash, &asked).await {
+                Ok(found) => found,
+                Err(error) => return Err(failure.unwrap_or(error)),
+            };
+            asked.insert(peer.id);
+            match take_from(peer, opening, destination).await {
+                Ok(()) => return Ok(()),
+                Err(error) => failure = Some(error),
             }
         }
-    };
-    tokio::select! {
-        biased;
-        bytes = from_aggregators(peers, hash, len) => bytes.ok_or(error),
-        bytes = from_replicas_later => Ok(bytes),
     }
 }
 
-async fn from_replicas(peers: &Peers, hash: Digest) -> io::Result<Bytes> {
-    let bytes = peers.file(hash).await?;
-    blocking(move || checked(hash, bytes)).await
+/// Takes the opening's chunks, and then asks that peer for all that are still missing.
+async fn take_from(peer: &Peer, opening: Shipment, destination: &impl Destination) -> io::Result<()> {
+    let manifest = opening.manifest.clone();
+    let (hash, len) = (manifest.hash(), manifest.chunking().object_bytes());
+    destination.missing(&manifest).await?;
+    opening.unload(|chunk, bytes| destination.put(chunk, bytes)).await?;
+    let mut missing = destination.missing(&manifest).await?;
+    if !missing.is_empty() {
+        let shipment = Shipment::open(hash, Some(len), peer.chunks(hash, Some(&missing)).await?).await?;
+        shipment.unload(|chunk, bytes| destination.put(chunk, bytes)).await?;
+        missing = destination.missing(&manifest).await?;
+    }
+    match missing.len() {
+        0 => Ok(()),
+        count => Err(io::Error::other(format!("no other node has sent {count} of its chunks"))),
+    }
 }
 
-async fn from_aggregators(peers: &Peers, hash: Digest, len: u64) -> Option<Bytes> {
-    let limit = 2 * peers.timing().silence() + Duration::from_secs(len / LEAST_BYTES_PER_S);
-    for peer in peers.all().filter(|peer| peers.is_aggregator(peer.id)) {
-        if let Ok(Ok(bytes)) = timeout(limit, peer.file(hash, len as usize)).await
-            && let Ok(bytes) = blocking(move || checked(hash, bytes)).await
-        {
-            return Some(bytes);
+impl Destination for ToDisk<'_> {
+    async fn missing(&self, manifest: &Manifest) -> io::Result<ChunkSet> {
+        let begin = async || {
+            // An empty node fetches the first file of each length alone, so that the others can share its chunks.
+            let (chunking, mut first) = (manifest.chunking(), None);
+            if !chunk_transfer::is_small(chunking) {
+                let length = Digest::of(&chunking.object_bytes().to_le_bytes());
+                let (turn, store) =
+                    (self.files.turn(length, Work::Restore).await, self.files.0.store.clone());
+                first = blocking(move || store.newest_like(chunking)).await.is_none().then_some(turn);
+            }
+            io::Result::Ok((self.files.arrival_of(manifest).await?, first))
+        };
+        Ok(self.arrival.get_or_try_init(begin).await?.0.missing())
+    }
+
+    async fn put(&self, chunk: usize, bytes: Bytes) -> io::Result<()> {
+        self.files.put(&self.arrival.get().expect("it has begun").0, chunk, bytes).await
+    }
+}
+
+impl Destination for ToMemory<'_> {
+    async fn missing(&self, manifest: &Manifest) -> io::Result<ChunkSet> {
+        let begin = async || {
+            let (chunking, store) = (manifest.chunking(), self.files.0.store.clone());
+            let bytes_and_missing =
+                (vec![0; chunking.object_bytes() as usize], (0..chunking.chunks()).collect());
+            let buffer =
+                Arc::new(Buffer { manifest: manifest.clone(), bytes_and_missing: bytes_and_missing.into() });
+            if chunk_transfer::is_small(chunking) {
+                return buffer;
+            }
+            blocking(move || {
+                // A damaged copy has most of the chunks, and an earlier version the frozen ones.
+                let own = store.get(buffer.manifest.hash()).ok().flatten();
+                if let Some(stored) = own.or_else(|| Some(store.base_for(&buffer.manifest)?.1)) {
+                    for chunk in buffer.manifest.shared_with(stored.manifest()) {
+                        _ = stored.chunk(chunk).map(|bytes| buffer.put_checked(chunk, &bytes));
+                    }
+                }
+                buffer
+            })
+            .await
+        };
+        Ok(self.buffer.get_or_init(begin).await.bytes_and_missing.lock().1.iter().copied().collect())
+    }
+
+    async fn put(&self, chunk: usize, bytes: Bytes) -> io::Result<()> {
+        let buffer = self.buffer.get().expect("it has begun").clone();
+        Ok(blocking(move || buffer.manifest.check(chunk, &bytes).map(|()| buffer.put_checked(chunk, &bytes)))
+            .await?)
+    }
+}
+
+impl Buffer {
+    fn put_checked(&self, chunk: usize, bytes: &[u8]) {
+        let (whole, missing) = &mut *self.bytes_and_missing.lock();
+        if missing.remove(&chunk) {
+            whole[self.manifest.chunking().range_of(chunk)].copy_from_slice(bytes);
         }
     }
-    None
 }

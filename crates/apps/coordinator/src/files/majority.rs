@@ -11,13 +11,13 @@ use wardround_net::StallTimer;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::ClusterConfig;
 
-use super::Files;
+use super::{Content, Files};
 use crate::log::LogView;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
 use crate::peers::{FileLabel, Peer, time_to_push};
 
-/// Is told how many bytes of a file have gone out to a peer.
+/// Is told how many of a file's bytes a peer has, or has been sent.
 type OnProgress = Arc<dyn Fn(NodeId, usize) + Send + Sync>;
 
 /// Returns the boots in which a majority of the replicas have all of `files` on disk. It never gives up.
@@ -26,6 +26,20 @@ pub async fn keep_on_majority(
     gossip: &Gossip,
     store: &Files,
     files: &[(FileLabel, Bytes)],
+) -> io::Result<Vec<BootId>> {
+    let mut contents = Vec::new();
+    for (label, bytes) in files {
+        contents.push((*label, Content::of(bytes.clone()).await?));
+    }
+    keep_contents_on_majority(log, gossip, store, &contents).await
+}
+
+/// Like [`keep_on_majority`], for files that need not be in memory, such as those from [`Files::create`].
+pub async fn keep_contents_on_majority(
+    log: &LogView,
+    gossip: &Gossip,
+    store: &Files,
+    files: &[(FileLabel, Content)],
 ) -> io::Result<Vec<BootId>> {
     keep(log, gossip, store, files, Arc::new(|_, _| {})).await
 }
@@ -37,9 +51,9 @@ pub async fn keep_on_majority_unless_stalled(
     gossip: &Gossip,
     store: &Files,
     label: FileLabel,
-    bytes: Bytes,
+    content: Content,
 ) -> io::Result<Vec<BootId>> {
-    let timer = StallTimer::start(time_to_push(bytes.len(), log.timing) + log.timing.silence());
+    let timer = StallTimer::start(time_to_push(content.len() as usize, log.timing) + log.timing.silence());
     let (moving, furthest) = (timer.clone(), Mutex::new(BTreeMap::new()));
     let on_progress = move |peer, sent| {
         let mut furthest = furthest.lock();
@@ -48,19 +62,19 @@ pub async fn keep_on_majority_unless_stalled(
             moving.note_progress();
         }
     };
-    timer.run(keep(log, gossip, store, &[(label, bytes)], Arc::new(on_progress))).await?
+    timer.run(keep(log, gossip, store, &[(label, content)], Arc::new(on_progress))).await?
 }
 
 async fn keep(
     log: &LogView,
     gossip: &Gossip,
     store: &Files,
-    files: &[(FileLabel, Bytes)],
+    files: &[(FileLabel, Content)],
     on_progress: OnProgress,
 ) -> io::Result<Vec<BootId>> {
     let here = async {
-        for (label, bytes) in files {
-            store.keep(*label, bytes.clone()).await?;
+        for (label, content) in files {
+            store.keep(*label, content.clone()).await?;
         }
         Ok(())
     };
@@ -82,7 +96,7 @@ async fn keep_elsewhere(
     log: &LogView,
     gossip: &Gossip,
     cluster_config: &ClusterConfig,
-    files: &[(FileLabel, Bytes)],
+    files: &[(FileLabel, Content)],
     on_progress: &OnProgress,
 ) -> Vec<BootId> {
     if is_planted(Bug::OneCopy) && log.ledger().studies().iter().next().is_some() {
@@ -102,11 +116,15 @@ async fn keep_elsewhere(
     storing_nodes
 }
 
-async fn keep_at(peer: &Peer, files: &[(FileLabel, Bytes)], on_progress: &OnProgress) -> io::Result<BootId> {
+async fn keep_at(
+    peer: &Peer,
+    files: &[(FileLabel, Content)],
+    on_progress: &OnProgress,
+) -> io::Result<BootId> {
     let mut boot_ids = BTreeSet::new();
-    for (label, bytes) in files {
+    for (label, content) in files {
         let (id, on_progress) = (peer.id, on_progress.clone());
-        boot_ids.insert(peer.keep_file(*label, bytes.clone(), move |sent| on_progress(id, sent)).await?);
+        boot_ids.insert(peer.keep_file(*label, content, move |sent| on_progress(id, sent)).await?);
     }
     boot_ids
         .pop_first()

@@ -13,10 +13,19 @@ use tracing::debug;
 use wardround_identity::Digest;
 use wardround_ledger::NodeId;
 use wardround_net::{Pace, PacedBody, reqwest};
-use wardround_protocol::MAX_MODEL_BYTES;
+use wardround_protocol::{Charter, MAX_MODEL_BYTES};
 
-use super::Files;
+use super::{Files, MOST_SERVED_FROM_MEMORY};
 use crate::peers::{Peers, Relay};
+
+/// The frozen part of a model that is not worth a second round trip to leave out.
+const FEW_FIXED_BYTES: u64 = 1 << 20;
+
+/// Whether to relay a new version. Otherwise each node fetches it to its disk, without the chunks that it has.
+pub fn suits(charter: &Charter) -> bool {
+    let (bytes, fixed_bytes) = (charter.model_bytes, charter.tensors.fixed_bytes);
+    bytes <= MOST_SERVED_FROM_MEMORY && fixed_bytes <= FEW_FIXED_BYTES.max(bytes / 8)
+}
 
 /// Returns at once, and the transfer goes on by itself.
 pub fn begin(peers: &Peers, chain: &[NodeId], study: Digest, hash: Digest, model: Bytes) {

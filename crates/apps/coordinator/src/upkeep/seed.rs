@@ -1,16 +1,37 @@
-//! What `wardround migrate` needs to give a stopped node's folder a new log.
+//! What `wardround migrate` needs to give a stopped node's folder a new log, and to convert its models.
 
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use tracing::warn;
+use wardround_chunks::{ChunkStore, Error};
 use wardround_disk::Disk;
 use wardround_identity::Kit;
 use wardround_ledger::NodeId;
 
+use crate::chunk_transfer::chunking;
 use crate::cluster_id::ClusterId;
 pub use crate::format::MIGRATING;
 use crate::log;
 pub use crate::machine::authority;
+
+/// Puts the ordinary files in which old releases kept models into the chunk store. It replaces one file at a time, so it
+/// needs room for one more, and if it is cut short it can be done again. `progress` is told how many of all are done.
+pub fn convert_models(disk: &Disk, progress: impl Fn(u64, u64)) -> Result<()> {
+    let store = ChunkStore::open(disk.sub("models")?)?;
+    let hashes = store.objects();
+    for (done, &hash) in (0..).zip(&hashes) {
+        progress(done, hashes.len() as u64);
+        match store.get(hash).map(drop).or_else(|_| store.adopt(hash, chunking).map(drop)) {
+            Ok(()) => {}
+            Err(Error::Disk(unwritable)) => return Err(unwritable.into()),
+            Err(error) => {
+                warn!("the model file {hash} is damaged ({error}); the node will fetch it from a peer")
+            }
+        }
+    }
+    Ok(())
+}
 
 /// Erases the folder's log and all that it held for rounds, and begins a log that is nothing but the ledger's
 /// `snapshot`. If that is cut short, it can be done again.

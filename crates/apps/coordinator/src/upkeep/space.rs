@@ -7,8 +7,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 use wardround_disk::Disk;
+use wardround_ledger::Study;
 use wardround_net::blocking;
 
+use crate::chunk_transfer;
 use crate::log::LogView;
 
 /// The least free space that a node wants for its logs, which grow whatever the model's size.
@@ -41,7 +43,7 @@ impl Gauge {
     pub fn measure(&self) -> Option<Space> {
         let free_bytes = (*self.free_bytes.lock())?;
         // A further version of each study.
-        let version_bytes = self.log.ledger().studies().in_use().map(|study| study.newest().bytes).sum();
+        let version_bytes = self.log.ledger().studies().in_use().map(bytes_of_a_further_version).sum();
         let versions_left = free_bytes.checked_div(version_bytes).filter(|_| self.log.keeps_versions());
         let has_few_left = versions_left.is_some_and(|left| left < self.warn_below_versions);
         Some(Space { free_bytes, versions_left, is_low: has_few_left || free_bytes < LEAST_FREE_BYTES })
@@ -65,4 +67,10 @@ impl Gauge {
             }
         }
     }
+}
+
+/// The chunks in a model's fixed part are stored only once.
+fn bytes_of_a_further_version(study: &Study) -> u64 {
+    let (bytes, fixed_bytes) = (study.newest().bytes, study.charter.body.tensors.fixed_bytes);
+    chunk_transfer::chunking(bytes).map_or(bytes, |chunking| chunking.bytes_beyond(fixed_bytes))
 }

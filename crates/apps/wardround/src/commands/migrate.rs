@@ -13,7 +13,7 @@ use serde_json::json;
 use wardround_disk::Disk;
 use wardround_identity::Kit;
 use wardround_migration::{Folder, Report, Summary};
-use wardround_program::output::Output;
+use wardround_program::output::{Output, progress_in_files};
 
 #[derive(clap::Args)]
 #[command(
@@ -86,7 +86,18 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         report.with_context(|| format!("cannot use {}", path.display()))
     };
     let reports = args.with.iter().map(read).collect::<Result<_>>()?;
+    let bar = progress_in_files();
+    let show_progress = |folder: Folder| {
+        let (bar, what) = (bar.clone(), format!("the models of node {}", folder.node()));
+        folder.with_progress(move |done, all| {
+            bar.set_message(what.clone());
+            bar.set_length(all);
+            bar.set_position(done);
+        })
+    };
+    let folders = Vec::from_iter(folders.into_iter().map(show_progress));
     let summary = wardround_migration::migrate(&folders, reports, &lost).await?;
+    bar.finish_and_clear();
     output.print(json!({ "migrated": here, "cluster": summary }), describe(&summary, &here))
 }
 

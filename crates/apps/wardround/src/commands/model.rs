@@ -1,10 +1,13 @@
 //! `wardround model`: lists and fetches saved versions.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
-use wardround_program::files;
+use wardround_chunks::Object;
+use wardround_disk::Disk;
+use wardround_identity::Digest;
+use wardround_program::files::{self, NewFile};
 use wardround_program::output::{self, Output};
 use wardround_protocol::{ListedVersion, Version};
 
@@ -25,13 +28,45 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// Copy a version out of a node's data folder, checked against its hash. The node may be running or stopped
+    Rescue {
+        /// The node's data folder, which is only read
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// The version's hash, as in the node's audit log
+        #[arg(long, value_name = "HASH")]
+        hash: Digest,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
 }
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::List(session) => list(session, output).await,
         Command::Get { session, version, out } => get(session, version, out, output).await,
+        Command::Rescue { data, hash, out } => rescue(&data, hash, &out, output),
     }
+}
+
+fn rescue(data: &Path, hash: Digest, out: &Path, output: Output) -> Result<()> {
+    let trouble = || format!("{} has no sound copy of that model; try another node's folder", data.display());
+    let object = Object::look_at(&Disk::look_at(data.join("models")), hash).with_context(trouble)?;
+    let bar = output::progress("the model".into(), Some(object.chunking().object_bytes()));
+    let mut file = NewFile::create(out)?;
+    for piece in object.pieces(0..u64::MAX) {
+        let piece = piece.with_context(trouble)?;
+        file.append(&piece)?;
+        bar.inc(piece.len() as u64);
+    }
+    file.finish()?;
+    drop(bar);
+    if output.json {
+        println!("{}", json!({ "hash": hash, "file": out }));
+    } else {
+        eprintln!("Wrote {} (BLAKE3 {hash}).", out.display());
+    }
+    Ok(())
 }
 
 async fn list(session: StudySession, output: Output) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod faults;
 mod histories;
+mod ordinary_files;
 mod rig;
 mod sharing;
 mod transfers;

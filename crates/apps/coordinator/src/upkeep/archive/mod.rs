@@ -11,15 +11,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use tracing::warn;
 use wardround_identity::Digest;
 use wardround_ledger::NodeId;
 use wardround_protocol::Timing;
 
-use self::store::{Pieces, Store};
+use self::store::Store;
 use crate::UpkeepConfig;
+use crate::chunk_transfer::Pieces;
 use crate::files::FromArchive;
 use crate::machine::Machine;
 
@@ -32,7 +32,7 @@ struct Shared {
     stores: Vec<Store>,
     /// The store that last gave a sound copy. It is asked first, so that readers need not all wait for one that hangs.
     helpful: AtomicUsize,
-    /// One version is mended at a time, since that holds it in memory.
+    /// One version is mended at a time.
     mending: tokio::sync::Mutex<()>,
 }
 
@@ -59,17 +59,13 @@ impl Archive {
         Ok(())
     }
 
-    /// Succeeds only once the file has been read back whole from both stores.
-    pub async fn put(&self, hash: Digest, bytes: Bytes) -> io::Result<()> {
-        try_join_all(self.both_stores()?.iter().map(|store| store.put(hash, bytes.clone()))).await.map(drop)
+    /// Succeeds only once the file has been read back whole from both stores. `read` gives its bytes, once for each.
+    pub async fn put(&self, hash: Digest, len: u64, read: impl Fn() -> Pieces) -> io::Result<()> {
+        try_join_all(self.both_stores()?.iter().map(|store| store.put(hash, len, read()))).await.map(drop)
     }
 
     pub async fn has_two_copies(&self, hash: Digest) -> io::Result<()> {
-        try_join_all(self.both_stores()?.iter().map(|store| store.has(hash))).await.map(drop)
-    }
-
-    pub async fn get(&self, hash: Digest) -> io::Result<Bytes> {
-        self.read(hash, |store| store.get(hash)).await
+        try_join_all(self.both_stores()?.iter().map(|store| store.len(hash))).await.map(drop)
     }
 
     /// Lets a node's own store turn to the archive, but only for what the ledger says is there.
@@ -78,16 +74,21 @@ impl Archive {
         Box::new(move |hash| {
             let has_it = machine.ledger().studies().iter().any(|study| study.has_in_archive(hash));
             let archive = archive.clone();
-            Box::pin(async move { if has_it { archive.get(hash).await.ok() } else { None } })
+            Box::pin(async move { if has_it { archive.open_copy(hash, 0).await.ok() } else { None } })
         })
     }
 
     /// The bytes from `offset` on, of a copy that has just been checked. It is read twice, so that the node need not hold it.
     pub async fn stream(&self, hash: Digest, offset: u64) -> io::Result<Pieces> {
-        self.read(hash, |store| async move {
-            store.check(hash).await?;
-            store.stream(hash, offset).await
-        })
+        Ok(self.open_copy(hash, offset).await?.1)
+    }
+
+    /// Like [`Self::stream`], and gives the whole file's length too.
+    async fn open_copy(&self, hash: Digest, offset: u64) -> io::Result<(u64, Pieces)> {
+        self.read(
+            hash,
+            |store| async move { Ok((store.check(hash).await?, store.stream(hash, offset).await?)) },
+        )
         .await
     }
 
@@ -100,16 +101,17 @@ impl Archive {
     async fn mend_in_turn(&self, hash: Digest) -> io::Result<()> {
         let stores = &self.0.stores;
         let checks = join_all(stores.iter().map(|store| store.check(hash))).await;
-        let sound = checks.iter().position(Result::is_ok);
+        let sound =
+            stores.iter().zip(&checks).find_map(|(store, check)| Some((store, *check.as_ref().ok()?)));
         for (store, check) in stores.iter().zip(checks) {
             match (check, sound) {
-                (Err(error), Some(sound)) if is_loss(&error) => {
-                    store.put(hash, stores[sound].get(hash).await?).await?;
+                (Err(error), Some((sound, len))) if is_loss(&error) => {
+                    store.put(hash, len, sound.stream(hash, 0).await?).await?;
                     warn!(
                         "the archive had lost a copy of {hash} ({error}); it was made again from the other"
                     );
                 }
-                (check, _) => check?,
+                (check, _) => _ = check?,
             }
         }
         Ok(())

@@ -28,7 +28,7 @@ const IN_A_STATE_FOLDER: [&str; 9] = [
     "receipts.jsonl",
     "uploads-paid-#",
 ];
-const IN_A_DATA_FOLDER: [&str; 16] = [
+const IN_A_DATA_FOLDER: [&str; 19] = [
     ".lock",
     "audit/audit.index",
     "audit/audit.jsonl",
@@ -44,6 +44,9 @@ const IN_A_DATA_FOLDER: [&str; 16] = [
     "log/log.wal.copy",
     "log/log.wal.unfinished",
     "models/#",
+    "models/#.draft",
+    "models/#.shared",
+    "models/new-#.draft",
     "shares/#",
 ];
 

@@ -1,0 +1,108 @@
+//! A file that is made on this node a chunk at a time, and whose hash may be known only at its end.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use wardround_chunks::{ChunkStore, Chunking, Draft};
+use wardround_identity::Digest;
+use wardround_net::blocking;
+
+use super::{Content, Files, mismatch};
+use crate::chunk_transfer::{self, CHUNKS_IN_FLIGHT, Pieces, Reader};
+use crate::peers::FileLabel;
+
+/// It stores only the chunks in which it differs from the newest file of its length. If it is dropped, it is soon erased.
+pub struct NewFile {
+    files: Files,
+    /// It is taken when the file is finished.
+    draft: Option<Arc<Draft>>,
+}
+
+const PREFIX: &str = "new-";
+
+/// A number that no draft of a new file has in this store.
+pub(super) fn next_number(store: &ChunkStore) -> u64 {
+    let numbers =
+        store.drafts().into_iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse::<u32>().ok());
+    numbers.max().map_or(0, |last| u64::from(last) + 1)
+}
+
+impl Files {
+    pub async fn create(&self, len: u64) -> io::Result<NewFile> {
+        let chunking = chunk_transfer::chunking(len)?;
+        let name = format!("{PREFIX}{}", self.0.new_files.fetch_add(1, Relaxed));
+        let draft =
+            self.change(move |store| store.draft(&name, chunking, store.newest_like(chunking))).await?;
+        Ok(NewFile { files: self.clone(), draft: Some(draft.into()) })
+    }
+
+    /// Like [`Self::create`], with all the bytes from a stream. It fails unless they have this hash.
+    pub async fn create_from(&self, hash: Digest, len: u64, pieces: Pieces) -> io::Result<NewFile> {
+        let file = self.create(len).await?;
+        let chunking = file.chunking();
+        let chunks = stream::try_unfold((Reader::new(pieces), 0), move |(mut rest, chunk)| async move {
+            if chunk < chunking.chunks() {
+                Ok(Some(((chunk, rest.take(chunking.len_of(chunk)).await?), (rest, chunk + 1))))
+            } else if rest.has_ended().await? {
+                Ok(None)
+            } else {
+                Err(mismatch())
+            }
+        });
+        let putting = chunks.map_ok(|(chunk, bytes)| file.put(chunk, bytes));
+        putting.try_buffered(CHUNKS_IN_FLIGHT).boxed().try_collect::<()>().await?;
+        if file.hash().await? == hash { Ok(file) } else { Err(mismatch()) }
+    }
+}
+
+impl NewFile {
+    pub fn chunking(&self) -> Chunking {
+        self.draft().chunking()
+    }
+
+    /// Chunks may come in any order, and several at once.
+    pub async fn put(&self, chunk: usize, bytes: Bytes) -> io::Result<()> {
+        let draft = self.draft();
+        self.files.change(move |_| draft.put(chunk, &bytes)).await
+    }
+
+    /// It fails while a chunk is missing.
+    pub async fn hash(&self) -> io::Result<Digest> {
+        let draft = self.draft();
+        Ok(blocking(move || draft.hash()).await?)
+    }
+
+    /// Returns once the file is durable. It stays until the round is over, and then if the log names it.
+    pub async fn keep(self, study: Digest, round: u64) -> io::Result<(FileLabel, Content)> {
+        let label = FileLabel { hash: self.hash().await?, study, round };
+        self.files.promise(label);
+        Ok((label, self.finish().await?))
+    }
+
+    pub(super) async fn finish(mut self) -> io::Result<Content> {
+        let hash = self.hash().await?;
+        let draft = self.draft.take().and_then(Arc::into_inner);
+        let draft = draft.ok_or_else(|| io::Error::other("a chunk is still being written"))?;
+        let finishing = self.files.in_disk_turn(hash, async move |files| {
+            let object = files.change(move |_| draft.finish()).await?;
+            // A repair that is under way would go on in the file that this one has replaced.
+            files.0.index.lock().arrivals.remove(&hash);
+            files.note_stored(hash);
+            Ok(Content::OnDisk(files, object.into()))
+        });
+        finishing.await
+    }
+
+    fn draft(&self) -> Arc<Draft> {
+        self.draft.clone().expect("only `finish` takes it")
+    }
+}
+
+impl Drop for NewFile {
+    fn drop(&mut self) {
+        self.files.0.changes.send_replace(());
+    }
+}
