@@ -7,7 +7,7 @@
 **The fix.** A folder may take 32 threads, and a request keeps its thread's place until it really ends. A transfer has no limit as a whole. A read is given up after 30 s without a byte, and the other store is then asked.
 A file is written in parts of 5 MiB, since the library shows no progress within a request, and a part is given up only if it moves at less than about 16 KiB/s. Meanwhile the node sends [heartbeats](bug-slow-links.md) to the command.
 
-**The tests** are in [`test_slow_archive.py`](../python/tests/test_slow_archive.py), and those of writing are beside the code in [`store.rs`](../crates/apps/coordinator/src/upkeep/archive/store.rs).
+**The tests** are in [`test_slow_archive.py`](../python/tests/test_slow_archive.py), and those of writing are beside the code in [`store.rs`](../crates/apps/coordinator/src/upkeep/archive/store/mod.rs).
 
 **The cost.** A bucket must allow uploads in parts. `AWS_TIMEOUT` no longer has an effect.
 

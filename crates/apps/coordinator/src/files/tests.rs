@@ -1,4 +1,3 @@
-
 use futures::FutureExt;
 use wardround_identity::{NodeAddress, Root, Terms};
 

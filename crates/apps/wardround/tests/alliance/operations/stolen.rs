@@ -42,9 +42,13 @@ impl Stolen {
         // A node's promise to keep a file names its boot.
         let mut replica = Self::new(cluster.office.kit("node-1"));
         replica.kit.nodes = kit.nodes.clone();
-        let path = format!("file?hash={0}&study={0}&round=0", Digest::of_large(b""));
-        let promise = async || replica.ask(AGGREGATOR, Method::PUT, &path, Vec::new()).await.ok();
-        let boot_id = codec::decode(&eventually("the aggregator has joined", promise).await).unwrap();
+        let empty = Digest::of(b"");
+        let path = format!("file?hash={empty}&study={empty}&round=0");
+        // The file's length, its one chunk's hash, and that chunk's number.
+        let shipment = [&[0; 8][..], empty.as_bytes(), &[0; 4]].concat();
+        let promise = async || replica.ask(AGGREGATOR, Method::PUT, &path, shipment.clone()).await.ok();
+        let (_has_all, boot_id): (u8, _) =
+            codec::decode(&eventually("the aggregator has joined", promise).await).unwrap();
         cluster.kill(AGGREGATOR).await;
         Self { kit, boot_id }
     }
