@@ -42,6 +42,7 @@ fn old_versions_come_to_share_their_frozen_base_and_never_take_more_room() {
         assert!(used_chunks(&folder) < 1010);
     }
     assert!(used_chunks(&folder) < 250);
+    drop(store);
     versions.iter().for_each(|bytes| assert_holds(&folder.open(), bytes));
 }
 
