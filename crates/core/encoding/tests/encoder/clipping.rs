@@ -111,3 +111,20 @@ fn a_sum_that_would_be_one_sites_update_stays_closed() {
         assert!(matches!(review(idle, moved, &UNEVEN), Review::Malformed));
     }
 }
+
+#[test]
+fn a_dominant_site_is_opened_only_if_the_charter_allows_it_and_three_sites_moved() {
+    let exposure = |allows_dominant_site: bool, moved: i64| {
+        let mut alliance = Alliance::new(&[5000, 40, 30, 20], &LENGTHS, 1.0);
+        alliance.terms.allows_dominant_site = allows_dominant_site;
+        let mut reports = [0; 96];
+        (reports[0], reports[70]) = (4 - moved, moved);
+        match alliance.encoding().review(&alliance.forecast, &reports, &alliance.weights, 1) {
+            Review::Open(_) => None,
+            Review::KeepClosed(exposure) => Some(exposure),
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!([0, 4].map(|moved| exposure(false, moved)), [Some(Exposure::OneSiteOutweighs); 2]);
+    assert_eq!([0, 2, 3].map(|moved| exposure(true, moved)), [None, Some(Exposure::TooFewMoved), None]);
+}

@@ -5,6 +5,7 @@ mod alliance;
 mod clipping;
 mod colluders;
 mod compact;
+mod differing;
 mod digits;
 mod hostile;
 mod plans;
