@@ -13,7 +13,8 @@ use crate::backup::Snapshot;
 use crate::chunk_transfer::{ChunkSet, Received};
 use crate::milestone::Milestone;
 use crate::peers::vitals::Condition;
-use crate::peers::{BatchLabel, FileLabel, FileList, Part, Relay, Report, StandbyLabel, Wanted, WantedWords};
+use crate::peers::{BatchLabel, FileLabel, FileList, Part, Relay, Report, StandbyLabel, Wanted, WantedBytes};
+use crate::unmask::RangeOutcome;
 
 const CRATES: &[&str] = &[
     "apps/coordinator",
@@ -21,7 +22,9 @@ const CRATES: &[&str] = &[
     "core/ledger",
     "core/merkle",
     "core/model",
+    "core/plan",
     "core/privacy",
+    "core/proofs",
     "core/protocol",
     "core/secagg",
 ];
@@ -41,6 +44,7 @@ const WITHOUT_SAMPLES: &[&str] = &[
     "protocol::charter::encoding::FromText",
     // These never leave the process.
     "identity::caller::Caller",
+    "plan::size::PieceSize",
     "privacy::accounting::Rho",
     // The site's and the trainer's samples have these.
     "model::metrics::evaluation::Measurement",
@@ -69,6 +73,8 @@ fn client_messages() -> Samples {
         .binary::<Operation>("Operation")
         .binary::<NewStudy>("NewStudy")
         .binary::<Vec<Name>>("answer to a NewStudy")
+        // Layouts are given to the maker whole, so it makes none of their runs.
+        .binary::<wardround_proofs::Run>("Run")
         // These are never sent whole, but both sides hash them.
         .binary::<Context>("Context")
         .binary::<Cohort>("Cohort");
@@ -118,6 +124,7 @@ fn peer_messages() -> Samples {
         .binary::<Condition>("Condition")
         .binary::<Report>("Report")
         .binary::<Part>("Part")
+        .binary::<RangeOutcome>("RangeOutcome")
         .binary::<BootId>("BootId")
         .binary::<FileList>("FileList")
         .binary::<Option<Signed<Rotation>>>("Rotation")
@@ -125,7 +132,7 @@ fn peer_messages() -> Samples {
         .binary::<ChunkSet>("ChunkSet")
         .binary::<Received<BootId>>("answer to a shipment")
         .json::<Wanted>("Wanted")
-        .json::<WantedWords>("WantedWords")
+        .json::<WantedBytes>("WantedBytes")
         .json::<FileLabel>("FileLabel")
         .json::<BatchLabel>("BatchLabel")
         .json::<StandbyLabel>("StandbyLabel")
@@ -173,16 +180,12 @@ fn documents() -> Samples {
         Saved { round, version, hash, parent, sites, weight_cap, clipped_sites, clip_norm, metrics, epsilon_spent, zeroed_variances },
         Recalibrated { round, cause },
         Aborted { round, reason },
-        Strict { round },
-        Understated { round },
         VersionsLost { after, version },
-        Spoiled { round, version, site },
-        SpotCheckRequested { by },
-        InquestOpened { round, cause },
+        InquestOpened { round, row },
         Answered { round, site },
         Suspended { round, site },
-        Excused { site },
-        InquestClosed { round },
+        Excused { round, site },
+        InquestClosed { round, node_at_fault },
         TargetReached { version },
         StudyFinished { version },
         Archived { from, before, location, by },
@@ -248,6 +251,7 @@ fn documents() -> Samples {
     signed::<CapPermit>(&mut samples);
     signed::<Rotation>(&mut samples);
     signed::<Upload>(&mut samples);
+    signed::<UploadProof>(&mut samples);
     samples
 }
 
