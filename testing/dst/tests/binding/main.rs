@@ -34,7 +34,6 @@ const HARMLESS: &[&str] = &[
     ".cursor.round",
     ".cursor.stage",
     ".cursor.voidings",
-    ".finished",
     ".behind",
     // A notice that is left out, repeated, moved or turned into `Closed` can only keep the site from a step.
     ".events",
@@ -64,7 +63,6 @@ const HARMLESS: &[&str] = &[
     ".pending_questions",
     ".pending_questions.digest",
     ".pending_questions.rounds",
-    ".pending_questions.rounds[]",
     ".pending_questions.unanswered",
     ".pending_questions.unanswered[]",
     ".pending_questions.questions",
