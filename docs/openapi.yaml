@@ -379,7 +379,7 @@ paths:
         - {name: signature, in: query, description: "The operator's, over the `Order` of this origin, id and act.", schema: {type: string}}
       responses:
         "200":
-          description: The ledger without its secrets, and each study's optimizer state.
+          description: The ledger without its secrets, and then the studies' optimizer states in the order of their hashes. Each follows its length, in 8 little-endian bytes.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}

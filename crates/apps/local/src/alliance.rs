@@ -126,6 +126,6 @@ impl LocalAlliance {
             }
             Approvals::in_kit(self.kit_dir(site)).add_unsynced(&charter.body.name, digest)?;
         }
-        Ok(NewStudy { charter, settings, first_model: first_model.bytes().to_vec().into() })
+        Ok(NewStudy { charter, settings, first_model: first_model.bytes().clone() })
     }
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use wardround_coordinator::backup::{self, AUDIT, LEDGER, Restored};
+use wardround_coordinator::backup::{self, AUDIT, LEDGER, Options, Restored};
 use wardround_disk::Disk;
 use wardround_identity::{Kit, Name, codec};
 use wardround_ledger::Ledger;
@@ -21,17 +21,17 @@ pub async fn restore(
     folder: &Path,
     kit: &Kit,
     disk: Disk,
-    skips_damaged: bool,
+    options: Options<'_>,
 ) -> Result<BTreeMap<Name, u64>> {
     let Some((old, optimizer_states)) = read_if_old(&folder.join(LEDGER))? else {
-        return backup::restore(folder, kit, disk, skips_damaged).await;
+        return backup::restore(folder, kit, disk, options).await;
     };
     let (backed_up, rotation) = (old.ledger.audit_frontier().clone(), old.ledger.rotation().cloned());
     let (old, mut lines) = old.restore(&replay::authority(kit, rotation.as_ref())?);
     let authority = wardround_coordinator::seed::authority(kit, rotation.as_ref())?;
     let (ledger, migrated) = Ledger::import(convert::alliance(old)?, &authority);
     lines.extend(migrated);
-    Restored { ledger, backed_up, lines, optimizer_states }.store(folder, kit, disk, skips_damaged).await
+    Restored { ledger, backed_up, lines, optimizer_states }.store(folder, kit, disk, options).await
 }
 
 /// Like [`backup::signed_lines_of`], for a backup of any release.

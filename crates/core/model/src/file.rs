@@ -9,9 +9,9 @@ use bytes::Bytes;
 use safetensors::tensor::TensorView;
 use safetensors::{Dtype, SafeTensorError, SafeTensors};
 
-use crate::layout::{STATISTICS_KEY, Statistic};
-use crate::ties::{self, TIES_KEY};
-use crate::{DType, Layout, Tensor};
+use crate::layout::STATISTICS_KEY;
+use crate::ties::TIES_KEY;
+use crate::{DType, Header, Layout, Tensor};
 
 /// A parsed safetensors file. It shares the file's bytes, so parsing and cloning copy no weights.
 ///
@@ -68,28 +68,7 @@ impl Model {
     pub fn parse(bytes: impl Into<Bytes>) -> Result<Self, ModelError> {
         let bytes = bytes.into();
         let (header_len, metadata) = SafeTensors::read_metadata(&bytes)?;
-        let data_start = size_of::<u64>() + header_len;
-        let mut entries: Vec<_> = metadata.tensors().into_iter().collect();
-        entries.sort_by(|(a, _), (b, _)| a.cmp(b));
-        let notes = metadata.metadata().as_ref().and_then(|entries| entries.get(STATISTICS_KEY));
-        let notes: BTreeMap<String, Statistic> =
-            serde_json::from_str(notes.map_or("{}", String::as_str)).map_err(ModelError::Statistics)?;
-        let (mut tensors, mut ranges) = (Vec::new(), Vec::new());
-        for (name, info) in entries {
-            let Some(&(dtype, _)) = TYPES.iter().find(|(_, theirs)| *theirs == info.dtype) else {
-                return Err(ModelError::UnsupportedType { name, dtype: info.dtype.to_string() });
-            };
-            let noted = notes.get(&name).copied();
-            tensors.push(Tensor { name, shape: info.shape.clone(), dtype, noted, copy_of: None });
-            ranges.push(data_start + info.data_offsets.0..data_start + info.data_offsets.1);
-        }
-        if let Some(text) = metadata.metadata().as_ref().and_then(|entries| entries.get(TIES_KEY)) {
-            ties::note(&mut tensors, text).ok_or(ModelError::Ties)?;
-        }
-        let layout = Layout::new(tensors);
-        if layout.parameters() == 0 {
-            return Err(ModelError::NoParameters);
-        }
+        let Header { layout, ranges, .. } = Header::of(&metadata, size_of::<u64>() + header_len)?;
         Ok(Self { bytes, layout, ranges, left_out: Vec::new() })
     }
 
@@ -201,14 +180,14 @@ impl Model {
         Self::assemble(&header, [data])
     }
 
-    fn header_and_data(&self) -> (Header, &[u8]) {
+    fn header_and_data(&self) -> (Entries, &[u8]) {
         const PARSED: &str = "the header was parsed before";
         let (length, rest) = self.bytes.split_first_chunk().expect(PARSED);
         let (header, data) = rest.split_at(u64::from_le_bytes(*length) as usize);
         (serde_json::from_slice(header).expect(PARSED), data)
     }
 
-    fn assemble<'a>(header: &Header, data: impl IntoIterator<Item = &'a [u8]>) -> Self {
+    fn assemble<'a>(header: &Entries, data: impl IntoIterator<Item = &'a [u8]>) -> Self {
         let mut text = serde_json::to_vec(header).expect("it is JSON");
         text.resize(text.len().next_multiple_of(8), b' ');
         let length = (text.len() as u64).to_le_bytes();
@@ -259,11 +238,11 @@ impl fmt::Debug for Model {
     }
 }
 
-type Header = BTreeMap<String, serde_json::Value>;
+type Entries = BTreeMap<String, serde_json::Value>;
 
 const METADATA: &str = "__metadata__";
 
-const TYPES: [(DType, Dtype); 13] = [
+pub(crate) const TYPES: [(DType, Dtype); 13] = [
     (DType::F32, Dtype::F32),
     (DType::F64, Dtype::F64),
     (DType::F16, Dtype::F16),

@@ -27,21 +27,4 @@ impl Model {
         }
         hasher.finalize().into()
     }
-
-    /// This whole file with the values of `other`, or `None` unless both have the same names, shapes and number formats.
-    pub fn file_with_values_of(&self, other: &Self) -> Option<Vec<u8>> {
-        let (ours, theirs) = (self.layout().tensors(), other.layout().tensors());
-        let is_alike = ours.len() == theirs.len()
-            && ours
-                .iter()
-                .zip(theirs)
-                .all(|(a, b)| (&a.name, &a.shape, a.dtype) == (&b.name, &b.shape, b.dtype));
-        is_alike.then(|| {
-            let mut file = vec![0; self.bytes().len()];
-            for (room, (_, values)) in self.lay_out(&mut file).into_iter().zip(other.tensors()) {
-                room.copy_from_slice(values);
-            }
-            file
-        })
-    }
 }

@@ -127,28 +127,27 @@ impl Client {
         .await
     }
 
-    /// The bytes of a version, checked against its hash. A broken download goes on at another node.
-    pub async fn model(&self, version: Version) -> Result<Vec<u8>, Error> {
-        self.model_with_progress(version, |_| {}).await
-    }
-
-    /// `progress` is told how many bytes have arrived.
-    pub async fn model_with_progress(
+    /// Gives each piece of a version to `write`, with its offset, and succeeds if they match its hash.
+    ///
+    /// A broken download goes on at another node. One that does not match begins again, from offset 0.
+    pub async fn model<E: From<Error>>(
         &self,
         version: Version,
-        progress: impl Fn(u64),
-    ) -> Result<Vec<u8>, Error> {
-        let (bytes, progress) = (&tokio::sync::Mutex::new(Vec::new()), &progress);
-        self.retry(Duration::MAX, |node| async move {
-            let mut bytes = bytes.lock().await;
-            download(node, version, &mut bytes, progress).await?;
-            if Digest::of(&bytes) != version.hash {
-                bytes.clear();
-                return Err(node.unavailable("the model does not match its hash"));
+        write: impl FnMut(u64, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (state, mut furthest) = (&tokio::sync::Mutex::new((blake3::Hasher::new(), write)), 0);
+        loop {
+            let downloading = self.retry(Duration::MAX, |node| async move {
+                let (hasher, write) = &mut *state.lock().await;
+                download(node, version, hasher, write).await
+            });
+            let (outcome, received) = (downloading.await, state.lock().await.0.count());
+            match outcome {
+                // A long download may outlast the timeout, for as long as it gets further.
+                Err(Error::Unavailable(_)) if received > furthest => furthest = received,
+                outcome => return outcome?,
             }
-            Ok(std::mem::take(&mut *bytes))
-        })
-        .await
+        }
     }
 
     pub async fn sites(&self) -> Result<Vec<SiteStatus>, Error> {
@@ -315,20 +314,26 @@ fn rank(status: &Status) -> (usize, u64, bool, u64) {
     (status.studies.len(), status.version, status.in_touch, status.round)
 }
 
-async fn download(
+/// Goes on from the bytes that `hasher` has had. The inner error is that of `write`.
+async fn download<E>(
     node: &Node,
     version: Version,
-    bytes: &mut Vec<u8>,
-    progress: impl Fn(u64),
-) -> Result<(), Error> {
-    let query = ModelQuery { version: version.number, offset: bytes.len() as u64, compact: false };
+    hasher: &mut blake3::Hasher,
+    mut write: impl FnMut(u64, &[u8]) -> Result<(), E>,
+) -> Result<Result<(), E>, Error> {
+    let query = ModelQuery { version: version.number, offset: hasher.count(), compact: false };
     let mut download = node.model_patiently(query).await?;
-    while let Some(piece) = download.next().await? {
-        bytes.extend_from_slice(&piece);
-        progress(bytes.len() as u64);
-        if bytes.len() as u64 > version.bytes {
-            break;
+    while hasher.count() <= version.bytes
+        && let Some(piece) = download.next().await?
+    {
+        if let Err(error) = write(hasher.count(), &piece) {
+            return Ok(Err(error));
         }
+        hasher.update(&piece);
     }
-    Ok(())
+    if Digest::from(hasher.finalize()) != version.hash {
+        hasher.reset();
+        return Err(node.unavailable("the model does not match its hash"));
+    }
+    Ok(Ok(()))
 }

@@ -300,11 +300,14 @@ impl Node {
         progress: impl Fn(u64) + Send + 'static,
     ) -> Result<(), Error> {
         const PIECE_BYTES: usize = 256 << 10;
-        let bytes = Bytes::from(codec::encode(study));
+        // This is the study's encoding, without a second copy of the model.
+        let bytes = study.first_model.clone();
+        let terms = codec::encode(&(&study.charter, &study.settings, bytes.len() as u64));
         let pieces = (0..bytes.len()).step_by(PIECE_BYTES).map(move |sent| {
             progress(sent as u64);
-            Ok::<_, Infallible>(bytes.slice(sent..bytes.len().min(sent + PIECE_BYTES)))
+            bytes.slice(sent..bytes.len().min(sent + PIECE_BYTES))
         });
+        let pieces = iter::once(terms.into()).chain(pieces).map(Ok::<_, Infallible>);
         let act = Act::StartStudy { charter: study.charter.body.digest(), settings: study.settings.clone() };
         let request = self
             .ordering(route::STUDY, rand::random(), act)

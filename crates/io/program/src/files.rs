@@ -40,13 +40,17 @@ pub struct NewFile {
 }
 
 impl NewFile {
+    /// How the name of a file begins until it is finished.
+    pub const UNFINISHED: &str = ".wardround-unfinished-";
+
     pub fn create(path: &Path) -> Result<Self> {
         let is_special = is_special(path);
         let create = || match is_special {
             true => NamedTempFile::new(),
-            false => {
-                Builder::new().permissions(fs::Permissions::from_mode(0o666)).tempfile_in(folder_of(path)?)
-            }
+            false => Builder::new()
+                .prefix(Self::UNFINISHED)
+                .permissions(fs::Permissions::from_mode(0o666))
+                .tempfile_in(folder_of(path)?),
         };
         Ok(Self { draft: naming(path, create())?, path: path.into(), is_special })
     }
@@ -57,6 +61,9 @@ impl NewFile {
 
     /// Takes back all that was appended.
     pub fn clear(&mut self) -> Result<()> {
+        if self.draft.stream_position().is_ok_and(|end| end == 0) {
+            return Ok(());
+        }
         naming(&self.path, self.draft.as_file().set_len(0).and_then(|()| self.draft.rewind()))
     }
 

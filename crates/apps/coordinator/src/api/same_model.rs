@@ -1,19 +1,19 @@
 //! Rejects an operator's request that would have two studies train on the same values, even in different files.
 //!
-//! All versions of a study have the same header. So a model's values are written into a copy of another study's newest
-//! file, and the hash of that copy is the one that the other study would know the model by.
+//! All versions of a study have the same header. So a model's values are hashed under the header of another study's newest
+//! file, and that hash is the one that the other study would know the model by.
 
-use bytes::Bytes;
+use std::fmt::Display;
+
 use wardround_identity::{Digest, Name};
 use wardround_ledger::Rejection;
-use wardround_model::Model;
 use wardround_net::blocking;
 use wardround_protocol::{Charter, Steering};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
-use crate::files::Files;
+use crate::files::{Files, ModelFile, Unusable};
 
 /// Checks an act that would have a study go on from a model which it has not trained on.
 pub async fn check_act(
@@ -35,27 +35,29 @@ pub async fn check_act(
         .map(|it| (it.charter.body.clone(), it.model_taken_up_by(act)));
     match study {
         Some((charter, Some(hash))) if !others(call, &charter).is_empty() => {
-            heartbeats.during(async { check(call, files, &charter, load(files, hash).await?).await }).await
+            heartbeats.during(async { check(call, files, &charter, open(files, hash).await?).await }).await
         }
         _ => Ok(()),
     }
 }
 
-/// Checks that the study of this charter may train on this model file.
-pub async fn check(call: &Call, files: &Files, charter: &Charter, model: Bytes) -> Reply<()> {
+/// Checks that the study of this charter may train on this model.
+pub async fn check(call: &Call, files: &Files, charter: &Charter, mut ours: ModelFile) -> Reply<()> {
     for (other, newest) in others(call, charter) {
-        let (theirs, ours) = (load(files, newest).await?, model.clone());
-        let their_hash = move || {
-            let file = Model::parse(theirs).ok()?.file_with_values_of(&Model::parse(ours).ok()?)?;
-            Some(Digest::of_large(&file))
-        };
-        if let Some(hash) = blocking(their_hash).await
+        let mut theirs = open(files, newest).await?;
+        let their_hash;
+        (their_hash, ours) = blocking(move || (hash_with_values(&mut theirs, &mut ours), ours)).await;
+        if let Some(hash) = their_hash.map_err(|error| cannot_compare(newest, error))?
             && call.log.ledger().studies().named(&other).is_some_and(|study| study.trains_on(hash))
         {
             return Err(Failure::Rejected(Rejection::SameModel(other).to_string()));
         }
     }
     Ok(())
+}
+
+fn hash_with_values(file: &mut ModelFile, values: &mut ModelFile) -> Result<Option<Digest>, Unusable> {
+    Ok(file.header()?.hash_with_values_of(file, &values.header()?, values)?.map(Digest::from))
 }
 
 /// Each study that must have other models, with the hash of its newest version, which is never archived.
@@ -68,9 +70,10 @@ fn others(call: &Call, charter: &Charter) -> Vec<(Name, Digest)> {
         .collect()
 }
 
-async fn load(files: &Files, hash: Digest) -> Reply<Bytes> {
-    let loaded = files.load_uncached(hash).await;
-    loaded.map_err(|error| {
-        Failure::Unavailable(format!("it cannot read the model {hash} to compare it: {error}"))
-    })
+async fn open(files: &Files, hash: Digest) -> Reply<ModelFile> {
+    files.model_file(hash).await.map_err(|error| cannot_compare(hash, error))
+}
+
+fn cannot_compare(hash: Digest, error: impl Display) -> Failure {
+    Failure::Unavailable(format!("it cannot read the model {hash} to compare it: {error}"))
 }

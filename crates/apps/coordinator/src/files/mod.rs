@@ -7,6 +7,7 @@ mod arrival;
 mod cache;
 mod fetch;
 pub mod majority;
+mod model_file;
 mod new_file;
 mod reading;
 pub mod relay;
@@ -35,6 +36,8 @@ use wardround_protocol::RoundId;
 use self::arrival::Arrival;
 use self::cache::Cache;
 use self::fetch::NewestLength;
+pub use self::model_file::{ModelFile, Unusable};
+pub use self::new_file::NewFile;
 pub use self::reading::{Content, MOST_SERVED_FROM_MEMORY};
 use crate::budget::Budget;
 use crate::chunk_transfer::Pieces;
@@ -42,6 +45,9 @@ use crate::peers::{FileLabel, FileList, Peers};
 
 /// How many files are fetched from peers at once. Each fetch takes a connection.
 const PARALLEL_RESTORES: usize = 4;
+
+/// What a new study's first model must leave free, unless it is shorter itself.
+const SPARE_BYTES: u64 = 64 << 20;
 
 /// Gives the length and the bytes of the file with this hash, if it is an archived version.
 pub type FromArchive = Box<dyn Fn(Digest) -> BoxFuture<'static, Option<(u64, Pieces)>> + Send + Sync>;
@@ -142,6 +148,15 @@ impl Files {
     pub fn draft(&self, round: RoundId) -> Option<Bytes> {
         let hash = self.0.index.lock().promised.iter().find(|(_, made_in)| *made_in == round)?.0;
         self.0.cache.get(hash)
+    }
+
+    /// Whether a file of this length would leave the disk room for the logs. It would otherwise stop the node.
+    pub async fn has_room_for(&self, len: u64) -> bool {
+        let disk = self.0.disk.clone();
+        blocking(move || disk.free_bytes())
+            .await
+            .ok()
+            .is_none_or(|free| free.saturating_sub(len) >= len.min(SPARE_BYTES))
     }
 
     /// Resolves when a write fails. A node that cannot keep models must not go on voting.

@@ -10,7 +10,7 @@ use wardround_chunks::{ChunkStore, Chunking, Draft};
 use wardround_identity::Digest;
 use wardround_net::blocking;
 
-use super::{Content, Files, mismatch};
+use super::{Content, Files, ModelFile, mismatch};
 use crate::chunk_transfer::{self, CHUNKS_IN_FLIGHT, Pieces, Reader};
 use crate::peers::FileLabel;
 
@@ -73,6 +73,12 @@ impl NewFile {
     pub async fn hash(&self) -> io::Result<Digest> {
         let draft = self.draft();
         Ok(blocking(move || draft.hash()).await?)
+    }
+
+    /// Reads the file as a model. Drop that before the file is kept.
+    pub fn as_model(&self) -> ModelFile {
+        let draft = self.draft();
+        ModelFile::new(self.chunking(), move |chunk| draft.chunk(chunk))
     }
 
     /// Returns once the file is durable. It stays until the round is over, and then if the log names it.

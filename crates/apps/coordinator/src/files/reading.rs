@@ -86,14 +86,6 @@ impl Files {
         Ok(bytes)
     }
 
-    /// Loads a whole file without caching it, so that readers of old versions do not push the newest out of memory.
-    pub async fn load_uncached(&self, hash: Digest) -> io::Result<Bytes> {
-        match self.read(hash).await {
-            Some(bytes) => Ok(bytes),
-            None => self.fetch_into_memory(hash).await,
-        }
-    }
-
     /// A file's bytes from `offset` on. A file that is missing or damaged is restored on the way.
     ///
     /// The first piece is read at once, so that a caller hears of most trouble before it begins to answer.
@@ -119,10 +111,15 @@ impl Files {
         stream::iter(range.step_by(PIECE_BYTES).map(piece)).boxed()
     }
 
-    /// The file on this node's disk. It is checked first, and restored if it is missing or damaged.
+    /// The file on this node's disk, where it is put first if it is missing or known to be damaged.
+    pub async fn content(&self, hash: Digest) -> io::Result<Content> {
+        Ok(Content::OnDisk(self.clone(), self.open_or_restore(hash).await?))
+    }
+
+    /// Like [`Self::content`], but it checks the whole file first.
     pub async fn sound_content(&self, hash: Digest) -> io::Result<Content> {
         self.is_sound(hash).await;
-        Ok(Content::OnDisk(self.clone(), self.open_or_restore(hash).await?))
+        self.content(hash).await
     }
 
     /// What this node can give a peer. That includes the good chunks of a damaged file, since the other copies may be
@@ -183,7 +180,7 @@ impl Files {
         }
     }
 
-    async fn open_or_restore(&self, hash: Digest) -> io::Result<Arc<Object>> {
+    pub(super) async fn open_or_restore(&self, hash: Digest) -> io::Result<Arc<Object>> {
         if let Some(object) = self.object(hash).await {
             return Ok(object);
         }

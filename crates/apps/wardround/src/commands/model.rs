@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde_json::json;
 use wardround_chunks::Object;
+use wardround_client::Client;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
-use wardround_program::files::{self, NewFile};
+use wardround_program::files::NewFile;
 use wardround_program::output::{self, Output};
 use wardround_protocol::{ListedVersion, Version};
 
@@ -47,6 +48,20 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Get { session, version, out } => get(session, version, out, output).await,
         Command::Rescue { data, hash, out } => rescue(&data, hash, &out, output),
     }
+}
+
+/// Writes a version to a file, which takes its name once it matches the hash. `progress` is told how many bytes have come.
+pub async fn download(client: &Client, version: Version, out: &Path, progress: impl Fn(u64)) -> Result<()> {
+    let mut file = NewFile::create(out)?;
+    let write = |offset: u64, piece: &[u8]| {
+        if offset == 0 {
+            file.clear()?;
+        }
+        progress(offset + piece.len() as u64);
+        file.append(piece)
+    };
+    client.model(version, write).await?;
+    file.finish()
 }
 
 fn rescue(data: &Path, hash: Digest, out: &Path, output: Output) -> Result<()> {
@@ -94,7 +109,11 @@ async fn get(session: StudySession, version: Option<u64>, out: PathBuf, output: 
     let spoiled_since = listed.and_then(|listed| listed.spoiled_since);
     session.session.remember(&client)?;
     let bar = output::progress(format!("version {}", version.number), Some(version.bytes));
-    files::write(&out, &client.model_with_progress(version, |bytes| bar.set_position(bytes)).await?)?;
+    // Dropping the download removes what it has written.
+    tokio::select! {
+        written = download(&client, version, &out, |bytes| bar.set_position(bytes)) => written?,
+        Ok(()) = tokio::signal::ctrl_c() => bail!("interrupted; {} is as it was", out.display()),
+    }
     drop(bar);
     if let Some(first) = spoiled_since {
         tracing::warn!(

@@ -73,13 +73,14 @@ async fn replace(stage: &Stage, cluster: &Cluster, old: u64) -> anyhow::Result<(
 /// The rest of a backup is versions and audit lines, which are fetched as anyone fetches them.
 async fn back_up(stage: &Stage) -> anyhow::Result<()> {
     let fetching = stage.operator.retry(ONE_REQUEST, |node| async {
-        let (mut download, mut bytes) = (node.backup().await?, Vec::new());
+        let (mut download, mut pieces) = (node.backup().await?, Vec::new());
         while let Some(piece) = download.next().await? {
-            bytes.extend_from_slice(&piece);
+            pieces.push(Ok(piece));
         }
-        Ok(bytes)
+        Ok(pieces)
     });
-    let snapshot = Snapshot::from_bytes(&fetching.await?)?;
+    let snapshot =
+        Snapshot::receive(Box::pin(futures::stream::iter(fetching.await?)), |_, _, _| Ok(())).await?;
     let versions = snapshot.versions();
     for stage in stage.all() {
         let newest =

@@ -1,15 +1,23 @@
 //! Reads a request's query and body, and refuses those that are malformed, too long or too slow.
 
+use std::io;
+
 use axum::body::Body;
 use axum::extract::Query;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wardround_identity::{Name, Role, Signed, codec};
 use wardround_net::{BodyError, Pace, PacedBody};
-use wardround_protocol::{Charter, MAX_MODEL_BYTES, NewStudy, Refusal, RoundId, Settings};
+use wardround_protocol::{Charter, MAX_MODEL_BYTES, Refusal, RoundId, Settings};
 
 use super::Call;
 use crate::api::failure::{Failure, Reply};
+use crate::chunk_transfer::{self, Pieces};
+
+/// The start of an encoded `NewStudy`, which ends with the length of its first model.
+type NewTerms = (Signed<Charter>, Settings, u64);
 
 /// The error is `None` if the bytes came, but make no sense.
 type Decoded<T> = Result<T, Option<BodyError>>;
@@ -27,15 +35,40 @@ impl Call {
         self.or_refuse(decode(body, max_bytes).await).await
     }
 
-    /// Reads a study to start. Only its model may be long: the lists in its terms grow 24-fold when they are decoded.
-    pub async fn read_new_study(&self, body: Body, max_terms_bytes: usize) -> Reply<NewStudy> {
-        let bytes = wardround_net::read_body(body, MAX_MODEL_BYTES + max_terms_bytes, Pace::default()).await;
-        let study = bytes.map_err(Some).and_then(|bytes| {
-            let start = &bytes[..bytes.len().min(max_terms_bytes)];
-            codec::decode_start::<(Signed<Charter>, Settings)>(start).map_err(|_| None)?;
-            codec::decode(&bytes).map_err(|_| None)
-        });
-        self.or_refuse(study).await
+    /// Reads a `NewStudy` up to its first model, whose length and bytes it gives too. Only that may be long: the lists in the
+    /// terms grow 24-fold when they are decoded. If the model's bytes break off, [`Self::bad_model_body`] has the answer.
+    pub async fn read_new_study(&self, body: Body, max_terms_bytes: usize) -> Reply<(NewTerms, Pieces)> {
+        let mut body = PacedBody::new(body, MAX_MODEL_BYTES + max_terms_bytes, Pace::default());
+        let terms = async {
+            let mut start = Vec::new();
+            while start.len() < max_terms_bytes
+                && let Some(piece) = body.next().await?
+            {
+                start.extend_from_slice(&piece);
+            }
+            let terms: NewTerms =
+                codec::decode_start(&start[..start.len().min(max_terms_bytes)]).map_err(|_| None)?;
+            let first_piece = start.strip_prefix(&codec::encode(&terms)[..]).ok_or(None)?;
+            Ok((terms, Bytes::copy_from_slice(first_piece)))
+        };
+        let terms = terms.await;
+        if terms.as_ref().is_err_and(Option::is_none) {
+            // The sender hears the answer only once it has sent everything.
+            while self.or_refuse(body.next().await.map_err(Some)).await?.is_some() {}
+        }
+        let (terms, first_piece) = self.or_refuse(terms).await?;
+        Ok((terms, stream::iter([Ok(first_piece)]).chain(chunk_transfer::pieces_of(body)).boxed()))
+    }
+
+    /// The answer to an error from storing those bytes, if the fault is the body's.
+    pub async fn bad_model_body(&self, error: &io::Error) -> Option<Failure> {
+        match error.get_ref().and_then(|inner| inner.downcast_ref::<BodyError>()) {
+            Some(error) => Some(self.bad_body(*error).await),
+            None if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Some(self.refuse(Refusal::Malformed).await)
+            }
+            None => None,
+        }
     }
 
     /// A site and its message. The message is read first, so that a refusal of the site names the right round.

@@ -13,7 +13,6 @@ use tokio::time::{Instant, interval, timeout};
 use wardround_audit::Logged;
 use wardround_client::Client;
 use wardround_identity::Name;
-use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{
     AbortReason, AuditQuery, Coverage, Event, NewStudy, Operation, Status, Steering, Timing,
@@ -22,6 +21,7 @@ use wardround_protocol::{
 use super::folder::make_room_for_results;
 use super::sites::{Failure, Report, Sites};
 use crate::commands::metrics::Row;
+use crate::commands::model::download;
 use crate::commands::status;
 use crate::plain_words::weight_cap::describe_lowered;
 
@@ -90,7 +90,7 @@ impl Trial {
         let [model, history] = make_room_for_results(folder, &self.study)?;
         let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
         let last = self.follow(file).await?;
-        files::write(&model, &self.client.model(self.client.version(Some(last)).await?).await?)?;
+        download(&self.client, self.client.version(Some(last)).await?, &model, |_| {}).await?;
         let Status { coverage, weight_cap, .. } = self.client.status().await?;
         // A script may do more after its loop, such as writing a report.
         let _ = timeout(WIND_UP, self.wait_for_agents()).await;

@@ -1,0 +1,102 @@
+//! Starts a study. Its first model goes to the disk as it arrives, and is checked there.
+
+use std::fmt::Display;
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use futures::TryStreamExt;
+use wardround_identity::codec;
+use wardround_ledger::Command;
+use wardround_net::blocking;
+use wardround_protocol::{Act, Charter, check_file_sizes, check_model_size};
+
+use super::call::Call;
+use super::failure::{Failure, Reply};
+use super::heartbeats::Heartbeats;
+use super::operator::MAX_OPERATION_BYTES;
+use super::{cluster, same_model};
+use crate::chunk_transfer::Pieces;
+use crate::files::{Files, NewFile, Unusable};
+use crate::peers::gossip::Gossip;
+
+pub async fn start(
+    State(gossip): State<Arc<Gossip>>,
+    State(files): State<Files>,
+    heartbeats: Heartbeats,
+    call: Call,
+    body: Body,
+) -> Reply<Vec<u8>> {
+    let by = call.acting_operator().await?;
+    let ((charter, settings, bytes), pieces) =
+        heartbeats.during(call.read_new_study(body, MAX_OPERATION_BYTES)).await?;
+    let model = heartbeats.during(take_first_model(&call, &files, &charter.body, bytes, pieces)).await;
+    let (_, proof) =
+        call.order(Act::StartStudy { charter: charter.body.digest(), settings: settings.clone() }).await?;
+    let model = model?;
+    let (tensors, optimizer, mut file) = (charter.body.tensors.clone(), settings.optimizer, model.as_model());
+    let check = move || {
+        let header = file.header().map_err(unusable)?;
+        let parameters = tensors.averaged_layout(header.layout()).parameters();
+        check_file_sizes(bytes, parameters as u64, &optimizer).map_err(bad_first_model)?;
+        header.check_finite(&mut file).map_err(unusable)
+    };
+    heartbeats.during(blocking(check)).await?;
+    call.log.barrier().await?;
+    // The nodes would keep the model of a study that never starts until they are restarted.
+    let checked = call.log.ledger().check_new_study(&charter, &settings, &call.access.kit.root);
+    checked.map_err(|rejection| Failure::Rejected(rejection.to_string()))?;
+    let is_new = call.log.ledger().studies().named(&charter.body.name).is_none();
+    if is_new {
+        heartbeats.during(same_model::check(&call, &files, &charter.body, model.as_model())).await?;
+    }
+    let (label, content) = heartbeats.during(model.keep(charter.body.digest(), 1)).await?;
+    let storing_nodes =
+        heartbeats.during(cluster::keep_model(&call, &gossip, &files, label, content)).await?;
+    call.propose_with(proof, Command::StartStudy { by, charter, settings, bytes, storing_nodes }).await?;
+    Ok(codec::encode(&()))
+}
+
+/// Writes the model to a file that is erased unless it is kept.
+async fn take_first_model(
+    call: &Call,
+    files: &Files,
+    charter: &Charter,
+    len: u64,
+    pieces: Pieces,
+) -> Reply<NewFile> {
+    let trouble = match check_model_size(len) {
+        Ok(()) if files.has_room_for(len).await => {
+            let error = match files.create_from(charter.first_model, len, pieces).await {
+                Ok(file) => return Ok(file),
+                Err(error) => error,
+            };
+            return Err(match call.bad_model_body(&error).await {
+                Some(failure) => failure,
+                None if error.kind() == io::ErrorKind::InvalidData => bad_first_model(error),
+                None => error.into(),
+            });
+        }
+        Ok(()) => {
+            Failure::unavailable("its disk has no room for the first model; free some space or grow it")
+        }
+        Err(too_large) => bad_first_model(too_large),
+    };
+    // The sender hears the answer only once it has sent everything.
+    match pieces.try_for_each(async |_| Ok(())).await {
+        Ok(()) => Err(trouble),
+        Err(error) => Err(call.bad_model_body(&error).await.unwrap_or(trouble)),
+    }
+}
+
+fn unusable(error: Unusable) -> Failure {
+    match error {
+        Unusable::Model(error) => bad_first_model(error),
+        Unusable::Unreadable(error) => Failure::unavailable(error),
+    }
+}
+
+fn bad_first_model(error: impl Display) -> Failure {
+    Failure::Rejected(format!("the first model is not the one that was signed, or cannot be used: {error}"))
+}

@@ -1,0 +1,191 @@
+//! What can be said of a model's file without holding it in memory.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use safetensors::SafeTensorError;
+use safetensors::tensor::Metadata;
+
+use crate::file::TYPES;
+use crate::layout::{STATISTICS_KEY, Statistic};
+use crate::ties::{self, TIES_KEY};
+use crate::{Layout, ModelError, Tensor};
+
+/// The parsed start of a safetensors file.
+pub struct Header {
+    pub(crate) layout: Layout,
+    /// Where each tensor lies in the file, in layout order.
+    pub(crate) ranges: Vec<Range<usize>>,
+    data_start: usize,
+}
+
+/// Reads ranges of a file. It is asked for none beyond the file's end.
+pub trait ReadRange {
+    type Error: From<ModelError>;
+
+    fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, Self::Error>;
+}
+
+/// The limit of the safetensors library.
+const MAX_HEADER_BYTES: u64 = 100_000_000;
+/// How much of a tensor is read at a time. Every type's size divides it.
+const PIECE_BYTES: usize = 1 << 20;
+
+impl Header {
+    /// Reads the header of a file of `len` bytes, and checks what [`Model::parse`](crate::Model::parse) checks.
+    pub fn read<R: ReadRange>(file: &mut R, len: usize) -> Result<Self, R::Error> {
+        let start = file.read(0..len.min(size_of::<u64>()))?;
+        let text_len = start.try_into().map_err(|_| ModelError::from(SafeTensorError::HeaderTooSmall))?;
+        let data_start = match u64::from_le_bytes(text_len) {
+            text_len if text_len > MAX_HEADER_BYTES => Err(SafeTensorError::HeaderTooLarge),
+            text_len if size_of::<u64>() + text_len as usize > len => {
+                Err(SafeTensorError::InvalidHeaderLength)
+            }
+            text_len => Ok(size_of::<u64>() + text_len as usize),
+        };
+        let data_start = data_start.map_err(ModelError::from)?;
+        let metadata = match serde_json::from_slice::<Metadata>(&file.read(size_of::<u64>()..data_start)?) {
+            Ok(metadata) if metadata.data_len() == len - data_start => Ok(metadata),
+            Ok(_) => Err(SafeTensorError::MetadataIncompleteBuffer),
+            Err(error) => Err(SafeTensorError::InvalidHeaderDeserialization(error)),
+        };
+        Ok(Self::of(&metadata.map_err(ModelError::from)?, data_start)?)
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Like [`Model::check_finite`](crate::Model::check_finite).
+    pub fn check_finite<R: ReadRange>(&self, file: &mut R) -> Result<(), R::Error> {
+        for index in self.file_order() {
+            let tensor = &self.layout.tensors()[index];
+            for piece in pieces(self.ranges[index].clone()) {
+                if !tensor.dtype.all_finite(&file.read(piece)?) {
+                    return Err(ModelError::NotFinite { name: tensor.name.clone() }.into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The plain hash that this `file` would have with the values of another. It is `None` unless both have the same names,
+    /// shapes and number formats.
+    pub fn hash_with_values_of<R: ReadRange>(
+        &self,
+        file: &mut R,
+        other: &Self,
+        other_file: &mut R,
+    ) -> Result<Option<blake3::Hash>, R::Error> {
+        let (ours, theirs) = (self.layout.tensors(), other.layout.tensors());
+        let is_alike =
+            |(a, b): (&Tensor, &Tensor)| (&a.name, &a.shape, a.dtype) == (&b.name, &b.shape, b.dtype);
+        if ours.len() != theirs.len() || !ours.iter().zip(theirs).all(is_alike) {
+            return Ok(None);
+        }
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&file.read(0..self.data_start)?);
+        // The format allows no gaps between the tensors.
+        for piece in self.file_order().into_iter().flat_map(|index| pieces(other.ranges[index].clone())) {
+            hasher.update(&other_file.read(piece)?);
+        }
+        Ok(Some(hasher.finalize()))
+    }
+
+    pub(crate) fn of(metadata: &Metadata, data_start: usize) -> Result<Self, ModelError> {
+        let mut entries: Vec<_> = metadata.tensors().into_iter().collect();
+        entries.sort_by(|(a, _), (b, _)| a.cmp(b));
+        let notes = metadata.metadata().as_ref().and_then(|entries| entries.get(STATISTICS_KEY));
+        let notes: BTreeMap<String, Statistic> =
+            serde_json::from_str(notes.map_or("{}", String::as_str)).map_err(ModelError::Statistics)?;
+        let (mut tensors, mut ranges) = (Vec::new(), Vec::new());
+        for (name, info) in entries {
+            let Some(&(dtype, _)) = TYPES.iter().find(|(_, theirs)| *theirs == info.dtype) else {
+                return Err(ModelError::UnsupportedType { name, dtype: info.dtype.to_string() });
+            };
+            let noted = notes.get(&name).copied();
+            tensors.push(Tensor { name, shape: info.shape.clone(), dtype, noted, copy_of: None });
+            ranges.push(data_start + info.data_offsets.0..data_start + info.data_offsets.1);
+        }
+        if let Some(text) = metadata.metadata().as_ref().and_then(|entries| entries.get(TIES_KEY)) {
+            ties::note(&mut tensors, text).ok_or(ModelError::Ties)?;
+        }
+        let layout = Layout::new(tensors);
+        if layout.parameters() == 0 {
+            return Err(ModelError::NoParameters);
+        }
+        Ok(Self { layout, ranges, data_start })
+    }
+
+    fn file_order(&self) -> Vec<usize> {
+        let mut order = Vec::from_iter(0..self.ranges.len());
+        order.sort_by_key(|&index| self.ranges[index].start);
+        order
+    }
+}
+
+fn pieces(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let end = range.end;
+    range.step_by(PIECE_BYTES).map(move |start| start..end.min(start + PIECE_BYTES))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DType, Model};
+
+    impl ReadRange for &[u8] {
+        type Error = ModelError;
+
+        fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, ModelError> {
+            Ok(self[range].to_vec())
+        }
+    }
+
+    fn model(len: usize, last: f32) -> Model {
+        let values = Vec::from_iter((1..len).map(|at| at as f32).chain([last]).flat_map(f32::to_le_bytes));
+        let tensors = [
+            (Tensor::new("a", [3], DType::U8), vec![1, 2, 3]),
+            (Tensor::new("b", [len], DType::F32), values),
+        ];
+        Model::from_tensors(tensors).unwrap()
+    }
+
+    fn open(model: &Model) -> (Header, &[u8]) {
+        let mut file = &model.bytes()[..];
+        (Header::read(&mut file, model.bytes().len()).unwrap(), file)
+    }
+
+    #[test]
+    fn a_file_that_is_changed_or_cut_anywhere_is_judged_as_it_is_in_memory() {
+        let sound = model(3, 1.0).bytes().to_vec();
+        for (at, change) in (0..sound.len()).flat_map(|at| [0, 1, 2, 16, 128].map(|change| (at, change))) {
+            let mut bytes = sound[..if change == 0 { at } else { sound.len() }].to_vec();
+            bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= change);
+            let header = Header::read(&mut &bytes[..], bytes.len()).ok().map(|header| header.layout);
+            assert!(header == Model::parse(bytes).ok().map(|model| model.layout().clone()), "byte {at}");
+        }
+    }
+
+    #[test]
+    fn an_infinity_is_found_in_the_last_piece() {
+        for (last, is_finite) in [(1.0, true), (f32::INFINITY, false)] {
+            let model = model(PIECE_BYTES / 2 + 1, last);
+            let (header, mut file) = open(&model);
+            assert_eq!(header.check_finite(&mut file).is_ok(), is_finite);
+        }
+    }
+
+    #[test]
+    fn values_are_recognized_in_a_file_of_another_order() {
+        let hash = |ours: &Model, theirs: &Model| {
+            let ((header, mut file), (other, mut other_file)) = (open(ours), open(theirs));
+            header.hash_with_values_of(&mut file, &other, &mut other_file).unwrap()
+        };
+        let [earlier, later] = [1.0, 2.0].map(|last| model(PIECE_BYTES / 2, last));
+        let reordered = earlier.with_last(|tensor| tensor.name == "b");
+        assert!(reordered.bytes() != earlier.bytes());
+        assert_eq!(hash(&later, &reordered), Some(blake3::hash(earlier.bytes())));
+        assert_eq!(hash(&later, &model(2, 1.0)), None);
+    }
+}
