@@ -7,11 +7,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use safetensors::tensor::TensorView;
-use safetensors::{Dtype, SafeTensorError, SafeTensors};
+use safetensors::{Dtype, SafeTensors};
 
-use crate::layout::STATISTICS_KEY;
-use crate::ties::TIES_KEY;
-use crate::{DType, Header, Layout, Tensor};
+use crate::header::TYPES;
+use crate::{DType, Header, Layout, ModelError, Tensor};
 
 /// A parsed safetensors file. It shares the file's bytes, so parsing and cloning copy no weights.
 ///
@@ -24,43 +23,6 @@ pub struct Model {
     ranges: Vec<Range<usize>>,
     /// The names of the file's tensors that are not in this view.
     left_out: Vec<String>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum ModelError {
-    #[error(
-        "the model is not a whole safetensors file ({0}); write it with `safetensors.numpy.save_file` or \
-         `safetensors.torch.save_file`, not with pickle or `torch.save`"
-    )]
-    Format(#[from] SafeTensorError),
-    #[error("tensor `{name}` has type {dtype}, which cannot be averaged; convert it to float32")]
-    UnsupportedType { name: String, dtype: String },
-    #[error("the model has no parameters; save it with at least one tensor that is not empty")]
-    NoParameters,
-    #[error("two tensors are called `{name}`; give each its own name")]
-    DuplicateName { name: String },
-    #[error("tensor `{name}` needs {expected} bytes but has {found}; check its shape and type")]
-    WrongSize { name: String, expected: usize, found: usize },
-    #[error(
-        "tensor `{name}` holds NaN or infinity; initialize it with finite values, or leave it out of the \
-         model if it is a constant such as an attention mask"
-    )]
-    NotFinite { name: String },
-    #[error(
-        "`{STATISTICS_KEY}` in the file's metadata must be a JSON object that gives tensors' names the values \
-         \"mean\", \"variance\" or \"possible_variance\" ({0}); correct it or remove it"
-    )]
-    Statistics(serde_json::Error),
-    #[error(
-        "`{TIES_KEY}` in the file's metadata must be a JSON object that gives each copy's name the name of its source, \
-         which has the same shape and type and is no copy itself; correct it or remove it"
-    )]
-    Ties,
-    #[error(
-        "the file's metadata ties `{copy}` to `{original}`, but their values differ, so a study would overwrite the first \
-         with the second; write the model again with this release's `wardround.save_model`"
-    )]
-    FalseTie { copy: String, original: String },
 }
 
 impl Model {
@@ -241,22 +203,6 @@ impl fmt::Debug for Model {
 type Entries = BTreeMap<String, serde_json::Value>;
 
 const METADATA: &str = "__metadata__";
-
-pub(crate) const TYPES: [(DType, Dtype); 13] = [
-    (DType::F32, Dtype::F32),
-    (DType::F64, Dtype::F64),
-    (DType::F16, Dtype::F16),
-    (DType::BF16, Dtype::BF16),
-    (DType::I8, Dtype::I8),
-    (DType::I16, Dtype::I16),
-    (DType::I32, Dtype::I32),
-    (DType::I64, Dtype::I64),
-    (DType::U8, Dtype::U8),
-    (DType::U16, Dtype::U16),
-    (DType::U32, Dtype::U32),
-    (DType::U64, Dtype::U64),
-    (DType::Bool, Dtype::BOOL),
-];
 
 fn view<'a>(tensor: &Tensor, data: &'a [u8]) -> Result<TensorView<'a>, ModelError> {
     let (expected, found) = (tensor.byte_len(), data.len());

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use safetensors::SafeTensorError;
 use safetensors::tensor::Metadata;
+use safetensors::{Dtype, SafeTensorError};
 
-use crate::file::TYPES;
 use crate::layout::{STATISTICS_KEY, Statistic};
 use crate::ties::{self, TIES_KEY};
-use crate::{Layout, ModelError, Tensor};
+use crate::{DType, Layout, ModelError, Tensor};
 
 /// The parsed start of a safetensors file.
 pub struct Header {
@@ -30,6 +29,22 @@ pub trait ReadRange {
 const MAX_HEADER_BYTES: u64 = 100_000_000;
 /// How much of a tensor is read at a time. Every type's size divides it.
 const PIECE_BYTES: usize = 1 << 20;
+
+pub(crate) const TYPES: [(DType, Dtype); 13] = [
+    (DType::F32, Dtype::F32),
+    (DType::F64, Dtype::F64),
+    (DType::F16, Dtype::F16),
+    (DType::BF16, Dtype::BF16),
+    (DType::I8, Dtype::I8),
+    (DType::I16, Dtype::I16),
+    (DType::I32, Dtype::I32),
+    (DType::I64, Dtype::I64),
+    (DType::U8, Dtype::U8),
+    (DType::U16, Dtype::U16),
+    (DType::U32, Dtype::U32),
+    (DType::U64, Dtype::U64),
+    (DType::Bool, Dtype::BOOL),
+];
 
 impl Header {
     /// Reads the header of a file of `len` bytes, and checks what [`Model::parse`](crate::Model::parse) checks.
@@ -132,7 +147,7 @@ fn pieces(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{DType, Model};
+    use crate::Model;
 
     impl ReadRange for &[u8] {
         type Error = ModelError;

@@ -1,0 +1,43 @@
+//! Why a file cannot be a study's model.
+
+use safetensors::SafeTensorError;
+
+use crate::layout::STATISTICS_KEY;
+use crate::ties::TIES_KEY;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ModelError {
+    #[error(
+        "the model is not a whole safetensors file ({0}); write it with `safetensors.numpy.save_file` or \
+         `safetensors.torch.save_file`, not with pickle or `torch.save`"
+    )]
+    Format(#[from] SafeTensorError),
+    #[error("tensor `{name}` has type {dtype}, which cannot be averaged; convert it to float32")]
+    UnsupportedType { name: String, dtype: String },
+    #[error("the model has no parameters; save it with at least one tensor that is not empty")]
+    NoParameters,
+    #[error("two tensors are called `{name}`; give each its own name")]
+    DuplicateName { name: String },
+    #[error("tensor `{name}` needs {expected} bytes but has {found}; check its shape and type")]
+    WrongSize { name: String, expected: usize, found: usize },
+    #[error(
+        "tensor `{name}` holds NaN or infinity; initialize it with finite values, or leave it out of the \
+         model if it is a constant such as an attention mask"
+    )]
+    NotFinite { name: String },
+    #[error(
+        "`{STATISTICS_KEY}` in the file's metadata must be a JSON object that gives tensors' names the values \
+         \"mean\", \"variance\" or \"possible_variance\" ({0}); correct it or remove it"
+    )]
+    Statistics(serde_json::Error),
+    #[error(
+        "`{TIES_KEY}` in the file's metadata must be a JSON object that gives each copy's name the name of its source, \
+         which has the same shape and type and is no copy itself; correct it or remove it"
+    )]
+    Ties,
+    #[error(
+        "the file's metadata ties `{copy}` to `{original}`, but their values differ, so a study would overwrite the first \
+         with the second; write the model again with this release's `wardround.save_model`"
+    )]
+    FalseTie { copy: String, original: String },
+}
