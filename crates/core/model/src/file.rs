@@ -7,11 +7,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use safetensors::tensor::TensorView;
-use safetensors::{Dtype, SafeTensorError, SafeTensors};
+use safetensors::{Dtype, SafeTensors};
 
-use crate::layout::{STATISTICS_KEY, Statistic};
-use crate::ties::{self, TIES_KEY};
-use crate::{DType, Layout, Tensor};
+use crate::header::TYPES;
+use crate::{DType, Header, Layout, ModelError, Tensor};
 
 /// A parsed safetensors file. It shares the file's bytes, so parsing and cloning copy no weights.
 ///
@@ -26,70 +25,12 @@ pub struct Model {
     left_out: Vec<String>,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum ModelError {
-    #[error(
-        "the model is not a whole safetensors file ({0}); write it with `safetensors.numpy.save_file` or \
-         `safetensors.torch.save_file`, not with pickle or `torch.save`"
-    )]
-    Format(#[from] SafeTensorError),
-    #[error("tensor `{name}` has type {dtype}, which cannot be averaged; convert it to float32")]
-    UnsupportedType { name: String, dtype: String },
-    #[error("the model has no parameters; save it with at least one tensor that is not empty")]
-    NoParameters,
-    #[error("two tensors are called `{name}`; give each its own name")]
-    DuplicateName { name: String },
-    #[error("tensor `{name}` needs {expected} bytes but has {found}; check its shape and type")]
-    WrongSize { name: String, expected: usize, found: usize },
-    #[error(
-        "tensor `{name}` holds NaN or infinity; initialize it with finite values, or leave it out of the \
-         model if it is a constant such as an attention mask"
-    )]
-    NotFinite { name: String },
-    #[error(
-        "`{STATISTICS_KEY}` in the file's metadata must be a JSON object that gives tensors' names the values \
-         \"mean\", \"variance\" or \"possible_variance\" ({0}); correct it or remove it"
-    )]
-    Statistics(serde_json::Error),
-    #[error(
-        "`{TIES_KEY}` in the file's metadata must be a JSON object that gives each copy's name the name of its source, \
-         which has the same shape and type and is no copy itself; correct it or remove it"
-    )]
-    Ties,
-    #[error(
-        "the file's metadata ties `{copy}` to `{original}`, but their values differ, so a study would overwrite the first \
-         with the second; write the model again with this release's `wardround.save_model`"
-    )]
-    FalseTie { copy: String, original: String },
-}
-
 impl Model {
     /// Reads the header and checks it against the file's length. It does not look at the values.
     pub fn parse(bytes: impl Into<Bytes>) -> Result<Self, ModelError> {
         let bytes = bytes.into();
         let (header_len, metadata) = SafeTensors::read_metadata(&bytes)?;
-        let data_start = size_of::<u64>() + header_len;
-        let mut entries: Vec<_> = metadata.tensors().into_iter().collect();
-        entries.sort_by(|(a, _), (b, _)| a.cmp(b));
-        let notes = metadata.metadata().as_ref().and_then(|entries| entries.get(STATISTICS_KEY));
-        let notes: BTreeMap<String, Statistic> =
-            serde_json::from_str(notes.map_or("{}", String::as_str)).map_err(ModelError::Statistics)?;
-        let (mut tensors, mut ranges) = (Vec::new(), Vec::new());
-        for (name, info) in entries {
-            let Some(&(dtype, _)) = TYPES.iter().find(|(_, theirs)| *theirs == info.dtype) else {
-                return Err(ModelError::UnsupportedType { name, dtype: info.dtype.to_string() });
-            };
-            let noted = notes.get(&name).copied();
-            tensors.push(Tensor { name, shape: info.shape.clone(), dtype, noted, copy_of: None });
-            ranges.push(data_start + info.data_offsets.0..data_start + info.data_offsets.1);
-        }
-        if let Some(text) = metadata.metadata().as_ref().and_then(|entries| entries.get(TIES_KEY)) {
-            ties::note(&mut tensors, text).ok_or(ModelError::Ties)?;
-        }
-        let layout = Layout::new(tensors);
-        if layout.parameters() == 0 {
-            return Err(ModelError::NoParameters);
-        }
+        let Header { layout, ranges, .. } = Header::of(&metadata, size_of::<u64>() + header_len)?;
         Ok(Self { bytes, layout, ranges, left_out: Vec::new() })
     }
 
@@ -201,14 +142,14 @@ impl Model {
         Self::assemble(&header, [data])
     }
 
-    fn header_and_data(&self) -> (Header, &[u8]) {
+    fn header_and_data(&self) -> (Entries, &[u8]) {
         const PARSED: &str = "the header was parsed before";
         let (length, rest) = self.bytes.split_first_chunk().expect(PARSED);
         let (header, data) = rest.split_at(u64::from_le_bytes(*length) as usize);
         (serde_json::from_slice(header).expect(PARSED), data)
     }
 
-    fn assemble<'a>(header: &Header, data: impl IntoIterator<Item = &'a [u8]>) -> Self {
+    fn assemble<'a>(header: &Entries, data: impl IntoIterator<Item = &'a [u8]>) -> Self {
         let mut text = serde_json::to_vec(header).expect("it is JSON");
         text.resize(text.len().next_multiple_of(8), b' ');
         let length = (text.len() as u64).to_le_bytes();
@@ -264,25 +205,9 @@ impl fmt::Debug for Model {
     }
 }
 
-type Header = BTreeMap<String, serde_json::Value>;
+type Entries = BTreeMap<String, serde_json::Value>;
 
 const METADATA: &str = "__metadata__";
-
-const TYPES: [(DType, Dtype); 13] = [
-    (DType::F32, Dtype::F32),
-    (DType::F64, Dtype::F64),
-    (DType::F16, Dtype::F16),
-    (DType::BF16, Dtype::BF16),
-    (DType::I8, Dtype::I8),
-    (DType::I16, Dtype::I16),
-    (DType::I32, Dtype::I32),
-    (DType::I64, Dtype::I64),
-    (DType::U8, Dtype::U8),
-    (DType::U16, Dtype::U16),
-    (DType::U32, Dtype::U32),
-    (DType::U64, Dtype::U64),
-    (DType::Bool, Dtype::BOOL),
-];
 
 fn view<'a>(tensor: &Tensor, data: &'a [u8]) -> Result<TensorView<'a>, ModelError> {
     let (expected, found) = (tensor.byte_len(), data.len());
