@@ -29,6 +29,8 @@ pub struct Plan {
     pub versions: u64,
     /// Of the model. Most seeds have 15, and those with slow links have enough for a transfer to take seconds.
     pub parameters: usize,
+    /// The length of a further tensor, which no site trains. Only a script has one.
+    pub frozen_values: usize,
     pub links: Links,
     /// Of the server's optimizer. Any but 0 gives each version a second file.
     pub momentum: f64,
@@ -117,6 +119,7 @@ impl Plan {
             colluders,
             versions: rng.random_range(2..=3),
             parameters: 15,
+            frozen_values: 0,
             links: Links::fast(),
             momentum: pick(rng, &[0.0, 0.0, 0.5]),
             drift: rng.random_bool(0.2),

@@ -33,6 +33,8 @@ pub enum Script {
     LostUpload,
     /// The seed's own plan and storm, but a site loses its copy of its upload in every crash.
     UploadsLostInCrashes,
+    /// The seed's own plan and storm, but the model has a frozen tensor, whose chunks its versions share.
+    FrozenBase,
     /// A batch is accepted and voided, and only seconds later does its maker hear that it was accepted.
     LateVerdict,
     /// A site is cut off while every node is replaced, and then the removed nodes restart.
@@ -122,6 +124,9 @@ impl Script {
             Self::WipedDebtor => Plan { lie: Some(Lie::Boost), ..plan },
             Self::LostUpload => Plan { quorum: 4, ..plan },
             Self::UploadsLostInCrashes => Plan { script: Some(self), ..Plan::draw(seed) },
+            Self::FrozenBase => {
+                Plan { script: Some(self), frozen_values: 2_000, noise: None, ..Plan::draw(seed) }
+            }
             // Only after the storm must a site send a voided upload again in time.
             Self::LateVerdict => Plan { quorum: 4, storm: Storm { longest: 1_000, ..plan.storm }, ..plan },
             Self::MissedReplacements
@@ -186,7 +191,7 @@ impl Env {
             // These strike as a node proposes a batch.
             Some(Script::SlowBatch | Script::SlowBatchAfterAPause) => None,
             Some(Script::CutOffBatch | Script::CutOffLastBatch) => None,
-            Some(Script::UploadsLostInCrashes | Script::CheatInAStorm) | None => None,
+            Some(Script::UploadsLostInCrashes | Script::FrozenBase | Script::CheatInAStorm) | None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
             self.tell(|| format!("FAULT {script:?}"));

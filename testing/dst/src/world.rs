@@ -195,6 +195,9 @@ impl Env {
                 && let Some(bytes) = self.nodes.values().find_map(|node| node.disk.durable_model(&hash))
             {
                 self.history.files.insert(hash, bytes.into());
+                if self.nodes.values().any(|node| node.disk.shares_chunks(&hash)) {
+                    self.coverage.reach("model: shares its chunks");
+                }
             }
         }
     }

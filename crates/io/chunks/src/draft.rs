@@ -143,7 +143,9 @@ impl Draft {
             let mut catalogue = lease.catalogue.lock();
             let begun = catalogue.open(&lease.file_name()).and_then(Result::ok);
             let (trailer, file) = match begun.map(|file| (file.trailer(), file)) {
-                Some((Ok(trailer), file)) if trailer.chunking == chunking => (trailer, file),
+                Some((Ok(trailer), file)) if trailer.chunking == chunking && file.slots(chunking).is_ok() => {
+                    (trailer, file)
+                }
                 _ => {
                     let trailer =
                         Trailer { chunking, origin: base.and_then(|base| catalogue.origin_for(base)) };

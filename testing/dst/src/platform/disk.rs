@@ -143,6 +143,12 @@ impl MemoryDisk {
         (Digest::of(model) == *hash).then(|| model.to_vec())
     }
 
+    /// Whether this model's file names an origin, with which it shares chunks.
+    pub fn shares_chunks(&self, hash: &Digest) -> bool {
+        let origin = |file: Vec<u8>| Some(file.last_chunk::<48>()?[..32] != [0; 32]);
+        self.durable_file(hash).and_then(origin) == Some(true)
+    }
+
     fn after_losing(&self, mut what_is_left: impl FnMut(&Cached<Pages>) -> Pages) -> Self {
         let disk = self.copy();
         let mut contents = disk.0.lock();

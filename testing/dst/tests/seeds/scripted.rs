@@ -40,6 +40,13 @@ fn sites_that_lose_their_uploads_amid_random_storms_withdraw_and_every_promise_h
 }
 
 #[test]
+fn versions_that_share_a_frozen_base_outlast_random_storms() {
+    let summary = Runner { script: Some(Script::FrozenBase), ..runner(None) }.sweep(0..40, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.coverage.seeds_reaching("model: shares its chunks") >= 30, "{summary}");
+}
+
+#[test]
 fn a_round_stays_open_for_a_site_that_has_not_yet_noticed_the_nodes_power_loss() {
     assert_finishes_by(Script::SilentPowerLoss, "site: lost its connections in silence");
 }

@@ -30,6 +30,8 @@ pub enum Work {
     Proposal,
     Shares,
     Fetch,
+    /// An answer with chunks of a model.
+    Chunks,
 }
 
 /// What each aggregator has had this node keep.

@@ -38,7 +38,8 @@ pub async fn start(
     let (tensors, optimizer, mut file) = (charter.body.tensors.clone(), settings.optimizer, model.as_model());
     let check = move || {
         let header = file.header().map_err(unusable)?;
-        check_file_sizes(bytes, &tensors.averaged_layout(header.layout()), &optimizer).map_err(bad_first_model)?;
+        check_file_sizes(bytes, &tensors.averaged_layout(header.layout()), &optimizer)
+            .map_err(bad_first_model)?;
         header.check_finite(&mut file).map_err(unusable)
     };
     heartbeats.during(blocking(check)).await?;

@@ -14,7 +14,7 @@ pub mod relay;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
@@ -46,6 +46,8 @@ use crate::peers::{FileLabel, FileList, Peers};
 /// How many files are fetched from peers at once. Each fetch takes a connection.
 const PARALLEL_RESTORES: usize = 4;
 
+/// How many files stay open for their readers. Each takes up to two descriptors, and the hashes of its chunks.
+const MOST_OPEN: usize = 16;
 /// What a new study's first model must leave free, unless it is shorter itself.
 const SPARE_BYTES: u64 = 64 << 20;
 
@@ -83,8 +85,8 @@ struct Index {
     /// The files that are durable, less those that were found damaged.
     on_disk: BTreeSet<Digest>,
     damaged: BTreeSet<Digest>,
-    /// The files that somebody is reading.
-    open: BTreeMap<Digest, Weak<Object>>,
+    /// The files that were read last, with the newest at the end. A slow reader holds none open by itself.
+    open: VecDeque<Arc<Object>>,
     arrivals: BTreeMap<Digest, Arc<Arrival>>,
     /// Files that the log may yet name, each with a round that made it.
     promised: BTreeSet<(Digest, RoundId)>,
@@ -233,7 +235,7 @@ impl Files {
 
     fn note_stored(&self, hash: Digest) {
         let mut index = self.0.index.lock();
-        index.open.remove(&hash);
+        index.close(hash);
         index.damaged.remove(&hash);
         index.on_disk.insert(hash);
         self.0.changes.send_replace(());
@@ -286,11 +288,25 @@ impl Index {
         self.promised.iter().any(|(promised, _)| *promised == hash)
     }
 
+    fn opened(&mut self, hash: Digest) -> Option<Arc<Object>> {
+        let object = self.open.remove(self.open.iter().position(|object| object.hash() == hash)?)?;
+        Some(self.open.push_back_mut(object).clone())
+    }
+
+    fn note_opened(&mut self, object: Arc<Object>) {
+        self.open.push_back(object);
+        self.open.drain(..self.open.len().saturating_sub(MOST_OPEN));
+    }
+
+    fn close(&mut self, hash: Digest) {
+        self.open.retain(|object| object.hash() != hash);
+    }
+
     /// Says whether the file was listed.
     fn strike(&mut self, hash: Digest) -> bool {
+        self.close(hash);
         let was_listed = self.on_disk.remove(&hash);
         if was_listed {
-            self.open.remove(&hash);
             // It may have found the file sound.
             self.arrivals.remove(&hash);
         }

@@ -5,9 +5,11 @@ use std::ops::Range;
 
 use wardround_chunks::{Chunking, Error};
 use wardround_identity::Digest;
-use wardround_model::{Header, ModelError, ReadRange};
+use wardround_model::{Header, Layout, Model, ModelError, ReadRange};
+use wardround_net::blocking;
+use wardround_protocol::Version;
 
-use super::Files;
+use super::{Files, MOST_SERVED_FROM_MEMORY};
 
 /// Every call blocks.
 pub struct ModelFile {
@@ -26,6 +28,16 @@ pub enum Unusable {
 }
 
 impl Files {
+    /// The layout of a study's newest version. A long model is not loaded for that.
+    pub async fn layout(&self, study: Digest, newest: Version) -> io::Result<Layout> {
+        if newest.bytes <= MOST_SERVED_FROM_MEMORY {
+            let model = Model::parse(self.load(study, newest.hash).await?).map_err(io::Error::other)?;
+            return Ok(model.layout().clone());
+        }
+        let mut file = self.model_file(newest.hash).await?;
+        blocking(move || Ok(file.header().map_err(io::Error::other)?.layout().clone())).await
+    }
+
     /// A model on this node's disk. It is checked first, and restored if it is missing or damaged.
     pub async fn model_file(&self, hash: Digest) -> io::Result<ModelFile> {
         self.is_sound(hash).await;

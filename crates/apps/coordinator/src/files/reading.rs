@@ -3,7 +3,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -90,15 +90,16 @@ impl Files {
     ///
     /// The first piece is read at once, so that a caller hears of most trouble before it begins to answer.
     pub async fn stream(&self, hash: Digest, offset: u64) -> io::Result<Pieces> {
-        let next = async |(files, mut object, offset): (Self, Option<Arc<Object>>, u64), hash| {
-            let piece = files.piece(hash, &mut object, offset).await?;
+        let next = async |files: Self, hash, offset| {
+            let piece = files.piece(hash, offset).await?;
             let offset = offset + piece.len() as u64;
-            io::Result::Ok((!piece.is_empty()).then_some((piece, (files, object, offset))))
+            io::Result::Ok((!piece.is_empty()).then_some((piece, (files, offset))))
         };
-        let Some((first, state)) = next((self.clone(), None, offset), hash).await? else {
+        let Some((first, state)) = next(self.clone(), hash, offset).await? else {
             return Ok(stream::empty().boxed());
         };
-        Ok(stream::iter([Ok(first)]).chain(stream::try_unfold(state, move |state| next(state, hash))).boxed())
+        let rest = stream::try_unfold(state, move |(files, offset)| next(files, hash, offset));
+        Ok(stream::iter([Ok(first)]).chain(rest).boxed())
     }
 
     /// A range of a file that has just been loaded, and is never stored. It breaks off if the file leaves the cache.
@@ -144,7 +145,7 @@ impl Files {
 
     /// Asks the disk itself.
     pub async fn is_sound(&self, hash: Digest) -> bool {
-        self.0.index.lock().open.remove(&hash);
+        self.0.index.lock().close(hash);
         let Some(object) = self.object(hash).await else { return false };
         self.examine(hash, move || object.pieces(0..u64::MAX).try_for_each(|piece| piece.map(drop)))
             .await
@@ -152,28 +153,22 @@ impl Files {
     }
 
     /// Some bytes from `offset` on, or none at the end. The cache is asked each time, so that a slow reader keeps no file
-    /// in memory.
-    async fn piece(&self, hash: Digest, object: &mut Option<Arc<Object>>, offset: u64) -> io::Result<Bytes> {
+    /// in memory or open.
+    async fn piece(&self, hash: Digest, offset: u64) -> io::Result<Bytes> {
         if let Some(bytes) = self.0.cache.peek(hash) {
             let start = bytes.len().min(offset as usize);
             return Ok(bytes.slice(start..bytes.len().min(start + PIECE_BYTES)));
         }
         let mut may_try_again = true;
         loop {
-            let opened = match object.take() {
-                Some(opened) => opened,
-                None => self.open_or_restore(hash).await?,
-            };
+            let opened = self.open_or_restore(hash).await?;
             if offset >= opened.chunking().object_bytes() {
                 return Ok(Bytes::new());
             }
             let chunk = (offset / opened.chunking().chunk_bytes()) as usize;
             let Range { start, .. } = opened.chunking().bytes_of(chunk);
-            match Content::OnDisk(self.clone(), opened.clone()).chunk(chunk).await {
-                Ok(bytes) => {
-                    *object = Some(opened);
-                    return Ok(bytes.slice((offset - start) as usize..));
-                }
+            match Content::OnDisk(self.clone(), opened).chunk(chunk).await {
+                Ok(bytes) => return Ok(bytes.slice((offset - start) as usize..)),
                 Err(error) if !may_try_again => return Err(error),
                 Err(_) => may_try_again = false,
             }
@@ -205,10 +200,13 @@ impl Files {
         content.pieces().try_fold(whole, append).await.ok().map(Bytes::from)
     }
 
-    /// Opens a file that is not known to be damaged. Its readers share one handle, which holds the hash of every chunk.
+    /// Opens a file that is not known to be damaged.
     pub(super) async fn object(&self, hash: Digest) -> Option<Arc<Object>> {
+        if let Some(object) = self.0.index.lock().opened(hash) {
+            return Some(object);
+        }
         let opening = self.in_disk_turn(hash, async move |files| {
-            let known = files.0.index.lock().open.get(&hash).and_then(Weak::upgrade);
+            let known = files.0.index.lock().opened(hash);
             if known.is_some() || !files.has(hash) {
                 return Ok(known);
             }
@@ -226,9 +224,7 @@ impl Files {
                 found => found?.ok_or(Error::Missing(0)),
             };
             let object = files.examine(hash, open).await.map(Arc::new);
-            let open = &mut files.0.index.lock().open;
-            open.retain(|_, object| object.strong_count() > 0);
-            open.extend(object.as_ref().map(|object| (hash, Arc::downgrade(object))));
+            object.iter().for_each(|object| files.0.index.lock().note_opened(object.clone()));
             Ok(object)
         });
         opening.await.ok()?

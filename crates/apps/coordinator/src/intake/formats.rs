@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use wardround_identity::Digest;
-use wardround_model::{Layout, Model};
+use wardround_model::Layout;
 use wardround_protocol::{RoundId, UploadFormat};
 
 use crate::files::Files;
@@ -50,8 +50,8 @@ impl Formats {
         if let Some(layout) = self.layouts.lock().get(&study) {
             return Ok(layout.clone());
         }
-        let model = Model::parse(self.files.load(study, newest.hash).await?).map_err(io::Error::other)?;
-        self.layouts.lock().insert(study, model.layout().clone());
-        Ok(model.layout().clone())
+        let layout = self.files.layout(study, newest).await?;
+        self.layouts.lock().insert(study, layout.clone());
+        Ok(layout)
     }
 }
