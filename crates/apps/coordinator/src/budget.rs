@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use wardround_identity::Digest;
 
 /// The memory for uploads, batches, cached models and the invited sites. With 300 sites and 20 million parameters it holds
-/// eight uploads, four batches, a model and its compact step.
+/// four batches, a model, its compact step and seven uploads of 32 bits a parameter, or eleven of 23.
 const BYTES: usize = 1080 << 20;
 /// About what an invited site's connections and encrypted shares take on each node.
 const BYTES_PER_SITE: usize = 128 << 10;

@@ -40,7 +40,8 @@ pub async fn hear(call: &Call, examiners: &Examiners, sender: Name, reply: proto
     let examined = blocking(move || {
         let _permit = permit;
         let examination = log.ledger().examination(&sender, &reply)?;
-        examination.map(|examination| examination.run()).transpose()
+        // A bit that flips here must not cost a site its answer.
+        examination.map(|examination| examination.run().or_else(|_| examination.run())).transpose()
     });
     match examined.await {
         Ok(Some(finding)) => call.propose(finding).await,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tokio::sync::watch;
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use wardround_identity::Digest;
 use wardround_ledger::Ledger;
 use wardround_protocol::RoundId;
@@ -19,6 +19,7 @@ pub struct Held {
     round: RoundId,
     /// The maker's nonce and serial. Unknown for a copy that was fetched, which the log had already accepted.
     made: Option<(u64, u64)>,
+    checking: Arc<Mutex<()>>,
 }
 
 impl Batches {
@@ -44,6 +45,12 @@ impl Batches {
         _ = self.0.subscribe().wait_for(|held| held.contains_key(id) == is_held).await;
     }
 
+    /// Waits for the right to check and mend this batch, so that one fault is mended and counted once.
+    pub async fn turn_to_check(&self, id: &Digest) -> Option<OwnedMutexGuard<()>> {
+        let checking = self.0.borrow().get(id)?.checking.clone();
+        Some(checking.lock_owned().await)
+    }
+
     /// Puts another copy in the place of a batch that this node has, or drops it.
     pub fn replace(&self, id: Digest, copy: Option<Arc<BatchBytes>>) {
         self.0.send_modify(|batches| match copy {
@@ -64,13 +71,20 @@ impl Batches {
             batches.retain(|id, held| !is_earlier(held) || Some(*id) == label.parent);
             batches.insert(
                 label.id,
-                Held { sum, round: RoundId { study: label.study, number: label.round }, made: Some(made) },
+                Held {
+                    sum,
+                    round: RoundId { study: label.study, number: label.round },
+                    made: Some(made),
+                    checking: Arc::default(),
+                },
             );
         });
     }
 
     pub fn keep_accepted(&self, id: Digest, round: RoundId, sum: Arc<BatchBytes>) {
-        self.0.send_modify(|batches| _ = batches.insert(id, Held { sum, round, made: None }));
+        self.0.send_modify(|batches| {
+            _ = batches.insert(id, Held { sum, round, made: None, checking: Arc::default() })
+        });
     }
 
     /// Drops those that the log has superseded or voided, and all of rounds that have ended.

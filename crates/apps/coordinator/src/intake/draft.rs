@@ -105,3 +105,87 @@ impl Draft {
 fn proven_of(uploads: &[Ready]) -> Vec<Arc<Proven>> {
     uploads.iter().map(|(_, proven)| proven.clone()).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::Semaphore;
+    use wardround_fixtures::{define, zeros};
+    use wardround_identity::{Digest, Signed, SigningKey, Time, codec};
+    use wardround_protocol::{Upload, UploadProof};
+
+    use super::*;
+    use crate::intake::slot::{Room, Size};
+
+    /// Its rows have unequal widths, and fill several pieces.
+    fn format() -> Arc<UploadFormat> {
+        let study = "name = 'a'\nmodel = 'model'\nrounds = 1\ninvite = 6\nquorum = 4\nexpected_training_s = 1\n\
+                     max_abs_update = 4.0\nmax_samples = 10";
+        let model = zeros(150_001);
+        define(study, &model, Time(0)).charter.first_format(model.layout(), 6).unwrap().into()
+    }
+
+    /// Random words, and then commitments that are all the site's number.
+    fn body_of(format: &UploadFormat, site: u8) -> Vec<u8> {
+        let mut body = vec![site; format.body_bytes(1) as usize];
+        blake3::Hasher::new().update(&[site]).finalize_xof().fill(&mut body[..format.word_bytes() as usize]);
+        body
+    }
+
+    fn staged(format: &UploadFormat, site: u8, memory: &Arc<Semaphore>) -> Ready {
+        let (body, id) = (body_of(format, site), Digest::default());
+        let size = Size { words: format.word_bytes() as usize, body: body.len() };
+        let hash = Digest::of(&body[..size.words]);
+        let upload = Upload { study: id, round: 1, site: "site".parse().unwrap(), context: id, hash };
+        let room = Room::Memory(Pool::default().take(size.body), memory.clone().try_acquire_owned().unwrap());
+        let slot = Slot::new(SigningKey::generate().sign(upload), size, room);
+        let (turn, _) = slot.resume();
+        slot.append(turn, &body).and_then(|()| slot.complete(turn)).unwrap();
+        assert!(
+            slot.take_unverified().is_some() && slot.take_unverified().is_none() && slot.proven().is_none()
+        );
+        // Only the log's encoding gives this type without a proof.
+        let trailer: Signed<UploadProof> = wardround_samples::Maker::default().make();
+        slot.note_proven(codec::decode(&codec::encode(&(&slot.upload, trailer))).unwrap());
+        let proven = slot.proven().unwrap();
+        (Arc::new(slot), proven)
+    }
+
+    #[tokio::test]
+    async fn a_draft_sums_more_uploads_than_memory_holds_and_keeps_their_commitments_in_order() {
+        let (format, memory, pool) = (format(), Arc::new(Semaphore::new(2)), Pool::default());
+        // The sums must not depend on what a buffer held before.
+        [0, 1].into_iter().for_each(|uploads| pool.take(BatchBytes::len_for(&format, uploads)).fill(u8::MAX));
+        let first = Draft::new(format.clone(), pool.clone(), None);
+        let parent = first.finish(&[staged(&format, 0, &memory)], SumTap::default()).await.unwrap();
+        let (mut draft, mut absorbed) =
+            (Draft::new(format.clone(), pool, Some((parent.into(), 1))), Vec::new());
+        for sites in [[1, 2], [3, 4]] {
+            let uploads = Vec::from(sites.map(|site| staged(&format, site, &memory)));
+            absorbed.extend(uploads.iter().map(|(slot, _)| slot.clone()));
+            draft = draft.absorb(uploads).await.unwrap();
+        }
+        let last = [staged(&format, 5, &memory)];
+        let batch = draft.finish(&last, SumTap::default()).await.unwrap();
+
+        let bodies = Vec::from_iter((0..=5).map(|site| body_of(&format, site)));
+        for row in format.rows() {
+            let words =
+                |bytes: &[u8]| format.words(row, &bytes[crate::pieces::place_of(&format, 0, row..row + 1)]);
+            let all = Vec::from_iter(bodies.iter().map(|body| words(body).to_signed()));
+            let spare = 64 - format.row(row).width.bits();
+            let total =
+                |index: usize| all.iter().map(|it| it[index]).fold(0, i64::wrapping_add) << spare >> spare;
+            assert!(
+                words(batch.bytes()).to_signed().into_iter().eq((0..all[0].len()).map(total)),
+                "row {row}"
+            );
+        }
+        let commitments = (0..=5).flat_map(|site| vec![site; format.commitment_bytes() as usize]);
+        assert!(batch.bytes()[BatchBytes::commitments(&format, 6)].iter().copied().eq(commitments));
+        assert!(batch.is_sound() && batch.bytes().len() == BatchBytes::len_for(&format, 6));
+        assert!(
+            absorbed.iter().all(|slot| slot.is_absorbed() && slot.seems_whole() && slot.whole().is_none())
+        );
+        assert!(last[0].0.proven().is_some());
+    }
+}

@@ -76,6 +76,7 @@ impl Intake {
     /// A batch that this node has, checked against its hash just now. One that is damaged in memory is read back from
     /// the disk. If it is damaged there too it is dropped, and peers have the other copies.
     pub async fn sound_batch(&self, id: Digest) -> Option<Arc<BatchBytes>> {
+        let turn = self.batches.turn_to_check(&id).await?;
         let mut held = self.batches.get(&id)?;
         if self.tap.0.is_some() {
             let show = |bytes: &mut [u8]| self.tap.show(SumPlace::HeldBatch, bytes);
@@ -85,6 +86,7 @@ impl Intake {
         let (store, pool, batches) = (self.store.clone(), self.pool.clone(), self.batches.clone());
         let own_faults = self.effort.own_faults.clone();
         blocking(move || {
+            let _turn = turn;
             if held.is_sound() {
                 return Some(held);
             }

@@ -217,6 +217,10 @@ impl Slot {
         matches!(*self.state.lock(), State::Absorbed)
     }
 
+    pub fn has_room(&self) -> bool {
+        !matches!(*self.state.lock(), State::Absorbed | State::Closed)
+    }
+
     /// How long ago the upload was first offered here.
     pub fn age(&self) -> Duration {
         self.began.elapsed()

@@ -252,7 +252,7 @@ impl Staging {
     /// The study's uploads that take up room.
     fn of_study(&self, study: Digest) -> Vec<Arc<Slot>> {
         let mut slots = self.all();
-        slots.retain(|slot| slot.upload.body.study == study && !slot.is_absorbed());
+        slots.retain(|slot| slot.upload.body.study == study && slot.has_room());
         slots
     }
 

@@ -30,7 +30,8 @@ const MOST_TOGETHER: usize = 8;
 pub struct Verifier {
     log: Arc<Log>,
     intake: Arc<Intake>,
-    /// At most half of the cores begin on proofs, so that the log, the batches and the requests always get their turn.
+    /// There are at most half as many jobs as cores, so that the log, the batches and the requests always get their turn.
+    /// Only a job with the largest uploads uses more than one thread.
     jobs: Arc<Semaphore>,
     queues: StudyQueues,
 }
@@ -89,7 +90,8 @@ impl Verifier {
                 return slots.iter().for_each(|slot| self.intake.staging.close(slot, Verdict::Again));
             }
         };
-        self.intake.effort.proofs.inc_by(slots.len() as u64);
+        let signed = results.iter().filter(|result| !matches!(result, Err(BadTrailer::Refused(_))));
+        self.intake.effort.proofs.inc_by(signed.count() as u64);
         self.intake.effort.verifying_seconds.inc_by(began.elapsed().as_secs_f64());
         futures::future::join_all(slots.iter().zip(results).map(|(slot, result)| self.settle(slot, result)))
             .await;
@@ -107,6 +109,10 @@ impl Verifier {
             Ok(proven) => return self.intake.staging.note_proven(slot, proven),
             // The signature covers the trailer's hashes, so this is what a trailer that changed on its way looks like.
             Err(BadTrailer::Refused(Refusal::BadSignature)) => Verdict::Refused(Refusal::HashMismatch).into(),
+            // Its evidence is too long for the log, so nobody is convicted. The slot stays, to give the same answer again.
+            Err(BadTrailer::Refused(Refusal::FalseProof)) => {
+                return slot.close(Verdict::Refused(Refusal::FalseProof));
+            }
             Err(BadTrailer::Refused(reason)) => Verdict::Refused(reason).into(),
             Err(BadTrailer::FalseProof(conviction)) => {
                 match self.log.insist(Command::FalseProof { id: rand::random(), conviction }).await {
@@ -116,7 +122,7 @@ impl Verifier {
                         error!("this node found a proof false that the log finds true; check its memory");
                         Verdict::Again.into()
                     }
-                    _ => Verdict::Refused(Refusal::FalseProof).into(),
+                    _ => return slot.close(Verdict::Refused(Refusal::FalseProof)),
                 }
             }
         };

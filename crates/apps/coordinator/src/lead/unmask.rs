@@ -4,11 +4,12 @@
 //! the rows of values. All of them add up their rows while the holders answer.
 //!
 //! A row that does not open its commitments may be a site's fault, a wrap, or a bit that flipped in the node that checked
-//! it. So such a finding goes to the log only when a second attempt, on other replicas, has made it too.
+//! it. So such a finding goes to the log only when a second attempt, on another replica, has made it too. That attempt
+//! keeps the ranges that passed, so one faulty machine among the replicas cannot spoil every attempt.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::{io, mem};
 
 use bytes::Bytes;
 use tokio::time::sleep;
@@ -24,7 +25,7 @@ use wardround_secagg::Pass;
 use crate::files::Files;
 use crate::log::Log;
 use crate::pieces::place_of;
-use crate::unmask::{Gathered, RangeOutcome, RangeUnmasker, SealedSum, Shares};
+use crate::unmask::{Done, Gathered, RangeOutcome, RangeUnmasker, SealedSum, Shares};
 
 /// Turns a sealed round's sum into the next model.
 pub struct Unmasker {
@@ -39,6 +40,13 @@ struct Base {
     optimizer_state: Option<Bytes>,
 }
 
+/// How far the attempts at one sum have got.
+struct Attempts {
+    made: usize,
+    ranges: Vec<Range<usize>>,
+    done: Vec<Done>,
+}
+
 /// The rows after the values, unmasked, of a sum that its size reports allowed to be opened.
 struct LastRows {
     sum: Gathered,
@@ -51,10 +59,11 @@ impl Unmasker {
     /// are missing, so drop it when the round is over.
     pub async fn run(&self, term: u64, round: RoundId) -> io::Result<Result<Unmasked, Decision>> {
         let base = Arc::new(self.load_base(round).await?);
-        let (mut findings, mut attempt) = (Vec::new(), 0);
+        let mut sum = self.range_unmasker.sum_of(round).await?;
+        let (mut attempts, mut findings) =
+            (Attempts { made: 0, ranges: sum.ranges(), done: Vec::new() }, Vec::new());
         loop {
-            let sum = self.range_unmasker.sum_of(round).await?;
-            match self.open(term, round, &sum, attempt, base.clone()).await {
+            match self.open(term, round, &sum, &mut attempts, base.clone()).await {
                 Ok(unmasked) if findings.is_empty() => return Ok(Ok(unmasked)),
                 Ok(unmasked) => {
                     self.note_own_fault(round, "a sum that failed its check has passed it on other replicas");
@@ -71,10 +80,14 @@ impl Unmasker {
                 }
                 Err(Failure::Node(fault)) => self.note_own_fault(round, &fault),
             }
-            if attempt > 0 {
+            if attempts.made > 0 {
                 sleep(self.log.timing.suspicion()).await;
             }
-            attempt += 1;
+            attempts.made += 1;
+            let (format, done) = (sum.format.clone(), mem::take(&mut attempts.done));
+            attempts.done = blocking(move || worth_keeping(&format, done)).await;
+            // The fault may be in the masks that were rebuilt, so nothing else is kept.
+            sum = self.range_unmasker.sum_of(round).await?;
         }
     }
 
@@ -108,10 +121,12 @@ impl Unmasker {
         term: u64,
         round: RoundId,
         sum: &SealedSum,
-        attempt: usize,
+        attempts: &mut Attempts,
         base: Arc<Base>,
     ) -> Result<Unmasked, Failure> {
-        let (last, values) = tokio::try_join!(self.open_last_rows(term, round, sum), sum.share_out(attempt))?;
+        let values = sum.share_out(&attempts.ranges, &attempts.done, attempts.made);
+        let (last, values) = tokio::try_join!(self.open_last_rows(term, round, sum), values)?;
+        attempts.done.clone_from(&values);
         let format = sum.format.clone();
         blocking(move || finish(&format, last, values, &base)).await
     }
@@ -140,11 +155,25 @@ impl Unmasker {
     }
 }
 
+/// The ranges of a failed attempt that passed their check, and have not changed since. If that is all of them, the fault
+/// is not known, and none is kept.
+fn worth_keeping(format: &UploadFormat, mut done: Vec<Done>) -> Vec<Done> {
+    let all = done.len();
+    done.retain(|(rows, outcome)| {
+        let RangeOutcome::Checked { record, words } = outcome else { return false };
+        let checked = CheckedRows::checked_elsewhere(record.clone(), format.integers(rows.clone(), words));
+        rows.clone()
+            .map(|row| format.layout().row(row))
+            .all(|row| checked.read(&row, &mut vec![0; row.len]).is_ok())
+    });
+    if done.len() < all { done } else { Vec::new() }
+}
+
 /// Makes the next version, if every range has opened its commitments.
 fn finish(
     format: &UploadFormat,
     LastRows { sum: last, reviewed, shares }: LastRows,
-    values: Vec<(Range<usize>, RangeOutcome)>,
+    values: Vec<Done>,
     base: &Base,
 ) -> Result<Unmasked, Failure> {
     let (mut ranges, mut errors) = (Vec::new(), Vec::new());

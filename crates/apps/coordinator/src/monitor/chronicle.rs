@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tokio::time::sleep;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 use wardround_audit::Logged;
 use wardround_identity::{Name, Time};
 use wardround_protocol::{Event, Line};
@@ -83,6 +83,15 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::InquestOpened { round, row } => {
             tallies.note_inquest(study);
             warn!(seq, study, round, row, "opened an inquest");
+        }
+        Event::InquestClosed { round, node_at_fault: true } => {
+            tallies.note_node_at_fault(study);
+            error!(
+                seq,
+                study,
+                round,
+                "every site's answer holds, so a node spoiled that sum; check the nodes' memory"
+            );
         }
         Event::Convicted { site, conviction } => {
             warn!(seq, study, round = conviction.round, %site, "convicted a site")

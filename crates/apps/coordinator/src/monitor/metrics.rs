@@ -32,6 +32,7 @@ pub struct Tallies {
     pub withdrawals: ByReason,
     pub repeats: ByReason,
     inquests: Family<Labels<1>, Counter>,
+    nodes_at_fault: Family<Labels<1>, Counter>,
     accepted: Family<Labels<1>, Counter>,
     counted: Family<Labels<1>, Counter>,
     clipped: Family<Labels<1>, Counter>,
@@ -87,6 +88,7 @@ impl Default for Tallies {
             withdrawals: ByReason::default(),
             inquests: Family::default(),
             repeats: ByReason::default(),
+            nodes_at_fault: Family::default(),
             accepted: Family::default(),
             counted: Family::default(),
             clipped: Family::default(),
@@ -106,11 +108,19 @@ impl Tallies {
         self.inquests.get_or_create(&[("study", study.into())]).inc();
     }
 
+    pub fn note_node_at_fault(&self, study: &str) {
+        self.nodes_at_fault.get_or_create(&[("study", study.into())]).inc();
+    }
+
     pub fn note_saved(&self, study: &str, seconds: f64, sites: usize, clipped_sites: u32) {
         let label = [("study", study.into())];
         self.round_seconds.get_or_create(&label).observe(seconds);
         self.counted.get_or_create(&label).inc_by(sites as u64);
         self.clipped.get_or_create(&label).inc_by(clipped_sites.into());
+        // A counter must exist before its first event, or a query for its increase misses that one.
+        for rare in [&self.inquests, &self.nodes_at_fault] {
+            _ = rare.get_or_create(&label);
+        }
         self.restart_wait(study);
     }
 
@@ -132,6 +142,11 @@ impl Tallies {
         registry.register("refusals", "Requests refused, at any node", self.refusals.0.clone());
         registry.register("withdrawals", "Sites that left a round", self.withdrawals.0.clone());
         registry.register("inquests", "Inquests opened", self.inquests.clone());
+        registry.register(
+            "inquests_blaming_nodes",
+            "Those that found a node at fault",
+            self.nodes_at_fault.clone(),
+        );
     }
 }
 

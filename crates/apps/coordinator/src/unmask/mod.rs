@@ -20,6 +20,7 @@ use wardround_protocol::{RoundId, UploadFormat};
 use wardround_secagg::{Opened, Pass};
 
 pub use self::gather::Gathered;
+pub use self::share_out::Done;
 use crate::intake::Intake;
 use crate::log::LogView;
 use crate::peers::gossip::Gossip;
@@ -52,7 +53,7 @@ pub struct Shares {
 }
 
 /// What came of checking a range of rows.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum RangeOutcome {
     Checked { record: CheckRecord, words: Bytes },
     Spoiled { row: usize },
@@ -95,6 +96,9 @@ impl SealedSum {
 
     /// Unmasks and checks rows of values. All but the last pass's masks and the check is done while the holders answer.
     pub async fn unmask(&self, rows: Range<usize>) -> Result<RangeOutcome, Failure> {
+        if rows.start > rows.end || rows.end > self.format.layout().value_rows().end {
+            return Err(Failure::Node(format!("the sum has no rows {rows:?}")));
+        }
         let first_pass = async { Ok(self.shares(Pass::Reports).await?) };
         let (gathered, first) = tokio::try_join!(self.gather(rows), first_pass)?;
         let (gathered, second) = tokio::join!(self.take_off(&first, gathered), self.shares(Pass::Updates));

@@ -23,19 +23,30 @@ const LATE: u32 = 3;
 /// The most that the record of a check adds to the words. It has 32 bytes for each row, and a few repairs.
 const MAX_RECORD_BYTES: usize = 8 << 20;
 
+/// A range of rows, with what came of it.
+pub type Done = (Range<usize>, RangeOutcome);
+
 impl SealedSum {
-    /// Has all rows of values unmasked and checked. Each further `attempt` gives every range to the next replica, so that
-    /// one machine's fault does not show twice. The outcomes are in the order of their rows.
-    pub async fn share_out(&self, attempt: usize) -> Result<Vec<(Range<usize>, RangeOutcome)>, Failure> {
-        let gossip = &self.node.gossip;
-        let peers = gossip.peers.replicas().filter(|peer| gossip.is_working(peer.id)).map(Some);
-        let workers = Vec::from_iter([None].into_iter().chain(peers));
+    /// Cuts the rows of values into a range for each replica that is worth asking.
+    pub fn ranges(&self) -> Vec<Range<usize>> {
         let rows = self.format.layout().value_rows();
         let bytes = self.format.bytes_of(rows.clone()).end;
         let sites: usize = self.counted.batches.iter().map(|(_, sites)| sites.len()).sum();
-        let count = (1 + bytes * sites as u64 / LEAST_WORK_BYTES).min(workers.len() as u64);
-        let ranges = self.format.split(rows, bytes.div_ceil(count));
-        let jobs = ranges.into_iter().zip(workers.into_iter().cycle().skip(attempt));
+        let count = (1 + bytes * sites as u64 / LEAST_WORK_BYTES).min(self.workers().len() as u64);
+        self.format.split(rows, bytes.div_ceil(count))
+    }
+
+    /// Has those of the `ranges` unmasked and checked that are not `done`. Each further `attempt` gives a range to the next
+    /// replica, so that one machine's fault does not show twice. It returns all of them, in order.
+    pub async fn share_out(
+        &self,
+        ranges: &[Range<usize>],
+        done: &[Done],
+        attempt: usize,
+    ) -> Result<Vec<Done>, Failure> {
+        let gossip = &self.node.gossip;
+        let jobs = ranges.iter().cloned().zip(self.workers().into_iter().cycle().skip(attempt));
+        let jobs = jobs.filter(|(rows, _)| done.iter().all(|(other, _)| other != rows));
         let (own, others): (Vec<_>, Vec<_>) = jobs.partition(|(_, peer)| peer.is_none());
 
         let deadline = SetOnce::new();
@@ -50,13 +61,23 @@ impl SealedSum {
             let last_share = async { self.shares(Pass::Updates).await.map(|_| Instant::now()) };
             let (outcomes, began) = tokio::join!(join_all(own.into_iter().map(&work)), last_share);
             let began = began?;
-            _ = deadline.set(began + gossip.peers.timing().suspicion().max(began.elapsed() * LATE));
+            // A further attempt is worth little if the leader ends up doing its own range again.
+            let timing = gossip.peers.timing();
+            let patience = if attempt == 0 { timing.suspicion() } else { timing.outage() };
+            _ = deadline.set(began + patience.max(began.elapsed() * LATE));
             outcomes.into_iter().collect::<Result<Vec<_>, Failure>>()
         };
         let (mut all, others) = tokio::try_join!(own, try_join_all(others.into_iter().map(&work)))?;
-        all.extend(others);
+        all.extend(others.into_iter().chain(done.iter().cloned()));
         all.sort_by_key(|(rows, _)| rows.start);
         Ok(all)
+    }
+
+    /// This node, which is `None`, and the other replicas that work.
+    fn workers(&self) -> Vec<Option<&Peer>> {
+        let gossip = &self.node.gossip;
+        let peers = gossip.peers.replicas().filter(|peer| gossip.is_working(peer.id));
+        [None].into_iter().chain(peers.map(Some)).collect()
     }
 
     /// Does the range here as well if the peer fails, goes quiet or is late.
