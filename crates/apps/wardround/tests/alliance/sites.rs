@@ -5,6 +5,7 @@ use wardround_disk::Disk;
 use wardround_fixtures::Steady;
 use wardround_identity::{Approvals, Signed};
 use wardround_protocol::Charter;
+use wardround_site::budget::Budget;
 use wardround_site::{Agent, Stopped};
 use wardround_trainer::Trainer;
 
@@ -26,6 +27,12 @@ pub fn agent_with<T: Trainer>(cluster: &Cluster, name: &str, trainer: T) -> Agen
     let charter: Signed<Charter> = serde_json::from_str(&cluster.office.read("charter.json")).unwrap();
     let approvals = Approvals::in_kit(cluster.office.path(name));
     approvals.add(&charter.body.name, charter.body.digest()).unwrap();
+    if let Some(terms) = &charter.body.privacy {
+        let study = &charter.body.name;
+        Budget::of(&cluster.office.path(name), study.clone())
+            .add_study(study, charter.body.digest(), *terms, 0)
+            .unwrap();
+    }
     let approval = approvals.choose(Some(&charter.body.name)).unwrap();
     Agent::new(cluster.office.kit(name), approval, disk, trainer)
 }

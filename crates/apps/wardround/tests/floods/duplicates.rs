@@ -1,38 +1,21 @@
 //! A site that offers two different updates, or one update twice.
 
 use std::io;
-use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use wardround_client::{Error, Node};
-use wardround_fixtures::zeros;
-use wardround_identity::{Digest, Signed};
-use wardround_protocol::{Offer, Operation, Poll, Receipt, Refusal, SiteEvent, Upload, UploadQuery};
-use wardround_trainer::{Failure, Task, Trained, Trainer};
+use wardround_identity::Signed;
+use wardround_protocol::{Offer, Operation, Refusal, Upload, UploadQuery};
 
+use crate::by_hand::{Dealt, Endless, PARAMETERS, PAUSE, send};
 use crate::ward::{STALL, Ward};
 
-const PARAMETERS: usize = 100;
 /// How often the second update is offered to the first node before it is sent to another.
 const EARLY_OFFERS: usize = 80;
 const CALLERS: usize = 8;
-const PAUSE: Duration = Duration::from_millis(5);
-
-/// Keeps its site in the cohort, and leaves the upload to the test.
-struct Endless;
-
-impl Trainer for Endless {
-    async fn samples(&mut self) -> Result<u64, Failure> {
-        Ok(10)
-    }
-
-    async fn train(&mut self, _: Task) -> Result<Trained, Failure> {
-        std::future::pending().await
-    }
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_updates_that_a_site_signs_one_is_never_refused_and_the_other_never_accepted() {
@@ -45,13 +28,12 @@ async fn an_overtaken_upload_is_refused_if_its_site_has_been_revoked_meanwhile()
     assert!(matches!(answer, Err(Error::Refused { reason: Refusal::Revoked, .. })), "{answer:?}");
 }
 
-async fn overtake_an_upload_and_revoke_its_site() -> Result<Receipt, Error> {
+async fn overtake_an_upload_and_revoke_its_site() -> Result<Offer, Error> {
     let ward = Ward::open(1, PARAMETERS, 1).await;
     let _agents = ward.start_agents(|| Endless);
     let kit = &ward.alliance.sites[0];
     let node = Node::all(kit).remove(0);
-    let (blank, len) = blank_upload(&ward, &node).await;
-    let upload = kit.key.sign(Upload { hash: Digest::of(&vec![1; len]), ..blank });
+    let (upload, _) = Dealt::wait_for(&ward, kit).await.by_hand().upload(1);
     // A second offer takes the upload over. It must come after the first byte, or the request ends too early.
     let (request, body) = loop {
         let Ok(Offer::SendFrom(offset)) = node.offer(&upload).await else { continue };
@@ -75,9 +57,8 @@ async fn offer_two_updates() {
     let ward = Ward::open(3, PARAMETERS, 1).await;
     let _agents = ward.start_agents(|| Endless);
     let (kit, nodes) = (&ward.alliance.sites[0], Node::all(&ward.alliance.sites[0]));
-    let (blank, len) = blank_upload(&ward, &nodes[0]).await;
-    let sign = |byte| kit.key.sign(Upload { hash: Digest::of(&vec![byte; len]), ..blank.clone() });
-    let (first, second) = (sign(1), sign(2));
+    let dealt = Dealt::wait_for(&ward, kit).await;
+    let [(first, _), (second, body)] = [1, 2].map(|byte| dealt.by_hand().upload(byte));
 
     // One node expects the first update, and is offered the second too. Meanwhile another node takes the second.
     while !matches!(nodes[0].offer(&first).await, Ok(Offer::SendFrom(0))) {
@@ -87,7 +68,7 @@ async fn offer_two_updates() {
     let offers = join_all((0..CALLERS).map(|_| offer_until_accepted(&nodes[0], &second, &answers)));
     let upload = async {
         answers.subscribe().wait_for(|&answers| answers >= EARLY_OFFERS).await.unwrap();
-        deliver(&nodes[1], &second, &vec![2; len]).await
+        assert!(matches!(send(&nodes[1], &second, &body).await, Ok(Offer::Accepted(_))));
     };
     tokio::join!(offers, upload);
 
@@ -100,23 +81,6 @@ async fn offer_two_updates() {
     assert!(matches!(refusal, Some(Error::Refused { reason: Refusal::Duplicate, .. })), "{refusal:?}");
 }
 
-/// Waits for the cohort. Returns the first site's upload with a made-up hash, and the length that its bytes must have.
-async fn blank_upload(ward: &Ward, node: &Node) -> (Upload, usize) {
-    let (charter, site) = (ward.charter(), ward.alliance.sites[0].name());
-    let poll = Poll { study: charter.digest(), ..Poll::default() };
-    let placement = loop {
-        let mut events = node.poll(&poll).await.into_iter().flat_map(|site_events| site_events.events);
-        if let Some(SiteEvent::Placement(placement)) = events.find(|it| matches!(it, SiteEvent::Placement(_)))
-        {
-            break placement;
-        }
-        sleep(PAUSE).await;
-    };
-    let words = placement.context.encoding(zeros(PARAMETERS).layout(), &charter).unwrap().words();
-    let (round, context) = (placement.context.round, placement.context.digest());
-    (Upload { study: poll.study, round, site, context, hash: Digest::of(b"") }, 4 * words)
-}
-
 /// Counts the answers that come before the receipt, none of which may be a refusal.
 async fn offer_until_accepted(node: &Node, upload: &Signed<Upload>, answers: &watch::Sender<usize>) {
     loop {
@@ -127,20 +91,5 @@ async fn offer_until_accepted(node: &Node, upload: &Signed<Upload>, answers: &wa
             Err(_) => {}
         }
         sleep(PAUSE).await;
-    }
-}
-
-async fn deliver(node: &Node, upload: &Signed<Upload>, bytes: &[u8]) -> Receipt {
-    let Upload { study, round, .. } = upload.body;
-    loop {
-        match node.offer(upload).await {
-            Ok(Offer::Accepted(receipt)) => return *receipt,
-            Ok(Offer::SendFrom(offset)) => {
-                _ = node
-                    .upload(UploadQuery { study, round, offset }, bytes[offset as usize..].to_vec())
-                    .await;
-            }
-            _ => sleep(PAUSE).await,
-        }
     }
 }

@@ -1,7 +1,12 @@
 //! Floods against real nodes. They stall no round, fill neither disk nor memory, and no refusal goes uncounted.
+//!
+//! The same nodes also get uploads that are made by hand, and have bits flipped in their sums.
 
 mod attacks;
+mod by_hand;
 mod duplicates;
+mod flips;
+mod trailers;
 mod ward;
 
 use std::collections::BTreeMap;

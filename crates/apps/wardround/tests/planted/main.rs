@@ -6,9 +6,11 @@ mod trial;
 
 use std::fs;
 
+use wardround_encoding::{Contribution, Trained, words_of};
 use wardround_fixtures::zeros;
-use wardround_model::{Evaluation, UpdateLimits};
-use wardround_secagg::encoding::{Calibration, Weights};
+use wardround_identity::Signed;
+use wardround_model::Update;
+use wardround_protocol::Charter;
 
 use crate::plants::{Found, RECORD, SITES};
 use crate::trial::Trial;
@@ -36,10 +38,10 @@ async fn the_search_finds_what_is_leaked_on_purpose() {
     trial.run_to(1).await;
     let [node, state] = [trial.alliance.replicas[0].data.join("leak"), trial.state(3).join("leak")];
     let log = trial.alliance.replicas[1].log.with_extension("old.log");
-    fs::write(&node, encoded(1)).unwrap();
+    fs::write(&node, encoded(&trial, 1)).unwrap();
     fs::write(&state, [b"odd".as_slice(), &plants::floats(2)].concat()).unwrap();
     fs::write(&log, format!("DEBUG update={:?}", plants::update(3))).unwrap();
-    trial.send_as_site(4, &[], encoded(4)).await;
+    trial.send_as_site(4, &[], encoded(&trial, 4)).await;
     trial.send_as_site(5, &[("x-note", RECORD)], Vec::new()).await;
     trial.run_to(2).await;
 
@@ -55,21 +57,13 @@ async fn the_search_finds_what_is_leaked_on_purpose() {
 }
 
 /// The words that a site would upload if it forgot to mask them.
-fn encoded(site: usize) -> Vec<u8> {
-    let encoding = zeros(plants::PARAMETERS).layout().encoding(
-        &UpdateLimits::uniform(1.0),
-        &Calibration::default(),
-        Weights::of([7; SITES]),
-    );
-    let encoded = encoding
-        .unwrap()
-        .encode(
-            plants::update(site),
-            &zeros(plants::PARAMETERS),
-            7,
-            &[0; Evaluation::WORDS],
-            &wardround_secagg::encoding::Rounding { seed: 0, split_key: [0; 32].into() },
-        )
-        .unwrap();
-    encoded.words.iter().flat_map(|word| word.to_le_bytes()).collect()
+fn encoded(trial: &Trial, site: usize) -> Vec<u8> {
+    let charter: Signed<Charter> =
+        serde_json::from_slice(&fs::read(trial.alliance.charter_file()).unwrap()).unwrap();
+    let base = zeros(plants::PARAMETERS);
+    let format = charter.body.first_format(base.layout(), SITES as u32).unwrap();
+    let trained = Trained { update: &Update::from_flat(base.layout(), &plants::update(site)), base: &base };
+    let upload =
+        format.planned().unwrap().encode(Contribution { trained, sums: &[], weight: 1, seed: 0 }).unwrap();
+    format.layout().rows().flat_map(|row| words_of(&upload, &row).unwrap().as_bytes().to_vec()).collect()
 }

@@ -1,7 +1,8 @@
 //! What is planted, and how it is recognized.
 //!
 //! An update is known by the signs of its elements, which no scale, weight or rounding changes. So one search finds it
-//! as floats of any width and as encoded words under any calibration, in either byte order, and as decimal text.
+//! as floats of any width and as encoded words under any plan, in either byte order, and as decimal text. The model is
+//! small, so its words have 64 bits.
 
 use std::collections::BTreeSet;
 

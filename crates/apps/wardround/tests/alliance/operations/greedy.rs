@@ -4,8 +4,10 @@ use std::fs;
 
 use futures::future::join_all;
 use wardround_client::Node;
-use wardround_identity::{Digest, Signed, Time, codec};
-use wardround_protocol::{Answer, AuditQuery, InquestProof, SiteMessage, route};
+use wardround_identity::{Digest, SigningKey, Time, codec};
+use wardround_proofs::{Layout, Limits, Statement};
+use wardround_protocol::{Answer, AuditQuery, FullAnswer, Reply, SiteMessage, route};
+use wardround_secagg::RingIndex;
 
 use super::{pause, running_study};
 use crate::cluster::Cluster;
@@ -20,7 +22,7 @@ async fn a_revoked_site_cannot_fill_a_node_with_answers_that_grow_when_they_are_
     let cluster = Cluster::start("1h").await;
     cluster.enrol("gone").await;
     cluster.run("roster revoke gone --kit operator").await;
-    let (node, body) = (&Node::all(&cluster.office.kit("gone"))[0], answer_with_empty_proofs(520_000));
+    let (node, body) = (&Node::all(&cluster.office.kit("gone"))[0], answer_of_zeros(520_000));
     let before = cluster.figure_of(node.id(), PEAK_MEMORY_KB);
     let senders = (0..CONNECTIONS).map(|_| async {
         let request = node.connections().post(format!("{}{}", node.url(), route::MESSAGE));
@@ -66,11 +68,21 @@ async fn an_operator_cannot_fill_a_node_with_a_charter_that_grows_when_it_is_rea
     assert!(taken < 500, "the operator took {taken} MB");
 }
 
-/// An empty range proof is one byte on the wire.
-fn answer_with_empty_proofs(proofs: usize) -> Vec<u8> {
-    let blank: Signed<Answer> = codec::decode_start(&[0; 4096]).unwrap();
-    let blank = codec::encode(&SiteMessage::Prove(InquestProof::Answer(Box::new(blank))));
-    // It ends with the number of range proofs, and the signature.
-    let (start, signature) = (&blank[..blank.len() - 65], &blank[blank.len() - 64..]);
-    [start, &codec::encode(&vec![0u8; proofs]), signature].concat()
+/// A word of zero is one byte on the wire, and eight in memory.
+fn answer_of_zeros(words: usize) -> Vec<u8> {
+    let statement = Statement::new(&Layout::new(&[Vec::new()], 0).unwrap(), Limits::Public(vec![0])).unwrap();
+    let blank = || [0; 1024];
+    let answer = Answer {
+        question: codec::decode_start(&blank()).unwrap(),
+        ring_index: RingIndex(0),
+        statement,
+        commitments: Default::default(),
+        words: vec![0; words],
+        opened: serde_json::from_value("0".repeat(64).into()).unwrap(),
+        counted_neighbours: Default::default(),
+        proof: Default::default(),
+    };
+    let (edges, slice) = codec::decode_start(&blank()).unwrap();
+    let answer = FullAnswer { answer: SigningKey::generate().sign(answer), edges, slice };
+    codec::encode(&SiteMessage::Reply(Reply::Answer(answer.into())))
 }

@@ -280,8 +280,10 @@ async fn rotations_outlive_a_leader_that_is_killed_midway() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_that_missed_two_rotations_and_a_new_node_draw_the_same_challenges_as_the_rest() {
-    let (mut cluster, _agents) = running_study().await;
+async fn a_node_that_missed_two_rotations_and_a_new_node_draw_the_same_seeds_as_the_rest() {
+    let mut cluster = Cluster::start("1h").await;
+    let privacy = "[privacy]\nunit = 'hospital'\nepsilon = 100\ndelta = 1e-6\nclip = 1.0\nuploads = 100000\n";
+    let _agents = super::start_study(&cluster, privacy).await;
     cluster.run("cluster wait --kit operator").await;
     cluster.stop(1).await;
     for _ in 0..2 {
@@ -295,17 +297,14 @@ async fn a_node_that_missed_two_rotations_and_a_new_node_draw_the_same_challenge
     cluster.run(&format!("cluster replace 2 4 {url} --kit operator")).await;
     cluster.kill(2).await;
 
-    // A node whose challenge differed would project uploads differently, and honest sites' proofs would fail.
-    for checks in 1..=3 {
-        let closed = cluster.audit("--kind inquest_closed").await.len();
-        cluster.run("study spot-check --kit operator").await;
-        if checks == 2 {
-            rotate(&cluster, "1,3,4").await;
-        }
-        let is_closed = async || (cluster.audit("--kind inquest_closed").await.len() > closed).then_some(());
-        eventually("the inquest closes", is_closed).await;
-    }
-    assert!(cluster.audit("--kind answered").await.len() >= 3 * SITES.len());
+    // A noised round's context has a seed that is drawn with the cluster key. A node whose seed differed would write
+    // another digest into its audit log, and refuse the sites' uploads.
+    goes_on(&cluster).await;
+    rotate(&cluster, "1,3,4").await;
+    goes_on(&cluster).await;
+    goes_on(&cluster).await;
+    let refused = cluster.audit("--kind refused").await;
+    assert!(refused.iter().all(|line| line["reason"] != "wrong_context"), "{refused:?}");
     assert_eq!(cluster.audit("--kind convicted").await, [""; 0]);
     all_replicas_agree(&cluster, 4).await;
     lost_no_round(&cluster).await;
