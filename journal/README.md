@@ -49,6 +49,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The recovery gate](recovery-gate.md)
 - [A node's promise to keep bytes holds only until it restarts](lives.md)
 - [Keeping accepted uploads](keeping-uploads.md)
+- [Verifying at the node, and telling its faults from a site's](proven-intake.md)
 - [Storing the batches before the seal](storing-before-the-seal.md)
 - [Deadlines live in the leader's memory](deadlines.md)
 - [When a round is given up](giving-up.md)

@@ -28,6 +28,15 @@ groups:
           summary: "Node {{ $labels.node }} has stepped aside, because it waits for its {{ $labels.cause }}"
           runbook: docs/runbook.md#nodesick
 
+      - alert: NodeMiscomputes
+        expr: >
+          sum(increase(wardround_node_miscomputations_total[1h])) > 0
+          or sum(increase(wardround_inquests_blaming_nodes_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A sum has changed inside a node, which may have faulty memory"
+          runbook: docs/runbook.md#nodemiscomputes
+
       - alert: LeaderKeepsChanging
         expr: max(changes(wardround_node_term[30m])) > 5
         labels: {severity: warning}
