@@ -18,8 +18,6 @@ use wardround_planted::{Bug, is_planted};
 use wardround_replica::Place;
 use wardround_threads::blocking;
 
-use crate::peers::Peers;
-
 /// Holds the milestone with which the answering node started. Its log shows whatever it has noted since.
 pub const HEADER: HeaderName = HeaderName::from_static("wardround-milestone");
 /// A power cut can take back this much of a milestone. A sync for each one would slow every round.
@@ -52,19 +50,18 @@ pub(crate) struct Milestone {
     term: u64,
 }
 
-/// Makes the milestone outlast a power cut, for as long as the node runs.
-pub async fn keep_synced(kit: Kit, peers: Peers) {
-    let milestones = &peers.cluster_id().milestones;
-    loop {
-        tokio::time::sleep(SYNC_INTERVAL).await;
-        if std::mem::take(&mut milestones.state.lock().needs_sync) {
-            let kit = kit.clone();
-            milestones.warn_once_of(blocking(move || kit.sync_milestone()).await);
+impl Milestones {
+    /// Makes the milestone outlast a power cut, for as long as the node runs.
+    pub async fn keep_synced(&self, kit: Kit) {
+        loop {
+            tokio::time::sleep(SYNC_INTERVAL).await;
+            if std::mem::take(&mut self.state.lock().needs_sync) {
+                let kit = kit.clone();
+                self.warn_once_of(blocking(move || kit.sync_milestone()).await);
+            }
         }
     }
-}
 
-impl Milestones {
     pub fn of(kit: &Kit) -> Self {
         Self {
             at_start: kit.milestone().and_then(|text| serde_json::from_str(&text).ok()),

@@ -4,13 +4,14 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::CryptoRng;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_model::{Model, Trained, Update};
 use wardround_protocol::{KeepUp, Refusal, SiteEvents, SiteMessage, Upload, WithdrawalCause};
 
 use super::{
-    Committed, MaskJob, Masked, Memory, Misbehaviour, NoiseJob, PrepareJob, Prepared, ProveJob, Proven,
-    ReplyJob, TrainJob,
+    Committed, Drawn, MaskJob, Masked, Memory, Misbehaviour, NoiseJob, PrepareJob, Prepared, ProveJob,
+    Proven, ReplyJob, TrainJob,
 };
 
 /// Something that happened. An input for a round that the site has left is ignored.
@@ -95,6 +96,38 @@ pub struct Outgoing {
     pub trailer: Option<Bytes>,
     /// Whether it was signed before the last boot, so that a node may have accepted it already.
     pub predates_boot: bool,
+}
+
+impl NoiseJob {
+    /// Draws the noise, and commits to it.
+    pub fn run(self, sample: fn(u32) -> i64, rng: &mut impl CryptoRng) -> Input {
+        self.draw(sample).commit(rng)
+    }
+}
+
+impl Drawn {
+    pub fn commit(self, rng: &mut impl CryptoRng) -> Input {
+        Input::Noise(self.committed(rng))
+    }
+}
+
+impl PrepareJob {
+    pub fn run(self, rng: &mut impl CryptoRng) -> Input {
+        Input::Prepared(self.prepare(rng))
+    }
+}
+
+impl MaskJob {
+    pub fn run(self) -> Input {
+        Input::Masked(self.mask())
+    }
+}
+
+impl ProveJob {
+    /// Runs on the current `rayon` pool. Without noise, it ends early once the site has left the round.
+    pub fn run(self, rng: &mut impl CryptoRng) -> Input {
+        Input::Proven(self.prove(rng))
+    }
 }
 
 impl fmt::Debug for Outgoing {

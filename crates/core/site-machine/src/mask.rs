@@ -15,7 +15,7 @@ use wardround_protocol::{Encoder, UploadFormat, WithdrawalCause, metric_row};
 use wardround_words::Words;
 use zeroize::Zeroizing;
 
-use crate::{Body, Input};
+use crate::Body;
 
 /// An unmasked update with all that it takes to mask it, so that it can be run on any thread.
 pub struct MaskJob {
@@ -106,7 +106,7 @@ impl MaskJob {
         Self { work, ..self }
     }
 
-    pub fn run(self) -> Input {
+    pub(crate) fn mask(self) -> Masked {
         let Self { round, body, work, .. } = self.round_update();
         let masked = match work {
             Work::Planned { update, reporter, mark_key } => {
@@ -125,7 +125,7 @@ impl MaskJob {
         let result = masked.map(|(words, clipped, integers)| {
             (MaskedWords { hash: Digest::of(&words), words, witness: Witness { body, integers } }, clipped)
         });
-        Input::Masked(Masked { round, result })
+        Masked { round, result }
     }
 }
 

@@ -14,8 +14,6 @@ use wardround_proofs::{CommittedNoise, NoisePledge, ProveError, Statement};
 use wardround_protocol::Charter;
 use wardround_protocol::privacy::{Noise, Privacy};
 
-use crate::{Effect, Input};
-
 /// An order to draw one upload's noise.
 #[derive(Clone)]
 pub struct NoiseJob {
@@ -51,16 +49,11 @@ impl NoiseJob {
     pub fn draw(self, sample: fn(u32) -> i64) -> Drawn {
         Drawn { noise: Noise::draw(&self.terms, sample), statement: self.statement }
     }
-
-    /// Draws the noise, and commits to it.
-    pub fn run(self, sample: fn(u32) -> i64, rng: &mut impl CryptoRng) -> Input {
-        self.draw(sample).commit(rng)
-    }
 }
 
 impl Drawn {
-    pub fn commit(self, rng: &mut impl CryptoRng) -> Input {
-        Input::Noise(Committed(CommittedNoise::new(&self.statement, self.noise, rng)))
+    pub(crate) fn committed(self, rng: &mut impl CryptoRng) -> Committed {
+        Committed(CommittedNoise::new(&self.statement, self.noise, rng))
     }
 }
 
@@ -80,11 +73,11 @@ impl NoiseStock {
     }
 
     /// The order for more noise, if the next dealing would have none and none is being drawn.
-    pub fn refill(&mut self, oldest_is_pledged: bool) -> Option<Effect> {
+    pub fn refill(&mut self, oldest_is_pledged: bool) -> Option<NoiseJob> {
         let is_short = self.ready.len() <= usize::from(oldest_is_pledged) && !self.is_drawing;
         let job = self.job.as_ref().filter(|_| is_short)?.clone();
         self.is_drawing = true;
-        Some(Effect::DrawNoise(job))
+        Some(job)
     }
 
     pub fn pledge(&self) -> Option<NoisePledge> {

@@ -9,7 +9,6 @@ use std::sync::Weak;
 use rand::CryptoRng;
 use wardround_proofs::{self as proofs, ProveError, Prover, Row, Rows, Statement, Stopped};
 
-use crate::Input;
 use crate::mask::{Integers, Witness};
 
 /// An order to draw the randomness for one round's proof.
@@ -45,8 +44,8 @@ impl PrepareJob {
         self.statement.layout().values()
     }
 
-    pub fn run(self, rng: &mut impl CryptoRng) -> Input {
-        Input::Prepared(Prepared { round: self.round, prover: Prover::prepare(&self.statement, rng).into() })
+    pub(crate) fn prepare(self, rng: &mut impl CryptoRng) -> Prepared {
+        Prepared { round: self.round, prover: Prover::prepare(&self.statement, rng).into() }
     }
 }
 
@@ -56,8 +55,7 @@ impl ProveJob {
         self.witness.body.format.layout().values()
     }
 
-    /// Runs on the current `rayon` pool. Without noise, it ends early once the site has left the round.
-    pub fn run(self, rng: &mut impl CryptoRng) -> Input {
+    pub(crate) fn prove(self, rng: &mut impl CryptoRng) -> Proven {
         let Self { round, prover, witness: Witness { body, integers }, wanted } = self;
         let result = match integers {
             Integers::Planned(update) => {
@@ -71,7 +69,7 @@ impl ProveJob {
             }
             Integers::Noised(noised) => prover.prove_noised(&body.seeds(), &noised, rng),
         };
-        Input::Proven(Proven { round, result })
+        Proven { round, result }
     }
 }
 
