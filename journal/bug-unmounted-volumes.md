@@ -30,3 +30,5 @@ So two empty folders still follow a survivor that has everything, as the runbook
 **The test.** [`test_unmounted_volumes.py`](../python/tests/test_unmounted_volumes.py) has the fixed case, the way to give versions up, and the expected failure with kits that cannot be written. The earlier test waited for the cluster to start from the third disk, so it became that expected failure.
 
 **Changed tests.** Four tests give entries up on purpose: two in `test_damaged_logs.py`, the `lagging_disk` case in `test_same_model.py`, and `models_and_audit_lines_that_the_cluster_has_forgotten_are_set_aside`. The milestones now stopped them, so each first deletes those files, as the runbook says. Their assertions are unchanged.
+
+The planted bug `RemovedNodeVotes` no longer forked the log, since the milestones stopped the removed founders too. It now switches them off, as the planted bugs of growth do.

@@ -92,8 +92,11 @@ impl Milestones {
 
     /// Whether a log that ends at `last` has reached every milestone that is known of this cluster.
     pub fn are_reached(&self, cluster: &str, last: Place) -> bool {
-        // The bugs that are planted in the rule for growth would otherwise be hidden by this second defence.
-        if [Bug::NoMilestones, Bug::GrowthNotHeld, Bug::FormerReplicasForgotten].into_iter().any(is_planted) {
+        // The bugs that are planted in the rules for growth and removal would otherwise be hidden by this second defence.
+        if [Bug::NoMilestones, Bug::GrowthNotHeld, Bug::FormerReplicasForgotten, Bug::RemovedNodeVotes]
+            .into_iter()
+            .any(is_planted)
+        {
             return true;
         }
         let State { heard, missed, .. } = &mut *self.state.lock();
