@@ -46,7 +46,7 @@ def show_an_inquest(page: Page) -> None:
 
     def with_inquest(route) -> None:
         view = route.fetch().json()
-        view["history"]["inquests"] = [inquest]
+        view["cluster"]["history"]["inquests"] = [inquest]
         route.fulfill(json=view)
 
     page.route("**/api/view*", with_inquest)
@@ -147,7 +147,8 @@ def test_clipping_a_repeat_and_wider_uploads_show_everywhere_that_people_look(pa
         def warned(words: str) -> list[int]:
             return [len(re.findall(f"WARN.*{words}", cluster.log(f"site-{site}"))) for site in range(4)]
 
-        assert warned("far larger than the other sites'") == [3, 0, 0, 0]
+        # It was clipped in the repeated round too.
+        assert warned("far larger than the other sites'") == [4, 0, 0, 0]
         assert warned("few distinct values in `trunk`") == [0, 0, 1, 0]
 
 

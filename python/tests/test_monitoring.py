@@ -79,6 +79,7 @@ def test_every_node_counts_and_logs_what_the_audit_log_holds(cluster):
             "aborts_total watched too_few_uploads": 1,
             "withdrawals_total watched out_of_range": 1,
             "refusals_total watched forbidden": 1,
+            "inquests_total watched": 0,
             "round_stage watched upload": 1,
             "round_needed watched": 3,
         }

@@ -6,7 +6,6 @@
 use bytes::Bytes;
 use wardround_encoding::compact;
 
-use crate::step::PIECE;
 use crate::{Layout, Model, Tensor};
 
 /// How a compact step holds one tensor.
@@ -19,6 +18,9 @@ pub(crate) enum Form {
     /// It is a copy of a tied tensor, and nothing follows.
     Tied,
 }
+
+/// The elements that are worked on at a time. They are whole blocks, and stay in a core's cache from one pass to the next.
+pub(crate) const PIECE: usize = 32 * compact::BLOCK;
 
 const WHOLE: u8 = 0;
 const ROUNDED: u8 = 1;

@@ -69,8 +69,32 @@ fn tidy(all: &Path) {
     for folder in fs::read_dir(all).into_iter().flatten().flatten() {
         let age =
             folder.metadata().and_then(|found| found.modified()).ok().and_then(|time| time.elapsed().ok());
-        if age > Some(LEAST_AGE_TO_TIDY) && matches!(folder.path().join(OWNER).try_exists(), Ok(false)) {
+        // A folder without the link is just being made. Its age says nothing if this process's clock is ahead.
+        let link = folder.path().join(OWNER);
+        if age > Some(LEAST_AGE_TO_TIDY) && link.is_symlink() && matches!(link.try_exists(), Ok(false)) {
             _ = fs::remove_dir_all(folder.path());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn only_a_folder_whose_owner_is_gone_is_tidied_away() {
+        let all = tempfile::tempdir().unwrap();
+        let folders =
+            [("orphan", Some("gone")), ("owned", Some(".")), ("being-made", None)].map(|(name, owner)| {
+                let folder = all.path().join(name);
+                fs::create_dir(&folder).unwrap();
+                owner.inspect(|owner| symlink(all.path().join(owner), folder.join(OWNER)).unwrap());
+                fs::File::open(&folder).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+                folder
+            });
+        tidy(all.path());
+        assert_eq!(folders.map(|folder| folder.exists()), [false, true, true]);
     }
 }

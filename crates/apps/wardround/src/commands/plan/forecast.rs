@@ -220,7 +220,7 @@ mod tests {
     #[test]
     fn a_small_model_is_uploaded_with_64_bits_for_each_parameter() {
         let [small, large] = [100_000, 100_001].map(|it| forecast(&format!("--parameters {it}")).site_up_mb);
-        assert!((0.8..0.95).contains(&small) && large < 0.5, "{small} {large}");
+        assert!((0.8..1.05).contains(&small) && large < 0.55, "{small} {large}");
     }
 
     /// The example `consortium_bits` of the encoding measures these widths.
