@@ -42,7 +42,7 @@ fn each_keeps_its_text_and_its_bytes_and_gains_the_least_cell() {
         assert_eq!(serde_json::to_string(&charter).unwrap(), text);
         let bytes = codec::encode(charter.body.as_old().unwrap());
         assert_eq!(codec::decode::<OldCharter>(&bytes).unwrap().terms(), charter.body);
-        assert_eq!(charter.body.disclosure.least_cell, 5);
+        assert_eq!((charter.body.disclosure.least_cell, charter.body.precision), (5, 0.001));
         assert_eq!(charter.body.accepts(Risk::SameModel), text.contains("same_model"));
         assert_eq!(charter.body.accepts(Risk::FewValues), text.contains("few_values"));
     }
@@ -54,6 +54,7 @@ fn an_old_signature_covers_no_other_terms() {
         for body in [
             Charter { disclosure: Disclosure { least_cell: 1 }, ..body.clone() },
             Charter { max_weight: 7, ..body.clone() },
+            Charter { precision: 0.1, ..body.clone() },
             Charter { read_from: None, ..body },
         ] {
             assert!(body.as_old().is_none() && !approved.contains(&body.digest()));

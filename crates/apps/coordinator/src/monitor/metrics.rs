@@ -117,10 +117,6 @@ impl Tallies {
         self.round_seconds.get_or_create(&label).observe(seconds);
         self.counted.get_or_create(&label).inc_by(sites as u64);
         self.clipped.get_or_create(&label).inc_by(clipped_sites.into());
-        // Prometheus sees a counter's first rise only if it has seen the zero before it.
-        for rare in [&self.inquests, &self.nodes_at_fault] {
-            rare.get_or_create(&label).inc_by(0);
-        }
         // A counter must exist before its first event, or a query for its increase misses that one.
         for rare in [&self.inquests, &self.nodes_at_fault] {
             _ = rare.get_or_create(&label);
