@@ -92,6 +92,8 @@ pub enum Misbehaviour {
 
     #[error("it gave this site the ring index of {site}")]
     WrongRingIndex { site: Name },
+    #[error("it gave this site two places on one ring")]
+    SecondPlace,
     #[error("the neighbours are not those of this site's place on the ring")]
     WrongNeighbours,
     #[error("ring index {ring_index} is not proved to be in the cohort")]

@@ -19,8 +19,8 @@ use wardround_protocol::{
 use crate::case::Case;
 use crate::kept::Kept;
 use crate::mask::{Charge, MaskedWords, PlannedUpdate, Witness, Work, rounding_seed};
-use crate::memory::Contribution;
-use crate::misbehaviour::SitOut;
+use crate::memory::{Contribution, only};
+use crate::misbehaviour::{SitOut, require};
 use crate::placement::CheckedPlacement;
 use crate::round::{Round, Turn};
 use crate::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, PrepareJob, ProveJob, Proven, TrainJob};
@@ -89,9 +89,10 @@ impl Round {
 
     pub fn placement(&mut self, turn: &mut Turn, placement: &Placement) -> Result<(), SitOut> {
         self.adopt(turn, &placement.context)?;
-        self.update.placement =
-            Some(CheckedPlacement::check(placement, turn.me, turn.peers, turn.write_ahead)?);
-        self.update.own = Some(placement.own.clone());
+        let checked = CheckedPlacement::check(placement, turn.me, turn.peers, turn.write_ahead)?;
+        // A proof that is made for one place and signed for another is false, and would convict the site.
+        require(only(&mut self.update.own, &placement.own), Misbehaviour::SecondPlace)?;
+        self.update.placement = Some(checked);
         Ok(())
     }
 

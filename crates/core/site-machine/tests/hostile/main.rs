@@ -4,6 +4,7 @@
 //! at all that the coordinator then holds. The last test breaks the sites, to show that the look can fail.
 
 mod coordinator;
+mod framing;
 mod inquest;
 mod noise;
 mod old_key;
