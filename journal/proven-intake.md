@@ -49,6 +49,19 @@ With three ranges and one faulty replica of three, every attempt would then have
 
 A wrap is therefore computed twice before its round is repeated. That is cheap beside the training that a repeat throws away.
 
+## What the tests catch
+
+`floods/flips.rs` flips a bit at each of four places, in nodes that run in the test's process. We took each defence out in turn.
+
+| Without | Result |
+|---|---|
+| The batch's hash at each use | One flipped batch on a single node failed its test. With flips at every use, the study had not finished after 150 s. |
+| The second attempt | One flipped range failed its test. With one faulty node, the study had not finished after 150 s. |
+| Keeping the ranges that passed, with the sum cut into three | With one faulty node, the study had not finished after 150 s. All three cases take about 20 s otherwise. |
+
+With the sum cut into three by hand, five of the six tests passed. The sixth saved the right model, but counted one fault and not two, since both of its flips fell in one attempt.
+So cut, four sites with 20M values saved three versions whose mean and deviation were the expected ones.
+
 ## What remains
 
 - A flip in a staged upload, or in a sum before it is hashed, is in every copy. It costs the round, and the inquest blames a node without naming it.

@@ -78,7 +78,7 @@ fn answer_of_zeros(words: usize) -> Vec<u8> {
         statement,
         commitments: Default::default(),
         words: vec![0; words],
-        opened: serde_json::from_value("0".repeat(64).into()).unwrap(),
+        opened: codec::decode_start(&blank()).unwrap(),
         counted_neighbours: Default::default(),
         proof: Default::default(),
     };
