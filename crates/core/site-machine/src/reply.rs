@@ -41,6 +41,11 @@ impl ReplyJob {
         self.asked.placement.context.round
     }
 
+    /// The ring index of the other end, if the reply is the disclosure of an edge.
+    pub fn disputed_with(&self) -> Option<u32> {
+        if let Task::Disclose { other, .. } = self.task { Some(other.ring_index.0) } else { None }
+    }
+
     pub fn run(self, rng: &mut impl CryptoRng) -> Result<Replied, Misbehaviour> {
         let question = self.asked.question().in_layout(self.asked.statement.layout());
         let question = question.ok_or(Misbehaviour::NoSuchRow)?;

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, error, info, warn};
 use wardround_client::failover::{Link, Nodes, Route, upkeep};
 use wardround_disk::Disk;
-use wardround_identity::{Approval, Name, Time};
+use wardround_identity::{Approval, Digest, Name, Time, codec};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
@@ -36,6 +36,7 @@ use super::terms_log::TermsLog;
 use super::training::Training;
 use super::training::uplink::Uplink;
 use super::training::used_models::UsedModels;
+use super::under_way::UnderWay;
 use super::update_log;
 use super::upload::{Trailer, Uploader};
 use crate::machine::{
@@ -61,6 +62,8 @@ pub(super) struct Driver<T, L> {
     uplink: Uplink,
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
+    /// By the inquest's round, and by the neighbour for a disclosure.
+    replies: UnderWay<(u64, Option<u32>)>,
     study_over: CancellationToken,
     /// Cancelled once the state machine has the trainer's count of samples, without which it must join no round.
     trainer_ready: CancellationToken,
@@ -96,6 +99,8 @@ struct RoundTasks {
     work_stopped: CancellationToken,
     /// Cancelled when the message last queued has its answer.
     last_message: Option<CancellationToken>,
+    messages: UnderWay<Digest>,
+    keeping_up: UnderWay<()>,
     upload: Option<AbortHandle>,
     trailer: Trailer,
 }
@@ -133,6 +138,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             uplink,
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
+            replies: UnderWay::default(),
             study_over: CancellationToken::new(),
             trainer_ready: CancellationToken::new(),
             has_told_of_other_studies: false,
@@ -195,6 +201,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             if !site.needs_upload() {
                 self.erase_upload();
             }
+            self.replies.end_unless(|&(round, _)| site.may_owe_answer_in(round));
             if was_samples {
                 self.trainer_ready.cancel();
             }
@@ -338,6 +345,10 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn send(&mut self, message: SiteMessage) {
+        let digest = Digest::of(&codec::encode(&message));
+        if self.round.messages.has(&digest) {
+            return;
+        }
         if let SiteMessage::Withdraw(Withdrawal { round, cause, .. }) = message {
             self.nodes.note_work(round, Work::Idle);
             if cause == WithdrawalCause::KeysLost {
@@ -348,7 +359,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         }
         let (nodes, answered) = (self.nodes.clone(), CancellationToken::new());
         let previous = self.round.last_message.replace(answered.clone());
-        self.spawn_until(self.round.over.clone(), async move {
+        let task = self.spawn_until(self.round.over.clone(), async move {
             let _answered = answered.drop_guard();
             if let Some(previous) = previous {
                 previous.cancelled().await;
@@ -358,6 +369,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             let refusal = verdict.inspect_err(|reason| warn!(round, "a message was refused: {reason}")).err();
             Ok(refusal.map(|reason| Input::Refused { round, reason }))
         });
+        self.round.messages.note(digest, task);
     }
 
     fn train(&mut self, job: TrainJob) {
@@ -379,11 +391,15 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn keep_up(&mut self, KeepUp { base, after_ms }: KeepUp) {
+        if self.round.keeping_up.has(&()) {
+            return;
+        }
         let (nodes, training) = (self.nodes.clone(), self.training.clone());
-        self.spawn_until(self.round.over.clone(), async move {
+        let task = self.spawn_until(self.round.over.clone(), async move {
             sleep(Duration::from_millis(after_ms)).await;
             training.lock().await.keep_up(&nodes, base).await.map(|()| None)
         });
+        self.round.keeping_up.note((), task);
     }
 
     fn draw_noise(&mut self, job: NoiseJob) {
@@ -452,8 +468,12 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn reply(&mut self, job: ReplyJob) {
         let (nodes, round) = (self.nodes.clone(), job.round());
+        let subject = (round, job.disputed_with());
+        if self.replies.has(&subject) {
+            return;
+        }
         info!(round, "answering an inquest");
-        self.spawn_until(self.study_over.clone(), async move {
+        let task = self.spawn_until(self.study_over.clone(), async move {
             match prove(REPLY_VALUES, || job.run(&mut rand::rng())).await {
                 Ok(Replied { reply, no_answer }) => {
                     if let Some(why) = no_answer {
@@ -469,6 +489,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             }
             Ok(None)
         });
+        self.replies.note(subject, task);
     }
 
     fn caught(&self, round: u64, lie: &Misbehaviour) -> Result<(), Stopped> {
@@ -507,8 +528,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         &mut self,
         no_op: CancellationToken,
         task: impl Future<Output = TaskResult> + Send + 'static,
-    ) {
-        self.spawn(no_op.run_until_cancelled_owned(task).map(|result| result.unwrap_or(Ok(None))));
+    ) -> AbortHandle {
+        self.spawn(no_op.run_until_cancelled_owned(task).map(|result| result.unwrap_or(Ok(None))))
     }
 }
 

@@ -59,6 +59,8 @@ pub struct State {
     pub cut_at: Option<usize>,
     /// The next such request is never answered, as on a connection that died unnoticed.
     pub swallows: Option<Request>,
+    /// Every message is answered as by a node that is down.
+    pub takes_no_messages: bool,
 }
 
 #[derive(Default)]
@@ -210,6 +212,9 @@ impl Link for FakeNode {
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
         self.arrive(Request::Send).await?;
+        if self.cluster.state().takes_no_messages {
+            return Err(broken());
+        }
         self.cluster.state().messages.push(message.clone());
         Ok(())
     }

@@ -5,6 +5,7 @@ mod credentials;
 mod delays;
 mod failover;
 mod fake;
+mod floods;
 mod keeping_up;
 mod open_bugs;
 #[path = "../../../../core/site-machine/tests/play/mod.rs"]

@@ -15,7 +15,7 @@ use crate::play::*;
 use crate::rig::*;
 
 /// The true question about the agent's first row, in a round that counted every site.
-fn question(rig: &Rig, formed: &Formed) -> SiteQuestion {
+pub fn question(rig: &Rig, formed: &Formed) -> SiteQuestion {
     let (play, context) = (&rig.play, formed.context.digest());
     let seal = SealSummary { counted: vec![true; SITES].into(), uploads: Digest::default() };
     let confirmation =

@@ -1,0 +1,89 @@
+//! A coordinator that asks again and again, and takes no answer, cannot make the agent's work pile up.
+
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+use wardround_identity::Digest;
+use wardround_protocol::{KeepUp, PendingQuestions, Reply, SiteEvent, SiteMessage, Stage};
+
+use crate::fake::TICK;
+use crate::play::*;
+use crate::policy::question;
+use crate::rig::*;
+
+const REPEATS: usize = 100;
+/// The first of each kind of work may be under way.
+const MOST_NEW_TASKS: usize = 3;
+
+/// Each task holds what it is to send or to work on.
+fn tasks() -> usize {
+    Handle::current().metrics().num_alive_tasks()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_that_is_repeated_while_no_message_is_taken_is_confirmed_once() {
+    let (mut rig, _) = Rig::running().await;
+    let formed = rig.upload().await;
+    let play = &mut rig.play;
+    play.tell_each(1..SITES, Stage::Upload, |play, site| SiteEvent::Placement(play.placement(&formed, site)));
+    (1..SITES).for_each(|site| drop(play.train(site, 0.1)));
+    let sealed = SiteEvent::Sealed(play.seal(&formed, &[play.ring_index_of(&formed, 0)]).into());
+    let before = tasks();
+    rig.state().messages.clear();
+    rig.state().takes_no_messages = true;
+    rig.announce(Stage::Confirm, vec![sealed; REPEATS]);
+    sleep(SECOND).await;
+    assert!(tasks() <= before + MOST_NEW_TASKS, "{before} tasks have become {}", tasks());
+
+    rig.state().takes_no_messages = false;
+    sleep(60 * SECOND).await;
+    assert!(matches!(rig.state().messages[..], [SiteMessage::Confirm(_)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn advice_that_is_repeated_is_taken_once() {
+    let (rig, _) = Rig::running().await;
+    let (before, base) = (tasks(), rig.play.invitation.base);
+    rig.announce(Stage::Upload, vec![SiteEvent::KeepUp(KeepUp { base, after_ms: 1_000_000 }); REPEATS]);
+    sleep(SECOND).await;
+    assert!(tasks() <= before + MOST_NEW_TASKS, "{before} tasks have become {}", tasks());
+}
+
+/// A site answers again in each later round, and a coordinator may number rounds as fast as it likes.
+#[tokio::test(start_paused = true)]
+async fn a_question_that_is_repeated_in_made_up_rounds_has_one_answer_under_way_until_it_is_dropped() {
+    let (mut rig, _) = Rig::running().await;
+    let formed = rig.upload().await;
+    sleep(SECOND).await;
+    let (before, questions) = (tasks(), vec![question(&rig, &formed)]);
+    rig.state().pending_questions = PendingQuestions {
+        digest: Digest::of(b"asked"),
+        rounds: vec![ROUND],
+        unanswered: vec![ROUND],
+        questions,
+    };
+    rig.state().takes_no_messages = true;
+    for _ in 0..REPEATS {
+        rig.state().cursor.round += 1;
+        sleep(4 * TICK).await;
+    }
+    assert!(tasks() <= before + MOST_NEW_TASKS, "{before} tasks have become {}", tasks());
+
+    let is_answer = |message: &&SiteMessage| matches!(message, SiteMessage::Reply(Reply::Answer(_)));
+    let answers = || rig.state().messages.iter().filter(is_answer).count();
+    rig.state().takes_no_messages = false;
+    sleep(60 * SECOND).await;
+    assert_eq!(answers(), 1);
+
+    // The next round gets the answer again, unless the inquest has ended before a node took it.
+    for (is_taken, expected) in [(true, 2), (false, 2)] {
+        rig.state().takes_no_messages = !is_taken;
+        rig.state().cursor.round += 1;
+        sleep(SECOND).await;
+        assert_eq!(answers(), expected);
+    }
+    rig.state().pending_questions = PendingQuestions::default();
+    sleep(60 * SECOND).await;
+    rig.state().takes_no_messages = false;
+    sleep(60 * SECOND).await;
+    assert_eq!(answers(), 2);
+}
