@@ -3,7 +3,7 @@
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 use wardround_identity::Digest;
-use wardround_protocol::{KeepUp, PendingQuestions, Reply, SiteEvent, SiteMessage, Stage};
+use wardround_protocol::{Cursor, KeepUp, PendingQuestions, Reply, SiteEvent, SiteMessage, Stage};
 
 use crate::fake::TICK;
 use crate::play::*;
@@ -19,6 +19,16 @@ fn tasks() -> usize {
     Handle::current().metrics().num_alive_tasks()
 }
 
+/// Each poll brings the event again.
+async fn repeat(rig: &Rig, stage: Stage, event: SiteEvent) {
+    for voidings in 0..REPEATS as u32 {
+        let cursor = Cursor { round: ROUND, stage, voidings };
+        rig.state().cursor = cursor;
+        rig.state().events.push((cursor, event.clone()));
+        sleep(4 * TICK).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_seal_that_is_repeated_while_no_message_is_taken_is_confirmed_once() {
     let (mut rig, _) = Rig::running().await;
@@ -30,8 +40,7 @@ async fn a_seal_that_is_repeated_while_no_message_is_taken_is_confirmed_once() {
     let before = tasks();
     rig.state().messages.clear();
     rig.state().takes_no_messages = true;
-    rig.announce(Stage::Confirm, vec![sealed; REPEATS]);
-    sleep(SECOND).await;
+    repeat(&rig, Stage::Confirm, sealed).await;
     assert!(tasks() <= before + MOST_NEW_TASKS, "{before} tasks have become {}", tasks());
 
     rig.state().takes_no_messages = false;
@@ -43,8 +52,7 @@ async fn a_seal_that_is_repeated_while_no_message_is_taken_is_confirmed_once() {
 async fn advice_that_is_repeated_is_taken_once() {
     let (rig, _) = Rig::running().await;
     let (before, base) = (tasks(), rig.play.invitation.base);
-    rig.announce(Stage::Upload, vec![SiteEvent::KeepUp(KeepUp { base, after_ms: 1_000_000 }); REPEATS]);
-    sleep(SECOND).await;
+    repeat(&rig, Stage::Upload, SiteEvent::KeepUp(KeepUp { base, after_ms: 1_000_000 })).await;
     assert!(tasks() <= before + MOST_NEW_TASKS, "{before} tasks have become {}", tasks());
 }
 

@@ -159,6 +159,33 @@ fn a_site_makes_the_edges_of_its_answer_without_its_upload_and_others_for_anothe
     assert_ne!(one.edges(0)[0], other.edges(1)[0]);
 }
 
+/// No proof checks the edges of a site that cannot answer, and a coordinator chooses the width. A wrong one would convict it.
+#[test]
+fn the_edges_that_a_site_signs_without_an_answer_are_true_at_every_width() {
+    let seed = [9; 16];
+    let extreme = |_: &Seed, row: &Row, words: &mut [u64]| {
+        let top = 1u64 << (row.word_bits - 1);
+        words
+            .iter_mut()
+            .zip([top, top - 1, u64::MAX, top >> 1].into_iter().cycle())
+            .for_each(|(it, word)| *it = word);
+    };
+    for (values, word_bits) in
+        [100, 20_000].into_iter().flat_map(|values| (1..=64).map(move |bits| (values, bits)))
+    {
+        let question =
+            Question::new(&Layout::new(&[vec![run(values, word_bits, 1)]], 0).unwrap(), CONTEXT, 0).unwrap();
+        for words in [&mask_words as MaskWords, &extreme] {
+            let signed = question.edges(&Seeds::new(CONTEXT, 0).with_pair_mask(1, seed), &[1].into(), words);
+            assert_eq!(
+                signed,
+                Some(vec![question.true_edge(&seed, words)]),
+                "{values} values of {word_bits} bits"
+            );
+        }
+    }
+}
+
 #[test]
 fn a_lying_coordinator_cannot_turn_an_honest_answer_into_evidence() {
     let round = safe_round(16);
