@@ -32,6 +32,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Opening the size histograms before the updates](votes-first.md)
 - [The inquest](inquest.md)
 - [Proving every upload](proven-uploads.md)
+- [The body of a proven upload](upload-body.md)
 - [Blame for a spoiled sum](blame.md)
 - [Proofs in the ledger, and what the migration does with the old inquest](proofs-in-the-ledger.md)
 - [Differential privacy that the sites enforce](privacy.md)

@@ -19,7 +19,7 @@ That alone was not enough. With two words and a `tau` of 1e-9, the review's case
 **What was not refused.** Two words could be off by up to 1e-9 in each element, however small the step. Many networks have a tensor whose gradient is zero but for rounding, such as the bias of an attention layer's keys, and it must not stop a study.
 [Such a tensor now gets more words](bug-tiny-steps.md), and so does one that was refused as `limit_too_wide`.
 
-**The tests.** [`test_accuracy.py`](../python/tests/test_accuracy.py) has A9, A17, A18 and A19, with real trainers and a float64 reference. The others are in [`encoding/extremes.rs`](../crates/core/secagg/tests/encoding/extremes.rs), [`encoding/digits.rs`](../crates/core/secagg/tests/encoding/digits.rs) and [`compact.rs`](../crates/core/model/tests/compact.rs).
+**The tests.** [`test_accuracy.py`](../python/tests/test_accuracy.py) has A9, A17, A18 and A19, with real trainers and a float64 reference. The others are in `encoding/extremes.rs` (since deleted with that encoding), [`encoding/digits.rs`](../crates/core/encoding/tests/encoder/digits.rs) and [`compact.rs`](../crates/core/model/tests/compact.rs).
 
 **The cost.** A study that is refused must be signed again with other settings. A small `tau` costs a large model a round now and then, and doubles most of its uploads. A float64 tensor takes twice the bytes between the trainer and its agent, in a new kind of message. Uploads are as long as before.
 

@@ -16,7 +16,7 @@
 **An independent review** found that worse bug. Sites cannot check the bound or the median that they are told. A lying coordinator could put the bound just above the smallest update, and the median near zero. All other sites then scaled themselves down to nothing.
 Among 16 sites of which one was half as large as the rest, the sum was that site's update, with a cosine of 1.000000. That was possible in any study with the default clipping, however many sites it had.
 A floor under the median would not cure it, since whatever hides a large site from the others also lets a coordinator hide the others from a small one. So clipping must never leave a larger update smaller than another.
-`no_bound_and_no_median_let_a_lying_coordinator_pick_out_the_smallest_site` in [`encoding/clipping.rs`](../crates/core/secagg/tests/encoding/clipping.rs) failed with that fix, and now guards the rule.
+`no_bound_and_no_median_let_a_lying_coordinator_pick_out_the_smallest_site` in [`encoding/clipping.rs`](../crates/core/encoding/tests/encoder/clipping.rs) failed with that fix, and now guards the rule.
 
 **The planned fix.** There is none. `clip_norm = "median"` scales every large update down, and [differential privacy](../docs/privacy.md) bounds the leak.
 

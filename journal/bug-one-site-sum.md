@@ -9,7 +9,7 @@
 
 **The cause.** The quorum counts sites, and not what each adds to the sum.
 
-**The fix.** The leader [judges the size histograms and the weights](../crates/core/secagg/src/encoding/exposure.rs) before it opens the updates, and `status` says what to change.
+**The fix.** The leader [judges the size histograms and the weights](../crates/core/encoding/src/opening/mod.rs) before it opens the updates, and `status` says what to change.
 
 - If only one or two sites moved, the round is aborted as `too_few_moved`. A hostile site could feign that by cancelling the others' size reports, so an inquest on those reports follows.
 - If one site has nine tenths of the weight, it is aborted as `one_site_outweighs`. The leader does not close such a round while sites that are at work could mend it. Any site can claim the greatest weight, so that site gets a miss, and the leader soon [does without it](bug-heavy-site-sits-out.md) if the quorum can.

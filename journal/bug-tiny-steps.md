@@ -16,7 +16,7 @@ A tensor whose sum was zero looked like one that nobody moved, and was accepted 
 
 We concluded that any number of words has a finest step, below which one site could stop a study. But an update is made of float32 numbers, so it has a finest step too, and thirteen words reach that under any limit that can be signed.
 
-**The fix.** [A tensor gets as many words as its step needs](../crates/core/secagg/src/encoding/precision.rs), so a refusal no longer stops a study.
+**The fix.** [A tensor gets as many words as its step needs](../crates/core/encoding/src/grid.rs), so a refusal no longer stops a study.
 
 - A sum in which some tensor is too coarse is repeated as `limit_too_wide`, and that tensor has more *limbs* in the repeat. It keeps as many as its step needs, with room for a fall of sixteen times.
 - No error is negligible any more, except half a step of the number format in each weight, which saving the model rounds away anyway.
@@ -26,7 +26,7 @@ We concluded that any number of words has a finest step, below which one site co
 
 We did not let a tensor's scale follow its step down instead, which would need no more words. A site could then overflow the finer scale in every other attempt.
 
-**The tests.** [`encoding/tiny_steps.rs`](../crates/core/secagg/tests/encoding/tiny_steps.rs) has the four former expected failures, both cases that defeated the earlier fixes, and steps from 1e-3 to 1e-36 under the widest limits and weights.
+**The tests.** [`encoding/tiny_steps.rs`](../crates/core/encoding/tests/encoder/tiny_steps.rs) has the four former expected failures, both cases that defeated the earlier fixes, and steps from 1e-3 to 1e-36 under the widest limits and weights.
 `test_tiny_steps_under_an_ordinary_limit_are_accurate_and_cost_one_repeat` in [`test_accuracy.py`](../python/tests/test_accuracy.py) runs real processes.
 
 **An independent review** found that a step could still be saved 3.5% off. The negligible error went by the norm of a tensor's weights, so the ones of an identity matrix excused an error in its zeros. The smallest weight now decides.

@@ -1,6 +1,6 @@
 //! Holders sign the seal. A threshold of signatures shows each of them that no other set can be unmasked.
 //!
-//! Each confirmation comes with the shares of the histogram seeds.
+//! Each confirmation comes with the shares of the report seeds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
