@@ -21,7 +21,7 @@ The crate `secagg` lost its encoding, its inquest and its own cipher loop, and w
 ## What the tests found
 
 - **The fuzzer grew the evidence in a `BlameDealers` decision until its audit line stopped the node.** That command was exempt from the limit on lines. An honest leader's evidence has at most 128 shares, so only a faulty one could have done it. The limit now holds for each dealer's evidence.
-- **No fault in the protocol.** In the deterministic simulation, seeds 0 to 499 and the 77 seeds with noise below 2,000 kept every promise on the first run. FRESH
+- **No fault in the protocol.** In the deterministic simulation, seeds 0 to 499 and the 77 seeds with noise below 2,000 kept every promise on the first run. So did the 400 fresh seeds from 7,100,000.
 - **Cheats in storms.** 300 seeds of `cheat-in-a-storm` kept every promise. They convicted 57 cheats for a false proof, 116 for a false answer and 56 for a false edge, and lost 248 rounds in 230 seeds.
   In 53 seeds the study then needed the root's waiver. These cohorts have 5 to 9 sites, so leaving the cheat out of an opened sum often isolates it.
 - **The first 60 of those seeds had 5 failures, all in the simulation.** Its checker of verdicts did not know the refusal `convicted`, and its storm revoked as many sites as the study could spare without counting the cheat. Both were corrected, and the same seeds pass.
