@@ -25,6 +25,7 @@ The crate `secagg` lost its encoding, its inquest and its own cipher loop, and w
 - **Cheats in storms.** 300 seeds of `cheat-in-a-storm` kept every promise. They convicted 57 cheats for a false proof, 116 for a false answer and 56 for a false edge, and lost 248 rounds in 230 seeds.
   In 53 seeds the study then needed the root's waiver. These cohorts have 5 to 9 sites, so leaving the cheat out of an opened sum often isolates it.
 - **The first 60 of those seeds had 5 failures, all in the simulation.** Its checker of verdicts did not know the refusal `convicted`, and its storm revoked as many sites as the study could spare without counting the cheat. Both were corrected, and the same seeds pass.
+- **One of 200 further seeds, 7,200,061, failed the new check that a false proof convicts.** The operator had revoked the cheat while its proof was being verified, and the ledger does not convict a key that is already shut out. The check now exempts a cheat that was revoked before the refusal, and no other.
 
 The simulated models have 64 bits for each value, so no seed reaches a wrapped sum. The ledger's and the inquest's own suites do.
 

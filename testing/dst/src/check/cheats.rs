@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wardround_protocol::{AbortReason, Event, Refusal};
+use wardround_protocol::{AbortReason, AllianceEvent, Event, Refusal};
 
 use super::{Finding, ensure};
 use crate::env::Env;
@@ -13,7 +13,7 @@ const MOST_LOST_ROUNDS: usize = 2;
 pub fn check(env: &Env) -> Finding {
     let Some(lie) = env.plan.lie.filter(|lie| lie.is_in_uploads()) else { return Ok(()) };
     let (mut sealed, mut lost) = (BTreeSet::new(), BTreeSet::new());
-    let (mut was_refused, mut is_convicted) = (false, false);
+    let (mut was_refused, mut is_convicted, mut is_revoked) = (false, false, false);
     for event in env.history.events() {
         match event {
             Event::Accepted { round, site, .. } if env.is_liar(site) => {
@@ -29,7 +29,9 @@ pub fn check(env: &Env) -> Finding {
                 ensure!(!sealed.contains(round), "version {version} has the upload of a cheat ({lie:?})");
             }
             Event::Aborted { round, reason: AbortReason::Garbage } => _ = lost.insert(round),
-            Event::Refused { reason: Refusal::FalseProof, .. } => was_refused = true,
+            Event::Alliance(AllianceEvent::Revoked { site, .. }) => is_revoked |= env.is_liar(site),
+            // A key that was revoked while its proof was verified is shut out already.
+            Event::Refused { reason: Refusal::FalseProof, .. } => was_refused |= !is_revoked,
             Event::Convicted { site, .. } => is_convicted |= env.is_liar(site),
             _ => {}
         }
