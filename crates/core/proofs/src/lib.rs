@@ -8,6 +8,7 @@ mod hash;
 mod layout;
 mod math;
 mod noise;
+mod noise_signs;
 mod norm;
 mod prover;
 mod report;

@@ -9,8 +9,10 @@ use zeroize::Zeroizing;
 use crate::commit::{self, Committed, Engine, ProveError};
 use crate::group::{Scalar, random_scalars};
 use crate::layout::Row;
+use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Witness};
 use crate::rows::{Rows, Stopped};
+use crate::seeds::Seeds;
 use crate::statement::Statement;
 use crate::transcript::Writer;
 use crate::verifier::NoisePledge;
@@ -25,6 +27,7 @@ pub struct CommittedNoise<N> {
 /// An update with its noise. As [`Rows`], it gives their sum, which is what the site masks.
 pub struct Noised<N, U> {
     noise: N,
+    pub(crate) signs: NoiseSigns,
     pub(crate) update: U,
     pub(crate) proven: ProvenNoise,
 }
@@ -47,9 +50,9 @@ impl<N: Rows> CommittedNoise<N> {
         self.proven.pledge
     }
 
-    /// `update` is clipped, rotated and rounded.
-    pub fn with_update<U: Rows>(self, update: U) -> Noised<N, U> {
-        Noised { noise: self.noise, update, proven: self.proven }
+    /// `update` is clipped, rotated and rounded. `seeds` are those that will mask and prove the result.
+    pub fn with_update<U: Rows>(self, update: U, seeds: &Seeds) -> Noised<N, U> {
+        Noised { noise: self.noise, signs: NoiseSigns::of(seeds), update, proven: self.proven }
     }
 }
 
@@ -58,7 +61,9 @@ impl<N: Rows, U: Rows> Rows for Noised<N, U> {
         let mut noise = Zeroizing::new(vec![0; row.len]);
         self.noise.read(row, &mut noise)?;
         self.update.read(row, values)?;
-        values.iter_mut().zip(noise.iter()).for_each(|(value, &noise)| *value = value.wrapping_add(noise));
+        let sign: i64 = self.signs.apply(row.index, 1);
+        let add = |(value, noise): (&mut i64, &i64)| *value = value.wrapping_add(noise.wrapping_mul(sign));
+        values.iter_mut().zip(noise.iter()).for_each(add);
         Ok(())
     }
 }

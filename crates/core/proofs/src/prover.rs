@@ -8,6 +8,7 @@ use zeroize::Zeroizing;
 use crate::commit::{self, Committed, Engine, ProveError};
 use crate::group::Scalar;
 use crate::noise::{Noised, ProvenNoise};
+use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Witness};
 use crate::report;
 use crate::rows::{Rows, Stopped};
@@ -80,6 +81,9 @@ impl Prover {
         noised: &Noised<impl Rows, impl Rows>,
         rng: &mut dyn CryptoRng,
     ) -> Result<Proven, ProveError> {
+        if noised.signs != NoiseSigns::of(seeds) {
+            return Err(ProveError::OtherStatement);
+        }
         self.run(seeds, None, &noised.update, Some(&noised.proven), rng)
     }
 
@@ -209,7 +213,9 @@ fn blindings(
     }
     let mut blindings = Seeds::blindings(slice::from_ref(seeds), layout, rows);
     if let Some(noise) = noise {
-        blindings.iter_mut().zip(noise.blindings.iter()).for_each(|(blinding, noise)| *blinding -= noise);
+        for (row, (blinding, &of_noise)) in blindings.iter_mut().zip(noise.blindings.iter()).enumerate() {
+            *blinding -= NoiseSigns::of(seeds).apply(row, of_noise);
+        }
     }
     Ok(blindings)
 }

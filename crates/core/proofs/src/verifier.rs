@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::equations::Equations;
 use crate::group::{Blinder, ITEM_BYTES, Point, decode_points};
 use crate::hash::Label;
+use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Claim, Shape};
 use crate::report;
 use crate::statement::Statement;
@@ -151,7 +152,10 @@ impl Upload<'_> {
     /// The update's commitments never leave here apart from the noise's, so no sum without noise can be tested.
     fn witness(&self, range: Range<usize>, mut rows: Vec<Point>) -> Verified {
         let noise = rows.split_off(range.len());
-        rows.iter_mut().zip(noise).for_each(|(row, noise)| *row += noise);
+        let signs = NoiseSigns { context: self.context, ring_index: self.ring_index };
+        for ((row, noise), index) in rows.iter_mut().zip(noise).zip(range.clone()) {
+            *row += signs.apply(index, noise);
+        }
         let digest = self.hasher().finalize().into();
         Verified {
             statement: self.statement.clone(),

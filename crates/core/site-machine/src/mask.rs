@@ -99,7 +99,8 @@ impl MaskJob {
     pub fn round_update(self) -> Self {
         let work = match (self.work, self.body.format.encoder()) {
             (Work::Unrounded { update, noise, key }, Encoder::Noised(encoding, rotation)) => {
-                Work::Rounded(noise.with_update(Rounded(encoding.encode(&update, rotation, &key).into())))
+                let rounded = Rounded(encoding.encode(&update, rotation, &key).into());
+                Work::Rounded(noise.with_update(rounded, &self.body.seeds()))
             }
             (work, _) => work,
         };

@@ -233,7 +233,10 @@ fn a_noised_round_gives_the_clipped_mean_with_all_its_noise_and_no_cohort_can_wr
         let noise = Vec::from_iter(normal(site.into(), 1001).iter().map(|it| (20.0 * it).round() as i64));
         let noise = CommittedNoise::new(statement, noise, rng).unwrap();
         let (pledge, update) = (noise.pledge(), vec![vec![[0.01, 0.5][site as usize % 2]; 1000], vec![9.0]]);
-        let noised = noise.with_update(encoding.encode(&update, &rotation, &[site as u8; 32]));
+        let noised = noise.with_update(
+            encoding.encode(&update, &rotation, &[site as u8; 32]),
+            &Masks::applied(site).seeds(),
+        );
         let proven =
             Prover::prepare(statement, rng).prove_noised(&Masks::applied(site).seeds(), &noised, rng);
         node.verify(site, statement, Some(pledge), &proven.unwrap());

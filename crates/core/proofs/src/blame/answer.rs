@@ -16,6 +16,7 @@ use crate::equations::Equations;
 use crate::group::{Blinder, ITEM_BYTES, Point, Scalar, decode_points, inverse_power_of_two, public_row};
 use crate::hash::Label;
 use crate::layout::Row;
+use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Claim, Shape, Witness};
 use crate::seeds::{Seeds, derived};
 use crate::statement::Statement;
@@ -186,8 +187,12 @@ impl Question {
         if !self.fits(case) {
             return None;
         }
-        let taken: Point =
-            decode_points(&[&self.commitments(case), &case.opened.0[..]].concat())?.iter().sum();
+        let mut points = decode_points(&[&case.opened.0[..], &self.commitments(case)].concat())?;
+        if let [_, _, noise] = &mut points[..] {
+            *noise = NoiseSigns { context: self.context, ring_index: case.ring_index }
+                .apply(self.row.index, *noise);
+        }
+        let taken: Point = points.iter().sum();
         Some(public_row(&Vec::from_iter(case.words.iter().map(|&word| self.row.signed(word)))) - taken)
     }
 

@@ -7,6 +7,7 @@ use super::blame::Hearing;
 use super::cheat::{commit, scalar};
 use super::round::*;
 use crate::group::{Blinder, Point, Scalar, decode_points, public_row};
+use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Witness};
 use crate::prover::{Proofs, Secrets};
 use crate::transcript::Writer;
@@ -29,13 +30,20 @@ fn noise(site: u32) -> Vec<i64> {
     gaussian(COUNT as usize, site.into()).iter().map(|value| (value * f64::from(DEVIATION)) as i64).collect()
 }
 
+/// The noise as it is added. The rows have 128 values.
+fn signed_noise(site: u32) -> Vec<i64> {
+    let signs = NoiseSigns::of(&seeds(site));
+    noise(site).into_iter().enumerate().map(|(index, value)| signs.apply(index / 128, value)).collect()
+}
+
 /// Every site's update is all tens.
 fn noised_round() -> Round {
     let mut round = Round::new(statement());
     for site in (0..SITES).filter(|&site| site != ABSENT) {
         let rng = &mut rng(site.into());
         let committed = CommittedNoise::new(&round.statement, noise(site), rng).unwrap();
-        let (pledge, noised) = (committed.pledge(), committed.with_update(vec![10; COUNT as usize]));
+        let (pledge, noised) =
+            (committed.pledge(), committed.with_update(vec![10; COUNT as usize], &seeds(site)));
         let proven = Prover::prepare(&round.statement, rng).prove_noised(&seeds(site), &noised, rng).unwrap();
         round.mask(site, read_all(round.layout(), &noised), proven, Some(pledge));
     }
@@ -45,9 +53,27 @@ fn noised_round() -> Round {
 #[test]
 fn a_noised_sum_is_saved_exactly() {
     let round = noised_round();
-    let noises = Vec::from_iter(round.counted().into_iter().map(noise));
+    let noises = Vec::from_iter(round.counted().into_iter().map(signed_noise));
     let expected = (0..COUNT as usize).map(|index| noises.iter().map(|noise| 10 + noise[index]).sum());
     assert_eq!(round.saved(), Ok(expected.collect()));
+}
+
+#[test]
+fn colluders_who_pledge_the_same_noise_add_no_more_than_independent_sites_do() {
+    const COLLUDERS: u32 = 15;
+    const ROUNDS: u8 = 40;
+    let (statement, rng, mut squares) = (statement(), &mut rng(1), 0.0);
+    for context in 0..ROUNDS {
+        let mut sum = vec![0; COUNT as usize];
+        for site in 0..COLLUDERS {
+            let noise = CommittedNoise::new(&statement, vec![1; COUNT as usize], rng).unwrap();
+            sum = read_all(statement.layout(), &noise.with_update(sum, &Seeds::new([context; 32], site)));
+        }
+        squares += sum.iter().map(|value| (value * value) as f64).sum::<f64>();
+    }
+    // It would be 15 if their noises added up in line. The estimate has a deviation of 0.15.
+    let variance = squares / f64::from(ROUNDS) / COUNT as f64 / f64::from(COLLUDERS);
+    assert!((0.4..1.6).contains(&variance), "{variance} times that of independent sites");
 }
 
 #[test]
@@ -64,7 +90,10 @@ fn noise_that_was_not_pledged_is_refused() {
 #[test]
 fn a_site_that_masks_other_noise_than_it_pledged_is_convicted() {
     let mut round = noised_round();
-    noise(3).into_iter().enumerate().for_each(|(index, noise)| round.change_word(3, index, 1000 - noise));
+    signed_noise(3)
+        .into_iter()
+        .enumerate()
+        .for_each(|(index, noise)| round.change_word(3, index, 1000 - noise));
     let mut hearing = Hearing::new(&round, round.unmasked());
     hearing.all_answer_but(&[]);
     assert_eq!(hearing.false_answers(), [3]);
@@ -121,7 +150,11 @@ fn the_update_and_the_noise_are_each_held_to_their_own_bound() {
 fn a_guess_at_the_sum_without_noise_cannot_be_tested() {
     let round = noised_round();
     let sum_of = |index: usize| {
-        round.sent.values().map(|sent| decode_points(&sent.proven.commitments).unwrap()[index]).sum::<Point>()
+        let point = |(&site, sent): (&u32, &Sent)| {
+            let point = decode_points(&sent.proven.commitments).unwrap()[index];
+            if index < 3 { point } else { NoiseSigns::of(&seeds(site)).apply(index - 3, point) }
+        };
+        round.sent.iter().map(point).sum::<Point>()
     };
     let opened = Blinder::H.times(&Seeds::blindings(&round.all_opened(), round.layout(), 0..1)[0]);
     assert_eq!(sum_of(0) + sum_of(3), public_row(&round.true_sum()[..128]) + opened);

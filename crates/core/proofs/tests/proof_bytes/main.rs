@@ -69,9 +69,11 @@ fn fresh() -> BTreeMap<&'static str, Vec<u8>> {
     let proven =
         Prover::prepare(&STATEMENT, rng).prove(&seeds, Some(1), &Vec::from_iter(-50..53), rng).unwrap();
     let noise = CommittedNoise::new(&NOISED, vec![9, -4, 12], rng).unwrap();
-    let pledge = serde_json::to_vec(&noise.pledge()).unwrap();
-    let noised =
-        Prover::prepare(&NOISED, rng).prove_noised(&seeds, &noise.with_update(vec![1, 2, 3]), rng).unwrap();
+    let pledge: [u8; 32] = serde_json::from_value(serde_json::json!(noise.pledge())).unwrap();
+    let pledge = serde_json::to_vec(&hex::encode(pledge)).unwrap();
+    let noised = Prover::prepare(&NOISED, rng)
+        .prove_noised(&seeds, &noise.with_update(vec![1, 2, 3], &seeds), rng)
+        .unwrap();
     let mut rotated = [1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 11.0];
     Rotation::new([2; 32]).apply(&mut rotated);
     BTreeMap::from([
@@ -100,7 +102,8 @@ fn the_stored_vectors_still_verify() {
     assert_eq!(verify(&STORED["commitments"], &STORED["proof"]), Ok(()));
     assert!(is_true_answer(&STORED["answer"]));
     let (commitments, proof) = (&STORED["noised commitments"], &STORED["noised proof"]);
-    let pledge = serde_json::from_slice(&STORED["pledge"]).ok();
+    let pledge = hex::decode(serde_json::from_slice::<String>(&STORED["pledge"]).unwrap()).unwrap();
+    let pledge = serde_json::from_value(serde_json::json!(pledge)).ok();
     assert!(
         Upload { statement: &NOISED, context: CONTEXT, ring_index: 1, pledge, commitments, proof }
             .verify()
