@@ -51,7 +51,9 @@ impl SchedulerContext<'_> {
     pub(super) fn gather_deals(&self, round: &Round) -> Option<Decision> {
         let answers = self.answers(round, |site| round.has_dealt(site));
         if answers.done < round.quorum() {
-            return self.give_up(round, &answers, AbortReason::TooFewDeals);
+            let awaits_noise = answers.done + answers.under_way >= round.quorum()
+                && !self.is_round_as_old_as(self.waits.first_noise);
+            return self.give_up(round, &answers, AbortReason::TooFewDeals).filter(|_| !awaits_noise);
         }
         if !self.has_allowed_dealers(round) {
             return self.give_up_on_dealers(round);

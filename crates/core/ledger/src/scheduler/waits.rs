@@ -58,6 +58,9 @@ pub(super) struct Waits {
     /// The wait for the deals of online sites that have sent keys. They are at work, and only a busy machine or link
     /// delays them.
     pub deals: Wait,
+    /// The round's age until which such sites may still be drawing their noise, in a study that has any. An agent deals
+    /// only once it has committed to its noise. It does that ahead of every round but its first.
+    pub first_noise: Duration,
     /// The wait for online sites without which the round cannot be sealed, once others have delivered. After it, the
     /// round is aborted.
     pub late_sites: Wait,
@@ -88,6 +91,8 @@ const TAIL: u32 = 30;
 const LEAST_TRAINER_WAIT: Duration = Duration::from_secs(600);
 /// The least wait for the next upload, however short the time box is.
 const LEAST_UPLOAD_WAIT: Duration = Duration::from_secs(20);
+/// The time that a site with one core takes to draw a value of noise, and to commit to it.
+const NOISE_PER_VALUE: Duration = Duration::from_micros(12);
 
 impl Waits {
     pub fn new(study: &Study, timing: Timing) -> Self {
@@ -96,6 +101,8 @@ impl Waits {
         // Half of the training time, from 15 s to 5 min.
         let abort_timeout = (training / 2).min(seconds(300)).max(5 * timing.failover());
         let open_cohort = training / 2;
+        let noised_values = study.charter.body.privacy.map_or(0, |terms| terms.values);
+        let first_noise = NOISE_PER_VALUE.saturating_mul(noised_values.try_into().unwrap_or(u32::MAX));
         let time_to_answer = timing.prompt_answer();
         Self {
             gathering: timing.delayed_answer(),
@@ -109,7 +116,9 @@ impl Waits {
             node_failure: timing.lost_with_its_node(training, study.settings.quorum),
             open_cohort,
             unheard_deals: (training / 4).max(time_to_answer),
-            deals: Wait { floor: open_cohort, ..Wait::after_silence(timing.silence()) },
+            // With noise nobody uploads before the box ends, so the cohort can stay open until then.
+            deals: Wait { floor: open_cohort.max(first_noise.min(training)), quiet: timing.silence() },
+            first_noise,
             late_sites: Wait {
                 floor: training.saturating_mul(LONGEST_STRETCH).max(2 * usual_round(study)),
                 quiet: abort_timeout.max(LEAST_UPLOAD_WAIT) + transfers(study),

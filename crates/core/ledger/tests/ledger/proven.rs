@@ -245,6 +245,27 @@ fn a_noised_round_takes_only_pledged_dealings_and_draws_a_rotation_that_depends_
     assert!(first == rotation(0, 0) && first != rotation(1, 0) && first != rotation(0, 1));
 }
 
+/// One core needs 48 s for the first noise of so many values. Without noise such a round is given up after 15 s.
+#[test]
+fn a_noised_round_waits_for_sites_that_are_drawing_their_first_noise_and_with_a_quorum_until_its_box_ends() {
+    let decision_after = |deals: usize| {
+        let mut rig = Rig::without_study(INVITED, QUORUM);
+        let text = "name = 'noised'\nmodel = 'first.safetensors'\nrounds = 2\ninvite = 7\nquorum = 6\nexpected_training_s = 20\nmax_abs_update = 1.0\nmax_samples = 100\n\
+                    [privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 0.01";
+        let definition = wardround_fixtures::define(text, &wardround_fixtures::zeros(4_000_000), START);
+        assert_eq!(rig.apply(wardround_fixtures::start_study(definition, boot_ids(&[0, 1]))), Outcome::Done);
+        rig.play_until(Stage::Deal);
+        for site in 0..deals {
+            let noise = serde_json::from_value(vec![0; 32].into()).ok();
+            let deal = rig.deal(site, |dealing| (dealing.weight, dealing.noise) = (1, noise));
+            assert_eq!(rig.send(site, SiteMessage::Deal(deal)), Outcome::Done);
+        }
+        Leader::new(0..INVITED).next(&rig)
+    };
+    assert_eq!(decision_after(0), (48_000, Decision::Abort(AbortReason::TooFewDeals)));
+    assert_eq!(decision_after(6), (20_000, Decision::FormCohort));
+}
+
 /// What a node makes of the site's signature over a proof with one wrong bit.
 pub fn false_proof(rig: &Rig, site: usize) -> Box<Conviction> {
     let Proven { commitments, proof } = rig.prove(site, &rig.encode(site).0).unwrap();
@@ -276,7 +297,7 @@ fn with_a_learned_bound() -> Rig {
 fn with_two_large_tensors() -> Rig {
     let mut rig = Rig::without_study(INVITED, QUORUM);
     let tensor = |(name, len)| (Tensor::new(name, [len], DType::F32), vec![0; 4 * len]);
-    rig.model = Model::from_tensors([("first", 99_000), ("second", 2_000)].map(tensor)).unwrap();
+    rig.model = Model::from_tensors([("first", 99_000), ("second", 51_000)].map(tensor)).unwrap();
     assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
     (rig.update, rig.scales) = (1e-2, vec![1.0, 1e-2]);
     rig.seal_with(0..QUORUM);

@@ -58,5 +58,5 @@ impl Rig {
 }
 
 pub fn opened_masks() -> wardround_proofs::OpenedMasks {
-    serde_json::from_value("00".repeat(32).into()).unwrap()
+    serde_json::from_value(vec![0; 32].into()).unwrap()
 }
