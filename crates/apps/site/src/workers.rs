@@ -19,18 +19,32 @@ pub fn proving_time() -> Duration {
     Duration::from_nanos(PROVING_NANOSECONDS.load(Relaxed))
 }
 
-/// Runs `work`, which commits to or proves so many values.
-pub(crate) async fn prove<T: Send + 'static>(values: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
-    let count = || {
-        let spent = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        PROVING_NANOSECONDS.fetch_add(spent.as_nanos() as u64, Relaxed);
-    };
-    run(values, work, count).await
+/// How a study's jobs are run.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Workers {
+    /// Set with differential privacy. A trainer that is late would otherwise take the cores from the site's proof, and
+    /// the coordinator would see that delay.
+    pub keep_priority: bool,
 }
 
-/// Runs `work`, which encodes or masks so many values.
-pub(crate) async fn encode<T: Send + 'static>(values: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
-    run(values, work, || {}).await
+impl Workers {
+    /// Runs `work`, which commits to or proves so many values.
+    pub async fn prove<T: Send + 'static>(self, values: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let count = || {
+            let spent = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+            PROVING_NANOSECONDS.fetch_add(spent.as_nanos() as u64, Relaxed);
+        };
+        run(self, values, work, count).await
+    }
+
+    /// Runs `work`, which encodes or masks so many values.
+    pub async fn encode<T: Send + 'static>(
+        self,
+        values: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        run(self, values, work, || {}).await
+    }
 }
 
 pub(crate) fn threads_for(values: u64) -> usize {
@@ -49,7 +63,12 @@ static LARGE_JOBS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2 * *CO
 static PROVING_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 
 /// Each of the job's threads calls `at_exit` as it ends.
-async fn run<T: Send + 'static>(values: u64, work: impl FnOnce() -> T + Send + 'static, at_exit: fn()) -> T {
+async fn run<T: Send + 'static>(
+    workers: Workers,
+    values: u64,
+    work: impl FnOnce() -> T + Send + 'static,
+    at_exit: fn(),
+) -> T {
     if is_simulated() {
         return blocking(work).await;
     }
@@ -59,7 +78,7 @@ async fn run<T: Send + 'static>(values: u64, work: impl FnOnce() -> T + Send + '
     let each_thread = move |thread: ThreadBuilder| {
         // On other systems this would lower the priority of the whole process.
         #[cfg(target_os = "linux")]
-        if is_large {
+        if is_large && !workers.keep_priority {
             _ = rustix::process::nice(NICENESS);
         }
         thread.run();
@@ -87,9 +106,9 @@ mod tests {
 
     #[tokio::test]
     async fn the_time_of_every_thread_of_a_proof_is_counted_and_that_of_masking_is_not() {
-        encode(3 * VALUES_PER_THREAD, spin).await;
+        Workers::default().encode(3 * VALUES_PER_THREAD, spin).await;
         assert_eq!(proving_time(), Duration::ZERO);
-        let threads = prove(3 * VALUES_PER_THREAD, spin).await;
+        let threads = Workers::default().prove(3 * VALUES_PER_THREAD, spin).await;
         assert_eq!(threads as usize, CORES.min(3));
         assert!(proving_time() >= EACH * threads, "{:?} on {threads} threads", proving_time());
     }
@@ -100,8 +119,9 @@ mod tests {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let (usual, of_each) = (niceness(), move || rayon::broadcast(|_| niceness()));
         let lowered = if *CORES > 1 { (usual + NICENESS).min(19) } else { usual };
-        assert_eq!(encode(u64::MAX, of_each).await, vec![lowered; *CORES]);
-        assert_eq!(encode(100_000, of_each).await, [usual]);
+        assert_eq!(Workers::default().encode(u64::MAX, of_each).await, vec![lowered; *CORES]);
+        assert_eq!(Workers { keep_priority: true }.encode(u64::MAX, of_each).await, vec![usual; *CORES]);
+        assert_eq!(Workers::default().encode(100_000, of_each).await, [usual]);
         assert_eq!(blocking(niceness).await, usual);
     }
 }

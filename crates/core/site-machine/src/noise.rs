@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::time::Duration;
 
 use rand::CryptoRng;
 use wardround_model::noised_encoding;
@@ -43,6 +44,11 @@ impl NoiseJob {
     /// How many integers it works on.
     pub fn values(&self) -> u64 {
         self.terms.values
+    }
+
+    /// How long [`Self::draw`] must seem to take, since a dealing may be waiting for it.
+    pub fn fixed_delay(&self) -> Duration {
+        Noise::longest_draw(&self.terms)
     }
 
     /// `sample` must give one exact, secret sample of the discrete Gaussian with that deviation.

@@ -25,6 +25,7 @@ use wardround_trainer::Trainer;
 
 use super::evidence::{ACCUSATION, Evidence};
 use super::history::Seen;
+use super::jobs::Jobs;
 use super::kept_upload::KeptUpload;
 use super::left_out::LeftOut;
 use super::policy_filter::PolicyFilter;
@@ -37,13 +38,9 @@ use super::training::Training;
 use super::training::uplink::Uplink;
 use super::training::used_models::UsedModels;
 use super::under_way::UnderWay;
-use super::update_log;
 use super::upload::{Trailer, Uploader};
-use crate::machine::{
-    Charge, Effect, Input, MaskJob, Misbehaviour, NoiseJob, Outgoing, ProveJob, Replied, ReplyJob, Site,
-    TrainJob,
-};
-use crate::workers::{encode, prove};
+use crate::machine::{Effect, Input, Misbehaviour, Outgoing, Replied, ReplyJob, Site, TrainJob};
+use crate::workers::Workers;
 
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
@@ -57,9 +54,8 @@ pub(super) struct Driver<T, L> {
     kept_upload: KeptUpload,
     receipts: Receipts,
     evidence: Evidence,
-    spending: Spending,
     training: Arc<Mutex<Training<T>>>,
-    uplink: Uplink,
+    jobs: Jobs,
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
     /// By the inquest's round, and by the neighbour for a disclosure.
@@ -134,8 +130,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 disk,
                 used_models,
             ))),
-            spending,
-            uplink,
+            jobs: Jobs { workers: Workers::default(), spending, uplink },
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
             replies: UnderWay::default(),
@@ -281,13 +276,15 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Effect::Send(message) => self.send(message),
             Effect::Train(job) => self.train(job),
             Effect::KeepUp(advice) => self.keep_up(advice),
-            Effect::DrawNoise(job) => self.draw_noise(job),
-            Effect::Prepare(job) => {
-                _ = self.spawn(prove(job.values(), || job.run(&mut rand::rng())).map(|it| Ok(Some(it))))
+            Effect::DrawNoise(job) => {
+                self.jobs.workers.keep_priority = true;
+                self.run_job(self.study_over.clone(), self.jobs.clone().draw_noise(job));
             }
-            Effect::Mask(job) => self.mask(job),
+            Effect::Prepare(job) => self.run_job(self.round.over.clone(), self.jobs.clone().prepare(job)),
+            Effect::Mask(job) => self.run_job(self.round.over.clone(), self.jobs.clone().mask(job)),
             Effect::Upload(outgoing) => self.upload(outgoing).await,
-            Effect::Prove(job) => self.prove(job),
+            // A proof that outlasts its round stops by itself, and its time still counts towards the next time box.
+            Effect::Prove(job) => self.run_job(self.study_over.clone(), self.jobs.clone().prove(job)),
             Effect::Trailer { round, bytes, record } => self.send_trailer(round, bytes, record).await,
             Effect::UploadedAgain { round, version, uploads } => warn!(
                 round,
@@ -402,40 +399,12 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         self.round.keeping_up.note((), task);
     }
 
-    fn draw_noise(&mut self, job: NoiseJob) {
-        self.spawn_until(self.study_over.clone(), async move {
-            let values = job.values();
-            let drawn = blocking(|| job.draw(wardround_gaussian::sample)).await;
-            Ok(Some(prove(values, || drawn.commit(&mut rand::rng())).await))
-        });
-    }
-
-    fn mask(&mut self, mut job: MaskJob) {
-        let spending = self.spending.clone();
-        self.spawn(async move {
-            if let Some(charge @ Charge { round, .. }) = job.charge()
-                && blocking(move || spending.charge(&charge)).await?.is_err()
-            {
-                warn!(round, "withdrawing from the round: its masks may have been used before the last boot");
-                return Ok(Some(Input::Failed { round, cause: WithdrawalCause::UpdateLost }));
-            }
-            if let Some(delay) = job.fixed_delay() {
-                (_, job) = tokio::join!(sleep(delay), encode(job.values(), || job.round_update()));
-            }
-            let masked = encode(job.values(), || job.run()).await;
-            update_log::report(&masked);
-            Ok(Some(masked))
-        });
-    }
-
-    fn prove(&mut self, job: ProveJob) {
-        let (uplink, began) = (self.uplink.clone(), Instant::now());
-        self.spawn_until(self.study_over.clone(), async move {
-            let proven = prove(job.values(), || job.run(&mut rand::rng())).await;
-            uplink.note_proof(began.elapsed(), matches!(&proven, Input::Proven(it) if it.is_made()));
-            update_log::report(&proven);
-            Ok(Some(proven))
-        });
+    fn run_job(
+        &mut self,
+        until: CancellationToken,
+        job: impl Future<Output = Result<Input, Stopped>> + Send + 'static,
+    ) {
+        self.spawn_until(until, job.map(|input| input.map(Some)));
     }
 
     /// The trailer leaves only once the whole upload is on disk, so that a site which is counted can answer an inquest.
@@ -450,7 +419,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             self.kept_upload.keep_words(round, words).await;
         }
         self.nodes.note_work(round, Work::Uploading);
-        let stopwatch = self.uplink.time_upload(outgoing.size);
+        let stopwatch = self.jobs.uplink.time_upload(outgoing.size);
         let uploader =
             Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing, self.round.trailer.clone());
         let closed = self.round.work_stopped.clone();
@@ -467,14 +436,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn reply(&mut self, job: ReplyJob) {
-        let (nodes, round) = (self.nodes.clone(), job.round());
+        let (nodes, workers, round) = (self.nodes.clone(), self.jobs.workers, job.round());
         let subject = (round, job.disputed_with());
         if self.replies.has(&subject) {
             return;
         }
         info!(round, "answering an inquest");
         let task = self.spawn_until(self.study_over.clone(), async move {
-            match prove(REPLY_VALUES, || job.run(&mut rand::rng())).await {
+            match workers.prove(REPLY_VALUES, || job.run(&mut rand::rng())).await {
                 Ok(Replied { reply, no_answer }) => {
                     if let Some(why) = no_answer {
                         error!(round, "the site cannot answer the inquest, and sits out for a while: {why}");
