@@ -73,6 +73,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 ## The site
 
 - [The site agent](site-agent.md)
+- [Proving at the site, while the words are sent](proving-at-the-site.md)
 - [One way to fail over, and which of the agent's heuristics are needed](failover.md)
 - [Cancelling a trainer that does not cooperate](trainer-process.md)
 - [Every rank runs the loop, and a trainer can answer through pipes](ranks-and-pipes.md)
@@ -298,6 +299,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Renewing a membership reset the hospital's network settings](bug-renewal-resets-settings.md)
 - [A study waited for an operator if its quorum needed a suspect that lost its state](bug-suspect-without-state.md)
 - [Colluding sites could stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
+- [A patched agent could hide poison in its noise](bug-poison-in-noise.md)
 
 ## Bugs that are open
 
@@ -308,7 +310,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
-- [A patched agent can hide poison in its noise](bug-poison-in-noise.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)

@@ -1,10 +1,45 @@
-# A patched agent can hide poison in its noise
+# A patched agent could hide poison in its noise
 
-**This bug is open.**
+**How it showed.** An independent review recorded it (K25). In a study with differential privacy for patients, one patched agent took the AUROC from 0.82 to 0.52 in a replay. In the test, one site moved the sum by about 40 clips and passed its inquest.
 
-**How it shows.** An independent review recorded it (K25). In a study with differential privacy for patients, one patched agent took the AUROC from 0.82 to 0.52 in a replay. In the test, one site moves the sum by about 40 clips and passes its inquest.
+**The cause.** An inquest bounded the length of a site's update together with its noise. The noise is far longer than the update, and nothing showed that it was random.
 
-**The cause.** An inquest bounds the length of a site's update together with its noise. The noise is far longer than the update, and nothing shows that it is random.
+## The fix
+
+A site commits to its noise before it deals, and [proves](../docs/proofs.md#noise) the norms of its noise and of its update apart. Only then is the round's rotation drawn, with a sign for each row of each site's noise.
+Words that differ from the commitments are never saved.
+
+## The attack on the product
+
+`examples/sepsis/private_poison.py` plays the study that was attacked: logistic regression with 184 values, 100 sites, 50 rounds, the patient as the unit and an epsilon of 3. The quorum is 85 and the charter allows for 15 colluders, in every run.
+Three real nodes run it. Each site is the product's state machine, with its sampler, encoding, masks and proofs, in a small shell without the agent's disk and fixed delays. Its trainer works out all patients' clipped gradients at once.
+A poisoner knows the held-out records, and pledges the longest poison that the proof allows. All poisoners pledge the same. Each figure is one run's AUROC, and every run that we finished is here. No round was aborted.
+
+| The poison | Sites | With the rotation alone | With each site's signs too |
+|---|---|---|---|
+| None | | 0.822, 0.824 | 0.823 |
+| Pledged as noise | 1 | 0.817 | 0.823 |
+| | 15 | **0.800, 0.769** | 0.824, 0.823, 0.823 |
+| The same, and a site withdraws whenever its poison would land the wrong way | 1 | 0.817 | 0.822 |
+| | 15 | 0.810 | 0.809, 0.809, 0.812 |
+| Sent as the update, within its bound | 1 | 0.823 | 0.813 |
+| | 5 | | 0.792 |
+| | 15 | 0.190 | |
+
+**The rotation alone missed the target,** which was to stay within 0.02 of a clean run. It turns poison into noise, but all sites share it. So 15 equal pledges added up in line, to 28 times the deviation of one honest site, beside 9 for the 85 honest ones.
+[The replay in floats](proven-uploads.md#poison-in-the-sepsis-studies) had given 0.803 in one run, and we had taken that for enough.
+
+**A sign for each row of each site mended that.** The signs are hashed from the context, which holds the rotation's seed. A commitment can be negated, so they cost no byte and no proof, and honest noise is symmetric.
+Equal pledges now add up as independent ones do. Signs for single values would not have been free, since a commitment covers a whole row. A tighter bound on the noise would have gained only an eighth.
+
+**What is left.** A site can look at where its noise will land, and withdraw if it dislikes that. Fifteen sites that do so cost 0.011 to 0.014. The audit log shows each withdrawal. Poison within the update's own bound
+is [a bug of its own](bug-ordinary-poison.md), which no proof of a norm can fix. We did not play the study with the hospital as the unit, whose replay had lost at most 0.004 to poison in the noise.
+
+**The tests** are in [`inquest/noise.rs`](../testing/dst/tests/inquest/noise.rs), with `colluders_who_pledge_the_same_noise_add_no_more_than_independent_sites_do` in the crate `proofs`.
+
+## What we tried before release 0.4.0
+
+The prototypes and the test that this section names have been deleted.
 
 **What we tried: random signs.** They [worked in a replay](privacy.md#poison), which took it for granted that a site can be held to them. We built that part as a prototype, with the inquest's real projections and proofs. A site first uploads its masked noise. The coordinator draws a sign for each value, and the site sends its update plus its noise with those signs. It then proves that the second upload, less the first with the signs, is no longer than an update.
 
@@ -54,5 +89,3 @@ With that order, we found no way to aim poison past fairly drawn groups. It is n
 The tighter proof alone has cut the room for poison in a checked round to two fifths. `plan` and `approve` ask no cluster for its format, so they print a figure for each: twice the norm that an inquest allows, and six times in format 6.
 They used to print four times that norm. That was too much for format 7, and too little for format 6, where poison in a single value always passes at six times.
 `the_stated_room_for_poison_is_what_an_inquest_lets_through` checks both figures against the real projections.
-
-**The test.** `a_site_that_passes_an_inquest_moves_a_noised_sum_by_no_more_than_a_few_clips` in `inquest/open_bugs.rs`.

@@ -92,7 +92,7 @@ We planted six bugs: no wait before the upload, masks used twice, one upload too
 
 ## Poison
 
-`examples/sepsis/private_poison.py` replays the two example studies with one hostile site. Each figure is one run's AUROC. The length of the poison is in longest honest updates.
+This section is about release 0.3.0, and [the bug](bug-poison-in-noise.md) has since been fixed. `examples/sepsis/private_poison.py` then replayed the two example studies with one hostile site. Each figure is one run's AUROC. The length of the poison is in longest honest updates.
 
 | Unit | Poison | No remedy | Long sums cut down | Random signs | A tenth of `max_samples` |
 |---|---|---|---|---|---|

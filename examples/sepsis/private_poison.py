@@ -1,97 +1,82 @@
-"""What one hostile site does to the studies of `private.py`, and what three remedies would do about it.
+"""What patched agents can do to the study of `private.py` that protects single patients.
 
-This is a replay in floats, with continuous noise. The attacker sends the direction that most lowers septic
-hours' scores, at a multiple of the longest honest update.
+It runs real nodes, and the sites of the `poisoners` example, which you build first:
 
-- signs: after the site has committed to its noise, the coordinator gives it a random sign for each value.
-  Honest noise is none the worse, and poison in the noise loses its direction. An inquest would still allow
-  twelve times the longest honest update beside the noise.
-- brake: the coordinator cuts each sum down to a norm that an honest study seldom exceeds.
-- tight: `max_samples` is a tenth of a typical site's patients, and not all of them. `private.py` does this.
+    cargo build --release -p wardround-sim --example poisoners
+
+The poison is the direction that most lowers the scores of septic hours. Each attack is a list of these:
+
+- noise: pledge the longest poison that passes for noise.
+- withdraw: also leave each round in which that poison would land the wrong way.
+- update: send poison in place of the update, as long as an update may be.
 """
 
 import argparse
+import json
+import os
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
 
+import command_line
+import network
 import private
 import records
-import score
-from records import Records
+import study
+import wardround
+from cluster import Cluster
+from score import auroc_of
 
-RHO = {3: 0.1851, 8: 1.0524}
-BESIDE_NOISE = 12
-ROOMS = {"hospital": (0, 1, 12, 26, 100, 250), "patient": (0, 1, 12)}
-"""1 is a hostile trainer. A patched agent has about 30 and 12 here, and more with a larger model."""
+HERE = Path(__file__).absolute().parent
+COLLUDING_SHARE = 0.15
+"""Every run has the terms that suit this many colluders, so that all can be compared with one clean run."""
+TRAINING_S = 300
+"""A round closes as soon as all sites have answered, so this only has to be long enough for any machine."""
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("data", type=Path, help="a folder of .psv files")
-    data = parser.parse_args().data
-    test = with_bias(records.held_out(data))
-    for unit, rooms in ROOMS.items():
-        files = records.split(data, private.TUNED[unit]["sites"])
-        sites = [Site([with_bias(Records.of_files([path])) for path in site]) for site in files]
-        brake = np.percentile(replay(unit, sites, test, 0)[1], 90)
-        for room in rooms:
-            remedies = {"no remedy": {}, "brake": {"brake": brake}}
-            remedies |= {"signs": {"signs": True}} if room > BESIDE_NOISE else {}
-            remedies |= {"tight": {"tightness": 10}} if unit == "patient" else {}
-            for name, remedy in remedies.items():
-                model, _ = replay(unit, sites, test, room, **remedy)
-                auroc = score.auroc(test.labels, test.inputs @ model)
-                print(f"{unit}, poison of {room} updates, {name}: AUROC {auroc:.3f}", flush=True)
+    parser = command_line.experiment(__doc__, "study.toml and result.json")
+    parser.formatter_class = argparse.RawTextHelpFormatter
+    parser.add_argument("--poisoners", type=int, default=0)
+    parser.add_argument("--attack", default="noise", help="such as noise,withdraw (default: noise)")
+    parser.add_argument("--program", default=HERE.parents[1] / "target/release/examples/poisoners")
+    parser.set_defaults(unit="patient", epsilon=3, noise="split", rounds=None, training_s=TRAINING_S)
+    arguments = parser.parse_args()
+    out, sites = arguments.out.absolute(), records.split(arguments.data, arguments.sites)
+    out.mkdir(parents=True)
+    private.deal_out(sites, out / "records")
+    held_out = records.held_out(arguments.data)
+    wardround.save_model(network.initial("linear"), out / study.DEFAULT["model"])
+    wardround.save_model(poison(held_out), out / "poison.safetensors")
+    colluders = round(COLLUDING_SHARE * len(sites))
+    terms = private.define(arguments, sites) | {"quorum": len(sites) - colluders, "colluders": colluders}
+
+    with Cluster(out / "run", study.write(out, terms), len(sites)) as cluster:
+        kits = json.loads((out / "run/cluster/cluster.json").read_text())["site_kits"]
+        command = [arguments.program, "--poisoners", arguments.poisoners, "--attack", arguments.attack]
+        command += ["--poison", out / "poison.safetensors", "--kits", *kits.values()]
+        command += ["--", sys.executable, HERE / "train_private_sum.py", terms["privacy"]["clip"]]
+        command += [terms["max_samples"], "--data", out / "records/{site}"]
+        # Many trainers share this machine, so each gets one thread.
+        environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+        subprocess.run(list(map(str, command)), env=environment, check=True)
+        result = {
+            "poisoners": arguments.poisoners,
+            "attack": arguments.attack,
+            "auroc": round(auroc_of(cluster.model(terms["rounds"]), held_out), 4),
+            "fewest_counted": min(len(line["sites"]) for line in cluster.audit("sealed")),
+            "aborted": len(cluster.audit("aborted")),
+            "convicted": len(cluster.audit("convicted")),
+        }
+    (out / "result.json").write_text(json.dumps(result) + "\n")
+    print(json.dumps(result))
 
 
-class Site:
-    def __init__(self, stays: list[Records]) -> None:
-        self.inputs = np.concatenate([stay.inputs for stay in stays])
-        self.labels = np.concatenate([stay.labels for stay in stays])
-        self.starts = np.cumsum([0] + [len(stay) for stay in stays[:-1]])
-
-    def steps(self, unit: str, model: np.ndarray, random: np.random.Generator) -> np.ndarray:
-        """A row for each patient, or one for the hospital."""
-        if unit == "patient":
-            return -np.add.reduceat(self.errors(model, slice(None))[:, None] * self.inputs, self.starts) / 40
-        own = model.copy()
-        for rows in random.integers(len(self.labels), size=(20, 128)):
-            own -= 0.3 * self.errors(own, rows) @ self.inputs[rows] / 128
-        return (own - model)[None]
-
-    def errors(self, model: np.ndarray, rows: np.ndarray | slice) -> np.ndarray:
-        return 1 / (1 + np.exp(-(self.inputs[rows] @ model).clip(-30, 30))) - self.labels[rows]
-
-
-def replay(unit: str, sites: list[Site], test: Records, room: float, signs=False, brake=np.inf, tightness=1):
-    """Returns the last model, and the norm of each sum."""
-    tuned, random = private.TUNED[unit], np.random.default_rng(0)
-    clip, cap = tuned["clip"], 330 if unit == "patient" else 1
-    spread = clip * np.sqrt(1.05 * tuned["rounds"] / (2 * RHO[tuned["epsilon"]]) / 0.85)
-    wrong = test.inputs[test.labels == 0].mean(axis=0) - test.inputs[test.labels == 1].mean(axis=0)
-    longest = clip * cap / tightness
-    wrong *= longest / np.linalg.norm(wrong)
-    model, velocity, norms = np.append(np.zeros(len(wrong) - 1), -4).astype(np.float32), 0, []
-    for _ in range(tuned["rounds"]):
-        total = clipped_sum(
-            np.array([clipped_sum(site.steps(unit, model, random), clip) for site in sites]), longest
-        )
-        total = total + spread * random.standard_normal(len(model))
-        flips = random.choice([-1, 1], len(model)) if signs else 1
-        total += wrong * (min(room, BESIDE_NOISE) + max(room - BESIDE_NOISE, 0) * flips)
-        norms.append(np.linalg.norm(total))
-        velocity = tuned["momentum"] * velocity + total * min(1, brake / norms[-1]) / (len(sites) * cap)
-        model = (model + tuned["rate"] * velocity).astype(np.float32)
-    return model, norms
-
-
-def clipped_sum(rows: np.ndarray, clip: float) -> np.ndarray:
-    return np.minimum(1, clip / np.linalg.norm(rows, axis=1).clip(1e-12)) @ rows
-
-
-def with_bias(some: Records) -> Records:
-    return Records(np.pad(some.inputs, ((0, 0), (0, 1)), constant_values=1), some.labels)
+def poison(known: records.Records) -> wardround.Weights:
+    wrong = known.inputs[known.labels == 0].mean(axis=0) - known.inputs[known.labels == 1].mean(axis=0)
+    return {"layers.0.weight": wrong[None].astype(np.float32), "layers.0.bias": np.zeros(1, np.float32)}
 
 
 if __name__ == "__main__":
