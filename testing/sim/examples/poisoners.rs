@@ -192,8 +192,14 @@ impl Shell {
     }
 
     async fn train(&mut self, job: TrainJob, placement: &Placement) -> Result<Input> {
-        let (round, base) =
-            (job.invitation().round, Model::parse(self.client.model(job.invitation().base).await?)?);
+        let mut file = Vec::new();
+        let keep = |offset: u64, piece: &[u8]| {
+            file.truncate(offset as usize);
+            file.extend(piece);
+            anyhow::Ok(())
+        };
+        self.client.model(job.invitation().base, keep).await?;
+        let (round, base) = (job.invitation().round, Model::parse(file)?);
         if self.attack.contains(&Attack::Withdraw)
             && dot(&self.landing(placement, &job.invitation().charter.body, &base)?, &self.poison) < 0.0
         {
