@@ -162,6 +162,6 @@ fn joined(limbs: &[Point], limb_bits: u32) -> Point {
     limbs.iter().rev().copied().reduce(|high, low| doubled(high, limb_bits) + low).unwrap_or_default()
 }
 
-fn doubled(point: Point, times: u32) -> Point {
+pub(super) fn doubled(point: Point, times: u32) -> Point {
     (0..times).fold(point, |point, _| point + point)
 }

@@ -5,11 +5,14 @@
 //! random row before they see it. That row's commitment, which was made ahead, is then taken off again.
 
 mod engine;
+mod outliers;
 mod random_vector;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 pub use engine::Engine;
+use outliers::Outlier;
 use rand::CryptoRng;
 pub(crate) use random_vector::RandomVector;
 use zeroize::Zeroizing;
@@ -43,6 +46,7 @@ pub(crate) struct Prepared {
     bounds: Vec<u64>,
     /// For each group of rows, the signed bits at which it is committed.
     bits: Vec<u32>,
+    outliers: outliers::Room,
     /// By the bits of the groups that use them.
     offsets: BTreeMap<u32, Offsets>,
 }
@@ -56,6 +60,19 @@ pub(crate) struct Committed {
 
 /// Rows that are committed together. The widest kernel has this many lanes.
 const GROUP: usize = 8;
+
+/// Blinding a row takes as long as a pass over this many values.
+const VALUES_PER_BLINDING: usize = 512;
+
+/// What one thread makes of its rows.
+#[derive(Default)]
+struct Sums {
+    /// Each row's `<row, G>`, without its outliers.
+    points: Zeroizing<Vec<Point>>,
+    /// The sum of each row's weighted squares.
+    squares: Vec<u128>,
+    outliers: Zeroizing<Vec<Outlier>>,
+}
 
 /// A random row for each row of a group, with its `<row, G>`.
 struct Offsets {
@@ -77,17 +94,20 @@ impl Prepared {
         limits: &[u128],
         rng: &mut dyn CryptoRng,
     ) -> Self {
-        let bound = |row: Row| {
-            let norm = limits[layout.part_of(row.index)?].isqrt() as u64;
-            Some((norm / row.weight).min(1 << (value_bits(&row) - 1)))
+        let of_row = |row: Row| {
+            let part = layout.part_of(row.index)?;
+            let norm = limits[part].isqrt() as u64 / row.weight;
+            let bound = norm.min(1 << (value_bits(&row) - 1));
+            Some((bound, bound.min(norm.div_ceil(outliers::shortfall(layout, part)))))
         };
-        let bounds = Vec::from_iter(layout.rows().filter_map(bound));
-        // These signed bits hold any value of a group together with an offset that is at least as large.
+        let (bounds, usual): (Vec<_>, Vec<_>) = layout.rows().filter_map(of_row).unzip();
+        // These signed bits hold any value of a group but an outlier, together with an offset that is at least as large.
         let needed =
             |bounds: &[u64]| bounds.iter().copied().fold(0, u64::max).next_power_of_two().ilog2() + 2;
-        let needed = Vec::from_iter(bounds.chunks(GROUP).map(needed));
+        let needed = Vec::from_iter(usual.chunks(GROUP).map(needed));
         let committer = engine.committer_for(layout.columns(), &needed);
         let bits = Vec::from_iter(needed.into_iter().map(|bits| committer.rounded_bits(bits)));
+        let outliers = outliers::Room::new(layout, limits, &bounds, |row| bits[row / GROUP] - 2);
 
         let (count, mut offsets) = (bounds.len().min(GROUP) * layout.columns(), BTreeMap::new());
         for &bits in &bits {
@@ -96,50 +116,60 @@ impl Prepared {
                 Offsets { points: committer.random_rows(&rows, bits).into(), rows: rows.into() }
             });
         }
-        Self { layout: layout.clone(), committer, bounds, bits, offsets }
+        Self { layout: layout.clone(), committer, bounds, bits, outliers, offsets }
     }
 
     pub fn commit(self, values: &dyn Rows, blindings: &[Scalar]) -> Result<Committed, ProveError> {
-        let values_each = GROUP * self.layout.columns();
-        let ranges: Result<Vec<Vec<_>>, _> = in_ranges(self.bits.len(), values_each, |groups| {
-            let mut scratch = vec![0; values_each];
-            groups.map(|index| self.commit_group(index, values, blindings, &mut scratch)).collect()
+        let columns = self.layout.columns();
+        let ranges: Result<Vec<_>, ProveError> = in_ranges(self.bits.len(), GROUP * columns, |groups| {
+            let (mut sums, mut scratch) = (Sums::default(), vec![0; GROUP * columns]);
+            let mut candidates = Zeroizing::new(vec![Outlier::default(); columns]);
+            for index in groups {
+                self.add_group(index, values, &mut scratch, &mut candidates, &mut sums)?;
+            }
+            Ok(sums)
         });
-        let (points, squares): (Vec<_>, Vec<_>) = ranges?.into_iter().flatten().flatten().unzip();
-        let parts = self
-            .layout
-            .parts()
-            .iter()
-            .map(|rows| squares[rows.clone()].iter().copied().fold(0, u128::saturating_add));
-        Ok(Committed { bytes: points.into_flattened(), squares: parts.collect() })
+        let ranges = ranges?;
+        let mut points = Zeroizing::new(Vec::with_capacity(self.bounds.len()));
+        points.extend(ranges.iter().flat_map(|sums| sums.points.iter().copied()));
+        self.outliers
+            .add(ranges.iter().flat_map(|sums| sums.outliers.iter().copied()), columns, &mut points)
+            .ok_or(ProveError::OverLimit)?;
+        let hidden = |row: usize| (points[row] + Blinder::H.times(&blindings[row])).compress().0;
+        let bytes: Vec<_> =
+            in_ranges(points.len(), VALUES_PER_BLINDING, |rows| Vec::from_iter(rows.flat_map(hidden)));
+
+        let squares = Vec::from_iter(ranges.iter().flat_map(|sums| &sums.squares).copied());
+        let of_part =
+            |rows: &Range<usize>| squares[rows.clone()].iter().copied().fold(0, u128::saturating_add);
+        Ok(Committed { bytes: bytes.concat(), squares: self.layout.parts().iter().map(of_part).collect() })
     }
 
-    /// Each row's commitment, and the sum of its weighted squares.
-    fn commit_group(
+    fn add_group(
         &self,
         index: usize,
         values: &dyn Rows,
-        blindings: &[Scalar],
         scratch: &mut [i64],
-    ) -> Result<Vec<([u8; 32], u128)>, ProveError> {
+        candidates: &mut [Outlier],
+        sums: &mut Sums,
+    ) -> Result<(), ProveError> {
         let (columns, bits) = (self.layout.columns(), self.bits[index]);
-        let (offsets, mut squares) = (&self.offsets[&bits], Vec::new());
-        for (row, padded) in self.rows(index).zip(scratch.chunks_mut(columns)) {
+        let (offsets, scratch) = (&self.offsets[&bits], &mut scratch[..self.rows(index).count() * columns]);
+        for ((row, padded), offsets) in
+            self.rows(index).zip(scratch.chunks_mut(columns)).zip(offsets.rows.chunks(columns))
+        {
             read_padded(values, &row, padded)?;
             let sum = squares_within(padded, self.bounds[row.index]).ok_or(ProveError::OverLimit)?;
-            squares.push(sum.saturating_mul(u128::from(row.weight).pow(2)));
+            sums.squares.push(sum.saturating_mul(u128::from(row.weight).pow(2)));
+            self.outliers.take_off(&row, padded, candidates, &mut sums.outliers);
+            padded.iter_mut().zip(offsets).for_each(|(value, &offset)| *value = value.wrapping_add(offset));
         }
-        let scratch = &mut scratch[..squares.len() * columns];
-        scratch
-            .iter_mut()
-            .zip(offsets.rows.iter())
-            .for_each(|(value, &offset)| *value = value.wrapping_add(offset));
+        if sums.outliers.len() > self.outliers.steps {
+            return Err(ProveError::OverLimit);
+        }
         let points = self.committer.random_rows(scratch, bits);
-        let finish = |(lane, row): (usize, Row)| {
-            let point = points[lane] - offsets.points[lane] + Blinder::H.times(&blindings[row.index]);
-            (point.compress().0, squares[lane])
-        };
-        Ok(self.rows(index).enumerate().map(finish).collect())
+        sums.points.extend(points.iter().zip(offsets.points.iter()).map(|(point, offset)| point - offset));
+        Ok(())
     }
 
     fn rows(&self, index: usize) -> impl Iterator<Item = Row> {
