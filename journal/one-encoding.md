@@ -23,6 +23,11 @@ Release 0.3.0 checked only FedAdam and FedYogi. Its words had room to spare, and
 | FedAdam with a `tau` of 1e-9, and most elements a millionth of the others | 0.61 | Under 1e-3, after a repeat |
 | FedAvgM, with a mean that cancels all but 0.2% of the momentum | 0.0088 | Under 1e-3, after one repeat |
 
+## A leak that the old tests showed
+
+A trainer may still send a float64 tensor's update as float32 and a remainder, which together hold 48 bits. The error below those made a float32 trainer look like a float64 one, and its noise was 2e-8 of a float32 step, where 0.29 hides it.
+We found that while porting the old encoding's attacks on digits. The encoding now allows for that error, and fills the digits that a remainder cuts off.
+
 ## The download
 
 The step is now rounded in float64 before it is added to the weights, and no longer as a difference of two files. So it works for any number format, and a tied copy is not sent at all. These are the bits for each of 110,000 normally distributed values:
@@ -42,11 +47,21 @@ New charters no longer take a coarser scale for the inquest's sake. All 288 stud
 
 ## The sepsis example
 
-SEPSIS
+`experiment.py` ran on the real records and on real processes: 100 sites, 80 versions, with sites killed after each version and the leader half way. Each row is one run. The target was within 0.003 of 0.847.
+
+| Network | Precision | AUROC | Repeated rounds |
+|---|---|---|---|
+| The example's, 11,841 parameters | 0.001 | 0.8477, and 0.8479 in a plain replay | 0 of 80 |
+| The same | 0.1 | 0.8474 | 0 of 80 |
+| `--size wide`, 118,401 parameters | 0.1 | 0.8483 | 0 of 80 |
+
+The second row says nothing about precision, because a model of up to 100,000 values has 64 bits whatever the charter says. We added the wide network for that reason. The last two runs were stopped before their replays had ended.
 
 ## What remains
 
 - **A site that first becomes an outlier can cost a small study one round.** It is clipped to 45 times the usual norm or more, and with a quarter of the weight that is beyond the headroom of 11. The sum wraps, and the round is repeated with the bound fixed. Release 0.3.0 cut such a site's values instead.
+- With differential privacy a large model now sends 35 to 42 bits for each value, where it sent 32. The words must hold the case in which every site puts all its noise into one value.
+- The proof adds about 170 kB to the upload of the LoRA example, which was 0.70 MB.
 - `plan` treats the model as one tensor whose steps keep their size. On real processes its uploads were within 5% for such a model, and real trainings take about three bits more.
 - A hospital's policy has no rule on `precision`. Its rules are all about privacy, and `approve` shows the value.
 
@@ -64,6 +79,9 @@ SEPSIS
 | `test_accuracy.py`: FedAdam's round is repeated once | The step is accurate, and any repeat is `too_coarse`. `rounds.rs` has a case that must be repeated. | A first round's 32 bits now suffice for that case |
 | `test_accuracy.py`: `limit_too_wide` | `too_coarse`, with the same errors | The causes were merged |
 | The waits for a spot check in `test_accuracy`, `test_metrics`, `test_one_sum`, `test_open_steps`, `test_privacy` and `test_unequal_weights` | Nobody is refused or convicted, while every upload is proven | Spot checks have gone |
+| `secagg`'s `digits.rs` and `differing.rs` | The files of those names among the encoding's tests. The owners of heads take fixed turns, in place of five random seeds. Tenfold changes, giants that drop out and counters are in `accuracy.rs`. | They went with the old encoding |
+| `test_models.py`: the LoRA example uploads under 2.3 adapters | **The same limit plus 170 kB** | Every upload now has a proof |
+| `test_system_calls.py`: an upload is recorded somewhere in the state folder before it is sent | It must be in the file `memory` | Another file there now holds its hash too |
 | `test_hospital.py`: a site that now refuses still answers an inquest | It stays until its round has ended, and `agent/policy.rs` has it answer after a reboot | Honest processes can no longer cause an inquest |
 | `test_status.py`: the study waits for a proof | A unit test of that sentence in `status`; the wait itself in the inquest's suite | The same |
 | The inquest in `test_dashboard.py` and `test_monitoring.py` | The dashboard's unit test reads the lines, and the page is given that view. **No test on real processes counts an inquest in the metrics.** | The same |

@@ -94,7 +94,6 @@ def test_the_lora_example_learns_and_sends_about_its_adapter_each_round(alliance
     down = (firewall.bytes_received / 3 - whole) / (rounds - 1)
     print(f"model {whole}, adapter {adapter}, up {up:.0f}, down after round 1 {down:.0f}, AUROC {aurocs}")
     words, proof = alliance.operate("status")["encoding"]["upload"]["bytes"], 170_000
-    print(words)
     assert adapter < words < up < 2.3 * adapter + proof and adapter < down < 1.2 * adapter
 
 
