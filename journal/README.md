@@ -126,6 +126,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Closing the blind spots of the tests](blind-spots.md)
 - [Model checking the recovery gate](model-checking.md)
 - [The promise checker](promise-checker.md)
+- [Simulating cheats against proven uploads](simulating-proven-uploads.md)
 - [Losing a disk while a majority is down](lost-disks.md)
 - [Testing privacy](privacy-tests.md)
 - [Attacking the noise: an independent review of differential privacy](attacking-the-noise.md)
