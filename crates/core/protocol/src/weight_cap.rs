@@ -4,6 +4,7 @@
 //! third heaviest of those weights, so that three sites weigh the same. A gentler cap would leave the heaviest site with
 //! almost nine tenths of the sum.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,24 @@ impl Charter {
         weights.sort_unstable();
         let third_heaviest = *weights.iter().nth_back(2)?;
         (self.forbids_lopsided_sums() && is_lopsided(weights)).then_some(third_heaviest)
+    }
+
+    /// The weights that call for a lower cap, among those of sites whose sum had to stay closed. They are all of them if
+    /// those are lopsided. Otherwise up to `colluders` did not move, which at worst were the next after the heaviest.
+    pub fn lopsided_among(
+        &self,
+        cap: Option<u32>,
+        weights: BTreeMap<Name, u32>,
+    ) -> Option<BTreeMap<Name, u32>> {
+        let mut sites = Vec::from_iter(weights);
+        sites.sort_by_key(|&(_, weight)| weight);
+        for _ in 0..=self.colluders {
+            if self.needed_cap(cap, sites.iter().map(|&(_, weight)| weight)).is_some() {
+                return Some(sites.into_iter().collect());
+            }
+            sites.remove(sites.len().checked_sub(2)?);
+        }
+        None
     }
 
     /// Checks that the root has signed for a cap this low, in the charter or in a permit that the caller has verified.

@@ -182,12 +182,15 @@ fn the_search_finds_the_largest_allowed_set_of_unequal_sites_in_any_order() {
         let weights =
             BTreeMap::from_iter((0..8u32).map(|site| (site, [3, 40, 1200][rng.random_range(0..3)])));
         let opened = BTreeSet::from_iter((0..8).filter(|_| rng.random_bool(0.9)));
-        let rule =
-            Rule::new([opened], BTreeSet::new()).after_saving(1).with_weights(weights.clone(), weights);
+        let rule = Rule::new([opened], BTreeSet::new())
+            .after_saving(1)
+            .with_weights(weights.clone(), weights.clone());
         let mut online = Vec::from_iter((0..8).filter(|_| rng.random_bool(0.9)));
         online.shuffle(&mut rng);
         let subset = |bits: u32| Vec::from_iter(online.iter().copied().filter(|site| bits >> site & 1 == 1));
         let allowed = (0..256).map(subset).filter(|set| set.len() >= 4 && rule.allows(set.iter().copied()));
+        let allowed =
+            allowed.filter(|set| !wardround_plan::is_lopsided(set.iter().map(|site| weights[site])));
         let found = rule.allowed_subsets(online.clone(), 4, 8).next();
         assert_eq!(found.map(|set| set.len()), allowed.map(|set| set.len()).max());
     }

@@ -45,7 +45,8 @@ pub struct Retry {
 const MOST_SETS: usize = 20_000;
 
 impl Retry {
-    /// Whether there are sets of usable sites with these sizes, and every one of them would isolate somebody.
+    /// Whether there are sets of usable sites with these sizes, and every one of them would isolate somebody or be
+    /// too unequal to be opened.
     pub fn needs_a_waiver(&self, sizes: RangeInclusive<usize>) -> bool {
         let opened = self.opened.iter().map(Vec::as_slice).collect();
         let era = Era { opened, outdated: 0, waived: self.waived.iter().map(String::as_str).collect() };
@@ -55,7 +56,10 @@ impl Retry {
             let Some((set, first)) = sets.pop() else { return tried > 0 };
             if sizes.contains(&set.len()) {
                 tried += 1;
-                if era.isolated_by(&set).is_none() && !self.differs_lopsidedly(&set) {
+                if era.isolated_by(&set).is_none()
+                    && !self.differs_lopsidedly(&set)
+                    && !self.is_lopsided(&set)
+                {
                     return false;
                 }
             }
@@ -64,6 +68,11 @@ impl Retry {
             }
         }
         false
+    }
+
+    fn is_lopsided(&self, set: &[String]) -> bool {
+        let weights: Option<_> = set.iter().map(|site| self.weights.get(site).copied()).collect();
+        weights.and_then(cap_called_for).is_some()
     }
 
     /// Whether one site outweighs the others by which this set differs from an opened one.

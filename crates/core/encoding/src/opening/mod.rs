@@ -37,7 +37,7 @@ pub struct Repeat {
 pub enum Exposure {
     /// Too few sites changed the model to hide the heaviest one's update.
     TooFewMoved,
-    /// The weights [are lopsided](is_lopsided), however many sites moved.
+    /// The weights [are lopsided](is_lopsided), or could be without the few sites that did not move. A lower cap mends that.
     OneSiteOutweighs,
 }
 
@@ -72,7 +72,8 @@ impl Encoding {
         let mut opening = Opening { encoding: self, forecast: forecast.clone(), histogram, counted };
         if let Some(repeat) = opening.repeat_for_clipping() {
             Review::Repeat(repeat)
-        } else if let Some(exposure) = self.exposure(weights, opening.histogram.above(0) as usize) {
+        } else if let Some(exposure) = self.exposure(weights, opening.histogram.above(0) as usize, colluders)
+        {
             Review::KeepClosed(exposure)
         } else if let Some(next) = opening.after_jump() {
             Review::Repeat(Repeat { cause: RepeatCause::SizeJumped, next })
@@ -82,7 +83,7 @@ impl Encoding {
         }
     }
 
-    fn exposure(&self, weights: &[u32], movers: usize) -> Option<Exposure> {
+    fn exposure(&self, weights: &[u32], movers: usize, colluders: u32) -> Option<Exposure> {
         let mut weights =
             if self.terms.allows_dominant_site { vec![1; weights.len()] } else { weights.to_vec() };
         // The holders would not open such a sum, and cannot know whether it is zero.
@@ -94,7 +95,10 @@ impl Encoding {
         // Nobody knows which sites moved. At worst they are the heaviest one and the lightest ones.
         weights.sort_unstable();
         let at_worst = weights[..other_movers].iter().chain(weights.last()).copied();
-        is_lopsided(at_worst).then_some(Exposure::TooFewMoved)
+        // Hostile sites could otherwise stop the study, by keeping still under weights that are just balanced.
+        let could_be_a_plot = movers >= 3 && weights.len() - movers <= colluders as usize;
+        let exposure = if could_be_a_plot { Exposure::OneSiteOutweighs } else { Exposure::TooFewMoved };
+        is_lopsided(at_worst).then_some(exposure)
     }
 }
 

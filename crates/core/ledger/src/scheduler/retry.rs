@@ -4,7 +4,7 @@
 //! - A round starts only if its online sites contain an allowed set. Otherwise the study waits until they do, or
 //!   until the root signs a waiver.
 //! - The cohort is formed only once it contains one.
-//! - The round waits as any other does, for as long as the sites at work could make a larger allowed set, or a balanced one.
+//! - The round waits as any other does, for as long as the sites at work could make a larger allowed set.
 //! - If the accepted uploads are then not an allowed set but contain one, the others are left out.
 //! - The round is given up as soon as the sites that can still upload contain none.
 
@@ -37,12 +37,8 @@ impl<'a> SchedulerContext<'a> {
         if !self.rule.applies() {
             return true;
         }
-        let best = |sites| {
-            self.allowed_set(sites).map_or((0, false), |set| (set.len(), self.rule.is_balanced(&set)))
-        };
-        let (now, is_balanced) = best(self.named(is_accepted));
-        let (later, will_be_balanced) = best(self.named(|site| is_accepted(site) || is_expected(site)));
-        later > now || will_be_balanced && !is_balanced
+        let most = |sites| self.allowed_set(sites).map_or(0, |set| set.len());
+        most(self.named(|site| is_accepted(site) || is_expected(site))) > most(self.named(is_accepted))
     }
 
     /// Leaves sites out of a round that has its quorum, but in a set that the retry rule forbids.

@@ -147,7 +147,10 @@ impl Study {
     }
 
     fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
-        self.lower_cap_for(self.round.as_ref().map(Round::dealers_weights).unwrap_or_default(), shared);
+        let weights = self.round.as_ref().map(Round::dealers_weights).unwrap_or_default();
+        if weights.len() >= self.settings.quorum as usize {
+            self.lower_cap_for(weights, shared);
+        }
         let terms = CohortTerms {
             graph: self.settings.graph,
             plan: self.next_plan(shared.roster),
@@ -202,8 +205,11 @@ impl Study {
     ) -> Outcome {
         let Some(ended) = self.round.take_if(|open| open.number() == round) else { return Outcome::NoOp };
         self.note_participation(&ended, &[], shared);
-        if why == AbortReason::OneSiteOutweighs {
-            self.lower_cap_for(ended.accepted_weights(), shared);
+        if why == AbortReason::OneSiteOutweighs
+            && let Some(weights) =
+                self.charter.body.lopsided_among(self.weight_cap(), ended.accepted_weights())
+        {
+            self.lower_cap_for(weights, shared);
         }
         self.note_abort(&ended, why, shared.audit);
         if let Some(inquiry) = inquiry {

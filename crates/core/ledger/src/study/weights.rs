@@ -80,9 +80,7 @@ impl Study {
 
     /// Lowers the cap, if these declared weights of the latest round call for that and nothing forbids it.
     pub(super) fn lower_cap_for(&mut self, weights: BTreeMap<Name, u32>, shared: &mut Shared) {
-        if weights.len() >= self.settings.quorum as usize
-            && let Some(weight_cap) =
-                self.charter.body.needed_cap(self.weight_cap(), weights.values().copied())
+        if let Some(weight_cap) = self.charter.body.needed_cap(self.weight_cap(), weights.values().copied())
             && self.check_cap(weight_cap, shared.roster).is_ok()
         {
             self.opened_sums.newest_era().weight_cap = Some(weight_cap);

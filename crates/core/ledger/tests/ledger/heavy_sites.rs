@@ -7,7 +7,8 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Decision, Outcome, Rejection};
 use wardround_protocol::{
-    AbortReason, CapObstacle, CapPermit, Charter, Event, Risk, Settings, SiteMessage, Stage, Steering,
+    AbortReason, CapObstacle, CapPermit, Charter, Event, RetryWait, Risk, Settings, SiteMessage, Stage,
+    Steering,
 };
 
 use crate::retries::{open_and_abort, restore, seals, wait};
@@ -47,6 +48,34 @@ fn accomplices_that_balance_a_heavy_site_and_do_not_deliver_cost_one_round() {
     abort_as_lopsided(&mut rig, 0..4);
     deal(&mut rig, &BALANCED);
     assert_eq!(save(&mut rig, 0..4), Some(5));
+}
+
+/// The nodes cannot tell which site did not move, so they must assume the worst. The first site is hostile, and picks a weight
+/// with which the sum is just balanced.
+#[test]
+fn a_site_that_does_not_move_costs_one_round_whatever_its_weight() {
+    for (weights, lower_cap) in
+        [(&[100, 10, 10, 10][..], 10), (&[100, 5, 5, 5, 5], 5), (&[6, 100, 60, 11], 6), (&[1, 20, 20, 20], 1)]
+    {
+        let mut rig = Rig::new();
+        rig.updates.insert(0, 0.0);
+        let endings = [(); 2].map(|()| {
+            deal(&mut rig, weights);
+            rig.seal_with(0..weights.len());
+            rig.conclude()
+        });
+        assert!(matches!(endings, [Decision::Abort(_), Decision::Save(_)]), "{weights:?}: {endings:?}");
+        assert_eq!(cap(&rig), Some(lower_cap));
+    }
+}
+
+#[test]
+fn more_idle_sites_than_there_may_be_colluders_leave_the_cap_as_it_is() {
+    let mut rig = Rig::new();
+    rig.updates.extend([(3, 0.0), (4, 0.0)]);
+    deal(&mut rig, &[100, 3, 3, 50, 50]);
+    rig.seal_with(0..5);
+    assert_eq!((rig.conclude(), cap(&rig)), (Decision::Abort(AbortReason::TooFewMoved), None));
 }
 
 #[test]
@@ -162,6 +191,22 @@ fn two_sums_do_not_differ_by_three_sites_of_which_one_outweighs_the_others() {
         deal(&mut rig, &weights[..4]);
         assert_eq!(seals(&mut rig, 0..4), is_safe);
     }
+}
+
+/// The last site has spoiled the sum and is gone. Only the two that weigh as much may leave with it, and the rest are lopsided
+/// under the cap that the sum has fixed.
+#[test]
+fn a_retry_that_could_only_be_lopsided_is_not_played_and_the_study_asks_for_a_waiver() {
+    const WEIGHTS: [u32; 7] = [100, 100, 1, 1, 10, 10, 10];
+    let mut rig = Rig::new();
+    deal(&mut rig, &WEIGHTS);
+    open_and_abort(&mut rig, 0..7);
+    assert!(Leader::new(0..6).never_decides(&rig));
+    assert!(matches!(wait(&rig, 0..6), Some(RetryWait::Sites { exposed, .. }) if exposed == [name(6)]));
+    rig.steer(Steering::AllowRetry(rig.waiver(&[6])));
+    assert!(matches!(Leader::new(0..6).next(&rig).1, Decision::Invite(_)));
+    deal(&mut rig, &WEIGHTS[..6]);
+    assert_eq!(save(&mut rig, 0..6), None);
 }
 
 /// It must do without three sites. Until the last one delivers, the only allowed sets have one heavy site among light ones.

@@ -98,7 +98,7 @@ impl<T: Ord + Copy> Rule<T> {
             && (self.exempt.is_empty() || exposes_only_the_exempt())
     }
 
-    /// Subsets of `sites` that the rule allows, of `least` to `most` sites, the largest first.
+    /// Subsets of `sites` that the rule allows and that are not lopsided, of `least` to `most` sites, the largest first.
     ///
     /// Only their weights tell apart sites that are in the same opened sets. So it tries how many to take from each such
     /// group, and takes a group's sites in the order given unless their weights stand in the way. The opened sets come
@@ -119,7 +119,7 @@ impl<T: Ord + Copy> Rule<T> {
         let exempt = &at_hand & &self.exempt;
         let repeatable = self.opened.iter().rev().filter(move |opened| opened.is_subset(&at_hand));
         let repeated = repeatable.map(move |opened| opened | &exempt).filter(move |set| set.len() >= least);
-        tried.chain(repeated.filter(|set| self.allows(set.iter().copied())))
+        tried.chain(repeated.filter(|set| self.can_open(set)))
     }
 
     /// Sites whose exemption lets `least` to `most` of `sites` be opened. As a rule they are the members of an opened set

@@ -12,33 +12,29 @@ const FEW_SITES: usize = 9;
 const STEPS: usize = 16;
 
 impl<T: Ord + Copy> Rule<T> {
-    /// An allowed set with so many sites of each group. It prefers one whose own weights let its sum be opened, and then
-    /// the first sites of each group.
+    /// A set with so many sites of each group whose sum [can be opened](Self::can_open). It prefers the first sites of each.
     pub(super) fn pick(&self, groups: &[Vec<T>], counts: &[usize]) -> Option<BTreeSet<T>> {
         let first = BTreeSet::from_iter(
             groups.iter().zip(counts).flat_map(|(group, &count)| &group[..count]).copied(),
         );
-        let is_allowed = |set: &BTreeSet<T>| self.allows(set.iter().copied());
-        let is_weighed = !self.next_weights.is_empty() && self.opened.iter().any(|set| !set.is_empty());
-        if !is_weighed || !is_safe(&self.opened, &(&first - &self.exempt)) {
-            return Some(first).filter(is_allowed);
+        if !self.is_weighed() || !is_safe(&self.opened, &(&first - &self.exempt)) {
+            return Some(first).filter(|set| self.can_open(set));
         }
         let others = (0..=STEPS).map(|step| self.without_neighbours(groups, counts, step));
-        let picks = [first].into_iter().chain(others).chain(every_pick(groups, counts));
-        let mut allowed =
-            picks.filter(|set| !self.has_lopsided_difference(&(set - &self.exempt)) && is_allowed(set));
-        let first = allowed.next()?;
-        Some(if self.is_balanced(&first) {
-            first
-        } else {
-            allowed.find(|set| self.is_balanced(set)).unwrap_or(first)
-        })
+        let mut picks = [first].into_iter().chain(others).chain(every_pick(groups, counts));
+        picks.find(|set| !self.has_lopsided_difference(&(set - &self.exempt)) && self.can_open(set))
     }
 
-    /// Whether this set's own weights would let its sum be opened. Unknown weights count as balanced.
-    pub fn is_balanced(&self, set: &BTreeSet<T>) -> bool {
+    /// Whether the rule allows this set, and its own weights would let its sum be opened. Unknown weights count as balanced.
+    ///
+    /// A sum that protects a site fixes the cap on weights, so a round for a lopsided set would be aborted every time.
+    pub(super) fn can_open(&self, set: &BTreeSet<T>) -> bool {
         let weights: Option<Vec<u32>> = set.iter().map(|site| self.next_weights.get(site).copied()).collect();
-        !weights.is_some_and(is_lopsided)
+        !(self.is_weighed() && weights.is_some_and(is_lopsided)) && self.allows(set.iter().copied())
+    }
+
+    fn is_weighed(&self) -> bool {
+        !self.next_weights.is_empty() && self.opened.iter().any(|set| !set.is_empty())
     }
 
     fn without_neighbours(&self, groups: &[Vec<T>], counts: &[usize], step: usize) -> BTreeSet<T> {

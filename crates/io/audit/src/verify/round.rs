@@ -72,12 +72,17 @@ impl Round {
         ensure(*self.weights.entry(site.clone()).or_insert(weight) == weight, Flaw::TwoWeights(site.clone()))
     }
 
-    /// Takes the weights for which the cap is lowered. They must be the cohort's, or else the sealed sites'.
-    pub fn weigh_for_cap(&mut self, weights: &BTreeMap<Name, u32>) -> Result<(), Flaw> {
+    /// Takes the weights for which the cap is lowered. They must be the cohort's, or else the `lopsided` ones among the
+    /// sealed sites'.
+    pub fn weigh_for_cap(
+        &mut self,
+        weights: &BTreeMap<Name, u32>,
+        lopsided: impl FnOnce(BTreeMap<Name, u32>) -> Option<BTreeMap<Name, u32>>,
+    ) -> Result<(), Flaw> {
         if self.phase != Phase::Forming {
             self.require(Phase::Confirmed)?;
             self.phase = Phase::Lopsided;
-            return ensure(*weights == self.standing_weights(), Flaw::NeedlessCap);
+            return ensure(lopsided(self.standing_weights()).as_ref() == Some(weights), Flaw::NeedlessCap);
         }
         weights.iter().try_for_each(|(site, &weight)| self.weigh(site, weight))?;
         // Only the cohort can upload.

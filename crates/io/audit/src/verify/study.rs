@@ -138,7 +138,8 @@ impl Study {
                 self.cap_permit = Some(permit.ok_or(Flaw::UnsignedCap)?.clone());
             }
             Event::CapLowered { round, weight_cap, weights } => {
-                self.round(round)?.weigh_for_cap(&weights)?;
+                let (charter, cap) = (self.charter.clone(), self.retries.weight_cap());
+                self.round(round)?.weigh_for_cap(&weights, |sealed| charter.lopsided_among(cap, sealed))?;
                 ensure(self.needed_cap(&weights) == Some(weight_cap), Flaw::NeedlessCap)?;
                 self.charter.check_cap(weight_cap, self.cap_permit.as_ref()).or(Err(Flaw::UnsignedCap))?;
                 self.retries.lower_cap(weight_cap)?;
