@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use wardround_client::{Error, Node};
 use wardround_fixtures::Steady;
 use wardround_net::Pace;
-use wardround_protocol::{Event, Offer, Refusal};
+use wardround_protocol::{Event, Offer, Refusal, UploadQuery};
 
 use crate::by_hand::{Dealt, Endless, PARAMETERS, send};
 use crate::ward::{STALL, Ward};
@@ -107,7 +107,43 @@ async fn a_false_proof_convicts_its_site_and_costs_no_round() {
         }
     }
     assert_eq!(convicted, [cheat.name()]);
+    assert_verifies(&ward).await;
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_trailer_at_a_second_node_takes_no_accepted_upload_back() {
+    let ward = Ward::open_here(3, PARAMETERS, "expected_training_s = 600", |_| None).await;
+    ward.alliance.sites.iter().for_each(|kit| drop(ward.start_agent(kit, Endless)));
+    let (kit, nodes) = (&ward.alliance.sites[0], Node::all(&ward.alliance.sites[0]));
+    let dealt = within(Dealt::wait_for(&ward, kit)).await;
+    let ((upload, body), words) = (dealt.by_hand().upload(1), dealt.format.word_bytes());
+    let (_, false_body) = dealt.by_hand().upload_with(1, |proven| proven.proof[40] ^= 1);
+
+    assert!(matches!(
+        within(send(&nodes[1], &upload, &body[..words as usize])).await,
+        Ok(Offer::SendFrom(_))
+    ));
+    assert!(matches!(within(send(&nodes[0], &upload, &body)).await, Ok(Offer::Accepted(_))));
+    let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset: words };
+    let answer = within(nodes[1].upload(query, false_body[words as usize..].to_vec())).await;
+    assert!(matches!(answer, Err(Error::Refused { reason: Refusal::Duplicate, .. })), "{answer:?}");
+    assert!(ward.audit().await.iter().all(|line| !matches!(line.event, Event::Voided { .. })));
+}
+
+/// Its proof is true. With its weight the sum is balanced, but would not be if an honest site were the one that kept still.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_heavy_site_that_proves_an_update_of_zeros_costs_one_round() {
+    let ward = Ward::open_here(3, PARAMETERS, "expected_training_s = 600", |_| None).await;
+    let _idle = ward.start_agent(&ward.hostile_sites()[0], Steady { samples: 300, step: 0.0 });
+    let _honest_too = ward.start_agent(&ward.hostile_sites()[1], Steady { samples: 10, step: 0.25 });
+    ward.run_study().await;
+    let events = Vec::from_iter(ward.audit().await.into_iter().map(|line| line.event));
+    assert!(events.iter().filter(|event| matches!(event, Event::Aborted { .. })).count() <= 1);
+    assert!(events.iter().any(|event| matches!(event, Event::CapLowered { weight_cap: 10, .. })));
+    assert_verifies(&ward).await;
+}
+
+async fn assert_verifies(ward: &Ward) {
     let (auditor, export) = (ward.alliance.kit_dir(&ward.alliance.auditor), ward.alliance.dir.join("export"));
     fs::write(&export, ward.export().await).unwrap();
     let mut verify = Command::new(env!("CARGO_BIN_EXE_wardround"));

@@ -33,6 +33,22 @@ fn a_false_proof_convicts_its_sender_and_the_round_is_saved_without_it() {
     assert_eq!((rig.round(), rig.version()), (1, 1));
 }
 
+/// The site has sent its words to two nodes. One has its true trailer, and the other gets a false one at the worst moment.
+#[test]
+fn a_false_trailer_for_an_upload_that_was_accepted_costs_no_round_and_no_other_site_its_receipt() {
+    for stage in [Stage::Upload, Stage::Confirm, Stage::Reports] {
+        let mut rig = Rig::at(Stage::Upload);
+        let conviction = false_proof(&rig, 0);
+        rig.accept(0..QUORUM);
+        rig.play_until(stage);
+        let outcome = rig.apply(Command::FalseProof { id: 1, conviction });
+        assert_eq!((rig.ledger.cursor().stage, rig.accepted()), (stage, QUORUM));
+        assert!(matches!(outcome, Outcome::Refused { reason: Refusal::Duplicate, .. }));
+        rig.play_until(Stage::Ended);
+        assert_eq!((rig.round(), rig.version()), (1, 1));
+    }
+}
+
 #[test]
 fn a_node_that_takes_a_sound_proof_for_false_or_damages_one_convicts_nobody() {
     let mut rig = Rig::at(Stage::Upload);
