@@ -2,8 +2,10 @@
 
 use wardround_fixtures::{CurrentStudy, admit, root, zeros};
 use wardround_identity::Role;
-use wardround_protocol::{Conviction, Event, Offence, Refusal, Standing};
+use wardround_ledger::{Command, Finding};
+use wardround_protocol::{Conviction, Event, FullAnswer, Offence, Refusal, Reply, Standing};
 
+use crate::lying_coordinator::{answer, ask};
 use crate::*;
 
 const NOISED: &str = "[privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 0.01\nuploads = 10";
@@ -156,6 +158,28 @@ fn a_site_that_hides_behind_neighbours_who_never_return_is_benched_after_two_rou
     alliance.save(3);
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (2, vec![]));
     assert_clean(&mut alliance);
+}
+
+/// A refused reply can be sent again and again, and verifying a proof takes up to a second. Here the proof is false, so a node
+/// that looked at it would convict the site.
+#[test]
+fn an_answer_that_can_be_refused_is_refused_before_its_proof_is_verified() {
+    let (mut alliance, counted) = after_a_flip();
+    let mut full = answer(ask(&mut alliance, counted[0], |_| ()));
+    let me = &alliance.hospitals[counted[0]].me;
+    let mut body = full.answer.body;
+    body.proof = [&body.proof[..body.proof.len() - 32], &[0; 32]].concat().into();
+    full.answer = me.key.sign(body);
+    let examine = |edges| {
+        let reply = Reply::Answer(FullAnswer { edges, ..full.clone() }.into());
+        alliance.ledger.examination(&me.name, &reply).unwrap().unwrap().run()
+    };
+    let mut other_edges = full.edges.body.clone();
+    other_edges.points[0].1 = other_edges.points[1].1;
+    let by_another = alliance.hospitals[counted[1]].me.key.sign(full.edges.body.clone());
+    assert_eq!(examine(me.key.sign(other_edges)).err(), Some(Refusal::Malformed));
+    assert_eq!(examine(by_another).err(), Some(Refusal::BadSignature));
+    assert!(matches!(examine(full.edges.clone()), Ok(Command::Examined { finding: Finding::Guilty(_), .. })));
 }
 
 #[test]

@@ -37,6 +37,24 @@ fn each_suspension_that_a_cheat_sits_out_is_twice_as_long_as_its_last() {
     assert_clean(&mut alliance);
 }
 
+/// Two cheats spoil a round each whenever they return, so two inquests are always open, and each gives all their neighbours
+/// a strike.
+#[test]
+fn silent_cheats_do_not_keep_their_honest_neighbours_benched() {
+    const CHEATS: [usize; 2] = [3, 4];
+    let study = format!("invite = 20\nquorum = 8\ncolluders = 2\n{ALL_NEIGHBOURS}");
+    let mut alliance = Alliance::with_model(20, &study, wardround_fixtures::zeros(100));
+    alliance.plot = Plot::new(CHEATS, Garbage::Noise, Defence::Silence);
+    // Their second suspensions last from version 16 to version 48.
+    let is_any_benched = [20, 14].map(|versions| {
+        alliance.save(versions);
+        assert_eq!(alliance.suspended(), CHEATS);
+        (0..20).any(|site| alliance.standing(site) == Standing::BenchedForStrikes)
+    });
+    assert_eq!(is_any_benched, [true, false]);
+    assert_clean(&mut alliance);
+}
+
 #[test]
 fn a_site_that_lost_its_state_is_invited_again_with_no_operator() {
     let (mut alliance, counted) = after_a_flip();

@@ -101,6 +101,7 @@ impl Examination<'_> {
         Ok(Command::Examined { study: self.question.study, round: self.question.round, finding })
     }
 
+    /// A site can send a refused reply again and again. So every refusal comes before the slow proof, which ends in a finding.
     fn judge_answer(
         &self,
         full: &FullAnswer,
@@ -112,13 +113,14 @@ impl Examination<'_> {
         let is_its_upload =
             uploaded.as_ref() == Some(&answer.words) && Digest::of(&answer.commitments) == *commitments;
         require(is_its_upload, Refusal::HashMismatch)?;
-        let judged = answer.judge().ok_or(Refusal::WrongContext)?;
-        let Some(proven) = judged.edges() else {
-            let offence = Offence::FalseAnswer(full.answer.clone().into());
-            return Ok(Finding::Guilty(vec![self.conviction(&self.sender, offence)]));
-        };
-        require(proven.iter().eq(full.edges.body.points.iter().map(|(_, point)| point)), Refusal::Malformed)?;
-        self.signed_by_sender(&full.edges).map(Finding::Answered)
+        let edges = self.signed_by_sender(&full.edges)?;
+        let stated = answer.case().stated_edges(&answer.proof).ok_or(Refusal::Malformed)?;
+        require(stated.iter().eq(edges.body.points.iter().map(|(_, point)| point)), Refusal::Malformed)?;
+        if answer.judge().ok_or(Refusal::WrongContext)?.edges().is_some() {
+            return Ok(Finding::Answered(edges));
+        }
+        let offence = Offence::FalseAnswer(full.answer.clone().into());
+        Ok(Finding::Guilty(vec![self.conviction(&self.sender, offence)]))
     }
 
     /// The two points differ, so a true disclosure convicts at least one end.

@@ -55,8 +55,17 @@ impl Inquests {
     }
 
     /// The sites whose answers rest on an edge that its other end has not confirmed, once for each inquest.
-    pub fn struck(&self) -> impl Iterator<Item = &Name> {
-        self.open.values().flat_map(Record::unconfirmed)
+    /// `version` is the newest.
+    ///
+    /// A strike lasts no longer than a first suspension. A silent cheat's debts grow without limit, and its honest neighbours
+    /// would otherwise be benched for as long.
+    pub fn struck(&self, version: u64) -> impl Iterator<Item = &Name> {
+        let is_recent = move |record: &&Record| {
+            record
+                .last_suspension()
+                .is_none_or(|since| version.saturating_sub(since) < FIRST_SUSPENSION_VERSIONS)
+        };
+        self.open.values().filter(is_recent).flat_map(Record::unconfirmed)
     }
 
     /// Lets go of the sites that are shut out or have sat out for long enough, and closes the inquests to which nothing is

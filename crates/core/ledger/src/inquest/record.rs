@@ -157,6 +157,11 @@ impl Record {
         self.respondents.iter().filter_map(of).collect()
     }
 
+    /// The version at which the latest of those was suspended.
+    pub fn last_suspension(&self) -> Option<u64> {
+        self.respondents.values().filter_map(|respondent| respondent.suspended_at).max()
+    }
+
     /// Whether no counted site was shut out or excused.
     pub fn has_all_its_sites(&self) -> bool {
         self.respondents.len() == self.seal.counted.indices_where(|&counted| counted).count()

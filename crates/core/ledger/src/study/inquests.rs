@@ -27,9 +27,9 @@ impl Study {
         counts(self.inquests.debtors())
     }
 
-    /// For each site, in how many open inquests its answer rests on an edge that the other end has not confirmed.
+    /// For each site, in how many recent inquests its answer rests on an edge that the other end has not confirmed.
     pub(crate) fn strikes(&self) -> BTreeMap<&Name, u32> {
-        counts(self.inquests.struck())
+        counts(self.inquests.struck(self.newest().step()))
     }
 
     /// The slow part of checking a site's reply, or `None` if it is not wanted any more.

@@ -82,10 +82,10 @@ impl Question {
 
     /// For a node or an auditor, who must have checked that the site signed `answer`.
     pub fn judge(&self, case: &Case, answer: &[u8]) -> Result<Judged, NotEvidence> {
-        let known = self.known_part(case).ok_or(NotEvidence)?;
-        if !answer.starts_with(&self.digest(case)) {
+        if !self.fits(case) || !answer.starts_with(&self.digest(case)) {
             return Err(NotEvidence);
         }
+        let known = self.known_part(case).ok_or(NotEvidence)?;
         Ok(Judged { edges: self.proven_edges(case, known, answer) })
     }
 
@@ -184,9 +184,6 @@ impl Question {
 
     /// `<q, G> - O - C_r`.
     fn known_part(&self, case: &Case) -> Option<Point> {
-        if !self.fits(case) {
-            return None;
-        }
         let mut points = decode_points(&[&case.opened.0[..], &self.commitments(case)].concat())?;
         if let [_, _, noise] = &mut points[..] {
             *noise = NoiseSigns { context: self.context, ring_index: case.ring_index }
@@ -216,6 +213,13 @@ impl Question {
     /// The blinding base is `J`, so a false row blinding, which leaves a multiple of `H` in `K`, cannot be hidden.
     fn shape(&self, neighbours: usize) -> Shape {
         Shape::new(Blinder::J, self.layout.columns(), 1, self.limit(neighbours))
+    }
+}
+
+impl Case<'_> {
+    /// The edges that an answer names, whether or not it holds.
+    pub fn stated_edges<'a>(&self, answer: &'a [u8]) -> Option<&'a [Edge]> {
+        Some(answer.get(ITEM_BYTES..ITEM_BYTES * (1 + self.counted_neighbours.len()))?.as_chunks().0)
     }
 }
 
