@@ -7,9 +7,12 @@ use wardround_identity::{
     Anchor, Digest, Membership, NodeAddress, Role, Root, Rotation, Signed, SigningKey, Time,
 };
 use wardround_ledger::{Command, Decision, Entry, Outcome, Rejection, Verdict};
+use wardround_model::{DType, Layout, Tensor};
+use wardround_plan::{Forecast, Size, Span};
 use wardround_protocol::release::formats;
 use wardround_protocol::{
-    Complaint, Confirm, Line, MAX_INVITED, NodeChange, Operation, Refusal, SiteMessage, Stage,
+    Complaint, Confirm, Line, MAX_AVERAGED_TENSORS, MAX_INVITED, NodeChange, Operation, Refusal, SiteMessage,
+    Stage, TooLarge, check_file_sizes,
 };
 use wardround_secagg::{HolderIndex, RingIndex};
 
@@ -243,4 +246,25 @@ fn an_inquest_into_the_largest_round_fits_in_the_log_although_no_audit_line_coul
     assert_eq!(Entry::new(START, command.clone()).check_limits(), Ok(()));
     // The replicated log takes commands of up to 16 MiB.
     assert!(wardround_identity::codec::encode(&command).len() < 14 << 20);
+}
+
+/// A leader would propose a longer entry for ever, from about the eighth version on.
+#[test]
+fn the_forecast_of_every_study_that_may_start_fits_in_the_log() {
+    let check = |tensors: usize| {
+        let tensors = (0..tensors).map(|index| Tensor::new(index.to_string(), [1], DType::F32));
+        check_file_sizes(1 << 20, &Layout::new(tensors.collect()), &Default::default())
+    };
+    let most = MAX_AVERAGED_TENSORS;
+    assert_eq!([check(most), check(most + 1)], [Ok(()), Err(TooLarge::Tensors(most + 1))]);
+
+    let span = Span { error: Size(u16::MAX), peak: Size(u16::MAX) };
+    let mut forecast = Forecast {
+        history: vec![vec![span; 8]; most],
+        idle_versions: vec![u8::MAX; most],
+        ..Default::default()
+    };
+    forecast.plan.tensors = vec![Some(span); most];
+    // The replicated log takes commands of up to 16 MiB.
+    assert!(wardround_identity::codec::encode(&Decision::Open(forecast)).len() < 14 << 20);
 }
