@@ -24,6 +24,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Adding and masking words without unpacking them](packed-words.md)
 - [Attacking the encoding](attacking-the-encoding.md)
 - [Attacking the proofs, the encoding and the chunk store](attacking-the-new-crates.md)
+- [Attacking the proven uploads](attacking-the-proven-uploads.md)
 - [Clipping a retry alike, whatever a forger reports](clip-mark.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
 - [Limits on one site's update](limits.md)
@@ -321,6 +322,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
+- [With noise, a site that chooses its rounds steers the model by more than its clip](bug-chosen-rounds.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [A study whose newest version has no sound copy waits, and `status` does not say why](bug-lost-model-unexplained.md)
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)

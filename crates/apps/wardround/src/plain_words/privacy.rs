@@ -41,7 +41,8 @@ pub fn describe(charter: &Charter, terms: &Privacy) -> String {
          it sends zeros. The coordinator still sees that this hospital takes part, and when it is online.\n\
          - The promise fails if more than {colluders} hospital(s) side with the coordinator, since they need add no noise.\n\
          - Each hospital proves that its update is within the clip. It commits to its noise before it could aim that, so a \
-         hospital that changes its agent can steer the model only as far as the largest honest update does.",
+         hospital that changes its agent can steer the model only as far as the largest honest update does. It gains \
+         somewhat more by dropping out of the rounds in which its noise would work against it.",
     )
 }
 

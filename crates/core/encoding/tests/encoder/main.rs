@@ -8,6 +8,7 @@ mod compact;
 mod differing;
 mod digits;
 mod hostile;
+mod odd_studies;
 mod plans;
 mod proven;
 mod secrecy;
