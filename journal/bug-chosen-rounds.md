@@ -20,8 +20,20 @@ With the patient as the unit, a site's update may be `max_samples` clips, beside
 
 **What we considered.** We built neither.
 
-- A site that pledges and does not upload could sit out some rounds. It would have to be about `σ` rounds each time, and honest dropouts would pay the same.
+- A site that pledges and does not upload could sit out some rounds. The table below works that out.
 - The rotation could come after the upload. But sites rotate their updates by it, and nobody else can, so they would have to upload again.
+
+Suppose that each such dropout costs a site `k` rounds. If it uploads unless its noise pushes back by more than `t` deviations, it gains `(Φ(t) + σ φ(t)) / (1 + k (1 − Φ(t)))` clips a round. These are its gains at the best `t`, by calculation.
+
+| `k` | `σ` = 1 | 1.9 | 5.3 | Rounds left to an honest site that drops out of one in ten |
+|---|---|---|---|---|
+| 0 | 1.08 | 1.36 | 2.65 | 100% |
+| 1 | 1.01 | 1.13 | 1.96 | 91% |
+| 2 | 1.00 | 1.04 | 1.63 | 83% |
+| 4 | 1.00 | 1.00 | 1.31 | 71% |
+| 8 | 1.00 | 1.00 | 1.07 | 56% |
+
+The rule is cheap only where the gain is small already. The gain is large in a small study, and that is where the quorum cannot spare a site for eight rounds.
 
 **The planned fix.** There is none. A larger quorum shares the noise among more sites, and `wardround roster list` shows how often each site was invited and counted.
 

@@ -1,4 +1,4 @@
-//! Size classes, which are the buckets of the size histograms.
+//! Size classes, one of which a site's size report names.
 
 use std::f64::consts::SQRT_2;
 
