@@ -97,8 +97,8 @@ impl Field for Lanes {
         unsafe {
             let mut sums = [_mm512_setzero_si512(); 10];
             unrolled!(i in [0 1 2 3 4] {
-                unrolled!(j in [4 3 2 1 0] { sums[i + j + 1] = _mm512_madd52hi_epu64(sums[i + j + 1], a[i], b[j]) });
-                unrolled!(j in [4 3 2 1 0] { sums[i + j] = _mm512_madd52lo_epu64(sums[i + j], a[i], b[j]) });
+                unrolled!(j in [4 3 2 1 0] { sums[i + j + 1] = in_order(_mm512_madd52hi_epu64(sums[i + j + 1], a[i], b[j])) });
+                unrolled!(j in [4 3 2 1 0] { sums[i + j] = in_order(_mm512_madd52lo_epu64(sums[i + j], a[i], b[j])) });
             });
             // 2^260 is 608 modulo p. The top sum is barely above 2^42, so 608 times it has no high half.
             let wrap = _mm512_set1_epi64(608);
@@ -107,7 +107,14 @@ impl Field for Lanes {
                 sums[k] = _mm512_madd52lo_epu64(sums[k], sums[k + 5], wrap);
                 sums[k + 1] = _mm512_madd52hi_epu64(sums[k + 1], sums[k + 5], wrap);
             });
-            Self([sums[0], sums[1], sums[2], sums[3], _mm512_madd52lo_epu64(sums[4], sums[9], wrap)])
+            sums[4] = _mm512_madd52lo_epu64(sums[4], sums[9], wrap);
+            Self([
+                in_order(sums[0]),
+                in_order(sums[1]),
+                in_order(sums[2]),
+                in_order(sums[3]),
+                in_order(sums[4]),
+            ])
         }
     }
 
@@ -138,6 +145,15 @@ impl Field for Lanes {
 #[target_feature(enable = "avx512f")]
 fn with_carry(limb: __m512i, lower: __m512i) -> __m512i {
     _mm512_add_epi64(limb, _mm512_srli_epi64::<52>(lower))
+}
+
+/// Keeps the compiler from moving what computes this value. Its own order leaves the multipliers idle more often.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn in_order(mut value: __m512i) -> __m512i {
+    // SAFETY: there is no instruction in it.
+    unsafe { std::arch::asm!("/* {0} */", inout(zmm_reg) value, options(nostack, preserves_flags, nomem)) };
+    value
 }
 
 #[inline]

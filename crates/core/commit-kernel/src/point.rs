@@ -27,9 +27,9 @@ impl<F: Field> Point<F> {
     pub fn add_entries(&mut self, entries: &[&Entry; MOST_LANES], negated: u8) {
         let [mut plus, mut minus, dxy] = F::load_entries(entries);
         F::swap(&mut plus, &mut minus, negated);
+        let c = F::mul(&self.t.factor(), &dxy);
         let a = F::mul(&self.y.sub(&self.x), &minus);
         let b = F::mul(&self.y.add(&self.x), &plus);
-        let c = F::mul(&self.t.factor(), &dxy);
         let (mut f, mut g) = (self.z.sub(&c), self.z.add(&c));
         F::swap(&mut f, &mut g, negated);
         self.finish(&a, &b, &f, &g);
@@ -56,10 +56,10 @@ impl<F: Field> Point<F> {
 
     #[inline(always)]
     fn finish(&mut self, a: &F, b: &F, f: &F::Factor, g: &F::Factor) {
+        self.z = F::mul(f, g);
         let (e, h) = (b.sub(a), b.add(a));
+        self.t = F::mul(&h, &e);
         self.x = F::mul(f, &e);
         self.y = F::mul(&h, g);
-        self.t = F::mul(&h, &e);
-        self.z = F::mul(f, g);
     }
 }
