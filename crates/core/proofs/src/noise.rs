@@ -93,11 +93,12 @@ impl ProvenNoise {
         let (engine, layout) = (Engine::fastest(), statement.layout());
         let limit = statement.noise_limit().ok_or(ProveError::OtherStatement)?;
         let blindings = random_scalars(layout.row_count(), rng);
-        let Committed { bytes: commitments, squares } =
+        let Committed { bytes: commitments, squares, bounds } =
             commit::Prepared::new(engine, layout, &[limit], rng).commit(noise, &blindings)?;
         let witness = Witness {
             rows: &Vec::from_iter(layout.rows()),
             values: noise,
+            bounds: &bounds,
             blindings: &blindings,
             unused: limit.checked_sub(squares[0]).ok_or(ProveError::OverLimit)?,
             limit_blinding: Scalar::ZERO,

@@ -98,7 +98,7 @@ impl Prover {
         let (statement, layout) = (&self.statement, self.statement.layout());
         let limits = own_limits(statement, class).ok_or(ProveError::OtherStatement)?;
         let blindings = blindings(statement, seeds, noise)?;
-        let Committed { bytes: mut commitments, squares } = self.commit.commit(values, &blindings)?;
+        let Committed { bytes: mut commitments, squares, bounds } = self.commit.commit(values, &blindings)?;
         let unused: Option<Vec<_>> =
             limits.iter().zip(squares).map(|(limit, squares)| limit.checked_sub(squares)).collect();
         let unused = unused.ok_or(ProveError::OverLimit)?;
@@ -117,7 +117,8 @@ impl Prover {
             proof: &[],
         };
         let report = report.map(|report| report.0).unwrap_or_default();
-        let secrets = Secrets { values, report: &report, blindings: &blindings, unused: &unused };
+        let secrets =
+            Secrets { values, bounds: &bounds, report: &report, blindings: &blindings, unused: &unused };
         let mut proof = noise.map(|noise| noise.proof.clone()).unwrap_or_default();
         proof.extend(self.proofs.write(&upload, &secrets, rng)?);
         Upload { proof: &proof, ..upload }.verify().map_err(|_| ProveError::Faulty)?;
@@ -140,6 +141,8 @@ pub(crate) struct Proofs {
 /// What opens an upload's commitments.
 pub(crate) struct Secrets<'a> {
     pub values: &'a dyn Rows,
+    /// The public bound on each row's magnitudes, or nothing.
+    pub bounds: &'a [u64],
     pub report: &'a [Scalar],
     pub blindings: &'a [Scalar],
     /// For each part, its limit less the sum of its weighted squares.
@@ -173,10 +176,11 @@ impl Proofs {
                 None => Scalar::ZERO,
             };
             let blindings = &secrets.blindings[rows.clone()];
+            let bounds = secrets.bounds.get(rows.clone()).unwrap_or_default();
             let rows = &Vec::from_iter(rows.clone().map(|row| layout.row(row)));
             prepared.prove(
                 &mut writer,
-                &Witness { rows, values: secrets.values, blindings, unused, limit_blinding },
+                &Witness { rows, values: secrets.values, bounds, blindings, unused, limit_blinding },
                 rng,
             )?;
         }

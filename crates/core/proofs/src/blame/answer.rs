@@ -150,6 +150,7 @@ impl Question {
         let witness = Witness {
             rows: &[Row { first_value: 0, weight: 1, ..self.row }],
             values: &*carries,
+            bounds: &[],
             blindings: &[blinding * inverse_power_of_two(bits)],
             unused: self.limit(neighbours.len()) - squares,
             limit_blinding: Scalar::ZERO,

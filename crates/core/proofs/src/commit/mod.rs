@@ -19,6 +19,7 @@ use zeroize::Zeroizing;
 
 use crate::group::{Blinder, Point, Scalar};
 use crate::layout::{Layout, Row};
+use crate::math::Narrow;
 use crate::rows::{Rows, Stopped, group, in_ranges, read_padded};
 
 /// Why a site has no proof to send. None of these is the doing of anyone else.
@@ -56,6 +57,8 @@ pub(crate) struct Committed {
     pub bytes: Vec<u8>,
     /// For each part, the sum of its weighted squares, or `u128::MAX` if that is less.
     pub squares: Vec<u128>,
+    /// For each row, the public bound that its magnitudes were found to keep.
+    pub bounds: Vec<u64>,
 }
 
 /// Rows that are committed together. The widest kernel has this many lanes.
@@ -142,7 +145,11 @@ impl Prepared {
         let squares = Vec::from_iter(ranges.iter().flat_map(|sums| &sums.squares).copied());
         let of_part =
             |rows: &Range<usize>| squares[rows.clone()].iter().copied().fold(0, u128::saturating_add);
-        Ok(Committed { bytes: bytes.concat(), squares: self.layout.parts().iter().map(of_part).collect() })
+        Ok(Committed {
+            bytes: bytes.concat(),
+            squares: self.layout.parts().iter().map(of_part).collect(),
+            bounds: self.bounds,
+        })
     }
 
     fn add_group(
@@ -179,6 +186,9 @@ impl Prepared {
 
 /// The sum of the squares, or `u128::MAX` if that is less. There is none if a magnitude is above `bound`.
 fn squares_within(values: &[i64], bound: u64) -> Option<u128> {
+    if bound <= Narrow::BOUND {
+        return Narrow::squares_within(values, bound);
+    }
     let (mut sum, mut overflowed, mut is_within) = (0u128, false, true);
     for magnitude in values.iter().map(|value| value.unsigned_abs()) {
         let (next, carry) = sum.overflowing_add(u128::from(magnitude) * u128::from(magnitude));

@@ -1,7 +1,9 @@
 //! Combinations of rows of integers under long random factors.
 
-use super::ones;
+use multiversion::multiversion;
+
 use super::wide::{PART_BITS, Wide};
+use super::{Narrow, ones};
 
 /// A public number in three parts, 43 bits apart, so that its products with integers add up without carries.
 #[derive(Clone, Copy, Default)]
@@ -59,6 +61,11 @@ impl Combination {
         }
     }
 
+    /// Adds the weighted rows, each times its factor.
+    pub fn add_narrow(&mut self, rows: &Narrow, factors: &[Factor]) {
+        add_narrow(&mut self.0, rows, factors);
+    }
+
     pub fn total(all: impl IntoIterator<Item = Self>) -> Vec<Wide> {
         let add = |mut total: Self, other: Self| {
             let pairs = total.0.as_flattened_mut().iter_mut().zip(other.0.as_flattened());
@@ -71,5 +78,31 @@ impl Combination {
     /// Returns the sum, and starts again from zero.
     pub fn take(&mut self) -> Vec<Wide> {
         self.0.iter_mut().map(|sums| Wide::from_parts(std::mem::take(sums))).collect()
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn add_narrow(sums: &mut [[i128; 3]], narrow: &Narrow, factors: &[Factor]) {
+    /// A part of a factor has at most twice so many bits.
+    const HALF_BITS: u32 = 25;
+    /// Columns whose sums are made together. It divides the length of every row.
+    const TILE: usize = 128;
+    let (rows, weight) = (narrow.rows(), i128::from(narrow.weight));
+    for (tile, sums) in sums.as_chunks_mut::<TILE>().0.iter_mut().enumerate() {
+        for part in 0..3 {
+            let (mut low, mut high) = ([0i64; TILE], [0i64; TILE]);
+            for (row, factor) in rows.iter().zip(factors) {
+                let halves = [factor.0[part] & ((1 << HALF_BITS) - 1), factor.0[part] >> HALF_BITS];
+                let halves = halves.map(|half| i64::from(half as i32));
+                for (column, &value) in row.as_chunks::<TILE>().0[tile].iter().enumerate() {
+                    low[column] = low[column].wrapping_add(i64::from(value) * halves[0]);
+                    high[column] = high[column].wrapping_add(i64::from(value) * halves[1]);
+                }
+            }
+            for (sums, (low, high)) in sums.iter_mut().zip(low.into_iter().zip(high)) {
+                let sum = i128::from(low) + (i128::from(high) << HALF_BITS);
+                sums[part] = sums[part].wrapping_add(sum.wrapping_mul(weight));
+            }
+        }
     }
 }

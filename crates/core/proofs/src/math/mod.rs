@@ -3,10 +3,12 @@
 //! Integer sums wrap and do not panic, because a faulty source may give values beyond their limit. The proof then fails.
 
 mod combination;
+mod narrow;
 mod projection;
 mod wide;
 
 pub(crate) use combination::{Combination, Factor};
+pub(crate) use narrow::Narrow;
 pub(crate) use projection::Projector;
 pub(crate) use wide::{Wide, dot, fold};
 

@@ -5,20 +5,27 @@
 
 use multiversion::multiversion;
 
-use super::TESTS;
+use super::{Narrow, TESTS, ones};
 
-/// Rows that are projected together, one in each vector lane.
-const LANES: usize = 8;
+/// Columns of this many integers are added together, one in each vector lane.
+const LANES: usize = Narrow::ROWS;
 
-/// One column of those rows: the low 32 bits of each value, and then the rest of each. So no sum overflows.
+/// One column of narrow rows. Half as many other rows take the same room, as their low 32 bits less 2^31, and the rest.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-struct Column([i64; 2 * LANES]);
+struct Column([i32; LANES]);
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket([i64; LANES]);
 
 /// The matrix `R`, with scratch space.
+#[derive(Clone)]
 pub(crate) struct Projector {
     /// The first byte of every column, then the second of every column, and so on.
     bytes: Vec<u8>,
+    /// How many columns are in each sum.
+    counts: [i128; TESTS],
     columns: Vec<Column>,
 }
 
@@ -26,51 +33,70 @@ impl Projector {
     /// Bit `b` of `matrix[j]` says whether column `j` is in sum `b`.
     pub fn new(matrix: &[u128]) -> Self {
         let bytes = (0..TESTS / 8).flat_map(|byte| matrix.iter().map(move |bits| bits.to_le_bytes()[byte]));
-        Self { bytes: bytes.collect(), columns: vec![Column::default(); matrix.len()] }
+        let mut counts = [0; TESTS];
+        matrix.iter().flat_map(|&bits| ones(bits)).for_each(|test| counts[test] += 1);
+        Self { bytes: bytes.collect(), counts, columns: vec![Column::default(); matrix.len()] }
     }
 
     /// `row Rᵀ` for each of some whole rows.
     pub fn project(&mut self, rows: &[i64]) -> Vec<[i128; TESTS]> {
-        let mut sums = vec![[0; TESTS]; rows.len() / self.columns.len()];
-        for (rows, sums) in rows.chunks(LANES * self.columns.len()).zip(sums.chunks_mut(LANES)) {
-            project_lanes(&self.bytes, &mut self.columns, rows, sums);
+        let (len, mut all) = (self.columns.len(), Vec::new());
+        for rows in rows.chunks(LANES / 2 * len) {
+            let mut lanes = [&rows[..len]; LANES / 2];
+            lanes.iter_mut().zip(rows.chunks_exact(len)).for_each(|(lane, row)| *lane = row);
+            for (index, column) in self.columns.iter_mut().enumerate() {
+                for (halves, row) in column.0.as_chunks_mut().0.iter_mut().zip(lanes) {
+                    *halves = [row[index] as i32 ^ i32::MIN, (row[index] >> 32) as i32];
+                }
+            }
+            let sums = project_columns(&self.bytes, &self.columns);
+            let joined = |row: usize| {
+                std::array::from_fn(|test| {
+                    let [low, high] = sums[test].0.as_chunks().0[row].map(i128::from);
+                    low + (self.counts[test] << 31) + (high << 32)
+                })
+            };
+            all.extend((0..rows.len() / len).map(joined));
         }
-        sums
+        all
+    }
+
+    /// The same for each weighted row.
+    pub fn project_narrow(&mut self, narrow: &Narrow) -> Vec<[i128; TESTS]> {
+        let rows = narrow.rows().map(|row| &row[..self.columns.len()]);
+        for (index, column) in self.columns.iter_mut().enumerate() {
+            column.0.iter_mut().zip(rows).for_each(|(lane, row)| *lane = row[index]);
+        }
+        let (sums, weight) = (project_columns(&self.bytes, &self.columns), i128::from(narrow.weight));
+        (0..LANES).map(|row| sums.map(|sum| i128::from(sum.0[row]) * weight)).collect()
     }
 }
 
-impl Column {
+impl Bucket {
     #[inline(always)]
-    fn add(&mut self, other: &Self) {
-        self.0.iter_mut().zip(&other.0).for_each(|(sum, &value)| *sum = sum.wrapping_add(value));
+    fn add(&mut self, other: &[impl Copy + Into<i64>; LANES]) {
+        self.0.iter_mut().zip(other).for_each(|(sum, &value)| *sum = sum.wrapping_add(value.into()));
     }
 }
 
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn project_lanes(bytes: &[u8], columns: &mut [Column], rows: &[i64], sums: &mut [[i128; TESTS]]) {
-    let mut lanes = [&rows[..columns.len()]; LANES];
-    lanes.iter_mut().zip(rows.chunks_exact(columns.len())).for_each(|(lane, row)| *lane = row);
-    for (index, column) in columns.iter_mut().enumerate() {
-        for (lane, row) in lanes.iter().enumerate() {
-            (column.0[lane], column.0[LANES + lane]) = (row[index] & 0xffff_ffff, row[index] >> 32);
-        }
-    }
-    for (byte, bytes) in bytes.chunks(columns.len()).enumerate() {
-        let mut buckets = [Column::default(); 256];
-        for (&byte, column) in bytes.iter().zip(&*columns) {
-            buckets[usize::from(byte)].add(column);
+fn project_columns(bytes: &[u8], columns: &[Column]) -> [Bucket; TESTS] {
+    let mut sums = [Bucket::default(); TESTS];
+    for (bytes, sums) in bytes.chunks(columns.len()).zip(sums.as_chunks_mut::<8>().0) {
+        let mut buckets = [Bucket::default(); 256];
+        for (&byte, column) in bytes.iter().zip(columns) {
+            buckets[usize::from(byte)].add(&column.0);
         }
         // The upper half of the buckets have the top bit set. Adding them to the lower half then drops that bit.
         for bit in (0..8).rev() {
             let (lower, upper) = buckets[..2 << bit].split_at_mut(1 << bit);
-            let mut sum = Column::default();
+            let mut sum = Bucket::default();
             for (lower, upper) in lower.iter_mut().zip(&*upper) {
-                lower.add(upper);
-                sum.add(upper);
+                lower.add(&upper.0);
+                sum.add(&upper.0);
             }
-            for (lane, sums) in sums.iter_mut().enumerate() {
-                sums[8 * byte + bit] = i128::from(sum.0[lane]) + (i128::from(sum.0[LANES + lane]) << 32);
-            }
+            sums[bit] = sum;
         }
     }
+    sums
 }

@@ -3,7 +3,7 @@
 //! A scalar takes 32 bytes, so the first folds of a large upload are too large to keep. Their rows are computed again
 //! from the integers when the next fold needs them.
 
-use super::matrix::Matrix;
+use super::matrix::{self, Block, Matrix};
 use super::pairs;
 use crate::group::Scalar;
 use crate::math::{Combination, Factor, Wide, dot, fold};
@@ -24,7 +24,7 @@ pub(super) struct Folding<'a> {
 
 /// What one thread needs to fold rows of integers.
 struct Scratch {
-    integers: Vec<i64>,
+    integers: matrix::Scratch,
     folded: Combination,
     u: Option<Combination>,
 }
@@ -103,11 +103,15 @@ impl<'a> Folding<'a> {
             _ if folds > 1 => Ok(fold(&self.group(folds - 1, index, e.len(), scratch)?, e)),
             _ => {
                 let scratch = scratch.get_or_insert_with(|| self.scratch());
-                self.matrix.read(sources.clone(), &mut scratch.integers)?;
+                let block = self.matrix.read(sources.clone(), &mut scratch.integers)?;
+                let add = |sum: &mut Combination, factors: &[Factor]| match block {
+                    Block::Wide(rows) => sum.add(rows, factors),
+                    Block::Narrow(rows) => sum.add_narrow(rows, factors),
+                };
                 if let Some(u) = &mut scratch.u {
-                    u.add(&scratch.integers, &self.u_factors[sources]);
+                    add(u, &self.u_factors[sources]);
                 }
-                scratch.folded.add(&scratch.integers, &Factor::all(e));
+                add(&mut scratch.folded, &Factor::all(e));
                 Ok(scratch.folded.take())
             }
         }
@@ -115,6 +119,6 @@ impl<'a> Folding<'a> {
 
     fn scratch(&self) -> Scratch {
         let zeros = || Combination::new(self.matrix.shape.columns);
-        Scratch { integers: Vec::new(), folded: zeros(), u: (self.challenges.len() == 1).then(zeros) }
+        Scratch { integers: Default::default(), folded: zeros(), u: (self.challenges.len() == 1).then(zeros) }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{SLACK, Shape, pairs};
 use crate::group::Scalar;
 use crate::layout::Row;
-use crate::math::{Projector, TESTS, Wide, ones};
+use crate::math::{Narrow, Projector, TESTS, Wide, ones};
 use crate::rows::{Rows, Stopped, group, in_ranges, read_padded};
 
 /// The rows times their weights, and then the row of slack. It is read from its source again for every pass.
@@ -13,17 +13,52 @@ pub(super) struct Matrix<'a> {
     pub shape: &'a Shape,
     pub rows: &'a [Row],
     pub values: &'a dyn Rows,
+    /// The largest magnitude in each row, as far as that is known.
+    pub bounds: &'a [u64],
     pub slack: [u64; SLACK],
 }
 
 /// Rows that the second pass reads together. No group of the first fold lies across two such blocks.
-const BLOCK: usize = 16;
+const BLOCK: usize = Narrow::ROWS;
 /// Columns whose products are taken together, so that a block's stay in a core's own cache.
 const TILE: usize = 1024;
 
+/// Room for some rows.
+#[derive(Default)]
+pub(super) struct Scratch {
+    wide: Vec<i64>,
+    narrow: Option<Narrow>,
+}
+
+pub(super) enum Block<'a> {
+    /// The rows times their weights, one after the other.
+    Wide(&'a [i64]),
+    /// One whole group of the first fold.
+    Narrow(&'a Narrow),
+}
+
 impl Matrix<'_> {
-    /// Makes `scratch` hold these rows.
-    pub fn read(&self, rows: Range<usize>, scratch: &mut Vec<i64>) -> Result<(), Stopped> {
+    /// Which form the rows take follows from public facts alone.
+    pub fn read<'a>(&self, rows: Range<usize>, scratch: &'a mut Scratch) -> Result<Block<'a>, Stopped> {
+        let is_narrow = |row: usize| {
+            self.bounds.get(row).is_some_and(|&bound| bound <= Narrow::BOUND)
+                && self.rows[row].weight == self.rows[rows.start].weight
+        };
+        if rows.len() != Narrow::ROWS || self.shape.arities[0] != Narrow::ROWS || !rows.clone().all(is_narrow)
+        {
+            return self.read_wide(rows, &mut scratch.wide).map(|()| Block::Wide(&scratch.wide));
+        }
+        let narrow = scratch.narrow.get_or_insert_with(|| Narrow::new(self.shape.columns));
+        narrow.weight = self.rows[rows.start].weight;
+        scratch.wide.resize(self.shape.columns, 0);
+        for (index, row) in self.rows[rows].iter().enumerate() {
+            read_padded(self.values, row, &mut scratch.wide)?;
+            narrow.set(index, &scratch.wide);
+        }
+        Ok(Block::Narrow(narrow))
+    }
+
+    fn read_wide(&self, rows: Range<usize>, scratch: &mut Vec<i64>) -> Result<(), Stopped> {
         scratch.resize(rows.len() * self.shape.columns, 0);
         for (index, padded) in rows.zip(scratch.chunks_mut(self.shape.columns)) {
             if let Some(row) = self.rows.get(index) {
@@ -41,18 +76,29 @@ impl Matrix<'_> {
     pub fn project(&self, s: &[u128], r: &[u128]) -> Result<(Vec<i128>, Vec<Scalar>), Stopped> {
         let Shape { columns, height, tests, .. } = *self.shape;
         let arity = self.shape.arities[0];
+        let projector = Projector::new(r);
         let zeros = || (vec![0; tests * TESTS], vec![0; pairs(arity).count()]);
         let ranges: Result<Vec<_>, _> = in_ranges(height.div_ceil(BLOCK), BLOCK * columns, |blocks| {
-            let (mut projector, mut scratch) = (Projector::new(r), Vec::new());
+            let (mut projector, mut scratch) = (projector.clone(), Scratch::default());
             let (mut projection, mut products) = zeros();
             for rows in blocks.map(|index| group(index, BLOCK, height)) {
-                self.read(rows.clone(), &mut scratch)?;
-                for (sums, &bits) in projector.project(&scratch).iter().zip(&s[rows]) {
+                let sums = match self.read(rows.clone(), &mut scratch)? {
+                    Block::Wide(wide) => {
+                        wide.chunks(arity * columns)
+                            .for_each(|rows| add_products(&mut products, rows, arity, columns));
+                        projector.project(wide)
+                    }
+                    Block::Narrow(narrow) => {
+                        add_to(
+                            &mut products,
+                            &Vec::from_iter(pairs(arity).map(|(a, b)| narrow.product(a, b))),
+                        );
+                        projector.project_narrow(narrow)
+                    }
+                };
+                for (sums, &bits) in sums.iter().zip(&s[rows]) {
                     ones(bits).for_each(|test| add_to(&mut projection[test * TESTS..], sums));
                 }
-                scratch
-                    .chunks(arity * columns)
-                    .for_each(|rows| add_products(&mut products, rows, arity, columns));
             }
             Ok((projection, products))
         });

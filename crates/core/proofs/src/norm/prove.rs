@@ -30,6 +30,8 @@ pub(crate) struct Prepared {
 pub(crate) struct Witness<'a> {
     pub rows: &'a [Row],
     pub values: &'a dyn Rows,
+    /// The public bound on each row's magnitudes, which only saves time. It may be empty.
+    pub bounds: &'a [u64],
     /// One for each of `rows`.
     pub blindings: &'a [Scalar],
     /// The limit, less the sum of the weighted squares.
@@ -90,8 +92,13 @@ impl Prepared {
         let Self { engine, ref shape, slack, mut pad, products: product_blindings, opening } = self;
 
         // Step 1 fills the norm.
-        let matrix =
-            Matrix { shape, rows: witness.rows, values: witness.values, slack: roots(witness.unused) };
+        let matrix = Matrix {
+            shape,
+            rows: witness.rows,
+            values: witness.values,
+            bounds: witness.bounds,
+            slack: roots(witness.unused),
+        };
         let slack_blinding = writer.hidden(secret_sum(&matrix.slack.map(Scalar::from)), slack);
         let weighted = witness
             .rows

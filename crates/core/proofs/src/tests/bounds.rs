@@ -165,6 +165,7 @@ fn a_proof_about_other_values_or_another_report_than_the_committed_ones_is_refus
         let blindings = Seeds::blindings(&[seeds(0)], statement.layout(), 0..3);
         let secrets = Secrets {
             values: &vec![1; 200],
+            bounds: &[],
             report: &[Scalar::ZERO, Scalar::ONE],
             blindings: &blindings,
             unused: &[0],
@@ -208,8 +209,14 @@ fn a_site_cannot_prove_its_norm_against_a_larger_limit_than_its_class_has() {
             &blindings[1],
         );
         let rows = &[statement.layout().row(0)];
-        let witness =
-            Witness { rows, values: &values, blindings: &blindings, unused: claimed - 100, limit_blinding };
+        let witness = Witness {
+            rows,
+            values: &values,
+            bounds: &[],
+            blindings: &blindings,
+            unused: claimed - 100,
+            limit_blinding,
+        };
         norm::Prepared::new(engine, statement.shape(0, 100), rng).prove(&mut writer, &witness, rng).unwrap();
         proven.proof = writer.finish();
         assert_eq!(verdict(&statement, &proven), expected);
@@ -314,6 +321,7 @@ fn a_prover_that_keeps_no_large_fold_makes_the_same_proof() {
         let witness = Witness {
             rows: &rows,
             values: &values,
+            bounds: &[],
             blindings: &blindings,
             unused: 12345,
             limit_blinding: Scalar::ZERO,
@@ -325,4 +333,28 @@ fn a_prover_that_keeps_no_large_fold_makes_the_same_proof() {
         writer.finish()
     };
     assert!([0, 1024, 4096].into_iter().all(|most_kept| proof(most_kept) == proof(usize::MAX)));
+}
+
+#[test]
+fn a_prover_that_knows_which_rows_are_narrow_makes_the_same_proof() {
+    let statement = public(&[run(70_000, 20, 3), run(70_000, 20, 5)], 1 << 60);
+    let (rows, values) = (Vec::from_iter(statement.layout().rows()), values(140_000, 1000, 1));
+    let blindings = vec![Scalar::ONE; rows.len()];
+    let proof = |bounds: &[u64]| {
+        let (mut writer, rng) = (Writer::new(blake3::Hasher::new()), &mut rng(1));
+        let witness = Witness {
+            rows: &rows,
+            values: &values,
+            bounds,
+            blindings: &blindings,
+            unused: 7,
+            limit_blinding: Scalar::ZERO,
+        };
+        norm::Prepared::new(Engine::fastest(), statement.shape(0, 1 << 60), rng)
+            .prove(&mut writer, &witness, rng)
+            .unwrap();
+        writer.finish()
+    };
+    assert_eq!(statement.shape(0, 1 << 60).arities[0], 16);
+    assert!(proof(&vec![1000; rows.len()]) == proof(&[]));
 }

@@ -24,8 +24,13 @@ pub fn forge(statement: &Statement, values: &[i64], report: &[i64], unused: &[u1
     let all = Vec::from_iter(values.iter().chain(report).map(|&value| scalar(value.into())));
     let commit_row = |row: Row| commit(&all[row.first_value as usize..][..row.len], &blindings[row.index]);
     let mut proven = Proven { commitments: layout.rows().flat_map(commit_row).collect(), proof: Vec::new() };
-    let secrets =
-        Secrets { values: &values.to_vec(), report: &all[values.len()..], blindings: &blindings, unused };
+    let secrets = Secrets {
+        values: &values.to_vec(),
+        bounds: &[],
+        report: &all[values.len()..],
+        blindings: &blindings,
+        unused,
+    };
     proven.proof = Proofs::new(Engine::fastest(), statement, rng)
         .write(&upload(statement, 0, &proven), &secrets, rng)
         .unwrap();

@@ -5,8 +5,8 @@ use rand::RngExt;
 use super::cheat::scalar;
 use super::round::rng;
 use crate::group::{Scalar, random_scalars};
-use crate::math::{Combination, Factor, Projector, Wide, dot, fold};
-use crate::norm::roots;
+use crate::math::{Combination, Factor, Narrow, Projector, Wide, dot, fold};
+use crate::norm::{pairs, roots};
 use crate::{Layout, MAX_LIMIT};
 
 #[test]
@@ -51,6 +51,41 @@ fn a_projection_adds_the_columns_that_its_matrix_selects() {
         Projector::new(&matrix).project(&rows),
         Vec::<[i128; 128]>::from_iter(rows.chunks(512).map(plain))
     );
+}
+
+#[test]
+fn narrow_rows_give_what_their_weighted_integers_do() {
+    const COLUMNS: usize = 256;
+    let (mut dice, bound) = (rng(1), Narrow::BOUND as i64);
+    let random = Vec::from_iter((0..Narrow::ROWS * COLUMNS).map(|_| dice.random_range(-bound..=bound)));
+    let matrix = Vec::from_iter((0..COLUMNS).map(|_| dice.random::<u128>()));
+    let largest = Factor::selected(&[u128::MAX; Narrow::ROWS], &[u128::MAX; 128]);
+    let factors = [largest, Factor::all(&matrix[..Narrow::ROWS])];
+    for rows in [vec![bound; random.len()], vec![-bound; random.len()], random] {
+        let (mut narrow, weight) = (Narrow::new(COLUMNS), (1 << 27) - 3);
+        narrow.weight = weight as u64;
+        rows.chunks(COLUMNS).enumerate().for_each(|(index, row)| narrow.set(index, row));
+        let weighted = Vec::from_iter(rows.iter().map(|value| value * weight));
+
+        assert_eq!(
+            Projector::new(&matrix).project_narrow(&narrow),
+            Projector::new(&matrix).project(&weighted)
+        );
+        let product = |rows: &[i64], a: usize, b: usize| -> i128 {
+            (0..COLUMNS).map(|j| i128::from(rows[a * COLUMNS + j]) * i128::from(rows[b * COLUMNS + j])).sum()
+        };
+        assert!(pairs(Narrow::ROWS).all(|(a, b)| narrow.product(a, b) == product(&weighted, a, b)));
+        let largest = rows[..COLUMNS].iter().map(|value| value.unsigned_abs()).max().unwrap();
+        let squares = [largest, largest - 1].map(|bound| Narrow::squares_within(&rows[..COLUMNS], bound));
+        assert_eq!(squares, [Some(product(&rows, 0, 0) as u128), None]);
+        for factors in &factors {
+            let (mut fast, mut plain) = (Combination::new(COLUMNS), Combination::new(COLUMNS));
+            fast.add_narrow(&narrow, factors);
+            plain.add(&weighted, factors);
+            assert!(fast.take().into_iter().map(Wide::scalar).eq(plain.take().into_iter().map(Wide::scalar)));
+        }
+    }
+    assert_eq!(Narrow::squares_within(&[1 << 32], Narrow::BOUND), None);
 }
 
 #[test]

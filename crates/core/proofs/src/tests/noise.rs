@@ -118,6 +118,7 @@ fn the_update_and_the_noise_are_each_held_to_their_own_bound() {
         let witness = Witness {
             rows: &rows,
             values,
+            bounds: &[],
             blindings: &zeros,
             unused: unused(limit, noise),
             limit_blinding: zeros[0],
@@ -128,8 +129,13 @@ fn the_update_and_the_noise_are_each_held_to_their_own_bound() {
         let mut proven =
             Proven { commitments: [commit_all(update), commit_all(noise)].concat(), proof: writer.finish() };
         let values = &vec![update; COUNT as usize];
-        let secrets =
-            Secrets { values, report: &[], blindings: &zeros, unused: &[unused(UPDATE_LIMIT, update)] };
+        let secrets = Secrets {
+            values,
+            bounds: &[],
+            report: &[],
+            blindings: &zeros,
+            unused: &[unused(UPDATE_LIMIT, update)],
+        };
         let proof = Proofs::new(engine, &statement, rng)
             .write(&upload(&statement, 0, &proven), &secrets, rng)
             .unwrap();
