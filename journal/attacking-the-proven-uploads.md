@@ -52,6 +52,7 @@ A hostile site needs tensors that no honest site moves, so declaring those froze
 | Forged metrics with valid heads, extreme counts and the most cells | 20,060 sums. None panicked, and the slowest took 73 ms. |
 | Values in a row's padding, fractions under a weight, further digits, false row blindings, and a wrap at the safe width | By reading. Each is bounded by the proof, or fails the sum in a row that has a culprit. |
 | Resumed, absorbed and copied uploads, replies out of order or for another site, escaping a debt by renewing, and overflowing a float16 weight | By reading, beside the existing tests |
+| The sign that each row of a site's noise gets | By reading. The prover, the sum and blame all use the same public sign, which keeps the norm and leaves honest noise as it is. Colluders can still line their noise up by dropping out. |
 
 Half-precision and tied tensors were only read, and not played.
 
