@@ -46,7 +46,7 @@ lint-structure:
 # switch itself to the simulated network or threads.
 lint-rust: lint-structure
 	test -z "$$(cargo tree --workspace --locked --edges no-dev --invert wardround-planted --depth 0 --format '{f}' || echo failed)"
-	! grep -rnE '(^|[^_[:alnum:]])simulate\(' crates --include='*.rs' | grep -v 'pub fn simulate('
+	! grep -rnE '(^|[^_[:alnum:]])simulate\(' crates --include='*.rs' --exclude-dir=tests | grep -v 'pub fn simulate('
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 

@@ -45,7 +45,7 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     file.finish()
 }
 
-/// Like [`write`], for a file that is too long to hold in memory. If it is dropped, the path stays as it was.
+/// Like [`write()`], for a file that is too long to hold in memory. If it is dropped, the path stays as it was.
 pub struct NewFile {
     path: PathBuf,
     draft: NamedTempFile,
