@@ -160,7 +160,7 @@ impl Model {
         Self::parse(parts.concat()).expect("the tensors are those of a file that was parsed before")
     }
 
-    /// Gives each [tied](ties) tensor in `file`, which is laid out as this one, the values of its source.
+    /// Gives each [tied](crate::ties) tensor in `file`, which is laid out as this one, the values of its source.
     pub(crate) fn copy_tied_tensors(&self, file: &mut [u8]) {
         for (copy, source) in self.layout.ties() {
             file.copy_within(self.ranges[source].clone(), self.ranges[copy].start);

@@ -146,7 +146,7 @@ impl Files {
         &self.0.cache
     }
 
-    /// A file that this round has made. Only [`Bug::ModelServedBeforeSaved`] uses it.
+    /// A file that this round has made. Only the planted bug `ModelServedBeforeSaved` uses it.
     pub fn draft(&self, round: RoundId) -> Option<Bytes> {
         let hash = self.0.index.lock().promised.iter().find(|(_, made_in)| *made_in == round)?.0;
         self.0.cache.get(hash)

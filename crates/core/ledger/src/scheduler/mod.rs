@@ -98,7 +98,7 @@ impl Scheduler {
         })
     }
 
-    /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Study::unmasking`].
+    /// The next step to propose, if it is time for one. Unmasking is not among them: see [`crate::Unmasking`].
     pub fn decide(&mut self, study: &Study, roster: &Roster, liveness: &Liveness) -> Option<Command> {
         let gap = self.last_look.replace(liveness.now).map(|last| liveness.now.saturating_sub(last));
         // A gap far longer than any that was asked for means that the leader was frozen, which counts against nobody.
