@@ -39,4 +39,4 @@ pub use noised::NoisedEncoding;
 pub use opening::{Accepted, Array, Decoded, Exposure, Opening, Repeat, Review};
 pub use placement::{bytes_of, width_of, words_of};
 pub use scan::Trained;
-pub use upload::{Clipped, Contribution, MARK_WIDTH, Upload};
+pub use upload::{Clipped, Contribution, MARK_WIDTH, Measured, Upload};

@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use wardround_encoding::{Clipped, Contribution, Encoding, MARK_WIDTH, UpdateError};
+use wardround_encoding::{Clipped, Contribution, Encoding, MARK_WIDTH, Measured, UpdateError};
 use wardround_identity::{Digest, Name};
 use wardround_model::{Model, Reporter, Trained, Update};
 use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
@@ -64,7 +64,7 @@ pub(super) enum Work {
 }
 
 pub(super) enum Integers {
-    Planned(PlannedUpdate),
+    Planned(PlannedUpdate, Box<Measured>),
     Noised(Noised<Noise, Rounded>),
 }
 
@@ -112,10 +112,14 @@ impl MaskJob {
         let masked = match work {
             Work::Planned { update, reporter, mark_key } => {
                 let metrics = metric_row(&reporter.words(update.trained.evaluation.as_ref()));
-                let masked = update.encode(&body.format).map(|upload| {
-                    (body.words(&upload, &upload.marks(&mark_key), &metrics), upload.clipped())
+                let (encoding, contribution) = update.under(&body.format);
+                let masked = encoding.encode(contribution).map(|upload| {
+                    let words = body.words(&upload, &upload.marks(&mark_key), &metrics);
+                    (words, upload.clipped(), upload.into_measured())
                 });
-                masked.map(|(words, clipped)| (words, clipped, Integers::Planned(update)))
+                masked.map(|(words, clipped, measured)| {
+                    (words, clipped, Integers::Planned(update, measured.into()))
+                })
             }
             Work::Rounded(noised) => {
                 let words = body.words(&noised, &Words::zeros(MARK_WIDTH, 0), &metric_row(&[]));
@@ -131,13 +135,10 @@ impl MaskJob {
 }
 
 impl PlannedUpdate {
-    pub fn encode<'a>(
-        &'a self,
-        format: &'a UploadFormat,
-    ) -> Result<wardround_encoding::Upload<'a>, UpdateError> {
-        let encoding: &Encoding = format.planned().expect("an update without noise has a plan");
+    pub fn under<'a>(&'a self, format: &'a UploadFormat) -> (&'a Encoding, Contribution<'a>) {
+        let encoding = format.planned().expect("an update without noise has a plan");
         let trained = wardround_encoding::Trained { update: &self.trained.update, base: &self.base };
-        encoding.encode(Contribution { trained, sums: &[], weight: self.weight, seed: self.seed })
+        (encoding, Contribution { trained, sums: &[], weight: self.weight, seed: self.seed })
     }
 }
 

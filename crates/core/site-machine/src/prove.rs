@@ -58,14 +58,14 @@ impl ProveJob {
     pub(crate) fn prove(self, rng: &mut impl CryptoRng) -> Proven {
         let Self { round, prover, witness: Witness { body, integers }, wanted } = self;
         let result = match integers {
-            Integers::Planned(update) => {
-                update.encode(&body.format).map_err(|_| ProveError::Faulty).and_then(|upload| {
-                    let while_wanted = |row: &Row, values: &mut [i64]| match wanted.strong_count() {
-                        0 => Err(Stopped),
-                        _ => upload.read(row, values),
-                    };
-                    prover.prove(&body.seeds(), Some(upload.class().into()), &while_wanted, rng)
-                })
+            Integers::Planned(update, measured) => {
+                let (encoding, contribution) = update.under(&body.format);
+                let upload = encoding.resume(contribution, *measured);
+                let while_wanted = |row: &Row, values: &mut [i64]| match wanted.strong_count() {
+                    0 => Err(Stopped),
+                    _ => upload.read(row, values),
+                };
+                prover.prove(&body.seeds(), Some(upload.class().into()), &while_wanted, rng)
             }
             Integers::Noised(noised) => prover.prove_noised(&body.seeds(), &noised, rng),
         };

@@ -38,6 +38,11 @@ pub struct Contribution<'a> {
 pub struct Upload<'a> {
     encoding: &'a Encoding,
     contribution: Contribution<'a>,
+    measured: Measured,
+}
+
+/// All that [`Encoding::encode`] learned by reading an update. It borrows nothing, and is as secret as the update.
+pub struct Measured {
     tensors: Vec<Prepared>,
     /// The words of the format noise, with a row for each tensor.
     noise_words: Stream,
@@ -115,7 +120,12 @@ impl Encoding {
             Prepared { noise, scale, forced: (scale > 0.0 && is_below_unit).then_some(nearest) }
         };
         let tensors = noises.into_iter().enumerate().map(prepare).collect();
-        Ok(Upload { encoding: self, contribution, tensors, noise_words, rounding_words, class, clipped })
+        Ok(self.resume(contribution, Measured { tensors, noise_words, rounding_words, class, clipped }))
+    }
+
+    /// The upload that this encoding made of this very contribution before, without reading the update again.
+    pub fn resume<'a>(&'a self, contribution: Contribution<'a>, measured: Measured) -> Upload<'a> {
+        Upload { encoding: self, contribution, measured }
     }
 
     /// The noise and the rounding must be secret, or a coordinator could take them off again. So their keys are hashes of
@@ -181,13 +191,18 @@ impl Encoding {
 }
 
 impl Upload<'_> {
+    /// What [`Encoding::resume`] needs.
+    pub fn into_measured(self) -> Measured {
+        self.measured
+    }
+
     pub fn clipped(&self) -> Clipped {
-        self.clipped
+        self.measured.clipped
     }
 
     /// The size class of the whole update before clipping, which the last row reports. It is as secret as the update.
     pub fn class(&self) -> Class {
-        self.class
+        self.measured.class
     }
 
     /// The *move marks*: for each tensor a random word if the site moved it, and otherwise 0. They are masked and summed
@@ -198,11 +213,11 @@ impl Upload<'_> {
     pub fn marks(&self, key: &[u8; 32]) -> Words {
         let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("wardround encoding v1 move marks"));
         let mut room = Zeroizing::new(Vec::new());
-        let random = stream_of(hasher.update(key)).words(0, 0, self.tensors.len(), &mut room);
+        let random = stream_of(hasher.update(key)).words(0, 0, self.measured.tensors.len(), &mut room);
         let mark = |(tensor, &word): (&Prepared, &Random)| {
             if tensor.scale > 0.0 { i64::from(u32::from_le_bytes(word)) } else { 0 }
         };
-        Words::from_signed(MARK_WIDTH, &Vec::from_iter(self.tensors.iter().zip(random).map(mark)))
+        Words::from_signed(MARK_WIDTH, &Vec::from_iter(self.measured.tensors.iter().zip(random).map(mark)))
     }
 }
 

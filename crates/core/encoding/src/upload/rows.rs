@@ -14,7 +14,7 @@ impl Rows for Upload<'_> {
     fn read(&self, row: &Row, mut integers: &mut [i64]) -> Result<(), Stopped> {
         if Some(row.index) == self.encoding.layout().report_row() {
             integers.fill(0);
-            integers[usize::from(self.class)] = 1;
+            integers[usize::from(self.measured.class)] = 1;
         }
         let mut chunk = Chunk::default();
         for piece in self.encoding.placement.pieces(row) {
@@ -43,7 +43,7 @@ impl Upload<'_> {
 
     /// Writes all the digits of the first of these elements, then all of the second, and so on.
     fn write_digits(&self, array: usize, elements: Range<usize>, chunk: &mut Chunk, digits: &mut [i64]) {
-        let Some(tensor) = self.tensors.get(array) else {
+        let Some(tensor) = self.measured.tensors.get(array) else {
             return self.write_digits_of_sum(array, elements, &mut chunk.rooms[0], digits);
         };
         let forced = tensor.forced.filter(|it| elements.contains(it)).map(|it| it - elements.start);
@@ -76,7 +76,7 @@ impl Upload<'_> {
         digits: &mut [i64],
     ) {
         let grid = &self.encoding.grids.arrays[array];
-        let values = &self.contribution.sums[array - self.tensors.len()][elements.clone()];
+        let values = &self.contribution.sums[array - self.measured.tensors.len()][elements.clone()];
         if grid.depth == 0 {
             return digits
                 .iter_mut()
@@ -84,7 +84,8 @@ impl Upload<'_> {
                 .for_each(|(it, value)| *it = (value / grid.unit).round() as i64);
         }
         let words = random_words(grid.depth);
-        let random = self.rounding_words.words(array, elements.start * words, elements.len() * words, room);
+        let random =
+            self.measured.rounding_words.words(array, elements.start * words, elements.len() * words, room);
         for (digits, (value, random)) in
             digits.chunks_mut(1 + grid.depth).zip(values.iter().zip(random.chunks(words)))
         {
@@ -96,8 +97,8 @@ impl Upload<'_> {
     fn with_random_words<'a>(&self, tensor: usize, chunk: &'a mut Chunk) -> (Elements<'a>, &'a [Random]) {
         let Chunk { first, update, old, rooms: [for_noise, for_rounding] } = chunk;
         let (len, words) = (update.len(), random_words(self.encoding.grids.arrays[tensor].depth));
-        let random = self.noise_words.words(tensor, *first, len, for_noise);
-        let elements = Elements { update, old, random, noise: self.tensors[tensor].noise };
-        (elements, self.rounding_words.words(tensor, *first * words, len * words, for_rounding))
+        let random = self.measured.noise_words.words(tensor, *first, len, for_noise);
+        let elements = Elements { update, old, random, noise: self.measured.tensors[tensor].noise };
+        (elements, self.measured.rounding_words.words(tensor, *first * words, len * words, for_rounding))
     }
 }
