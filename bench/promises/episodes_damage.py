@@ -233,7 +233,8 @@ def archive_past_a_lost_version(stage: Stage) -> None:
         stage.expect_progress("before the damage")
     digest = stage.lines("saved", version=2)[0]["hash"]
     stage.kill(*stage.nodes)
-    shutil.copy(f"data-1/models/{digest}", stage.record.folder / f"rotted-{digest}")
+    rescued = stage.record.folder / f"rotted-{digest}"
+    stage.run("model", "rescue", "--data", "data-1", "--hash", digest, "--out", rescued)
     for node in stage.nodes:
         file = Path(f"data-{node}/models/{digest}")
         flip_a_bit(contents := bytearray(file.read_bytes()), 1000)

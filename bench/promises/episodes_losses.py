@@ -15,8 +15,8 @@ from episodes import (
     restore_backup,
     storm,
 )
-from record import in_background
-from stage import Stage
+from record import in_background, now
+from stage import Stage, copy_folder
 from trials import Trial
 
 
@@ -153,3 +153,41 @@ def aggregators_lost(stage: Stage) -> None:
         stage.expect_progress("without the aggregators and one replica")
         stage.start(replica, *aggregators)
     stage.settle()
+
+
+def start_on_other_folders(stage: Stage, why: str, folders: dict[int, str | None]) -> None:
+    """For a while these nodes run on an old folder, or an empty one, and with their own kits."""
+    stage.kill(*stage.nodes)
+    for node, folder in folders.items():
+        Path(f"data-{node}").rename(f"unmounted-{node}")
+        if folder:
+            copy_folder(folder, f"data-{node}")
+        stage.note("old disk" if folder else "empty disk", node)
+    began = now()
+    stage.start(*stage.nodes)
+    time.sleep(15)
+    reply = stage.call("status", "--timeout", "5s", "--kit", "operator")
+    stage.kill(*stage.nodes)
+    said = (reply.stdout + reply.stderr).decode()[-600:]
+    stage.record.add("old-starts", why=why, said=said, t0=began, t1=now())
+    for node in folders:
+        shutil.rmtree(f"data-{node}")
+        Path(f"unmounted-{node}").rename(f"data-{node}")
+    stage.start(*stage.nodes)
+    stage.expect_progress(f"with the right folders again, after {why}")
+    stage.settle()
+
+
+@episode
+def old_logs_and_milestones(stage: Stage) -> None:
+    """Two volumes are not mounted, and the third replica lags. Later all three start on old copies."""
+    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
+    stage.settle()
+    laggard, *others = stage.draws.sample(stage.nodes, 3)
+    stage.kill(laggard)
+    stage.expect_progress("while one replica falls behind")
+    start_on_other_folders(stage, "two unmounted volumes", dict.fromkeys(others))
+    for node in stage.nodes:
+        stage.copy_disk(node)
+    stage.expect_progress("after the copies were made")
+    start_on_other_folders(stage, "three old copies", {node: f"old-data-{node}" for node in stage.nodes})

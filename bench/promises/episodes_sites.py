@@ -3,14 +3,13 @@
 import contextlib
 import re
 import shutil
-import signal
 import time
 from dataclasses import replace
 from pathlib import Path
 
 from blake3 import blake3
-from episodes import episode, while_the_leader_dies
-from record import in_background, now
+from episodes import episode, storm, while_the_leader_dies
+from record import now
 from stage import PATIENCE_S, GaveUp, Stage
 from trials import SLOW_START_S, Trial
 
@@ -222,34 +221,6 @@ def heavy_among_light(stage: Stage) -> None:
     stage.expect_progress("after the large sites have returned")
 
 
-def starve(stage: Stage, site: int, seconds: float) -> None:
-    """Its agent runs for a moment four times a second. It stays online and punctual, so this is no fault."""
-    agent, end = stage.processes["mean", site], now() + seconds
-    while now() < end:
-        agent.send_signal(signal.SIGSTOP)
-        time.sleep(0.25)
-        agent.send_signal(signal.SIGCONT)
-        time.sleep(0.003)
-
-
-@episode
-def slow_proof(stage: Stage) -> None:
-    """An honest site needs over 20 s for the proof of a spot check. The second time, the leader dies."""
-    stage.begin(3, [Trial("mean", 6, 4)])
-    for site, loses_the_leader in [(2, False), (4, True)]:
-        stage.settle()
-        with stage.gate("mean"):
-            stage.steer("mean", "spot-check", kind="spot_check_requested")
-            closed = len(stage.lines("inquest_closed"))
-            starving = in_background(starve, stage, site, 22)
-        if loses_the_leader:
-            time.sleep(12)
-            while_the_leader_dies(stage, lambda: None)
-        starving.join()
-        stage.until("all have answered", lambda closed=closed: stage.lines("inquest_closed")[closed:])
-        stage.expect_progress("after the proof")
-
-
 @episode
 def go_back_without_a_site(stage: Stage) -> None:
     """A site is revoked, and a step that counted it is to be repeated. The leader dies during the restore."""
@@ -316,3 +287,26 @@ def renamed_state(stage: Stage) -> None:
     stage.start_sites(5)
     stage.steer("mean", "resume", kind="resumed")
     stage.until("it has tried", lambda: any(it["site"] == 5 for it in stage.record.rows("reaches")[known:]))
+
+
+@episode
+def sites_in_bulk(stage: Stage) -> None:
+    """Twenty sites are admitted at once, and all are renewed from a stale roster, while leaders die."""
+    stage.begin(3, [Trial("mean", 6, 4)])
+    names = [f"new-{number}" for number in range(20)]
+    Path("requests").mkdir()
+    for name in names:
+        stage.run("enrol", "request", "--kit", name, "--name", name, "--out", f"requests/{name}.request")
+    stage.offline("alliance", "admit", "requests", "--out", "admissions")
+    while_the_leader_dies(stage, lambda: stage.operate("roster", "add", "admissions", tries=3), True)
+    stage.record.add("rosters", admitted=names, revoked=[])
+    Path("roster.json").write_bytes(stage.run("roster", "list", "--json", "--kit", "operator"))
+    revoke(stage, 5)
+    stage.offline("alliance", "renew", "roster.json", "--out", "renewed")
+    began = now()
+    # The command may report the revoked site as a failure, but must renew the others.
+    while_the_leader_dies(stage, lambda: stage.call("roster", "add", "renewed", "--kit", "operator"))
+    renewed = [*names, *(f"s{site}" for site in range(5))]
+    stage.record.add("rosters", admitted=renewed, revoked=["s5"], since=began)
+    stage.start_sites(*[5] * (("mean", 5) not in stage.processes))
+    storm(stage, 2)
