@@ -46,7 +46,9 @@ def note_the_disks(stage: Stage, study: str) -> None:
             options = ["--study", study, "--version", line["version"], "--replica", node]
             stage.run("model", "get", *options, "--out", "fetched", "--kit", "operator")
             (file := Path("rescued")).unlink(missing_ok=True)
-            reply = stage.call("model", "rescue", f"--data=data-{node}", "--hash", line["hash"], "--out", file)
+            reply = stage.call(
+                "model", "rescue", f"--data=data-{node}", "--hash", line["hash"], "--out", file
+            )
             found = blake3(file.read_bytes()).hexdigest() if file.exists() else reply.stderr.decode()[-200:]
             stage.record.add("rescues", node=node, hash=line["hash"], found=found)
         used = sum(file.stat().st_blocks * 512 for file in Path(f"data-{node}/models").iterdir())
@@ -57,6 +59,8 @@ def note_the_disks(stage: Stage, study: str) -> None:
 def until_the_upload_peak(stage: Stage, study: str) -> None:
     """All sites finish together. It returns while their words are on their way."""
     sites = range(stage.trials[study].sites)
+    with stage.gate(study):
+        stage.hold(study, *sites)
     stage.hold_round_open(study, *sites)
     time.sleep(1)
     sent = stage.switch.carried.total() + 2 * stage.trials[study].values

@@ -100,7 +100,7 @@ def starve(stage: Stage, site: int, seconds: float) -> None:
 
 @episode
 def slow_proof(stage: Stage) -> None:
-    """An honest site is starved for 22 s as an inquest asks for its proof. The second time, the leader dies."""
+    """An honest site is starved for 22 s as an inquest asks it. The second time, the leader dies."""
     stage.switched = {"s8", "s9"}
     stage.begin(3, [Trial("mean", 10, 4)])
     for site, patched, loses_the_leader in [(2, 9, False), (4, 8, True)]:
@@ -129,9 +129,10 @@ def reboot_after_the_words(stage: Stage, site: int, has_proven: bool) -> bool:
     """Returns whether the reboot came at the moment that was meant. No node then has the trailer."""
     number, name = stage.hold_round_open("mean", 0, site), f"s{site}"
     kept, agent = Path(f"state-mean-{site}/masked-upload"), stage.processes["mean", site]
-    stage.until("it has its task", lambda: any(
-        (it["site"], it["round"]) == (site, number) for it in stage.record.rows("tasks")
-    ))
+    stage.until(
+        "it has its task",
+        lambda: any((it["site"], it["round"]) == (site, number) for it in stage.record.rows("tasks")),
+    )
     # Every plan has over two bytes for each value.
     sent, end = stage.switch.carried[name] + 2 * stage.trials["mean"].values, now() + 30
     (stage.record.folder / f"hold-{site}").unlink()

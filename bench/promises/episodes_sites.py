@@ -291,7 +291,7 @@ def renamed_state(stage: Stage) -> None:
 
 @episode
 def sites_in_bulk(stage: Stage) -> None:
-    """Twenty sites are admitted at once, and all are renewed from a stale roster, while leaders die."""
+    """Twenty sites are admitted at once, and all that are not revoked are renewed, while leaders die."""
     stage.begin(3, [Trial("mean", 6, 4)])
     names = [f"new-{number}" for number in range(20)]
     Path("requests").mkdir()
@@ -304,8 +304,11 @@ def sites_in_bulk(stage: Stage) -> None:
     revoke(stage, 5)
     stage.offline("alliance", "renew", "roster.json", "--out", "renewed")
     began = now()
-    # The command may report the revoked site as a failure, but must renew the others.
-    while_the_leader_dies(stage, lambda: stage.call("roster", "add", "renewed", "--kit", "operator"))
+    # The guide asks for a fresh roster. This one is not, and must not bring the revoked site back.
+    stage.call("roster", "add", "renewed", "--kit", "operator")
+    Path("roster.json").write_bytes(stage.run("roster", "list", "--json", "--kit", "operator"))
+    stage.offline("alliance", "renew", "roster.json", "--out", "fresh")
+    while_the_leader_dies(stage, lambda: stage.operate("roster", "add", "fresh", tries=3))
     renewed = [*names, *(f"s{site}" for site in range(5))]
     stage.record.add("rosters", admitted=renewed, revoked=["s5"], since=began)
     stage.start_sites(*[5] * (("mean", 5) not in stage.processes))
