@@ -135,7 +135,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/sites:
     get:
-      summary: Every site that was ever enrolled
+      summary: Every site that was ever enrolled, or only the members of a study that is named
       tags: [read]
       x-roles: [auditor, operator]
       parameters:

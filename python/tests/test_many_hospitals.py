@@ -76,6 +76,21 @@ def test_running_agents_outlast_their_first_memberships_with_no_step_at_the_hosp
     assert {site["membership"]["region"] for site in roster(mishaps).values()} == {"north"}
 
 
+def test_a_renewal_reaches_the_sites_that_the_latest_study_does_not_name(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites([*SITES, "aside", "revoked"])
+    mishaps.operate("roster revoke revoked")
+    mishaps.write_study(name="few", sites=list(SITES))
+    mishaps.run("study sign study.toml --root root --out charter.json")
+    mishaps.operate("study start study.toml --charter charter.json")
+    sites = roster(mishaps)
+    assert list(sites) == ["a", "aside", "b", "c", "revoked"]
+    assert sites["aside"]["absence"]["cause"] == "not_in_study"
+    mishaps.write("roster.json", json.dumps(list(sites.values())))
+    assert mishaps.run("alliance renew roster.json --root root --out renewed")["left_out"] == ["revoked"]
+    assert mishaps.operate("roster add renewed") == {"added": 4}
+
+
 def test_the_root_renews_no_key_that_it_did_not_admit_or_has_replaced(mishaps):
     mishaps.start_nodes()
     mishaps.enrol_sites(["a", "b"])

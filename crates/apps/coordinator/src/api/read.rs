@@ -2,6 +2,7 @@
 //!
 //! A node that is cut off still answers: what it knows may be stale, but is never withdrawn. It sends no model, though.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -12,7 +13,7 @@ use wardround_ledger::{Round, Study};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
     Absence, AbsenceCause, Health, ListedVersion, ModelQuery, Progress, Refusal, SiteStatus, Standing,
-    Status, StatusQuery, Version, VersionQuery,
+    Status, StatusQuery, StudyQuery, Version, VersionQuery,
 };
 
 use super::call::Call;
@@ -63,7 +64,7 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
     // An operator expects to see what it has just done. With no majority, a stale list is better than none.
     _ = call.log.try_barrier().await;
-    let study = call.study().await?;
+    let (study, StudyQuery { study: named }) = (call.study().await?, call.query().await?);
     let (ledger, now) = (call.log.ledger(), call.log.now());
     let study = study.and_then(|digest| ledger.studies().get(digest));
     // Between studies, the sites that are online are those that wait for the next.
@@ -81,7 +82,11 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
         };
         Absence { cause, last_call: age.map(|age| now - age) }
     };
-    let sites = ledger.standings(study, now).into_iter().map(|(name, site, standing)| {
+    // The root renews memberships from this list, so it is whole unless the caller asks about one study.
+    let everyone = named.is_none().then(|| ledger.standings(None, now));
+    let standings = everyone.into_iter().flatten().chain(ledger.standings(study, now));
+    let standings = BTreeMap::from_iter(standings.map(|(name, site, standing)| (name, (site, standing))));
+    let sites = standings.into_iter().map(|(name, (site, standing))| {
         let online = online.get(site.number as usize) == Some(&true);
         SiteStatus {
             membership: site.membership.body.clone(),
