@@ -308,6 +308,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
+- [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
 - [A hung trainer holds a round for more than ten time boxes if those are very short](bug-more-than-ten-boxes.md)
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
 - [A node's memory grows with every version](bug-memory-grows.md)

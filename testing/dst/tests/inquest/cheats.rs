@@ -183,6 +183,16 @@ fn an_answer_that_can_be_refused_is_refused_before_its_proof_is_verified() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: honest-neighbour-benched")]
+fn an_honest_site_that_has_answered_every_inquest_is_not_benched() {
+    let mut alliance = small_with(ALL_NEIGHBOURS, [CHEAT], Garbage::Noise, Defence::FalseEdge);
+    (0..2).for_each(|_| _ = spoil_with_one_away(&mut alliance, 1_000_000));
+    let mut honest = (0..alliance.hospitals.len()).filter(|&site| site != CHEAT);
+    let benched = honest.find(|&site| alliance.standing(site) == Standing::BenchedForStrikes);
+    assert!(benched.is_none(), "known issue: honest-neighbour-benched: site {benched:?} sits out");
+}
+
+#[test]
 fn evidence_convicts_no_other_site_and_in_no_other_round_or_study() {
     let other_study = Alliance::new(3, "invite = 3\nquorum = 3").ledger.study().unwrap().charter.body.clone();
     for (garbage, defence) in [
