@@ -10,7 +10,7 @@ So it commits at the width of its *public bound*. We measure at 32 bits, which i
 
 ## The machine
 
-All figures are from a Xeon (Sapphire Rapids) at 2.5 GHz, in a virtual machine of 32 hardware threads. Unless we say otherwise, all of those were busy with other work, so each core was shared by two threads.
+The figures before [the second pass](#the-second-pass-real-uploads) are from a Xeon (Sapphire Rapids) at 2.5 GHz, in a virtual machine of 32 hardware threads. Unless we say otherwise, all of those were busy with other work, so each core was shared by two threads.
 A core did a 512-bit operation in 0.21 ns, IFMA included, and a 256-bit one in 0.14 ns. [The page on proofs](../docs/proofs.md#costs) has the final figures.
 
 ## The roofline
@@ -74,8 +74,55 @@ This is the time for zeros over the time for dense values, as the median of 200 
 - We expected the table, which is larger than a core's cache, to be the main loss. It is 5%.
 - We expected AVX2's integer multiplier to be the natural choice. Its floating-point unit is much better at this.
 
+## The second pass: real uploads
+
+This was on an AMD EPYC (Zen 5) at 3.7 GHz, with a load of 40 to 150 on its 32 cores. A core did a 512-bit IFMA in 0.137 ns, and a vector addition in 0.068 ns.
+
+### What a site really proves
+
+The example `proving_costs` takes its statement and its rows from the encoder. For 20M values at twelve equal sites, a value has 29 bits in version 1, and 23 to 25 from version 3 on. With the offset's bit, both took three digits.
+So the narrower words had saved the prover nothing. A model of 2,000 values has 54 to 60 bits, and took 2.9 to 3.8 ms. There the library is most of the time, so we left it.
+
+The untouched prover took 1.7 to 2.0 s with IFMA here, and 3.1 to 3.6 s with AVX2. **So the goals were met by the change of machine, before any change of ours.** We have not measured on the Xeon again.
+The agent also encoded the update a second time before it proved it, which no earlier figure had counted.
+
+### The roofline
+
+From version 3 on a value now takes two digits of 12 bits, which is 2.3 additions with its share of the totals. An addition has 420 IFMA operations for eight lanes, or 1,310 AVX2 operations for four.
+
+| For 20M values | Roofline | The kernel alone, least | In a proof, under load |
+|---|---|---|---|
+| IFMA | 0.33 s | 0.61 s | 0.8 s |
+| AVX2 | 1.0 s | 1.7 s | Not measured |
+
+With IFMA, 63% of the kernel is the additions of entries, at about 70% of the multipliers' rate. Sorting is 13%, keeping running sums 7%, the totals 7% and fetching 6%.
+Outside the kernel, the three readings of the rows take 0.17 s, mostly waiting for memory. The projection and the first fold take 0.1 s, later folds 0.12 s, and the proof's own check 0.06 s.
+
+### What each change gained
+
+A whole proof's figures are CPU-seconds for 20M values in version 3, as the median of three runs of three proofs, with old and new side by side. The kernel's are the least nanoseconds for each value of three digits, since its medians swung by a quarter.
+
+| Change | IFMA | AVX2 | Kept |
+|---|---|---|---|
+| Commit to outliers apart, which saves a digit | 1.85 to 1.59 s | 3.07 to 2.64 s | Yes |
+| Project and fold rows of 32 bits in vector instructions | 1.59 to 1.34 s, of which about 0.1 is the next row's | 2.64 to 2.51 s | Yes |
+| IFMA: keep the products in the order they are written | 43.2 to 38.3 ns | | Yes |
+| Do not encode the update again | 0.08 s less | The same | Yes |
+| Outliers by a constant-time multiplication each, with room for one in 2,048 values | 1.96 to 1.96 s | 3.99 to 4.18 s | No |
+| Take 16 steps without a branch, and copy the running sums from their history | 41.9 to 42.7 ns | 113 to 150 ns | No |
+| Multiply in an order that puts a product between each result and its use, without pinning it | 43.8 to 43.2 ns | 113 to 109 ns | Yes, but it is within the noise |
+| Two other pinned orders, or a prefetch two steps ahead with shorter bursts | 39.2 to 39.8 ns, against 40.3 | | No |
+
+**Outliers.** If the norm is `N` and a row's digits hold `T`, at most `(N/T)²` values are beyond them. We first guessed that a row's bound was the norm. In a real plan the charter's limit on one value is about 45 times lower,
+so the first design, with room for 10,000 outliers, saved no digit. But a value of `s` steps of `2T` uses up at least `s` of those shares. So the steps can be added one by one, for one addition each and not fourteen, and there is room for one in 64 values.
+The upload above takes 33,073 such additions, blank or not. In version 1 the norm is 2,700 times the bound, and nothing is saved. At 200,000 and 2M values no digit was saved in version 3 either.
+
+**Its time does not tell.** We made 600 rounds of three proofs of 262,144 values in random order, with room for 4,096 steps. Zeros took 0.997 of the time of dense values (0.993 to 1.002), and 4,090 outliers took 1.001 (0.998 to 1.006).
+Real steps are still copied over the blanks, which we reckon at 0.2% of a proof if the whole norm is spent on them.
+
 ## What is left, by arithmetic
 
-- The norm allows only a few values near the bound. So the top digit could be committed for a fixed number of values, and not for all. We reckon that at 15% of the kernel, and only for some bounds.
-- The first fold could use IFMA too, which would save about 0.3 s on those processors alone.
+- Blinding the rows takes about 45 ms of 20M values' time, and reducing the later folds' scalars about 40 ms. Both use the library one item at a time.
+- Keeping the integers in 32 bits would save two of the three readings, about 0.1 s, for 4 bytes a value.
+- About 0.13 s of that proof is on one thread, and its own check is the largest part. It passes while the words are sent.
 - Affine additions with shared inversions take six multiplications and not seven, but have special cases and more stores.

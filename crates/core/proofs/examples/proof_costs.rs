@@ -2,9 +2,9 @@
 //!
 //! `cargo run --release -p wardround-proofs --example proof_costs -- VALUES [ENGINE] [VALUE_BITS] [RUNS]`
 //!
-//! The upload has 96 classes and the largest limit there is. Its weight leaves each value `VALUE_BITS` signed bits, 32 by
-//! default, which is what the prover's time depends on. The values are made anew at each reading, so the memory is the
-//! prover's own. Every second run proves zeros, to show whether the time tells on the values.
+//! The upload has 96 classes and the largest limit there is. Its weight leaves the norm `VALUE_BITS` signed bits, 32 by
+//! default. The values are made anew at each reading, so the memory is the prover's own. Every second run proves zeros, to
+//! show whether the time tells on the values. The encoding's example `proving_costs` has the bounds and rows of a real upload.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
