@@ -2,7 +2,7 @@
 
 use wardround_fixtures::{CurrentStudy, admit, root, zeros};
 use wardround_identity::Role;
-use wardround_ledger::{Command, Finding};
+use wardround_ledger::{Command, Finding, Outcome};
 use wardround_protocol::{Conviction, Event, FullAnswer, Offence, Refusal, Reply, Standing};
 
 use crate::lying_coordinator::{answer, ask};
@@ -32,6 +32,18 @@ fn words_that_differ_from_their_commitments_cost_one_round_and_convict_their_sen
             (offences(&alliance), verdicts_on_nodes(&alliance)),
             (vec!["false_answer".into()], vec![false])
         );
+        assert_clean(&mut alliance);
+    }
+}
+
+/// Round 1 has no bound on outliers and no plan. The larger model's words can wrap there, so it takes a second round.
+#[test]
+fn one_corrupted_word_in_the_first_round_is_never_saved() {
+    for (values, rounds) in [(100, 1), (120_000, 2)] {
+        let mut alliance = Alliance::with_model(20, "invite = 20\nquorum = 17", zeros(values));
+        alliance.plot = Plot::new([CHEAT], Garbage::OneStep, Defence::Bluff);
+        alliance.save(1);
+        assert_eq!((alliance.rounds_lost(), alliance.convicted()), (rounds, vec![CHEAT]), "{values} values");
         assert_clean(&mut alliance);
     }
 }
@@ -75,6 +87,28 @@ fn a_false_edge_convicts_the_liar_and_not_its_neighbour() {
         (1, vec![CHEAT], vec![])
     );
     assert_eq!(offences(&alliance), ["false_edge"]);
+    assert_clean(&mut alliance);
+}
+
+/// Its neighbour has confirmed the true edge, so an answer that was taken with a false one would never be disputed.
+#[test]
+fn a_site_cannot_sign_true_edges_and_then_answer_with_false_ones() {
+    let mut alliance = small([CHEAT], Garbage::Noise, Defence::FalseEdge);
+    assert!(until_inquest(&mut alliance).contains(&CHEAT));
+    let cheat = &alliance.hospitals[CHEAT];
+    let asked = cheat.site_events(&alliance.ledger).unwrap().pending_questions.unwrap().questions.remove(0);
+    // The plot has not yet chosen the edge for its error.
+    let Some(Reply::Answer(with_true_edges)) = alliance.plot.reply(cheat, &asked) else {
+        panic!("no answer")
+    };
+    let finding = Finding::Edges(with_true_edges.edges);
+    assert_eq!(
+        alliance.apply(Command::Examined { study: alliance.study(), round: 2, finding }),
+        Outcome::Done
+    );
+    alliance.save(2);
+    assert_eq!((alliance.rounds_lost(), alliance.suspended()), (1, vec![CHEAT]));
+    assert_eq!(verdicts_on_nodes(&alliance), [false; 0]);
     assert_clean(&mut alliance);
 }
 

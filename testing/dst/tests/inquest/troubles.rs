@@ -17,12 +17,14 @@ fn answers(alliance: &Alliance) -> usize {
 #[test]
 fn an_inquest_survives_a_new_leader_at_every_step() {
     let mut alliance = small([CHEAT], Garbage::Noise, Defence::FalseEdge);
-    until_inquest(&mut alliance);
+    alliance.run_until(|alliance| alliance.ledger.can_unmask());
     alliance.fails_over = true;
     alliance.run_until(|alliance| !verdicts_on_nodes(alliance).is_empty());
     alliance.fails_over = false;
     alliance.save(1);
     assert_eq!((alliance.rounds_lost(), alliance.convicted(), answers(&alliance)), (1, vec![CHEAT], 7));
+    // The honest end of the false edge has a second line, for its disclosure. No entry that is applied twice adds one.
+    assert_eq!(alliance.count(|event| matches!(event, Event::Answered { .. })), 7 + 1);
     assert_clean(&mut alliance);
 }
 

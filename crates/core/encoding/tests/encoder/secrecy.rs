@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use wardround_encoding::{Contribution, Encoding, Trained, UpdateError, few_valued_tensors};
-use wardround_plan::{Format, LIFT, Plan, Size, Span, Terms, Weights};
+use wardround_plan::{ClipNorm, Clipping, Format, LIFT, Median, Plan, Size, Span, Terms, Weights};
 
 use crate::alliance::{ZEROS, cosine, encode, encode_on, norm, normal};
 
@@ -48,6 +48,48 @@ fn the_format_noise_hides_a_lighter_sites_steps_in_the_files_format_or_a_coarser
         let phase = |(sum, own): (&f64, f64)| ((sum - 37.0 * own) / 1000.0 * std::f64::consts::TAU).cos();
         let fit = sum.iter().zip(steps(3)).map(phase).sum::<f64>() / LEN as f64;
         assert!(fit.abs() < 0.05, "{format:?} with {bits} bits: {fit}");
+    }
+}
+
+/// Sites cannot check a plan. If one could scale large updates down below a small one, or round them away, the sum would be
+/// that one.
+#[test]
+fn no_bound_median_or_unit_lets_a_lying_coordinator_pick_out_the_smallest_site() {
+    let updates = Vec::from_iter((0..16).map(|site| vec![draws(site, if site == 0 { 4e-4 } else { 1e-3 })]));
+    let span = |error: f64| Some(Span { error: Size::at_most(error * LIFT), peak: Size::at_most(LIFT) });
+    let clip_norms = [ClipNorm::Outliers, ClipNorm::Median { floor: 0.0, ceiling: f32::MAX }];
+    for (class, clip_norm) in
+        [1, 40].into_iter().chain(66..80).flat_map(|class| clip_norms.map(|it| (class, it)))
+    {
+        for (span, precision) in [(None, 0.001), (span(0.0), 0.001), (span(1e9), 0.001), (span(1e9), 0.3)] {
+            let terms = Terms { small_model: 0, clip_norm, precision, ..Terms::uniform([LEN], 1.0) };
+            let median = Some(Median { class, position: 1 });
+            let clipping = Clipping { bound: Some(class), median, is_fixed: false };
+            let plan = Plan { tensors: vec![span], clipping, ..Plan::default() };
+            let encoding = Encoding::new(&terms, &plan, Weights::of([100; 16])).unwrap();
+            let sent = Vec::from_iter(updates.iter().zip(0..).map(|(update, seed)| {
+                encoding.site_update(&encode(&encoding, update, 100, seed), 100).unwrap().mean.remove(0)
+            }));
+            let sum = Vec::from_iter((0..LEN).map(|index| sent.iter().map(|it| it[index]).sum::<f64>()));
+            // Rounding is unbiased, so a site's part shows in the product with its true update.
+            let part =
+                |site: usize| cosine(&sent[site], &updates[site][0]) * norm(sent[site].iter().copied());
+            assert!(part(0) < 1.2 * part(1) && cosine(&sent[0], &sum) < 0.35, "{clip_norm:?}, {plan:?}");
+        }
+    }
+}
+
+#[test]
+fn a_lying_coordinator_gets_no_update_without_a_median_and_none_above_the_signed_ceiling() {
+    let terms =
+        Terms { clip_norm: ClipNorm::Median { floor: 0.0, ceiling: 0.5 }, ..Terms::uniform([LEN], 1.0) };
+    for (median, expected) in [(None, 0.0), (Some(Median { class: 255, position: 255 }), 0.5)] {
+        let plan =
+            Plan { clipping: Clipping { bound: Some(95), median, is_fixed: false }, ..Plan::default() };
+        let encoding = Encoding::new(&terms, &plan, Weights::of([1; 200])).unwrap();
+        let sent = encoding.site_update(&encode(&encoding, &vec![vec![0.2; LEN]], 1, 0), 1).unwrap().mean;
+        let sent = norm(sent.into_iter().flatten());
+        assert!((sent - expected).abs() <= 1e-6 * expected, "{sent}");
     }
 }
 
