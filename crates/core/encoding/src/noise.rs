@@ -5,6 +5,8 @@
 //! uniform noise of half a step either way, which fills the gaps between the steps. A value that did not move gets
 //! none, or frozen weights would drift.
 
+use std::hint::select_unpredictable;
+
 use wardround_plan::{Extent, Format, power_of_two};
 
 use crate::error::UpdateError;
@@ -174,7 +176,7 @@ impl Noise {
     /// Adds `noise` to an element that moved, and holds it within its limit.
     #[inline(always)]
     fn shift(self, update: f64, noise: f64) -> f64 {
-        if update == 0.0 { 0.0 } else { greater(lesser(update + noise, self.reach), -self.reach) }
+        select_unpredictable(update == 0.0, 0.0, greater(lesser(update + noise, self.reach), -self.reach))
     }
 
     /// The width of an element's noise: a step of the format at its new value, or of the update's own if that is more.
