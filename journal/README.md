@@ -25,6 +25,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Attacking the encoding](attacking-the-encoding.md)
 - [Attacking the proofs, the encoding and the chunk store](attacking-the-new-crates.md)
 - [Attacking the proven uploads](attacking-the-proven-uploads.md)
+- [Attacking the privacy of proven uploads, as a lying coordinator](attacking-the-proofs-privacy.md)
 - [Clipping a retry alike, whatever a forger reports](clip-mark.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
 - [Limits on one site's update](limits.md)
@@ -311,6 +312,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
 - [A hung trainer holds a round for more than ten time boxes if those are very short](bug-more-than-ten-boxes.md)
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
+- [The finest plan has an agent hold many times its model](bug-plan-fills-memory.md)
+- [The time that a site takes to mask shows how much of the model it left unmoved](bug-masking-time.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)

@@ -1499,3 +1499,39 @@ That check also changed one rule. In a study with light sites, no `left_out` lin
 
 A second reading found that weaker than the promise, since it never asked whether the line was needed. The line now excuses a voiding only if the retry rule forbids the set of all sites with receipts, weights included. That test still takes no account of waivers, and has no spoiled record of its own.
 The same reading found the changed tests of ranks and launchers, and that of `test_approval.py`, as strict as before.
+
+## For proven uploads
+
+[The reviewer of their privacy](attacking-the-proofs-privacy.md) judged the changes since `00428abc`, having written none of them. The authors' records are in [blame](blame.md#changed-tests), [the ledger](proofs-in-the-ledger.md#changed-tests),
+[the intake](proven-intake.md#changed-tests), [the encoding](one-encoding.md#changed-tests), [the body](upload-body.md#changed-tests) and [the unmounted volumes](bug-unmounted-volumes.md).
+It read the differences in most of the fault tests and checkers. About 270 long names of tests and helpers have gone, most with the old encoding and inquest. It compared those with the new suites by name, and read about fifteen.
+It did not read the changes to `binding`, the fuzzers, the auditor's tests, `thief.rs`, `rotation.rs`, `greedy.rs` or `duplicates.rs`, nor those to the tests of the model, the dashboard and the monitoring.
+
+These were **weaker without need, and are restored.** All pass, so none hid a bug.
+
+| The change | What would have passed | The mend |
+|---|---|---|
+| `liveness.rs` let suspects excuse a stall in histories with no spoiler. | A study that makes suspects of honest sites, and then lacks its quorum | The old condition is back. It holds in the usual seeds, and in the 3,000 histories without a spoiler. |
+| `a_corrupted_word_before_any_bound_is_learned_is_never_saved` had no successor. | A first round whose sum is not checked | `one_corrupted_word_in_the_first_round_is_never_saved`, with the same 20 sites and quorum, in wide and in narrow words |
+| `an_inquest_survives_a_new_leader_at_every_step` began its failovers after the inquest had opened, and counted sites in place of lines. This was not recorded. | An opening that a new leader loses, and a doubled `answered` line | It begins where it did, and counts lines. There is one more than before, since a disclosure now has a line. |
+| `a_site_cannot_sign_true_edges_and_then_answer_with_false_ones` left the `proofs` crate, and reached no other suite. | A cheat that has its true edges confirmed, and then answers with a false one | It is in `inquest/cheats.rs`. The cheat is now suspended and not convicted, because the ledger refuses that answer. |
+| Three tests of what a lying coordinator gets from a bound or a median went with the old encoding. This was not recorded. | A plan that leaves only the smallest site in the sum, or an update that is sent with no median | Two tests in `encoder/secrecy.rs` |
+
+These are the other verdicts.
+
+| The change | Verdict |
+|---|---|
+| The second wait of `a_silent_site_holds_up_one_round_…` is 300 ms, and was 0. | As strict. It is still an exact figure, and a second wait for answers would be 10 s or more. The round that opens the inquest is now an abort, so this is the unchanged pause of 250 ms after two, at the rig's next tick. |
+| The liveness search's endings, and its silent spoiler | As strict. The seeds and draws are the same. Nobody revokes the spoiler now, which is harder. A spoiler that passes its inquest cannot be played any more. |
+| "Nobody is excused from an inquest into sabotage" has ended. | **Weaker, and rightly so.** That sentence was in `docs/promises.md`, and is not in the frozen list. D35 asks that a spoiler is convicted or suspended and that no garbage is saved, which `silence.rs` still demands. D16 asks that a study goes on with no operator, which the old rule broke. The price is pinned exactly: a silent cheat spoils a round at versions 1, 17 and 49, and two in a study that needs it. A cheat whose covering neighbour stays away until that debt ends is never convicted, and the limits in `docs/proofs.md` now say so. |
+| Four tests delete `milestone.json`, and the planted bug `RemovedNodeVotes` switches milestones off. | As strict. Each gives entries up on purpose in order to test what follows, and no assertion changed. `test_unmounted_volumes.py` demands the wait when the files are kept. None of these tests shows on real processes that a milestone also stops `--trust-disk`. |
+| `wiped-debtor` must reach a suspension, where it had to reach an excuse. | As strict. Three of four sites are the quorum and one is the cheat, so the study finishes only by taking the wiped site back. |
+| The simulation's checker knows the refusal `convicted`. | As strict. It accepts one only from a site that the log has convicted, and the other checks limit who that may be. |
+| Its storm revokes one site fewer beside a cheat. | The test was wrong, since no study can finish below its quorum. We took this from the author's record, and did not read the change. |
+| It no longer asks for the conviction of a cheat that was revoked before its false proof was refused. | The test was wrong: that key is shut out already, and the upload must still be refused. `docs/proofs.md` now states the exception. `proofs.false_one_convicts` in `testing/checker` lacks it, and so errs on the strict side. |
+| Its privacy check allows a disclosure. | As strict. It allows only an edge with the cheat, and only under that one lie. |
+| The ledger no longer refuses a forged upload inside a batch. | As strict, since no such batch can be made and a test shows that. |
+| The simulator's two tests of boosts that were saved | Stricter. The checker's new rules forbid any version with a boost. |
+| `no_honest_site_is_convicted_or_exposed_whatever_colluders_do` | **Weaker, and not restored.** The random relays still run against the mathematics. But the random order of answers, silences and disclosures is not played against the ledger, which now has those rules. Only fixed cases and `cheat-in-a-storm` are. |
+| The Python suites' spot checks and inquests | As strict for proofs, since every upload has one. **Weaker** for the metrics of an inquest on real processes, as its author says. FedAdam's test no longer demands its repeat, and `rounds.rs` has a case that does. |
+| The crowds | Stricter. They check every proof, and ask that every hostile site is convicted. |

@@ -1,9 +1,12 @@
 //! A site that cheats is named, and nobody else is.
 
+use std::sync::Arc;
+
+use rand::prelude::*;
 use wardround_fixtures::{CurrentStudy, admit, root, zeros};
-use wardround_identity::Role;
+use wardround_identity::{Role, Signed};
 use wardround_ledger::{Command, Finding, Outcome};
-use wardround_protocol::{Conviction, Event, FullAnswer, Offence, Refusal, Reply, Standing};
+use wardround_protocol::{Conviction, Edges, Event, FullAnswer, Offence, Refusal, Reply, Standing};
 
 use crate::lying_coordinator::{answer, ask};
 use crate::*;
@@ -214,6 +217,50 @@ fn an_answer_that_can_be_refused_is_refused_before_its_proof_is_verified() {
     assert_eq!(examine(me.key.sign(other_edges)).err(), Some(Refusal::Malformed));
     assert_eq!(examine(by_another).err(), Some(Refusal::BadSignature));
     assert!(matches!(examine(full.edges.clone()), Ok(Command::Examined { finding: Finding::Guilty(_), .. })));
+}
+
+/// Sites reply in a random order, since some are away for a few rounds. Some have lost their uploads, and sign only edges.
+#[test]
+fn no_honest_site_is_convicted_or_exposed_whatever_colluders_do() {
+    let defences =
+        [Defence::Bluff, Defence::Silence, Defence::FalseEdge, Defence::Relay, Defence::AllEdgesFalse];
+    for seed in 0..40 {
+        let dice = &mut StdRng::seed_from_u64(seed);
+        let mut alliance = Alliance::with_model(14, "invite = 14\nquorum = 7\ncolluders = 3", zeros(100));
+        alliance.plot = Plot::new(0..dice.random_range(1..=3), Garbage::OneStep, defences[seed as usize % 5]);
+        let (counted, mut have_lost) = (until_inquest(&mut alliance), Vec::new());
+        alliance.plot.garbage = Garbage::None;
+        for site in counted.into_iter().filter(|&site| !alliance.plot.includes(site)) {
+            let hospital = &mut alliance.hospitals[site];
+            match dice.random_range(0..8) {
+                0 => hospital.away_through = dice.random_range(1..=3),
+                1 => {
+                    hospital.kept_upload = None;
+                    hospital.reboot();
+                    have_lost.push(site);
+                }
+                _ => {}
+            }
+        }
+        alliance.save(5);
+
+        let (plot, convicted, suspended) = (&alliance.plot, alliance.convicted(), alliance.suspended());
+        assert!(convicted.iter().all(|&site| plot.includes(site)), "seed {seed}");
+        assert!(suspended.iter().all(|site| plot.includes(*site) || have_lost.contains(site)), "seed {seed}");
+        assert!(convicted.iter().chain(&suspended).any(|&site| plot.includes(site)), "seed {seed}");
+        for honest in alliance.hospitals.iter().filter(|site| !plot.includes(site.number)) {
+            for asked in honest.heard.iter().flat_map(|it| &it.pending_questions).flat_map(|it| &it.questions)
+            {
+                let is_a_cheats = |edges: &Arc<Signed<Edges>>| {
+                    plot.hostile
+                        .iter()
+                        .any(|&site| edges.verify(&alliance.hospitals[site].me.key.public()).is_ok())
+                };
+                assert!(asked.dispute.as_ref().is_none_or(is_a_cheats), "seed {seed}");
+            }
+        }
+        assert_clean(&mut alliance);
+    }
 }
 
 #[test]

@@ -185,6 +185,24 @@ fn an_update_is_read_as_often_whether_or_not_it_is_below_the_plans_unit() {
     assert_eq!(values_read(1e-9), values_read(1e-3));
 }
 
+/// A coordinator can hold a site's place back until it has trained, and then time its offer.
+#[test]
+#[should_panic(expected = "known issue: masking-time")]
+fn a_tensor_is_read_as_often_whether_or_not_it_moved() {
+    let len = 100 * LEN;
+    let encoding = Encoding::new(&Terms::uniform([len], 1.0), &Plan::default(), Weights::of([1])).unwrap();
+    let [idle, moved] = [0.0, 1.234_567e-3].map(|value| {
+        let count = AtomicUsize::new(0);
+        let update = &|_, _, values: &mut [f64]| {
+            count.fetch_add(values.len(), Relaxed);
+            values.fill(value);
+        };
+        encode_on(&encoding, Trained { update, base: ZEROS }, 1, 0);
+        (count.into_inner() as f64 / len as f64).round()
+    });
+    assert!(idle == moved, "known issue: masking-time: {idle} passes if it is idle, and {moved} if it moved");
+}
+
 #[test]
 fn updates_that_the_noise_would_drown_are_refused_and_those_that_it_cannot_hide_are_found() {
     let refusal = |format, update: Vec<f64>, old: f64| {

@@ -1,0 +1,19 @@
+# The finest plan has an agent hold many times its model
+
+**This bug is open.**
+
+**How it shows.** [An independent review](attacking-the-proofs-privacy.md) found it. A site must take every plan within public limits, or its refusals would tell on its update. These are the bytes of its words for each value, among 300 sites of weight 60,000.
+
+| The model's format | A first round | The finest plan |
+|---|---|---|
+| bfloat16 or float32 | 4 | 46 |
+| float64, with 20M values | 4 | 270 |
+
+So 300M float32 values take 14 GB in place of 1.2 GB, and the only limit is 2^32 words, which is 34 GB. An agent without that memory is killed. We worked the sizes out from real layouts, and did not run an agent out of memory.
+A lying coordinator can send that plan at any time. An honest one sends it after three coarse sums of one version, which [a hostile site can bring about](bug-repeats-on-purpose.md).
+
+**The cause.** An agent masks its whole upload into one buffer before it sends any of it.
+
+**The planned fix.** Write the masked rows to the file that keeps the upload, and send them from there. Checking the allocation would not do, since Linux grants memory that it lacks.
+
+**The test.** `no_plan_has_a_site_hold_words_of_more_than_three_times_its_model` in [the site machine's `plans.rs`](../crates/core/site-machine/tests/hostile/plans.rs).
