@@ -1505,7 +1505,7 @@ The same reading found the changed tests of ranks and launchers, and that of `te
 [The reviewer of their privacy](attacking-the-proofs-privacy.md) judged the changes since `00428abc`, having written none of them. The authors' records are in [blame](blame.md#changed-tests), [the ledger](proofs-in-the-ledger.md#changed-tests),
 [the intake](proven-intake.md#changed-tests), [the encoding](one-encoding.md#changed-tests), [the body](upload-body.md#changed-tests) and [the unmounted volumes](bug-unmounted-volumes.md).
 It read the differences in most of the fault tests and checkers. About 270 long names of tests and helpers have gone, most with the old encoding and inquest. It compared those with the new suites by name, and read about fifteen.
-It did not read the changes to `binding`, the fuzzers, the auditor's tests, `thief.rs`, `rotation.rs`, `greedy.rs` or `duplicates.rs`, nor those to the tests of the model, the dashboard and the monitoring.
+It did not read the changes to `binding`, the decoders' fuzzer, the auditor's tests, or the tests of the model, the dashboard and the monitoring.
 
 These were **weaker without need, and are restored.** All pass, so none hid a bug.
 
@@ -1515,6 +1515,7 @@ These were **weaker without need, and are restored.** All pass, so none hid a bu
 | `a_corrupted_word_before_any_bound_is_learned_is_never_saved` had no successor. | A first round whose sum is not checked | `one_corrupted_word_in_the_first_round_is_never_saved`, with the same 20 sites and quorum, in wide and in narrow words |
 | `an_inquest_survives_a_new_leader_at_every_step` began its failovers after the inquest had opened, and counted sites in place of lines. This was not recorded. | An opening that a new leader loses, and a doubled `answered` line | It begins where it did, and counts lines. There is one more than before, since a disclosure now has a line. |
 | `a_site_cannot_sign_true_edges_and_then_answer_with_false_ones` left the `proofs` crate, and reached no other suite. | A cheat that has its true edges confirmed, and then answers with a false one | It is in `inquest/cheats.rs`. The cheat is now suspended and not convicted, because the ledger refuses that answer. |
+| `no_honest_site_is_convicted_or_exposed_whatever_colluders_do` kept its random relays, but lost the verdicts, which moved to the ledger. | A verdict or a dispute that goes wrong in some order of answers and silences | A test of that name in `inquest/cheats.rs`, with 40 seeds against the real ledger. Its cheats use one of five defences, and are less free than the old test's. |
 | Three tests of what a lying coordinator gets from a bound or a median went with the old encoding. This was not recorded. | A plan that leaves only the smallest site in the sum, or an update that is sent with no median | Two tests in `encoder/secrecy.rs` |
 
 These are the other verdicts.
@@ -1527,11 +1528,11 @@ These are the other verdicts.
 | Four tests delete `milestone.json`, and the planted bug `RemovedNodeVotes` switches milestones off. | As strict. Each gives entries up on purpose in order to test what follows, and no assertion changed. `test_unmounted_volumes.py` demands the wait when the files are kept. None of these tests shows on real processes that a milestone also stops `--trust-disk`. |
 | `wiped-debtor` must reach a suspension, where it had to reach an excuse. | As strict. Three of four sites are the quorum and one is the cheat, so the study finishes only by taking the wiped site back. |
 | The simulation's checker knows the refusal `convicted`. | As strict. It accepts one only from a site that the log has convicted, and the other checks limit who that may be. |
-| Its storm revokes one site fewer beside a cheat. | The test was wrong, since no study can finish below its quorum. We took this from the author's record, and did not read the change. |
+| Its storm revokes one site fewer beside a cheat. | The test was wrong, since no study can finish below its quorum. Only scripts have a liar, so no ordinary seed's storm has changed. |
 | It no longer asks for the conviction of a cheat that was revoked before its false proof was refused. | The test was wrong: that key is shut out already, and the upload must still be refused. `docs/proofs.md` now states the exception. `proofs.false_one_convicts` in `testing/checker` lacks it, and so errs on the strict side. |
 | Its privacy check allows a disclosure. | As strict. It allows only an edge with the cheat, and only under that one lie. |
 | The ledger no longer refuses a forged upload inside a batch. | As strict, since no such batch can be made and a test shows that. |
 | The simulator's two tests of boosts that were saved | Stricter. The checker's new rules forbid any version with a boost. |
-| `no_honest_site_is_convicted_or_exposed_whatever_colluders_do` | **Weaker, and not restored.** The random relays still run against the mathematics. But the random order of answers, silences and disclosures is not played against the ledger, which now has those rules. Only fixed cases and `cheat-in-a-storm` are. |
+| `thief.rs`, `rotation.rs`, `greedy.rs` and `duplicates.rs` | As strict. The faults, limits and expected outcomes are the same, in the new formats. |
 | The Python suites' spot checks and inquests | As strict for proofs, since every upload has one. **Weaker** for the metrics of an inquest on real processes, as its author says. FedAdam's test no longer demands its repeat, and `rounds.rs` has a case that does. |
 | The crowds | Stricter. They check every proof, and ask that every hostile site is convicted. |
