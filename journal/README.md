@@ -79,6 +79,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One way to fail over, and which of the agent's heuristics are needed](failover.md)
 - [Cancelling a trainer that does not cooperate](trainer-process.md)
 - [Every rank runs the loop, and a trainer can answer through pipes](ranks-and-pipes.md)
+- [Hugging Face folders in and out, and frozen tensors of any type](models-as-people-have-them.md)
 - [Balancers, proxies and firewalls](hospital-networks.md)
 - [Spending the time box on training](time-box.md)
 - [Fewer bytes for thin links](compact-steps.md)

@@ -59,6 +59,15 @@ def test_a_damaged_file_and_a_complex_tensor_are_refused_in_plain_words(model):
         wardround.save_model({"z": np.zeros(1, complex)}, model)
 
 
+@pytest.mark.parametrize(
+    ("start", "what"), [(b"version https://git-lfs.github.com/spec/v1", "LFS pointer"), (b"PK\3\4", ".npz")]
+)
+def test_other_common_files_are_named(start, what, model):
+    model.write_bytes(start)
+    with pytest.raises(ValueError, match=what):
+        wardround.load_model(model)
+
+
 class OnDemand(Mapping):
     """Makes each value anew whenever it is asked for, as a reader of a checkpoint does."""
 

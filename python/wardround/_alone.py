@@ -22,6 +22,7 @@ from ._link import AgentError, OnlyRank
 from ._metrics import from_study_file
 from ._patients import Privacy
 from ._task import Task
+from ._tensors import must_be_frozen
 
 ROUNDS = 3
 
@@ -38,7 +39,10 @@ def tasks_alone(samples: int) -> Iterator[Task]:
         raise AgentError("running a trainer without a site agent needs Python 3.11, which can read TOML")
     import tomllib
 
-    study = tomllib.loads(path.read_text())
+    text = path.read_bytes()
+    if b"\0" in text[:4]:
+        raise ValueError(f"{path} is UTF-16 text; save it as UTF-8")
+    study = tomllib.loads(text.decode("utf-8-sig"))
     required = ("name", "model", "rounds") if study.get("train", True) else ("name", "rounds")
     if missing := [key for key in required if key not in study]:
         raise ValueError(f"{path} has no `{missing[0]}`; docs/study-file.md lists the required keys")
@@ -51,6 +55,8 @@ def tasks_alone(samples: int) -> Iterator[Task]:
 
 def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> Iterator[Task]:
     model = replace(first, tensors=first.copy(), frozen=_frozen(study, first))
+    if wrong := [name for name, array in model.unfrozen().items() if must_be_frozen(array)]:
+        raise ValueError(f"`{wrong[0]}` has a type that cannot be trained; freeze it in the study file")
     for version in range(rounds):
         recipient = _Recipient(model, version + 1)
         settings = deepcopy(study.get("settings", {}))

@@ -9,7 +9,7 @@ from __future__ import annotations
 import json
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -17,12 +17,16 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _checkpoint, _opaque
 from ._tensors import Weights, is_bfloat16, to_array
 from ._ties import find_ties
 
 
 def load_model(path: str | os.PathLike[str]) -> Weights:
-    """Reads a model, such as one from `wardround model get`. bfloat16 tensors come as float32."""
+    """Reads a safetensors file, such as one from `wardround model get`, or a Hugging Face folder or index.
+
+    bfloat16 tensors come as float32, and floats of 8 bits or fewer as raw bytes that remember their type.
+    """
     return read(path).copy()
 
 
@@ -42,21 +46,21 @@ def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None
     if ties := find_ties(weights):
         header["__metadata__"][_TIES] = json.dumps(ties)
     stored = {name: _store(name, value) for name, value in weights.items()}
-    if not any(array.size for _, array in stored.values()):
+    if not any(array.size for *_, array in stored.values()):
         raise ValueError("the model has no parameters; pass its tensors by name, such as net.state_dict()")
     # The widest types go first, so that every tensor is aligned.
-    names = sorted(stored, key=lambda name: -stored[name][1].itemsize)
+    names = sorted(stored, key=lambda name: -stored[name][-1].itemsize)
     end = 0
     for name in names:
-        dtype, array = stored[name]
-        header[name] = {"dtype": dtype, "shape": array.shape, "data_offsets": [end, end + array.nbytes]}
+        dtype, shape, array = stored[name]
+        header[name] = {"dtype": dtype, "shape": shape, "data_offsets": [end, end + array.nbytes]}
         end += array.nbytes
     text = json.dumps(header).encode()
     text += b" " * (-len(text) % 8)
     with open(path, "wb") as file:
         file.write(len(text).to_bytes(8, "little") + text)
         for name in names:
-            file.write(stored[name][1].tobytes())
+            file.write(stored[name][-1].tobytes())
 
 
 @dataclass(frozen=True)
@@ -85,12 +89,33 @@ class Model:
 
 
 def read(path: str | os.PathLike[str]) -> Model:
+    path = _checkpoint.weights_in_folder(Path(path)) if Path(path).is_dir() else Path(path)
+    file = path.read_bytes()
+    if (index := _checkpoint.parse_index(file)) is None:
+        return _parse_named(path, file)
+    files = _checkpoint.shard_files(path, index)
+    shards = {name: _parse_named(shard, shard.read_bytes()) for name, shard in files.items()}
+    _checkpoint.check_shards(path, index, {name: shard.tensors for name, shard in shards.items()})
+    tensors = {name: array for shard in shards.values() for name, array in shard.tensors.items()}
+    return Model(
+        {name: tensors[name] for name in sorted(tensors, key=_numbers_by_value)},
+        has_order=False,
+        ties={copy: source for shard in shards.values() for copy, source in shard.ties.items()},
+        bfloat16=frozenset(name for shard in shards.values() for name in shard.bfloat16),
+    )
+
+
+def _parse_named(path: Path, file: bytes) -> Model:
     try:
-        return parse(Path(path).read_bytes())
+        return parse(file)
     except (ValueError, KeyError, TypeError, AttributeError) as error:
-        raise ValueError(
-            f"{path} is not a whole safetensors file; fetch one with `wardround model get`"
-        ) from error
+        if file.startswith(b"version https://git-lfs"):
+            what = "a Git LFS pointer and holds no weights; fetch them with `git lfs pull`"
+        elif file.startswith(b"PK\x03\x04"):
+            what = "a zip archive, such as an .npz file or a pickle; read it with numpy.load or torch.load"
+        else:
+            what = "not a whole safetensors file; fetch one with `wardround model get`"
+        raise ValueError(f"{path} is {what}") from error
 
 
 def parse(file: bytes | bytearray) -> Model:
@@ -120,11 +145,14 @@ _TYPES = {
     "U16": "<u2",
     "U8": "|u1",
     "BOOL": "|b1",
+    "C64": "<c8",
 }
 
 
 def _view(entry: Mapping[str, Any], data: memoryview) -> NDArray[Any]:
     begin, end = entry["data_offsets"]
+    if entry["dtype"] in _opaque.TYPES:
+        return _opaque.from_file(entry["dtype"], entry["shape"], data[begin:end])
     if entry["dtype"] == "BF16":
         # A bfloat16 is the upper half of a float32.
         flat = (np.frombuffer(data[begin:end], "<u2").astype(np.uint32) << 16).view(np.float32)
@@ -133,18 +161,22 @@ def _view(entry: Mapping[str, Any], data: memoryview) -> NDArray[Any]:
     return flat.reshape(entry["shape"])
 
 
-def _store(name: str, value: Any) -> tuple[str, NDArray[Any]]:
+def _store(name: str, value: Any) -> tuple[str, Sequence[int], NDArray[Any]]:
+    """A tensor's type, shape and values in a file."""
     if isinstance(value, Mapping):
         raise ValueError(
             f"`{name}` is a mapping and not a tensor; if this is a checkpoint, pass only its model's tensors"
         )
     array = to_array(value)
+    if opaque := _opaque.in_file(array):
+        return *opaque, array
     if is_bfloat16(value):
-        return "BF16", np.asarray(array.view(np.uint32) >> 16, "<u2")
+        return "BF16", array.shape, np.asarray(array.view(np.uint32) >> 16, "<u2")
     for dtype, code in _TYPES.items():
         if array.dtype.newbyteorder("<") == code:
-            return dtype, array.astype(code, copy=False)
-    raise ValueError(f"`{name}` has type {array.dtype}, which cannot be averaged; convert it to float32")
+            return dtype, array.shape, array.astype(code, copy=False)
+    nearest = "complex64" if array.dtype.kind == "c" else "float32"
+    raise ValueError(f"`{name}` has type {array.dtype}, which safetensors lacks; convert it to {nearest}")
 
 
 def _numbers_by_value(name: str) -> list[str | int]:

@@ -10,6 +10,8 @@ import numpy as np
 import numpy.ma  # NumPy would load this at its first use, which no patient's time limit allows for.
 from numpy.typing import NDArray
 
+from . import _opaque
+
 if TYPE_CHECKING:
     import torch
 
@@ -21,13 +23,19 @@ def to_state_dict(weights: Mapping[str, NDArray[Any]]) -> dict[str, torch.Tensor
     """PyTorch tensors for `load_state_dict`, which share memory with `weights`."""
     import torch
 
-    return {name: torch.from_numpy(np.asarray(array)) for name, array in weights.items()}
+    arrays = {name: np.asarray(array) for name, array in weights.items()}
+    return {
+        name: _opaque.to_torch(array) if _opaque.in_file(array) else torch.from_numpy(array)
+        for name, array in arrays.items()
+    }
 
 
 def to_array(value: Any) -> NDArray[Any]:
     """An array for an array, a number or a PyTorch tensor on any device. bfloat16 is widened, exactly."""
     if np.ma.is_masked(value := _with_masks(value)):
         raise ValueError("it is a masked array with missing values; fill them in first")
+    if (opaque := _opaque.from_framework(value)) is not None:
+        return opaque
     if is_torch(value):
         value = value.detach().cpu()
         value = (value.float() if is_bfloat16(value) else value).numpy()
@@ -50,6 +58,11 @@ def hidden(value: Any) -> NDArray[np.bool_]:
 def is_bfloat16(value: Any) -> bool:
     """Recognizes PyTorch's type, and the one that JAX and TensorFlow add to NumPy."""
     return str(getattr(value, "dtype", "")) in ("torch.bfloat16", "bfloat16")
+
+
+def must_be_frozen(array: NDArray[Any]) -> bool:
+    """Whether it holds complex numbers, or floats of 8 bits or fewer."""
+    return array.dtype.kind in "cV"
 
 
 def _with_masks(value: Any) -> Any:

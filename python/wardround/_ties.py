@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from ._tensors import is_torch, to_array
+from ._tensors import Weights, is_torch, to_array
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -24,6 +24,16 @@ def find_ties(weights: Mapping[str, Any]) -> dict[str, str]:
     places = {name: place for name, value in alive if (place := _place(value))}
     sources = {name: first.setdefault(place, name) for name, place in places.items()}
     return {name: source for name, source in sources.items() if name != source}
+
+
+def aliases(model: Weights, weights: Mapping[str, Any]) -> dict[str, str]:
+    """Each name that the model lacks, with its name for the same memory. Hugging Face's files have a tied
+    tensor under only one name."""
+    if weights.keys() <= model.keys():
+        return {}
+    known_first = sorted(weights, key=lambda name: name not in model)
+    ties = find_ties({name: weights[name] for name in known_first})
+    return {name: it for name, it in ties.items() if name not in model and it in model}
 
 
 def find_drifting_tie(model: Model, new: Mapping[str, Any]) -> tuple[str, str] | None:
@@ -91,6 +101,10 @@ def _place(value: Any) -> tuple[object, ...] | None:
     if is_torch(value) and not value.is_sparse and value.numel():
         return value.device, value.data_ptr(), value.shape, value.stride(), value.dtype
     # A script may well use one NumPy array of zeros as the first value of several tensors.
-    if isinstance(value, np.ndarray) and value.size and (is_torch(value.base) or value.min() != value.max()):
+    if (
+        isinstance(value, np.ndarray)
+        and value.size
+        and (is_torch(value.base) or (value != value.flat[0]).any())
+    ):
         return value.ctypes.data, value.shape, value.strides, value.dtype
     return None

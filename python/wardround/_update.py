@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model
-from ._tensors import to_array
-from ._ties import find_drifting_tie
+from ._tensors import must_be_frozen, to_array
+from ._ties import aliases, find_drifting_tie
 
 
 class WrongShapeError(Exception):
@@ -27,12 +27,12 @@ def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float
     if not isinstance(new, Mapping):
         raise WrongShapeError(f"they are a {type(new).__name__}, not a mapping from names to tensors")
     problems = []
-    if unknown := new.keys() - model.tensors.keys():
+    if unknown := new.keys() - model.tensors.keys() - aliases(model.tensors, new).keys():
         problems.append(f"the model has no {_some(unknown)}")
     if (missing := old.keys() - new.keys()) and not partial:
         problems.append(f"they lack {_some(missing)} (partial=True keeps absent tensors as they were)")
     frozen = model.frozen & new.keys()
-    if changed := [name for name in frozen if _difference(name, model.tensors[name], new[name]).any()]:
+    if changed := [name for name in frozen if _has_changed(name, model.tensors[name], new[name])]:
         problems.append(
             f"the study freezes {_some(changed)}, which changed (do not train the tensors in task.frozen, "
             "and keep frozen batch normalization in eval mode; leave out any whose type you convert)"
@@ -104,11 +104,21 @@ def in_float64(model: Model, new: Mapping[str, Any]) -> Iterator[tuple[str, NDAr
                 yield name, exact
 
 
-def _difference(name: str, old: NDArray[Any], value: object) -> NDArray[np.float32]:
+def _has_changed(name: str, old: NDArray[Any], value: object) -> bool:
+    if must_be_frozen(old):
+        return _dense(name, value).tobytes() != old.tobytes()
+    return bool(_difference(name, old, value).any())
+
+
+def _dense(name: str, value: object) -> NDArray[Any]:
     try:
-        new = to_array(value)
+        return to_array(value)
     except (TypeError, ValueError) as error:
         raise WrongShapeError(f"`{name}` is not a dense tensor ({error})") from error
+
+
+def _difference(name: str, old: NDArray[Any], value: object) -> NDArray[np.float32]:
+    new = _dense(name, value)
     if new.dtype.kind not in "fiub":
         raise WrongShapeError(f"`{name}` holds {new.dtype}, not real numbers")
     if new.shape != old.shape:

@@ -9,6 +9,7 @@ mod commands;
 mod confined_trainer;
 mod confinement;
 mod plain_words;
+mod pretrained;
 mod session;
 mod shown_model;
 mod spent_by_the_log;

@@ -4,7 +4,7 @@ use half::{bf16, f16};
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
-/// The type of a tensor's elements.
+/// The type of a tensor's elements. Charters sign a type by its position here, so add new ones at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum DType {
@@ -21,9 +21,27 @@ pub enum DType {
     U32,
     U64,
     Bool,
+    /// A type without arithmetic here. Such a tensor must be frozen, and its bytes are carried along as they are.
+    Opaque(Opaque),
+}
+
+/// The other types of safetensors: complex numbers, and floats of 8 bits or fewer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Opaque {
+    C64,
+    F8E4M3,
+    F8E4M3Fnuz,
+    F8E5M2,
+    F8E5M2Fnuz,
+    F8E8M0,
+    F6E2M3,
+    F6E3M2,
+    F4,
 }
 
 /// Calls a function that is generic over [`Element`], so that its loop is compiled once for each type.
+/// An opaque tensor counts as plain bytes.
 macro_rules! for_element {
     ($dtype:expr, $function:ident($($argument:expr),*)) => {
         match $dtype {
@@ -35,7 +53,7 @@ macro_rules! for_element {
             DType::I16 => $function::<2, i16>($($argument),*),
             DType::I32 => $function::<4, i32>($($argument),*),
             DType::I64 => $function::<8, i64>($($argument),*),
-            DType::U8 => $function::<1, u8>($($argument),*),
+            DType::U8 | DType::Opaque(_) => $function::<1, u8>($($argument),*),
             DType::U16 => $function::<2, u16>($($argument),*),
             DType::U32 => $function::<4, u32>($($argument),*),
             DType::U64 => $function::<8, u64>($($argument),*),
@@ -45,14 +63,24 @@ macro_rules! for_element {
 }
 
 impl DType {
-    /// Bytes in one element.
+    /// Bytes in one element, rounded up.
     pub fn size(self) -> usize {
+        self.bits().div_ceil(8)
+    }
+
+    pub(crate) fn bits(self) -> usize {
         match self {
-            Self::I8 | Self::U8 | Self::Bool => 1,
-            Self::F16 | Self::BF16 | Self::I16 | Self::U16 => 2,
-            Self::F32 | Self::I32 | Self::U32 => 4,
-            Self::F64 | Self::I64 | Self::U64 => 8,
+            Self::Opaque(Opaque::F4) => 4,
+            Self::Opaque(Opaque::F6E2M3 | Opaque::F6E3M2) => 6,
+            Self::F16 | Self::BF16 | Self::I16 | Self::U16 => 16,
+            Self::F32 | Self::I32 | Self::U32 => 32,
+            Self::F64 | Self::I64 | Self::U64 | Self::Opaque(Opaque::C64) => 64,
+            Self::I8 | Self::U8 | Self::Bool | Self::Opaque(_) => 8,
         }
+    }
+
+    pub fn is_opaque(self) -> bool {
+        matches!(self, Self::Opaque(_))
     }
 
     pub fn is_float(self) -> bool {

@@ -12,8 +12,15 @@ pub enum ModelError {
          `safetensors.torch.save_file`, not with pickle or `torch.save`"
     )]
     Format(#[from] SafeTensorError),
-    #[error("tensor `{name}` has type {dtype}, which cannot be averaged; convert it to float32")]
+    #[error("tensor `{name}` has type {dtype}, which this release does not know; save it in another type")]
     UnsupportedType { name: String, dtype: String },
+    #[error(
+        "tensor `{name}` has type {dtype}, which cannot be trained; freeze it with a pattern in the study file's `frozen`, \
+         and leave it out of `local`. To train it, store it as real numbers of at least 16 bits"
+    )]
+    MustBeFrozen { name: String, dtype: String },
+    #[error("its shards have different values for `{key}` in their metadata; save the model as one file")]
+    ShardsDisagree { key: String },
     #[error("the model has no parameters; save it with at least one tensor that is not empty")]
     NoParameters,
     #[error("two tensors are called `{name}`; give each its own name")]

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use safetensors::tensor::TensorView;
 use safetensors::{Dtype, SafeTensors};
 
-use crate::header::TYPES;
+use crate::header::{Entries, METADATA, TYPES, header_bytes};
+use crate::layout::STATISTICS_KEY;
+use crate::ties::TIES_KEY;
 use crate::{DType, Header, Layout, ModelError, Tensor};
 
 /// A parsed safetensors file. It shares the file's bytes, so parsing and cloning copy no weights.
@@ -45,6 +47,29 @@ impl Model {
         }
         let views = tensors.iter().map(|(tensor, data)| Ok((&tensor.name, view(tensor, data.as_ref())?)));
         Self::parse(safetensors::serialize(views.collect::<Result<Vec<_>, ModelError>>()?, None)?)
+    }
+
+    /// Joins the shards of a checkpoint into one file, with their metadata. Its bytes do not depend on how the tensors were
+    /// divided among the shards.
+    pub fn join(shards: &[Self]) -> Result<Self, ModelError> {
+        let mut metadata = BTreeMap::new();
+        for shard in shards {
+            let entries = shard.header_and_data().0.remove(METADATA).unwrap_or_default();
+            for (key, value) in entries.as_object().into_iter().flatten() {
+                let kept = metadata.entry(key.clone()).or_insert_with(|| value.clone());
+                if kept != value && [TIES_KEY, STATISTICS_KEY].contains(&key.as_str()) {
+                    return Err(ModelError::ShardsDisagree { key: key.clone() });
+                }
+            }
+        }
+        let mut tensors = Vec::from_iter(shards.iter().flat_map(Self::tensors));
+        tensors.sort_by_key(|&(tensor, _)| &tensor.name);
+        if let Some(pair) = tensors.windows(2).find(|pair| pair[0].0.name == pair[1].0.name) {
+            return Err(ModelError::DuplicateName { name: pair[0].0.name.clone() });
+        }
+        tensors.sort_by_key(|(tensor, _)| Reverse(tensor.dtype.size()));
+        let metadata = serde_json::Value::Object(metadata.into_iter().collect());
+        Self::parse(file_of(Entries::from([(METADATA.into(), metadata)]), &tensors))
     }
 
     /// Refuses NaN and infinity. Only a study's first model needs this: a step never makes either.
@@ -116,19 +141,11 @@ impl Model {
 
     /// The same tensors and metadata, in a file that ends with the tensors that `is_last` picks.
     pub(crate) fn with_last(&self, is_last: impl Fn(&Tensor) -> bool) -> Self {
-        let (mut header, _) = self.header_and_data();
+        let (header, _) = self.header_and_data();
         let mut tensors: Vec<_> = self.tensors().collect();
         // Within each part the widest types go first, as is usual, since that keeps them aligned.
         tensors.sort_by_key(|(tensor, _)| (is_last(tensor), Reverse(tensor.dtype.size())));
-        let mut end = 0;
-        for (tensor, values) in &tensors {
-            let (dtype, start) = (file_type(tensor.dtype), end);
-            end += values.len();
-            let entry =
-                serde_json::json!({ "data_offsets": [start, end], "dtype": dtype, "shape": tensor.shape });
-            header.insert(tensor.name.clone(), entry);
-        }
-        Self::assemble(&header, tensors.iter().map(|&(_, values)| values))
+        Self::parse(file_of(header, &tensors)).expect(SAME_TENSORS)
     }
 
     pub(crate) fn has_metadata(&self, key: &str) -> bool {
@@ -139,7 +156,7 @@ impl Model {
     pub(crate) fn with_metadata(&self, key: &str, value: String) -> Self {
         let (mut header, data) = self.header_and_data();
         header.entry(METADATA.into()).or_default()[key] = value.into();
-        Self::assemble(&header, [data])
+        Self::parse([&header_bytes(&header), data].concat()).expect(SAME_TENSORS)
     }
 
     fn header_and_data(&self) -> (Entries, &[u8]) {
@@ -147,17 +164,6 @@ impl Model {
         let (length, rest) = self.bytes.split_first_chunk().expect(PARSED);
         let (header, data) = rest.split_at(u64::from_le_bytes(*length) as usize);
         (serde_json::from_slice(header).expect(PARSED), data)
-    }
-
-    fn assemble<'a>(header: &Entries, data: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        let mut text = serde_json::to_vec(header).expect("it is JSON");
-        text.resize(text.len().next_multiple_of(8), b' ');
-        let length = (text.len() as u64).to_le_bytes();
-        let mut parts = vec![&length[..], &text];
-        for values in data {
-            parts.push(values);
-        }
-        Self::parse(parts.concat()).expect("the tensors are those of a file that was parsed before")
     }
 
     /// Gives each [tied](crate::ties) tensor in `file`, which is laid out as this one, the values of its source.
@@ -205,9 +211,21 @@ impl fmt::Debug for Model {
     }
 }
 
-type Entries = BTreeMap<String, serde_json::Value>;
+const SAME_TENSORS: &str = "the tensors are those of a file that was parsed before";
 
-const METADATA: &str = "__metadata__";
+/// A file with the metadata of `header`, and with these tensors in this order.
+fn file_of(mut header: Entries, tensors: &[(&Tensor, &[u8])]) -> Vec<u8> {
+    let mut end = 0;
+    for (tensor, values) in tensors {
+        let (dtype, start) = (file_type(tensor.dtype), end);
+        end += values.len();
+        let entry =
+            serde_json::json!({ "data_offsets": [start, end], "dtype": dtype, "shape": tensor.shape });
+        header.insert(tensor.name.clone(), entry);
+    }
+    let header = header_bytes(&header);
+    Vec::from_iter([&header[..]].into_iter().chain(tensors.iter().map(|&(_, values)| values))).concat()
+}
 
 fn view<'a>(tensor: &Tensor, data: &'a [u8]) -> Result<TensorView<'a>, ModelError> {
     let (expected, found) = (tensor.byte_len(), data.len());
@@ -217,6 +235,6 @@ fn view<'a>(tensor: &Tensor, data: &'a [u8]) -> Result<TensorView<'a>, ModelErro
     Ok(TensorView::new(file_type(tensor.dtype), tensor.shape.clone(), data)?)
 }
 
-fn file_type(dtype: DType) -> Dtype {
+pub(crate) fn file_type(dtype: DType) -> Dtype {
     TYPES.iter().find(|(ours, _)| *ours == dtype).expect("every type is listed").1
 }

@@ -8,7 +8,7 @@ use safetensors::{Dtype, SafeTensorError};
 
 use crate::layout::{STATISTICS_KEY, Statistic};
 use crate::ties::{self, TIES_KEY};
-use crate::{DType, Layout, ModelError, Tensor};
+use crate::{DType, Layout, ModelError, Opaque, Tensor};
 
 /// The parsed start of a safetensors file.
 pub struct Header {
@@ -30,7 +30,7 @@ const MAX_HEADER_BYTES: u64 = 100_000_000;
 /// How much of a tensor is read at a time. Every type's size divides it.
 const PIECE_BYTES: usize = 1 << 20;
 
-pub(crate) const TYPES: [(DType, Dtype); 13] = [
+pub(crate) const TYPES: [(DType, Dtype); 22] = [
     (DType::F32, Dtype::F32),
     (DType::F64, Dtype::F64),
     (DType::F16, Dtype::F16),
@@ -44,6 +44,15 @@ pub(crate) const TYPES: [(DType, Dtype); 13] = [
     (DType::U32, Dtype::U32),
     (DType::U64, Dtype::U64),
     (DType::Bool, Dtype::BOOL),
+    (DType::Opaque(Opaque::C64), Dtype::C64),
+    (DType::Opaque(Opaque::F8E4M3), Dtype::F8_E4M3),
+    (DType::Opaque(Opaque::F8E4M3Fnuz), Dtype::F8_E4M3FNUZ),
+    (DType::Opaque(Opaque::F8E5M2), Dtype::F8_E5M2),
+    (DType::Opaque(Opaque::F8E5M2Fnuz), Dtype::F8_E5M2FNUZ),
+    (DType::Opaque(Opaque::F8E8M0), Dtype::F8_E8M0),
+    (DType::Opaque(Opaque::F6E2M3), Dtype::F6_E2M3),
+    (DType::Opaque(Opaque::F6E3M2), Dtype::F6_E3M2),
+    (DType::Opaque(Opaque::F4), Dtype::F4),
 ];
 
 impl Header {
@@ -137,6 +146,37 @@ impl Header {
         order.sort_by_key(|&index| self.ranges[index].start);
         order
     }
+}
+
+/// The same `start` of a file, with `key` in its metadata. A header that has the key keeps its bytes. It is `None` as long
+/// as `start` ends within the header, so a download can be changed as it arrives.
+pub fn with_default_metadata(start: &[u8], key: &str, value: &str) -> Result<Option<Vec<u8>>, ModelError> {
+    let Some((length, rest)) = start.split_first_chunk() else { return Ok(None) };
+    let length = u64::from_le_bytes(*length);
+    if length > MAX_HEADER_BYTES {
+        return Err(SafeTensorError::HeaderTooLarge.into());
+    }
+    let Some((text, data)) = rest.split_at_checked(length as usize) else { return Ok(None) };
+    let invalid = SafeTensorError::InvalidHeaderDeserialization;
+    let metadata: Metadata = serde_json::from_slice(text).map_err(invalid)?;
+    if metadata.metadata().as_ref().is_some_and(|entries| entries.contains_key(key)) {
+        return Ok(Some(start.to_vec()));
+    }
+    let mut entries: Entries = serde_json::from_slice(text).map_err(invalid)?;
+    entries.entry(METADATA.into()).or_default()[key] = value.into();
+    Ok(Some([&header_bytes(&entries), data].concat()))
+}
+
+/// A header as JSON: an entry for each tensor, and one called [`METADATA`].
+pub(crate) type Entries = BTreeMap<String, serde_json::Value>;
+
+pub(crate) const METADATA: &str = "__metadata__";
+
+/// All that comes before the tensors in a file.
+pub(crate) fn header_bytes(entries: &Entries) -> Vec<u8> {
+    let mut text = serde_json::to_vec(entries).expect("it is JSON");
+    text.resize(text.len().next_multiple_of(8), b' ');
+    [&(text.len() as u64).to_le_bytes()[..], &text].concat()
 }
 
 fn pieces(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {

@@ -5,8 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::file::file_type;
 use crate::limits::matches;
-use crate::{Layout, Model, Tensor, Update};
+use crate::{Layout, Model, ModelError, Tensor, Update};
 
 /// The signed choice of tensors, by patterns of names in which `*` matches any text. By default all are averaged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +49,14 @@ impl TensorTerms {
     pub fn unused_pattern(&self, layout: &Layout) -> Option<&str> {
         let is_unused = |pattern: &&str| !layout.tensors().iter().any(|it| matches(pattern, &it.name));
         self.patterns().find(is_unused)
+    }
+
+    /// Refuses an [opaque](crate::DType::Opaque) tensor that is not frozen. No round may begin without this check.
+    pub fn check_types(&self, layout: &Layout) -> Result<(), ModelError> {
+        let is_wrong = |it: &&Tensor| it.dtype.is_opaque() && self.kind_of(it) != TensorKind::Frozen;
+        layout.tensors().iter().find(is_wrong).map_or(Ok(()), |Tensor { name, dtype, .. }| {
+            Err(ModelError::MustBeFrozen { name: name.clone(), dtype: file_type(*dtype).to_string() })
+        })
     }
 
     pub fn patterns(&self) -> impl Iterator<Item = &str> {

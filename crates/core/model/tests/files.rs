@@ -2,7 +2,7 @@
 
 use half::{bf16, f16};
 use proptest::prelude::*;
-use wardround_model::{DType, Layout, Model, ModelError, Tensor};
+use wardround_model::{DType, Layout, Model, ModelError, Tensor, TensorTerms, with_default_metadata};
 
 fn assorted() -> Vec<(Tensor, Vec<u8>)> {
     vec![
@@ -52,7 +52,24 @@ fn bad_models_are_refused_by_name() {
     }
     let header = br#"{"w":{"dtype":"F8_E4M3","shape":[1],"data_offsets":[0,1]}}"#;
     let file = [&(header.len() as u64).to_le_bytes()[..], header, &[0]].concat();
-    assert!(matches!(Model::parse(file), Err(ModelError::UnsupportedType { .. })));
+    let checked = TensorTerms::default().check_types(Model::parse(file).unwrap().layout());
+    assert!(checked.unwrap_err().to_string().contains("`w` has type F8_E4M3"));
+}
+
+#[test]
+fn metadata_is_added_once_wherever_a_download_is_cut() {
+    let model = Model::from_tensors(assorted()).unwrap();
+    let add = |start: &[u8], value| with_default_metadata(start, "format", value).unwrap();
+    let whole = add(model.bytes(), "pt").unwrap();
+    assert!(String::from_utf8_lossy(&whole).contains(r#""__metadata__":{"format":"pt"}"#));
+    assert!(Model::parse(whole.clone()).unwrap().tensors().eq(model.tensors()));
+    assert_eq!(add(&whole, "tf").unwrap(), whole);
+    let data_start = model.bytes().len() - model.tensors().map(|(_, bytes)| bytes.len()).sum::<usize>();
+    for cut in 0..model.bytes().len() {
+        let (start, rest) = model.bytes().split_at(cut);
+        let joined = add(start, "pt").map(|changed| [&changed, rest].concat());
+        assert_eq!(joined.as_ref(), (cut >= data_start).then_some(&whole));
+    }
 }
 
 #[test]

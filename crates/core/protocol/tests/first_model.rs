@@ -1,20 +1,25 @@
-//! A file that is not a whole model is refused as a first model, and the message says what it is.
+//! A first model is a file or a checkpoint's folder. Anything else is refused, and the message says what it is.
 
 use std::fs;
 use std::path::Path;
 
 use wardround_identity::Time;
-use wardround_model::{DType, Model, Tensor};
+use wardround_model::{DType, Model, Opaque, Tensor};
 use wardround_protocol::StudyFile;
 
 /// Writes `bytes` to the file `name`, and defines a study that starts from it.
 fn define(folder: &Path, name: &str, bytes: &[u8]) -> Result<(), String> {
+    fs::write(folder.join(name), bytes).unwrap();
+    first_model(folder, name, "").map(drop)
+}
+
+fn first_model(folder: &Path, name: &str, more_keys: &str) -> Result<Model, String> {
     let keys =
         "rounds = 1\ninvite = 4\nquorum = 4\nexpected_training_s = 9\nmax_samples = 9\nmax_abs_update = 1.0";
-    fs::write(folder.join(name), bytes).unwrap();
-    fs::write(folder.join("study.toml"), format!("name = 's'\nmodel = '{name}'\n{keys}")).unwrap();
+    fs::write(folder.join("study.toml"), format!("name = 's'\nmodel = '{name}'\n{keys}\n{more_keys}"))
+        .unwrap();
     let file = StudyFile::load(&folder.join("study.toml")).unwrap();
-    file.define(Time(0)).map(drop).map_err(|error| error.to_string())
+    file.define(Time(0)).map(|study| study.first_model).map_err(|error| error.to_string())
 }
 
 fn model(names: &[&str]) -> Vec<u8> {
@@ -51,7 +56,7 @@ fn a_shard_is_known_by_the_index_beside_it_and_a_whole_model_there_is_accepted()
 fn other_common_files_are_named() {
     let folder = tempfile::tempdir().unwrap();
     for (bytes, what) in [
-        (INDEX, "the index of a sharded checkpoint"),
+        (INDEX, "shard `part0.safetensors` is missing"),
         ("version https://git-lfs.github.com/spec/v1\noid sha256:aa\nsize 1000\n", "git lfs pull"),
         ("PK\x03\x04 and so on", "a zip archive"),
         ("", "not a whole safetensors file"),
@@ -71,4 +76,94 @@ fn a_tie_between_tensors_that_differ_is_refused() {
     };
     assert_eq!(with_copy(1.0), Ok(()));
     assert!(with_copy(2.0).unwrap_err().contains("ties `b` to `a`"));
+}
+
+/// The first model from a folder with these files.
+fn from_folder(files: &[(&str, &[u8])]) -> Result<Model, String> {
+    let study = tempfile::tempdir().unwrap();
+    fs::create_dir(study.path().join("net")).unwrap();
+    fs::write(study.path().join("outside.safetensors"), model(&["b"])).unwrap();
+    for (name, bytes) in files {
+        fs::write(study.path().join("net").join(name), bytes).unwrap();
+    }
+    first_model(study.path(), "net", "")
+}
+
+fn from_shards(index: &str, first: &[u8], second: &[u8]) -> Result<Model, String> {
+    let index = ("model.safetensors.index.json", index.as_bytes());
+    from_folder(&[index, ("part0.safetensors", first), ("part1.safetensors", second)])
+}
+
+#[test]
+fn shards_give_the_same_file_however_the_tensors_are_divided() {
+    let shard = |names: &str| {
+        let tensor = |name: char| (Tensor::new(name, [1], DType::F32), (name as u8 as f32).to_le_bytes());
+        Model::from_tensors(names.chars().map(tensor)).unwrap()
+    };
+    let joined = from_shards(INDEX, shard("ac").bytes(), shard("b").bytes()).unwrap();
+    assert!(joined.tensors().eq(shard("abc").tensors()));
+    assert_eq!(joined.bytes(), from_shards(INDEX, shard("a").bytes(), shard("bc").bytes()).unwrap().bytes());
+}
+
+#[test]
+fn an_index_that_does_not_fit_its_shards_is_refused() {
+    let (a, b) = (model(&["a"]), model(&["b"]));
+    for (index, second, complaint) in [
+        (INDEX.replace("part1", "../outside"), &b[..], "outside its folder"),
+        (INDEX.replace("part1", "/part1"), &b, "outside its folder"),
+        (INDEX.replace("part1", "part2"), &b, "shard `part2.safetensors` is missing"),
+        (INDEX.into(), &model(&["a", "b"]), "`a` is in both `part0.safetensors` and `part1.safetensors`"),
+        (INDEX.into(), &model(&["c"]), "`part1.safetensors` holds tensor `b`, but it does not"),
+        (INDEX.into(), b"version https://git-lfs", "part1.safetensors cannot be used: it is a Git LFS"),
+        (INDEX.into(), &b[..b.len() - 1], "part1.safetensors cannot be used: the model is not a whole"),
+    ] {
+        let error = from_shards(&index, &a, second).unwrap_err();
+        assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn a_folder_must_show_which_file_has_its_weights() {
+    let (a, b) = (&model(&["a"])[..], &model(&["b"])[..]);
+    assert_eq!(from_folder(&[("adapter_model.safetensors", a)]).unwrap().bytes(), a);
+    assert_eq!(from_folder(&[("head.safetensors", a), ("model.safetensors", b)]).unwrap().bytes(), b);
+    for (files, complaint) in [
+        (&[("pytorch_model.bin", a)][..], "no .safetensors file"),
+        (&[("model.safetensors", a), ("model.safetensors.index.json", INDEX.as_bytes())], "several files"),
+        (&[("model-00001-of-00002.safetensors", a)], "one shard"),
+    ] {
+        assert!(from_folder(files).unwrap_err().contains(complaint), "{complaint}");
+    }
+}
+
+#[test]
+fn a_tensor_of_any_type_is_carried_if_it_is_frozen() {
+    use Opaque::*;
+    let folder = tempfile::tempdir().unwrap();
+    for kind in [C64, F8E4M3, F8E4M3Fnuz, F8E5M2, F8E5M2Fnuz, F8E8M0, F6E2M3, F6E3M2, F4] {
+        let base = Tensor::new("x", [3, 4], DType::Opaque(kind));
+        let bytes = Vec::from_iter((0..base.byte_len()).map(|at| 255 - at as u8));
+        let tensors = [(base.clone(), &bytes[..]), (Tensor::new("w", [1], DType::F32), &[0; 4])];
+        fs::write(folder.path().join("first"), Model::from_tensors(tensors).unwrap().bytes()).unwrap();
+        let first = first_model(folder.path(), "first", "frozen = ['x']").unwrap();
+        assert_eq!(first.tensor("x"), Some((&base, &bytes[..])));
+        for keys in ["", "local = ['x']"] {
+            let error = first_model(folder.path(), "first", keys).unwrap_err();
+            assert!(error.contains("tensor `x` has type") && error.contains("freeze it"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_study_file_in_another_encoding_is_named() {
+    let (file, text) = (tempfile::NamedTempFile::new().unwrap(), "\u{feff}name = 's'");
+    for (bytes, what) in [
+        (Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)), "is UTF-16"),
+        (Vec::from_iter(text.encode_utf16().flat_map(u16::to_be_bytes)), "is UTF-16"),
+        (Vec::from_iter(text.encode_utf16().skip(1).flat_map(u16::to_le_bytes)), "is UTF-16"),
+        (b"# caf\xe9".into(), "is not UTF-8"),
+    ] {
+        fs::write(file.path(), bytes).unwrap();
+        assert!(StudyFile::load(file.path()).unwrap_err().to_string().contains(what), "{what}");
+    }
 }

@@ -1,7 +1,7 @@
 //! Frozen tensors are downloaded once, and local tensors are neither uploaded nor lost.
 
 use wardround_identity::Digest;
-use wardround_model::{DType, Evaluation, Model, Optimizer, Tensor, TensorTerms};
+use wardround_model::{DType, Evaluation, Model, Opaque, Optimizer, Tensor, TensorTerms};
 use wardround_protocol::{Version, WithdrawalCause, fixed_part_digest, layout_digest};
 
 use crate::play::Play;
@@ -12,8 +12,14 @@ const BASE: usize = 200_000;
 
 /// A study whose frozen `base` lies between the other two tensors until the file is arranged.
 fn rig() -> Rig {
+    rig_with_adapter(DType::F32)
+}
+
+fn rig_with_adapter(dtype: DType) -> Rig {
+    let adapter = Tensor::new("adapter", [ADAPTER], dtype);
+    let adapter = (adapter.clone(), vec![0; adapter.byte_len()]);
     let zeros = |name, len| (Tensor::new(name, [len], DType::F32), vec![0; 4 * len]);
-    let model = Model::from_tensors([zeros("adapter", ADAPTER), zeros("base", BASE), zeros("own", 2)]);
+    let model = Model::from_tensors([adapter, zeros("base", BASE), zeros("own", 2)]);
     let mut tensors =
         TensorTerms { frozen: vec!["base".into()], local: vec!["own".into()], ..TensorTerms::default() };
     let mut play = Play::new();
@@ -138,4 +144,12 @@ async fn a_site_neither_trains_on_a_version_whose_frozen_tensors_changed_nor_kee
     save(&mut rig, 1);
     rig.upload().await;
     assert!(rig.play.model.bytes().starts_with(&std::fs::read(rig.path("frozen-tensors")).unwrap()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_signed_model_that_would_average_an_opaque_tensor_never_reaches_the_trainer() {
+    let mut rig = rig_with_adapter(DType::Opaque(Opaque::F4));
+    rig.invite().await;
+    rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;
+    assert_eq!(rig.script.borrow().model, Digest::default());
 }

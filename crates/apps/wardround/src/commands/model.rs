@@ -12,6 +12,7 @@ use wardround_program::files::NewFile;
 use wardround_program::output::{self, Output};
 use wardround_protocol::{ListedVersion, Version};
 
+use crate::pretrained::Original;
 use crate::session::StudySession;
 use crate::shown_model::check_and_record;
 
@@ -26,8 +27,12 @@ pub enum Command {
         /// Version 0 is the first model [default: the newest]
         #[arg(long, value_name = "N")]
         version: Option<u64>,
+        /// The file to write, or with --like a new folder
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        /// Write a folder that `from_pretrained` loads, with the configuration and tokenizer of this Hugging Face folder
+        #[arg(long, value_name = "DIR")]
+        like: Option<PathBuf>,
     },
     /// Copy a version out of a node's data folder, checked against its hash. The node may be running or stopped
     Rescue {
@@ -45,7 +50,9 @@ pub enum Command {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::List(session) => list(session, output).await,
-        Command::Get { session, version, out } => get(session, version, out, output).await,
+        Command::Get { session, version, out, like } => {
+            get(session, version, out, like.as_deref().map(Original::at).transpose()?, output).await
+        }
         Command::Rescue { data, hash, out } => rescue(&data, hash, &out, output),
     }
 }
@@ -100,7 +107,13 @@ async fn list(session: StudySession, output: Output) -> Result<()> {
     output.print(&versions, text)
 }
 
-async fn get(session: StudySession, version: Option<u64>, out: PathBuf, output: Output) -> Result<()> {
+async fn get(
+    session: StudySession,
+    version: Option<u64>,
+    out: PathBuf,
+    like: Option<Original>,
+    output: Output,
+) -> Result<()> {
     let (study, client) = session.open().await?;
     let at_target = if version.is_none() { client.status().await?.target_reached_by } else { None };
     let version = client.version(version).await?;
@@ -109,9 +122,16 @@ async fn get(session: StudySession, version: Option<u64>, out: PathBuf, output: 
     let spoiled_since = listed.and_then(|listed| listed.spoiled_since);
     session.session.remember(&client)?;
     let bar = output::progress(format!("version {}", version.number), Some(version.bytes));
+    let progress = |bytes| bar.set_position(bytes);
+    let write = async {
+        match &like {
+            Some(original) => original.download(&client, version, &out, progress).await,
+            None => download(&client, version, &out, progress).await,
+        }
+    };
     // Dropping the download removes what it has written.
     tokio::select! {
-        written = download(&client, version, &out, |bytes| bar.set_position(bytes)) => written?,
+        written = write => written?,
         Ok(()) = tokio::signal::ctrl_c() => bail!("interrupted; {} is as it was", out.display()),
     }
     drop(bar);

@@ -1,25 +1,27 @@
 //! Reads a study's first model, and says what a file is if it is not a whole model.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
-use serde::Deserialize;
 use wardround_model::{Model, ModelError};
+
+use super::StudyFileError;
+use super::checkpoint::{BadCheckpoint, ShardIndex, indexes_in, weights_in_folder};
+use crate::file_limits::check_model_size;
 
 /// Why a file cannot be a study's first model.
 #[derive(Debug, thiserror::Error)]
 pub enum BadFirstModel {
     #[error(transparent)]
     Invalid(#[from] ModelError),
+    #[error(transparent)]
+    Checkpoint(#[from] BadCheckpoint),
     #[error(
-        "it is one shard of a checkpoint, so the study would lack the other shards' tensors; {MERGE}. To train only \
-         this shard, copy it to a name of its own"
+        "it is one shard of a checkpoint, so the study would lack the other shards' tensors; set `model` to the \
+         checkpoint's index, such as model.safetensors.index.json. To train only this shard, copy it to a name of its own"
     )]
     Shard,
-    #[error("it is the index of a sharded checkpoint; {MERGE}")]
-    ShardIndex,
     #[error("it is a Git LFS pointer and holds no weights; fetch them with `git lfs pull`")]
     LfsPointer,
     #[error(
@@ -29,35 +31,61 @@ pub enum BadFirstModel {
     Zip,
 }
 
-/// Checks the `bytes` that were read from `path`.
-pub(super) fn parse(path: &Path, bytes: Bytes) -> Result<Model, BadFirstModel> {
-    let model = Model::parse(bytes.clone()).map_err(|error| other_format(&bytes).unwrap_or(error.into()))?;
-    if is_shard(path, &model) || fs::canonicalize(path).is_ok_and(|target| is_shard(&target, &model)) {
-        return Err(BadFirstModel::Shard);
-    }
-    model.check_finite()?;
-    model.check_ties()?;
+/// Reads a safetensors file, an index of shards, or a folder that holds one of those.
+pub(super) fn read(path: &Path) -> Result<Model, StudyFileError> {
+    let path = &if path.is_dir() { weights_in_folder(path).map_err(at(path))? } else { path.into() };
+    // A file that is far too large may not even fit in memory.
+    check_model_size(size_of_file(path)?)?;
+    let bytes = contents(path)?;
+    let model = match serde_json::from_slice::<ShardIndex>(&bytes) {
+        Ok(index) => join_shards(path, &index)?,
+        Err(_) => whole_file(path, bytes).map_err(at(path))?,
+    };
+    model.check_finite().and_then(|()| model.check_ties()).map_err(at(path))?;
     Ok(model)
 }
 
-const MERGE: &str = "load the whole network, and write it as one file with \
-    `wardround.save_model(net.state_dict(), \"first.safetensors\")`";
-
-/// The file `*.index.json` that Hugging Face's libraries write beside a checkpoint's shards.
-#[derive(Deserialize)]
-struct ShardIndex {
-    /// Each tensor's name, with that of its file.
-    weight_map: BTreeMap<String, String>,
+fn whole_file(path: &Path, bytes: Bytes) -> Result<Model, BadFirstModel> {
+    let model = parse(bytes)?;
+    if is_shard(path, &model) || fs::canonicalize(path).is_ok_and(|target| is_shard(&target, &model)) {
+        return Err(BadFirstModel::Shard);
+    }
+    Ok(model)
 }
 
-fn other_format(bytes: &[u8]) -> Option<BadFirstModel> {
-    if bytes.starts_with(b"version https://git-lfs") {
-        Some(BadFirstModel::LfsPointer)
-    } else if bytes.starts_with(b"PK\x03\x04") {
-        Some(BadFirstModel::Zip)
-    } else {
-        serde_json::from_slice::<ShardIndex>(bytes).ok().map(|_| BadFirstModel::ShardIndex)
-    }
+fn join_shards(path: &Path, index: &ShardIndex) -> Result<Model, StudyFileError> {
+    let files = index.files(path).map_err(at(path))?;
+    let sizes = files.values().map(|file| size_of_file(file)).collect::<Result<Vec<_>, _>>()?;
+    check_model_size(sizes.into_iter().fold(0, u64::saturating_add))?;
+    let shards = files.values().map(|file| parse(contents(file)?).map_err(at(file)));
+    let shards = shards.collect::<Result<Vec<_>, _>>()?;
+    index.check(files.into_keys().zip(&shards)).map_err(at(path))?;
+    Model::join(&shards).map_err(at(path))
+}
+
+fn parse(bytes: Bytes) -> Result<Model, BadFirstModel> {
+    Model::parse(bytes.clone()).map_err(|error| {
+        if bytes.starts_with(b"version https://git-lfs") {
+            BadFirstModel::LfsPointer
+        } else if bytes.starts_with(b"PK\x03\x04") {
+            BadFirstModel::Zip
+        } else {
+            error.into()
+        }
+    })
+}
+
+fn size_of_file(path: &Path) -> Result<u64, StudyFileError> {
+    Ok(fs::metadata(path).map_err(|error| StudyFileError::Unreadable { path: path.into(), error })?.len())
+}
+
+fn contents(path: &Path) -> Result<Bytes, StudyFileError> {
+    Ok(fs::read(path).map_err(|error| StudyFileError::Unreadable { path: path.into(), error })?.into())
+}
+
+/// Names the file that an error is about.
+fn at<E: Into<BadFirstModel>>(path: &Path) -> impl FnOnce(E) -> StudyFileError {
+    move |error| StudyFileError::Model { path: path.into(), error: error.into() }
 }
 
 /// A shard is a valid safetensors file, so only its name or an index beside it shows what it is.
@@ -67,7 +95,8 @@ fn is_shard(path: &Path, model: &Model) -> bool {
         index.weight_map.values().any(|file| file == name)
             && index.weight_map.keys().any(|tensor| model.tensor(tensor).is_none())
     };
-    shards_by_name(name).is_some_and(|shards| shards > 1) || indexes_beside(path).any(is_part)
+    shards_by_name(name).is_some_and(|shards| shards > 1)
+        || indexes_in(&path.with_file_name(".")).any(is_part)
 }
 
 /// The 2 of `model-00001-of-00002.safetensors`. A name such as `fold-1-of-5.safetensors` is no shard's.
@@ -76,13 +105,4 @@ fn shards_by_name(name: &str) -> Option<u32> {
     let (before, after) = name.rsplit_once("-of-")?;
     padded(before.rsplit(|it: char| !it.is_ascii_digit()).next()?)?;
     padded(after.split(|it: char| !it.is_ascii_digit()).next()?)
-}
-
-/// A file that cannot be read as an index is passed over, since it may belong to another program.
-fn indexes_beside(path: &Path) -> impl Iterator<Item = ShardIndex> {
-    let entries = fs::read_dir(path.with_file_name(".")).into_iter().flatten().flatten();
-    entries
-        .map(|entry| entry.path())
-        .filter(|file| file.to_string_lossy().ends_with(".index.json") && file.is_file())
-        .filter_map(|file| serde_json::from_slice(&fs::read(file).ok()?).ok())
 }

@@ -1,6 +1,6 @@
 //! The keys of `study.toml` that choose which tensors are averaged: `trainable`, `frozen` and `local`.
 
-use wardround_model::{Model, TensorTerms};
+use wardround_model::{Model, ModelError, TensorTerms};
 use wardround_privacy::Unit;
 
 use super::StudyFile;
@@ -29,6 +29,8 @@ pub enum BadTensors {
          correct it or remove it"
     )]
     NoVariance(String),
+    #[error(transparent)]
+    Type(#[from] ModelError),
 }
 
 impl StudyFile {
@@ -48,6 +50,7 @@ impl StudyFile {
         } else if terms.averaged_layout(model.layout()).parameters() == 0 {
             return Err(BadTensors::NothingAveraged);
         }
+        terms.check_types(model.layout())?;
         if !terms.local.is_empty() && self.privacy.is_some_and(|request| request.unit == Unit::Patient) {
             return Err(BadTensors::LocalWithPatientUnit);
         }

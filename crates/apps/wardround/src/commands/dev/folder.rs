@@ -69,7 +69,7 @@ impl Folder {
         }
         last.make_room(path, &results).context("cannot remove the last run's cluster")?;
         let Record { mut files, results: mut all_results, .. } = last;
-        files.retain(|name, _| all_results.contains(name));
+        files.retain(|name, _| all_results.iter().any(|result| name.starts_with(result)));
         all_results.extend(results.iter().cloned());
         let record = Record { cluster: cluster.into_iter().collect(), files, results: all_results };
         files::write_json(&path.join(RECORD), &record)?;
@@ -92,11 +92,16 @@ impl Folder {
     }
 }
 
-/// Returns the places for a study's last version and its history. Those of the last finished run get other names, so
-/// that a run which fails neither loses the old model nor leaves it beside the new history.
-pub fn make_room_for_results(folder: &Path, study: &Name) -> Result<[PathBuf; 2]> {
+/// Returns the places for a study's last version, its history and its Hugging Face folder. Those of the last finished run
+/// get other names, so that a run which fails neither loses the old model nor leaves it beside the new history.
+pub fn make_room_for_results(folder: &Path, study: &Name) -> Result<[PathBuf; 3]> {
     let [new, earlier] = ["", EARLIER].map(|kind| results_of(study, kind).map(|name| folder.join(name)));
     if new[0].exists() {
+        // Claiming the folder has set this one aside if it had any file of the user's.
+        if earlier[2].is_dir() {
+            fs::remove_dir_all(&earlier[2])
+                .with_context(|| format!("cannot remove {}", earlier[2].display()))?;
+        }
         for (from, to) in new.iter().zip(earlier).filter(|(from, _)| from.exists()) {
             fs::rename(from, to).with_context(|| format!("cannot rename {}", from.display()))?;
         }
@@ -106,8 +111,9 @@ pub fn make_room_for_results(folder: &Path, study: &Name) -> Result<[PathBuf; 2]
 
 const EARLIER: &str = ".earlier";
 
-fn results_of(study: &Name, kind: &str) -> [PathBuf; 2] {
-    ["safetensors", "history.jsonl"].map(|extension| format!("{study}{kind}.{extension}").into())
+fn results_of(study: &Name, kind: &str) -> [PathBuf; 3] {
+    ["safetensors", "history.jsonl", "pretrained"]
+        .map(|extension| format!("{study}{kind}.{extension}").into())
 }
 
 /// All that a run makes apart from its results. That includes the state folders of sites that are started by hand.
@@ -146,9 +152,7 @@ impl Record {
             }
         }
         for result in results {
-            if let Some(metadata) = metadata_of(&folder.join(result))?
-                && self.files.get(result) != Some(&metadata.modified()?)
-            {
+            if metadata_of(&folder.join(result))?.is_some() && !self.is_recorded(folder, result)? {
                 set_aside(result)?;
             }
         }
@@ -156,6 +160,18 @@ impl Record {
             eprintln!("Files that the last run did not record as its own are now in {}", aside.display());
         }
         Ok(())
+    }
+
+    /// Whether this is a recorded file, or a folder that is not empty and has only such files.
+    fn is_recorded(&self, folder: &Path, name: &Path) -> io::Result<bool> {
+        let metadata = folder.join(name).symlink_metadata()?;
+        if !metadata.is_dir() {
+            return Ok(self.files.get(name) == Some(&metadata.modified()?));
+        }
+        let entries = fs::read_dir(folder.join(name))?;
+        let recorded = entries.map(|entry| self.is_recorded(folder, &name.join(entry?.file_name())));
+        let recorded = recorded.collect::<io::Result<Vec<_>>>()?;
+        Ok(!recorded.is_empty() && !recorded.contains(&false))
     }
 
     /// Returns whether nothing is left at `name`. It follows no symbolic link.

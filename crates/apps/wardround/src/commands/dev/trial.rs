@@ -24,6 +24,7 @@ use crate::commands::metrics::Row;
 use crate::commands::model::download;
 use crate::commands::status;
 use crate::plain_words::weight_cap::describe_lowered;
+use crate::pretrained::Original;
 
 pub struct Trial {
     study: Name,
@@ -31,6 +32,8 @@ pub struct Trial {
     client: Client,
     output: Output,
     sites: Sites,
+    /// The Hugging Face folder that the first model came from, if any.
+    original: Option<Original>,
     /// The sites whose agent runs, and whose trainer has started at least once.
     ready: BTreeSet<usize>,
     /// The sites that have failed at least once.
@@ -53,7 +56,13 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const WIND_UP: Duration = Duration::from_secs(30);
 
 impl Trial {
-    pub fn new(study: &NewStudy, client: Client, sites: Sites, output: Output) -> Self {
+    pub fn new(
+        study: &NewStudy,
+        client: Client,
+        sites: Sites,
+        original: Option<Original>,
+        output: Output,
+    ) -> Self {
         let name = study.charter.body.name.clone();
         Self {
             client: client.about(&name),
@@ -61,6 +70,7 @@ impl Trial {
             quorum: study.settings.quorum as usize,
             output,
             sites,
+            original,
             ready: BTreeSet::new(),
             failed: BTreeSet::new(),
             done: BTreeSet::new(),
@@ -87,15 +97,22 @@ impl Trial {
 
     /// Follows the running study to its end. Its history and its model go in `folder`, under its name.
     pub async fn finish(mut self, folder: &Path) -> Result<()> {
-        let [model, history] = make_room_for_results(folder, &self.study)?;
+        let [model, history, pretrained] = make_room_for_results(folder, &self.study)?;
         let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
         let last = self.follow(file).await?;
-        download(&self.client, self.client.version(Some(last)).await?, &model, |_| {}).await?;
+        let version = self.client.version(Some(last)).await?;
+        download(&self.client, version, &model, |_| {}).await?;
+        if let Some(original) = &self.original {
+            original.download(&self.client, version, &pretrained, |_| {}).await?;
+        }
         let Status { coverage, weight_cap, .. } = self.client.status().await?;
         // A script may do more after its loop, such as writing a report.
         let _ = timeout(WIND_UP, self.wait_for_agents()).await;
 
         let mut text = format!("{}: finished. Version {last} is in {}", self.study, model.display());
+        if self.original.is_some() {
+            text += &format!(", and for from_pretrained in {}", pretrained.display());
+        }
         if !self.failed.is_empty() {
             text += &format!(
                 "\n{} of {} sites failed at least once.",
@@ -108,7 +125,7 @@ impl Trial {
         if !last_line.is_empty() {
             text += &format!("\n{}", last_line.join(" "));
         }
-        let result = json!({
+        let mut result = json!({
             "study": self.study,
             "finished": true,
             "version": last,
@@ -117,6 +134,9 @@ impl Trial {
             "weight_cap": weight_cap,
             "never_counted": coverage.map(|coverage| coverage.never_counted).unwrap_or_default(),
         });
+        if self.original.is_some() {
+            result["pretrained"] = json!(pretrained);
+        }
         self.output.print(result, text)
     }
 
