@@ -5,7 +5,7 @@
 **How it shows.** An independent review found it while attacking [the fix for a leader that too few could call](bug-leader-nobody-can-call.md). Among five replicas, the leader cannot call two followers, and a third follower can call only the leader.
 Three followers have whole links with each other, so a majority could work. But on real processes, a study whose quorum needed all seven sites did not save two versions in the 35 s for which the cuts lasted. It went on once they were healed.
 Three other sets of cuts did the same, and in one of them the two followers could not call the leader instead. Release 0.2.0 stalls under the first set too.
-The seventh check of the promises found the same stall with cuts that go both ways, in its episode `leader-with-a-lone-follower`.
+The seventh check of the promises found the same stall with cuts that go both ways, in its episode `leader-with-a-lone-follower`. If the cuts come before a round's deals, each round is aborted as `too_few_deals`, in release 0.3.0 too.
 
 **The cause**, as we read it from the code and the simulation. A node [steps aside](sick-nodes.md) only if a majority is far more prompt, and here three of five are late. Two are late only because of their links with the leader.
 The third is still in touch with the leader, so it keeps its sites. But it cannot copy what they send to enough replicas, so their uploads or deals wait there.

@@ -1,6 +1,6 @@
-# Eight independent checks of the promises, on real processes
+# Nine independent checks of the promises, on real processes
 
-There have been eight such checks. [The eighth](#the-eighth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been nine such checks. [The ninth](#the-ninth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -686,3 +686,66 @@ The findings of the reviews of 0.3.0 were also tried again, by their own reprodu
 | Negative variances, and what `study restore` says | FedAdam | Right |
 
 The check still has no patched agent, lying coordinator, model of many chunks, real trainer or second machine, and it does not read the wire. It did not migrate from 0.2.0, and ran no fresh seeds of the deterministic simulation or fresh worlds of the simulator.
+
+## The ninth check
+
+The ninth check is the first with proven uploads, the new encoding, the store of chunks and milestones. It adds [11 promises](../bench/promises/PROMISES.md#added-with-proven-uploads), N18 to N28.
+Its maker had written none of the system, but then wrote the one fix below.
+
+**Of the 61 frozen promises, 11 are broken, 42 held, and 8 held as far as a record shows.** Nine are those of the eighth check. The other two, D7 and D15, break by rules that release 0.3.0 has too.
+No step was wrong, no honest site was convicted or suspended, and no run lost or changed a saved version unless every copy was destroyed.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B8, B13, B15, R1, R3, D16, D32 | For the same causes as in [the eighth check](#the-eighth-check). Ten episodes show them, as then |
+| **Broken** | D15 | [An honest neighbour of two silent cheats is benched](bug-honest-neighbour-benched.md). Only `false-words` and `slow-proof` show it |
+| **Broken** | D7 | [The cut links that stall five replicas](bug-three-late-replicas.md) also abort rounds, if they strike before the deals. Release 0.3.0 aborted three rounds under the same cuts |
+| Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As before. D35's second half has now been played, for false proofs and false words |
+| Held | The other 42 | D34 only in the timetables |
+| Held in episodes | N1, N2, N6, N16 to N18, N21, N23 to N26 | N26 only after the fix below |
+| Held in part | N19, N20, N22 | No episode boosts an update, answers an inquest falsely or makes a plan misfit |
+| Not played again | N3 to N5, N7 to N15 | The eighth check tried most of these by hand |
+| Not played | N27, N28 | No episode flips a bit in a node's memory, or measures transfers and memory |
+
+### What the ninth check found
+
+| Fault | How it showed | What was done |
+|---|---|---|
+| **A renewal left most hospitals out, and said nothing.** | In `sites-in-bulk`, `alliance renew` renewed 6 of 26 sites. It works from `roster list --json`, which had only the members of the latest study. The others' memberships would have ended | The list has every site. `test_many_hospitals.py` has the test, which failed first |
+| An honest site sat out seven rounds | Two cheats stayed silent, and their common neighbour got two strikes | It is [an open bug](bug-honest-neighbour-benched.md). Both episodes still fail for it |
+| Rounds were aborted as `too_few_deals` | In `leader-with-a-lone-follower`, the round under way happened to finish, so the stall met the next one's deals | We first suspected the new code. A script that cut the same links between two rounds showed the same on release 0.3.0 |
+
+Four first failures were faults of the new episodes, and each was played again with the same seed once it was mended. The damage missed the frozen base, since a node stores the tensors in another order than the first file has them.
+A copy of a disk filled the holes of its models. The switch delivered a killed agent's honest offer before the forged one. And a rescue did not wait for a node to have its newest file, which the runbook warns of. One new rule also misread the field `offence`.
+
+### What the ninth check added
+
+| Episode | What it plays |
+|---|---|
+| `chunks-at-the-upload-peak`, `chunks-during-the-save` | A model of 37 chunks, 30 of them frozen, under FedAdam. A leader, a follower or all replicas die at that moment, with a lost disk or a power cut. Twice, each replica's base is first damaged in another chunk |
+| `chunks-in-a-backup` | Such damage, and then the archive, a backup and its restore |
+| `false-proofs`, `false-words` | A patched agent, which is a real one whose upload is changed and signed again with its own kit. Nodes die as it is convicted, or as the inquest opens |
+| `reboot-before-the-trailer` | A site is killed once its words have left, before its proof is on its disk and then just after |
+| `migration-to-chunks-and-proofs` | A study of release 0.3.0 with a frozen base loses power, is migrated amid kills, and then meets a false proof and damage |
+| `old-logs-and-milestones` | Two unmounted volumes beside a lagging replica, and three old copies |
+| `sites-in-bulk` | Twenty admissions at once, and renewals from a stale and a fresh roster, while leaders die |
+
+### Changed tests
+
+| Old | New | Why |
+|---|---|---|
+| `slow-proof` starved a site during a spot check, and waited for the inquest to close. | It starves the site in the same way during an inquest into false words, and waits for that site's answer. | There are no spot checks. An inquest into a silent cheat stays open. |
+| `rounds.nobody_convicted` allowed no conviction or suspension. | It allows them only for a site that the record shows to have signed something false by then. | No earlier episode has a cheat, so the rule is the same for all of them. |
+| `kept.no_abort` | It also allows the reason `garbage`, in just the round that has recorded false words. | The same. |
+| A courier sent the words alone, and named protocols 7 and 8. | It sends the words and the agent's trailer, and names protocol 8. | A body now has both. It still holds back only the last byte. |
+| `archive-past-a-lost-version` kept a sound copy with `cp`. | It uses `model rescue`. | The runbook says so. |
+| Old disks were plain copies. | They keep their holes. | The guide asks for that. |
+
+### The runs of the ninth check
+
+Every node was a process of its own, from an optimized debug build. The machine had up to nine times more work than cores, and no failure was due to that.
+
+| Commit | Run | Seed | Faults of nodes | Versions | Result |
+|---|---|---|---|---|---|
+| `af0acfe2` | The 74 episodes that needed no change | 9001 | 369 kills, 162 freezes, 3 cuts, 8 partial partitions, 90 empty disks and 22 old ones | 2,078 | 64 broke no rule. The worst error of a step was 5.6e-5 |
+| `af0acfe2`, and the fix for `sites-in-bulk` | The nine new episodes, and five ported ones | 9002 | 78 kills, 23 freezes, 2 cuts, 14 empty disks and 7 old ones | 257 | 12 broke no rule. The worst error was 8.1e-4, in narrow words, where a step may use all of its precision |
