@@ -6,7 +6,7 @@ use rand_distr::{Distribution, StandardNormal};
 use wardround_encoding::{
     Clipped, Contribution, Encoding, MARK_WIDTH, Repeat, Review, Trained, Upload, bytes_of, compact, width_of,
 };
-use wardround_plan::{Forecast, Format, RepeatCause, Tensors, Terms, Weights};
+use wardround_plan::{Forecast, Format, RepeatCause, SMALL_MODEL, Tensors, Terms, Weights};
 use wardround_proofs::{Limits, Rows};
 use wardround_words::Words;
 
@@ -18,6 +18,13 @@ pub const ZEROS: &dyn Tensors = &|_, _, values: &mut [f64]| values.fill(0.0);
 pub const LENGTHS: [usize; 4] = [3000, 1500, 40, 1];
 
 pub const UNEVEN: [u32; 6] = [5000, 3000, 2000, 700, 40, 1];
+
+/// A large model is planned whatever its length, so that tests can be quick.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Size {
+    Small,
+    Large,
+}
 
 #[derive(Clone, Copy)]
 pub struct Task {
@@ -64,6 +71,12 @@ pub struct Saved {
     pub if_lost: Forecast,
 }
 
+impl Saved {
+    pub fn outliers(&self) -> usize {
+        self.clipped.iter().filter(|it| it.is_outlier).count()
+    }
+}
+
 impl Alliance {
     pub fn new(weights: &[u32], lengths: &[usize], limit: f64) -> Self {
         Self {
@@ -79,6 +92,11 @@ impl Alliance {
             repeats: Vec::new(),
             error: 0.0,
         }
+    }
+
+    pub fn sized(mut self, size: Size) -> Self {
+        self.terms.small_model = if size == Size::Small { SMALL_MODEL } else { 0 };
+        self
     }
 
     pub fn encoding(&self) -> Encoding {
@@ -168,7 +186,12 @@ impl Alliance {
             let mut sent =
                 Sent { integers: integers(&encoding, &upload), marks: upload.marks(&key).to_signed() };
             clipped.push(upload.clipped());
-            let mut factor = upload.clipped().factor;
+            let mut factor = self.clip_factor(&encoding, &update);
+            assert!(
+                (upload.clipped().factor / factor - 1.0).abs() < 1e-3 || encoding.bound() == 0.0,
+                "site {site}: {:?}, not {factor}",
+                upload.clipped()
+            );
             if site == 0 {
                 let honest = sent.integers.clone();
                 patch(task, &encoding, &mut sent);
@@ -184,6 +207,14 @@ impl Alliance {
             all_sent.push(sent);
         }
         self.open(&encoding, &all_sent, &weights, truth, clipped)
+    }
+
+    /// What the round's bound makes of an update, worked out apart from the encoder.
+    fn clip_factor(&self, encoding: &Encoding, update: &Update) -> f64 {
+        let real = update.iter().zip(&self.terms.tensors).filter(|(_, extent)| extent.is_real());
+        let norms = real
+            .map(|(values, extent)| norm(values.iter().copied()) * (self.terms.default_limit / extent.limit));
+        (encoding.bound() / norm(Vec::from_iter(norms).into_iter())).min(1.0)
     }
 
     fn open(

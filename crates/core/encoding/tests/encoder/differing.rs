@@ -1,13 +1,11 @@
 //! Honest hospitals that differ from each other are not clipped, and are seldom made to train again.
 
-use wardround_plan::{ClipNorm, SMALL_MODEL};
+use wardround_plan::ClipNorm;
 
-use crate::alliance::{Alliance, LENGTHS, Saved, Task, norm};
+use crate::alliance::{Alliance, LENGTHS, Saved, Size, Task, norm};
 
 fn small_model(weights: &[u32], lengths: &[usize], limit: f64) -> Alliance {
-    let mut alliance = Alliance::new(weights, lengths, limit);
-    alliance.terms.small_model = SMALL_MODEL;
-    alliance
+    Alliance::new(weights, lengths, limit).sized(Size::Small)
 }
 
 fn clipped(saved: &Saved) -> usize {

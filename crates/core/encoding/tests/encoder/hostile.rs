@@ -10,7 +10,7 @@ use crate::accuracy::random_alliance;
 use crate::alliance::{Alliance, LENGTHS, Sent, UNEVEN, encode, is_provable, normal};
 
 /// Reports the top class, and puts the whole bound of every part in the one value that `pick` chooses.
-fn spike(encoding: &Encoding, weight: u32, sent: &mut Sent, pick: u64) {
+pub fn spike(encoding: &Encoding, weight: u32, sent: &mut Sent, pick: u64) {
     let (layout, statement) = (encoding.layout(), encoding.statement(weight));
     let Limits::Reported { classes, further } = statement.limits() else { panic!() };
     sent.integers.fill(0);
