@@ -327,6 +327,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
+- [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
+- [A site that spoils one sum of a large model is not named](bug-spoiler-passes-for-a-wrap.md)
 - [With noise, a site that chooses its rounds steers the model by more than its clip](bug-chosen-rounds.md)
 - [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
 - [A study whose newest version has no sound copy waits, and `status` does not say why](bug-lost-model-unexplained.md)

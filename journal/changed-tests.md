@@ -1536,3 +1536,22 @@ These are the other verdicts.
 | `thief.rs`, `rotation.rs`, `greedy.rs` and `duplicates.rs` | As strict. The faults, limits and expected outcomes are the same, in the new formats. |
 | The Python suites' spot checks and inquests | As strict for proofs, since every upload has one. **Weaker** for the metrics of an inquest on real processes, as its author says. FedAdam's test no longer demands its repeat, and `rounds.rs` has a case that does. |
 | The crowds | Stricter. They check every proof, and ask that every hostile site is convicted. |
+
+### A second review
+
+A second reviewer, who wrote none of the changes either, agrees with the verdicts on the ledger's wait, the liveness search, the suspensions, the six seeds and the deleted milestones. These are its further ones.
+It judged the tests of the audit verifier, the migration, the site machine's inquest, `privacy`, `binding` and the decoders only by their names and the authors' lists.
+
+| The change | Verdict |
+|---|---|
+| Most of `secagg/tests/encoding` was deleted | **Weaker.** Nothing played heavy tails, or large cohorts that are drawn anew. Nothing compared what a site sends in two sums. The encoding's `many_sites.rs`, `retries.rs`, `endless.rs` and `misfits.rs` port those cases, the last three on shorter tensors. They found no wrong step and no leak, but [four studies repeat more rounds](bug-needless-repeats.md). Tests of check words, forged histograms, strict rounds and cut tensors went with those mechanisms, and the ignored measurements were not ported. |
+| The encoding's true mean took each site's clipping from the encoder | **Weaker**, and not listed. It now works the factor out from the round's bound, and compares the two. |
+| Garbage in narrow words costs two rounds, and the simulator counts them within one version | **Weaker than D35.** [A cheat that stops after one round is never named](bug-spoiler-passes-for-a-wrap.md), which now has an expected failure. The simulator had no such rule before. Its excuses for a second cheat and a flipped bit are needed, since an inquest examines one row. |
+| FedAdam's round need not be repeated | The accuracy is as strict, but any number of repeats passed. Now at most one does. |
+| The LoRA upload may have 170 kB more | The proof is new, and the slack above the real upload is no larger than before. A round now sends 2.6 times the adapter. |
+| The wrap fixture's second tensor has 51,000 values | As strict. One of 2,000 now has 64 bits, and cannot wrap. |
+| The ledger's fuzzer may return before it unmasks | As strict. It still unmasked 1,801 times in one run. |
+| The size report's bits are tested on 128 words | **Weaker.** A new test takes 1,024 words from eight contexts. |
+| `RemovedNodeVotes` switches the milestones off | Right for the planted bug, but the milestones could then hide a broken rule in the plain script. `the_rule_for_removed_nodes_keeps_every_promise_without_the_milestones` closes that. |
+| Lopsided sets are no way on, for the retry search and the simulator's root | As strict. The holders would not open such a set. |
+| The scenarios, and the simulator's seeds and limits | As strict. No old scenario's values changed, and seeds below 80,000 draw what they did. Limits follow `precision` only where a scenario declares one. The boost's quorum of 12 is needed, since its sender is now convicted. |

@@ -152,7 +152,7 @@ def test_fedadam_with_a_tiny_tau_is_refused_or_accurate_on_a_large_model(scripte
         mean = scripted.mean_update(version)
         first, second = 0.9 * first + 0.1 * mean, 0.99 * second + 0.01 * mean**2
         assert error(scripted.step(version), 1e-4 * first / (np.sqrt(second) + 1e-6)) < 1e-3
-    assert {line["cause"] for line in scripted.audit("recalibrated")} <= {"too_coarse"}
+    assert [line["cause"] for line in scripted.audit("recalibrated")] in ([], ["too_coarse"])
 
 
 def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_the_root_waives_them(scripted):

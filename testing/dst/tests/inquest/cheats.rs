@@ -71,6 +71,22 @@ fn garbage_in_narrow_words_costs_two_rounds_and_convicts_its_sender() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: spoiler-passes-for-a-wrap")]
+fn a_site_that_spoils_one_sum_of_narrow_words_is_convicted_or_suspended() {
+    let mut alliance = Alliance::with_model(12, "invite = 12\nquorum = 5\ncolluders = 1", zeros(120_000));
+    alliance.save(3);
+    let before = alliance.rounds_lost();
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Bluff);
+    alliance.run_until(|alliance| alliance.rounds_lost() > before);
+    alliance.plot.garbage = Garbage::None;
+    alliance.save(2);
+    assert_eq!(alliance.rounds_lost() - before, 1);
+    assert_clean(&mut alliance);
+    let named = [alliance.convicted(), alliance.suspended()].concat();
+    assert_eq!(named, [CHEAT], "known issue: spoiler-passes-for-a-wrap");
+}
+
+#[test]
 fn an_answer_about_other_words_than_were_uploaded_counts_as_silence() {
     let mut alliance = small([CHEAT], Garbage::OneStep, Defence::OtherWords);
     alliance.save(2);

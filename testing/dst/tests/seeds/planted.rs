@@ -117,6 +117,13 @@ fn the_rule_for_growth_keeps_every_promise_without_the_milestones() {
 }
 
 #[test]
+fn the_rule_for_removed_nodes_keeps_every_promise_without_the_milestones() {
+    let runner = Runner { script: Some(Script::RemovedFounders), ..runner(Some(Bug::NoMilestones)) };
+    let failures = runner.sweep(0..4, threads()).failures;
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
 fn removed_nodes_that_vote_again_fork_the_log() {
     assert_script_forks_the_log(Script::RemovedFounders, Bug::RemovedNodeVotes);
 }

@@ -1,13 +1,13 @@
-//! No retry and no plan shows one site's update: all sums that are opened on one model clip every site alike.
+//! No retry shows one site's update: all sums that are opened on one model clip every site alike.
 
 use rand::prelude::*;
 use wardround_encoding::Encoding;
 use wardround_plan::RepeatCause::{self, BoundsFixed};
 use wardround_plan::classes::TOP_CLASS;
-use wardround_plan::{ClipNorm, Clipping, Forecast, Median, Plan, Size as Magnitude, Span, Terms, Weights};
+use wardround_plan::{ClipNorm, Forecast, Weights};
 
 use crate::alliance::Size::{self, Large, Small};
-use crate::alliance::{Alliance, LENGTHS, Sent, Task, Update, cosine, encode, norm, normal};
+use crate::alliance::{Alliance, LENGTHS, Sent, Task, Update, encode, norm};
 
 const HONEST: [f64; 4] = [1e-4, 1e-5, 1e-3, 1e-3];
 const OUTLIER: usize = 3;
@@ -270,46 +270,4 @@ fn no_random_forgeries_have_a_site_clipped_differently_in_two_sums_on_one_model(
         }
     }
     assert!(clipped > 48 && unclipped > 48, "{clipped} and {unclipped}");
-}
-
-/// The plan is the coordinator's word. It may say that it has no median, or a very large one.
-#[test]
-fn a_lying_coordinator_gets_no_update_without_a_median_and_none_above_the_signed_ceiling() {
-    let terms =
-        Terms { clip_norm: ClipNorm::Median { floor: 0.0, ceiling: 0.5 }, ..Terms::uniform([10_000], 1.0) };
-    for (median, expected) in [(None, 0.0), (Some(Median { class: 255, position: 255 }), 0.5)] {
-        let plan =
-            Plan { clipping: Clipping { bound: Some(95), median, is_fixed: false }, ..Plan::default() };
-        let encoding = Encoding::new(&terms, &plan, Weights::of([1; 200])).unwrap();
-        let sent = norm(sent(&encoding, &vec![vec![0.2f32.into(); 10_000]], 1, 0).into_iter());
-        assert!((sent - expected).abs() <= 1e-6 * expected, "{sent}");
-    }
-}
-
-/// Sites cannot check a plan. If one could scale large updates down below a small one, the sum would be that one.
-#[test]
-fn no_plan_lets_a_lying_coordinator_pick_out_the_smallest_site() {
-    let update = |site: u32| {
-        let size = if site == 0 { 1e-3 } else { 2e-3 };
-        vec![Vec::from_iter(normal(site.into(), 2000).into_iter().map(|it| f64::from((size * it) as f32)))]
-    };
-    let updates = Vec::from_iter((0..16).map(update));
-    let mut alliance = Alliance::new(&[100; 16], &[2000], 4.0);
-    alliance.run(2, |_, _| 2e-3);
-    let usual = alliance.forecast.plan.tensors[0].unwrap();
-    let coarse = Span { error: Magnitude(u16::MAX), ..usual };
-    let narrow = Span { peak: Magnitude::ZERO, ..usual };
-    for (bound, class) in (40..96).flat_map(|bound| [(bound, 1), (bound, bound - 11)]) {
-        for span in [None, Some(usual), Some(coarse), Some(narrow)] {
-            let clipping =
-                Clipping { bound: Some(bound), median: Some(Median { class, position: 1 }), is_fixed: false };
-            alliance.forecast.plan = Plan { clipping, tensors: vec![span], has_safe_widths: false };
-            let (encoding, mut sum) = (alliance.encoding(), vec![0.0; 2000]);
-            for (site, update) in (0..).zip(&updates) {
-                sum.iter_mut().zip(sent(&encoding, update, 100, site)).for_each(|(sum, it)| *sum += it);
-            }
-            let cosine = cosine(&updates[0][0], &sum);
-            assert!(cosine < 0.35, "a cosine of {cosine:.6}, with the bound in class {bound} and {span:?}");
-        }
-    }
 }

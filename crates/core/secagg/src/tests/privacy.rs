@@ -30,12 +30,16 @@ fn secret(round: &Round, which: Secret) -> Scalar {
 
 /// What the victim's mask key gives.
 pub(super) fn pairwise_masks(round: &Round) -> Masks {
-    let (secret, mut masks) = (secret(round, Secret::MaskKey), Masks::none(CONTEXT, RingIndex(VICTIM)));
+    pairwise_masks_in(round, &CONTEXT)
+}
+
+fn pairwise_masks_in(round: &Round, context: &[u8; 32]) -> Masks {
+    let (secret, mut masks) = (secret(round, Secret::MaskKey), Masks::none(*context, RingIndex(VICTIM)));
     for other in round.ring.neighbours(RingIndex(VICTIM)) {
         let agreed = (round.mask_key(other).point().unwrap() * secret).compress();
         masks.insert(
             Mask::Pair(other),
-            MaskSeed::agreed(&CONTEXT, &agreed, round.end(VICTIM), round.end(other.0)),
+            MaskSeed::agreed(context, &agreed, round.end(VICTIM), round.end(other.0)),
         );
     }
     masks
@@ -107,6 +111,20 @@ fn an_upload_that_arrives_after_its_mask_key_was_opened_stays_masked() {
 fn a_counted_upload_stays_masked_once_its_seeds_are_opened() {
     let round = Round::small();
     assert_noise(&without_own_masks(&round, round.upload(&CONTEXT, VICTIM)), &round.update(VICTIM));
+}
+
+/// One report is too short to show a slight bias in a bit, so those of eight contexts are tested together.
+#[test]
+fn a_size_report_stays_masked_by_either_kind_of_mask_alone() {
+    let round = Round::small();
+    let report = round.layout.report_row().unwrap();
+    for opened in [own_masks, pairwise_masks_in] {
+        let seen = |context: [u8; 32]| {
+            without(&round, &opened(&round, &context), round.upload(&context, VICTIM)).remove(report)
+        };
+        let seen = Vec::from_iter((0..8).map(|byte| seen([byte; 32])));
+        assert_noise(&seen, &vec![round.update(VICTIM).remove(report); 8]);
+    }
 }
 
 #[test]
