@@ -542,3 +542,9 @@ After the two mends, at `051d3c1`, seeds 8000000 to 8001199 passed. So did a sho
 - **Found by** `a_coordinator_that_has_just_started_waits_for_its_sites_to_reconnect`, once, at a load of over 200 on 32 cores. At a load of about 400, the scenario lost a round in 1 of 8 runs of release 0.2.0, and in 1 of 8 of the code of 0.3.0.
 - **Cause,** in the one run that we kept. Three sites were starved of processor time, and sent their keys after the committee had been chosen. That left 13 holders, of which 8 had to confirm. All six of the scenario's dropouts then fell on holders, so the round was aborted, as it must be.
 - **Not changed.** The abort is right, and the test passes under the load that `make test` makes by itself.
+
+## One node's word could convict a dealer or a holder
+
+- **Found by** a review of which evidence the replicas verify again.
+- **Cause.** The ledger took the leader's evidence of a wrong secret as it came. It did the same with one node's finding that a released share was forged. A flipped bit in either would have shut an honest site out, in an audit line that does not verify.
+- **Fix.** Every replica verifies both before it convicts. Tests: `a_leader_that_miscomputes_a_secret_convicts_no_dealer` and `a_node_that_takes_a_true_share_for_a_wrong_one_convicts_no_holder`, which both failed before.

@@ -74,7 +74,8 @@ impl Exhibit {
 }
 
 impl WrongShare {
-    pub(crate) fn convicts(&self, holder: &Membership) -> bool {
+    /// Whether this holder signed the release, and the share in it is not the one that was dealt.
+    pub fn convicts(&self, holder: &Membership) -> bool {
         let (Ok(release), exhibit) = (self.release.verify(&holder.key), &self.exhibit) else { return false };
         let Some(Some(share)) = release.shares.get(exhibit.dealer.ring_index) else { return false };
         let binding = exhibit.dealing().body.binding();

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, Signed};
-use wardround_protocol::{Conviction, Endorsement, Offence, Refusal, Release, WrongSecret};
+use wardround_identity::{Membership, Name, PublicKey, Signed};
+use wardround_protocol::{Charter, Conviction, Endorsement, Offence, Refusal, Release, WrongSecret};
 use wardround_secagg::{HolderIndex, Pass, wrong_dealers};
 
 use super::{Phase, Round, Sealed};
@@ -58,9 +58,12 @@ impl Round {
         wrong.into_iter().filter_map(|ring_index| sealed.wrong_secret(ring_index, *pass, shares)).collect()
     }
 
+    /// The leader alone made the evidence, so each replica verifies it. The round is aborted either way.
     pub(crate) fn convict_wrong_dealers(
         &self,
         evidence: Vec<WrongSecret>,
+        root: &PublicKey,
+        charter: &Charter,
         roster: &mut Roster,
         audit: &mut Audit,
     ) {
@@ -68,7 +71,10 @@ impl Round {
             let dealer = self.intake().and_then(|intake| intake.dealt.member(&wrong.dealing.body.site));
             let Some(membership) = dealer.map(|dealer| dealer.membership.clone()) else { continue };
             let offence = Offence::WrongSecret(wrong.into());
-            roster.convict(Conviction { round: self.number(), membership, offence }, audit);
+            let conviction = Conviction { round: self.number(), membership, offence };
+            if conviction.is_proved(root, charter) {
+                roster.convict(conviction, audit);
+            }
         }
     }
 

@@ -112,7 +112,8 @@ impl Study {
                 self.abort_with(number, AbortReason::Garbage, Some(inquiry), shared)
             }
             Decision::BlameDealers(evidence) => {
-                round.convict_wrong_dealers(evidence, shared.roster, shared.audit);
+                let (root, charter) = (&shared.authority.root, &self.charter.body);
+                round.convict_wrong_dealers(evidence, root, charter, shared.roster, shared.audit);
                 self.abort(number, AbortReason::BadShares, shared)
             }
             Decision::Abort(reason) => self.abort(number, reason, shared),

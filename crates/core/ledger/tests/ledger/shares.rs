@@ -2,7 +2,7 @@
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Signed, codec};
-use wardround_ledger::{Decision, Outcome};
+use wardround_ledger::{Command, Decision, Outcome, ShareCheck};
 use wardround_protocol::{
     AbortReason, Complaint, Confirm, Conviction, Deal, DealtShare, Event, Exhibit, Grievance, Offence,
     Refusal, SiteMessage, Stage, WrongSecret, WrongShare,
@@ -214,6 +214,40 @@ fn no_choice_of_shares_makes_an_honest_dealers_secret_look_wrong() {
             WrongSecret { dealing: rig.exhibit(0, 0).dealing().clone(), secret, shares: shares.clone() };
         assert!(!rig.proves(0, Offence::WrongSecret(wrong.into())));
     }
+}
+
+/// A bit has flipped in the leader, either in the evidence or while it rebuilt the secret.
+#[test]
+fn a_leader_that_miscomputes_a_secret_convicts_no_dealer() {
+    for flip in [0, 1] {
+        let mut rig = Rig::at(Stage::Unmask);
+        let mut shares = Vec::from_iter((0..THRESHOLD).map(|holder_index| {
+            let Exhibit { dealer, holder, delivery, .. } = rig.exhibit(0, holder_index);
+            let share = rig.release(holder_index, |_| {}).body.shares[dealer.ring_index].clone().unwrap();
+            DealtShare { holder_index: HolderIndex(holder_index as u32), share, holder, delivery }
+        }));
+        let mut bytes = codec::encode(&shares[0].share);
+        bytes[0] ^= flip;
+        shares[0].share = codec::decode(&bytes).unwrap();
+        let wrong =
+            WrongSecret { dealing: rig.exhibit(0, 0).dealing().clone(), secret: Secret::SelfSeed, shares };
+        rig.send_releases(0..THRESHOLD).order(Decision::BlameDealers(vec![wrong]));
+        assert!(matches!(rig.last_event(), Event::Aborted { reason: AbortReason::BadShares, .. }));
+        assert!(rig.convictions().is_empty());
+    }
+}
+
+#[test]
+fn a_node_that_takes_a_true_share_for_a_wrong_one_convicts_no_holder() {
+    let mut rig = Rig::at(Stage::Unmask);
+    let Exhibit { dealer, delivery, .. } = rig.exhibit(1, 0);
+    let release = SiteMessage::Release(rig.release(0, |_| {}));
+    let mut command = rig.shares.command(&rig.ledger, rig.entries.len() as u64, name(0), release);
+    let Command::Site { shares, .. } = &mut command else { unreachable!() };
+    *shares = ShareCheck::Forged { ring_indices: vec![dealer.ring_index], first: delivery };
+    assert_eq!(rig.apply(command), Outcome::Done);
+    assert!(rig.convictions().is_empty());
+    assert_eq!(rig.send_releases(1..INVITED).save().version(), 1);
 }
 
 /// Every site is a holder, and its number is its holder index.

@@ -102,13 +102,12 @@ impl Sealed {
         let first_dealer =
             forged.first().filter(|&&ring_index| dealt.cohort.members.get(ring_index).is_some());
         if let Some((&ring_index, delivery)) = first_dealer.zip(first_forged) {
-            let offence = Offence::WrongShare(
-                WrongShare { release, exhibit: dealt.exhibit(ring_index, holder_index, delivery) }.into(),
-            );
-            roster.convict(
-                Conviction { round: dealt.context.round, membership: holder.clone(), offence },
-                audit,
-            );
+            let wrong = WrongShare { release, exhibit: dealt.exhibit(ring_index, holder_index, delivery) };
+            // One node made the check, and a bit may have flipped in it.
+            if wrong.convicts(&holder.body) {
+                let (round, offence) = (dealt.context.round, Offence::WrongShare(wrong.into()));
+                roster.convict(Conviction { round, membership: holder.clone(), offence }, audit);
+            }
         }
         Ok(())
     }
