@@ -330,7 +330,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
 - [A site that spoils one sum of a large model is not named](bug-spoiler-passes-for-a-wrap.md)
 - [With noise, a site that chooses its rounds steers the model by more than its clip](bug-chosen-rounds.md)
-- [One hostile trainer beside an honest outlier can have rounds repeated](bug-repeats-on-purpose.md)
+- [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
+- [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
 - [A study whose newest version has no sound copy waits, and `status` does not say why](bug-lost-model-unexplained.md)
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)

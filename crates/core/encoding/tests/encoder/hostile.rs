@@ -83,6 +83,20 @@ fn false_marks_on_one_idle_tensor_after_another_buy_ever_fewer_repeats() {
     }
 }
 
+/// A node holds whole uploads in memory. The honest sites move only the first tensor, which is nearly all of the model.
+#[test]
+#[should_panic(expected = "known issue: repeats-on-purpose")]
+fn false_marks_make_an_upload_at_most_four_times_as_long() {
+    let mut alliance = Alliance::new(&[100; 10], &[20_000, 10, 10, 10], 1.0);
+    let target = |task: crate::alliance::Task| 1 + task.attempt as usize % 3;
+    let trainers = alliance
+        .trainers(|task, tensor| 1e-3 * f64::from(tensor == 0 || task.site == 0 && tensor != target(task)));
+    let usual = alliance.run(4, |_, _| 1e-3).bits_up;
+    let forced = alliance.save_with(&trainers, |task, _, sent| sent.marks[target(task)] = 1).bits_up;
+    assert!(forced <= 320.0, "{forced} bits are more than the documents admit");
+    assert!(forced <= 4.0 * usual, "known issue: repeats-on-purpose: {forced} bits a value, against {usual}");
+}
+
 #[test]
 fn a_site_cannot_cancel_the_marks_of_others_and_a_false_one_costs_one_repeat() {
     for (step, forged) in [(1e-28, -5), (0.0, 1)] {

@@ -83,6 +83,25 @@ fn the_finest_plan_for_a_huge_model_still_fits_a_proof_and_its_tensors_share_row
     assert!((2 * usual.values()..=Layout::MAX_VALUES).contains(&plan(|_| 0).values()));
 }
 
+/// False move marks can force this plan. The models are up to the largest that a study takes, in values and in tensors.
+#[test]
+fn the_finest_plan_keeps_every_model_within_the_limits_of_an_upload() {
+    for (tensors, len) in [(1, 20_000_000), (1, 1 << 31), (1000, 858_993), (250_000, 8589)] {
+        for (format, sites) in [(Format::Float32, 3), (Format::Float32, 10_000), (Format::Float64, 300)] {
+            let mut terms = Terms::uniform(vec![len; tensors], 1.0);
+            terms.tensors.iter_mut().for_each(|extent| extent.format = format);
+            let finest = vec![Some(Span { error: Size::ZERO, peak: Size::ZERO }); tensors];
+            let plan = Plan { tensors: finest, has_safe_widths: true, ..Plan::default() };
+            let encoding = Encoding::new(&terms, &plan, Weights::of(vec![100; sites])).unwrap();
+            assert!(encoding.layout().values() >= 2 * (tensors * len) as u64);
+            // A peer takes a batch of up to 64 GiB, which also has 32 bytes for each row of each site.
+            let commitments = 32 * (encoding.layout().row_count() * sites) as u64;
+            assert!(wardround_encoding::bytes_of(encoding.layout()) + commitments < 1 << 36);
+            encoding.statement(100);
+        }
+    }
+}
+
 #[test]
 fn bad_terms_cohorts_and_plans_are_refused() {
     let (terms, cohort) = (Terms::uniform([3], 1.0), Weights::of([1; 3]));

@@ -17,6 +17,8 @@ use crate::rig::*;
 const LOPSIDED: [u32; 4] = [100, 60, 5, 4];
 /// These are balanced, but not without the last three.
 const BALANCED: [u32; 7] = [100, 60, 5, 4, 50, 50, 50];
+/// These are balanced, but not without any one of the light sites.
+const JUST_BALANCED: [u32; 7] = [80, 2, 2, 2, 2, 2, 2];
 
 #[test]
 fn a_lopsided_cohort_is_counted_whole_under_its_third_heaviest_weight() {
@@ -76,6 +78,39 @@ fn more_idle_sites_than_there_may_be_colluders_leave_the_cap_as_it_is() {
     deal(&mut rig, &[100, 3, 3, 50, 50]);
     rig.seal_with(0..5);
     assert_eq!((rig.conclude(), cap(&rig)), (Decision::Abort(AbortReason::TooFewMoved), None));
+}
+
+#[test]
+#[should_panic(expected = "known issue: idle-site")]
+fn an_idle_site_cannot_hold_the_retry_of_an_opened_sum() {
+    let is_saved = saves_beside_an_idle_site(&mut after_a_just_balanced_sum());
+    assert!(is_saved, "known issue: idle-site: ten rounds were aborted");
+}
+
+#[test]
+#[should_panic(expected = "known issue: idle-site")]
+fn an_idle_site_cannot_hold_a_study_that_has_a_least_cap() {
+    let is_saved = saves_beside_an_idle_site(&mut under(|charter| charter.least_weight_cap = Some(6)));
+    assert!(is_saved, "known issue: idle-site: ten rounds were aborted");
+}
+
+#[test]
+fn the_root_ends_an_idle_sites_hold_by_letting_the_cap_fall() {
+    let mut rig = after_a_just_balanced_sum();
+    rig.steer(Steering::AllowRetry(rig.waiver(&Vec::from_iter(0..7))));
+    assert!(saves_beside_an_idle_site(&mut rig));
+
+    let mut rig = under(|charter| charter.least_weight_cap = Some(6));
+    rig.steer(Steering::AllowCap(root().sign(CapPermit { study: rig.study(), least_weight_cap: 2 })));
+    assert!(saves_beside_an_idle_site(&mut rig));
+}
+
+/// The difference of the two sums would be little more than the heavy site's update.
+#[test]
+fn no_group_with_the_heavy_site_may_sit_out_the_retry_of_a_just_balanced_sum() {
+    let mut rig = after_a_just_balanced_sum();
+    deal(&mut rig, &JUST_BALANCED);
+    assert!(!seals(&mut rig, 3..7));
 }
 
 #[test]
@@ -263,6 +298,34 @@ fn deal(rig: &mut Rig, weights: &[u32]) {
         assert_eq!(rig.send(site, SiteMessage::Deal(deal)), Outcome::Done);
     }
     rig.order(Decision::FormCohort);
+}
+
+fn after_a_just_balanced_sum() -> Rig {
+    let mut rig = Rig::new();
+    deal(&mut rig, &JUST_BALANCED);
+    open_and_abort(&mut rig, 0..7);
+    rig
+}
+
+/// Whether one of ten rounds, with the sites that a leader invites, is saved while the heavy site sends zeros.
+fn saves_beside_an_idle_site(rig: &mut Rig) -> bool {
+    rig.updates.insert(0, 0.0);
+    (0..10).any(|_| {
+        let (_, Decision::Invite(names)) = Leader::new(0..7).next(rig) else { panic!("no invitation") };
+        let invited = Vec::from_iter((0..7).filter(|&site| names.contains(&name(site))));
+        rig.order(Decision::Invite(names));
+        invited.iter().for_each(|&site| _ = rig.send_keys(site..site + 1));
+        rig.order(Decision::FormCommittee);
+        for &site in &invited {
+            let deal = rig.deal(site, |dealing| dealing.weight = JUST_BALANCED[site]);
+            assert_eq!(rig.send(site, SiteMessage::Deal(deal)), Outcome::Done);
+        }
+        rig.order(Decision::FormCohort);
+        rig.seal_with(invited);
+        let ending = rig.conclude();
+        assert!(matches!(ending, Decision::Save(_) | Decision::Abort(AbortReason::OneSiteOutweighs)));
+        matches!(ending, Decision::Save(_))
+    })
 }
 
 fn abort_as_lopsided(rig: &mut Rig, sites: Range<usize>) {

@@ -1,0 +1,21 @@
+# While the cap on weights may not fall, an idle site can have every round aborted
+
+**This bug is open.**
+
+**How it shows.** [An attack on the proven uploads](attacking-the-proven-uploads.md) found it. A hostile site proves an update of zeros, under a weight with which the cohort is just balanced, such as 80 beside six sites of 2.
+Each round is aborted, and nobody is named. The reason is `one_site_outweighs`, or `too_few_moved` if under three sites moved or more than `colluders` did not.
+
+**The cause.** The nodes learn that one site kept still, but not which. If it was a light one, the sum would be little more than the heavy site's update. A lower cap on weights mends that at the cost of one round.
+But the cap may not fall once a sum has been opened on this model, or below the charter's `least_weight_cap`.
+
+**What we considered.** Groups of sites could sit out by turns, as they do for [a fixed bound](bug-fixed-bounds-wait.md).
+
+- After an opened sum, that would expose a site. In the example, a retry with the heavy site and fewer light ones is lopsided. So is the difference from the opened sum, if the heavy site's group sits out. The nodes cannot know that the heavy site is the hostile one, and the retry rule rightly refuses both.
+- Under `least_weight_cap` the turns could succeed, but would be needed for every version. They would leave an honest heavy site out for its weight whenever a light one kept still. They would not end the stall either, since a hostile site can also make such a study wait by declaring a lopsided weight.
+
+**The way on.** The root signs a waiver for every site of the opened sum, or a permit for a lower cap. [The runbook](../docs/runbook.md#unequalweights) has both. A study that counts only three sites needs a fourth.
+
+**The planned fix.** There is none.
+
+**The tests.** `an_idle_site_cannot_hold_the_retry_of_an_opened_sum` and `an_idle_site_cannot_hold_a_study_that_has_a_least_cap` in [`heavy_sites.rs`](../crates/core/ledger/tests/ledger/heavy_sites.rs) have ten rounds of ten aborted.
+The two tests after them show that the root can end it, and that the heavy site's group may not sit out.
