@@ -12,7 +12,7 @@ use wardround_identity::Time;
 use wardround_ledger::NodeId;
 
 use crate::cast::{Cast, EPOCH};
-use crate::faults::{Ambushes, NodeChanges};
+use crate::faults::{Ambushes, Flips, NodeChanges};
 use crate::history::History;
 use crate::log::Log;
 use crate::node::Node;
@@ -45,6 +45,7 @@ pub struct Env {
     pub sites: Vec<Site>,
     pub ailments: BTreeMap<Party, Ailments>,
     pub ambushes: Ambushes,
+    pub flips: Flips,
     pub node_changes: NodeChanges,
     /// Until then, trouble among the nodes excuses the lack of a verdict.
     pub nodes_unwell_until: Ms,
@@ -129,6 +130,7 @@ pub fn start(plan: Plan, folder: &Path) {
         plan,
         ailments: BTreeMap::new(),
         ambushes: Ambushes::default(),
+        flips: Flips::default(),
         node_changes: NodeChanges::default(),
         nodes_unwell_until: 0,
         network: Network::default(),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -62,7 +63,7 @@ pub fn start(id: NodeId) {
         validate: None,
         certificate_lifetime: env.cast.certificate_lifetime,
         upkeep: UpkeepConfig::default(),
-        on_sum: None,
+        on_sum: Some(Arc::new(|place, words| env::with(|env| env.tap_sum(place, words)))),
     });
     let kit = config.kit.clone();
     let stopped = move |why| {

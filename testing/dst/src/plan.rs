@@ -184,6 +184,12 @@ impl Plan {
         Self { script: Some(script), lie, noise: None, has_two_studies: false, drift: false, ..self }
     }
 
+    /// A flipped bit costs time, which a sick node must not.
+    pub(crate) fn with_no_sick_node(mut self) -> Self {
+        self.storm.sickness = None;
+        self
+    }
+
     fn with_ambushes(self, rng: &mut StdRng) -> Self {
         let rest = if rng.random_bool(0.3) { self.storm } else { self.storm.calmed() };
         let ambushes = vec![pick(rng, &Target::ALL), pick(rng, &Target::ALL)];

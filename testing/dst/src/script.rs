@@ -35,6 +35,8 @@ pub enum Script {
     UploadsLostInCrashes,
     /// The seed's own plan and storm, but the model has a frozen tensor, whose chunks its versions share.
     FrozenBase,
+    /// The seed's own plan and storm, but the replicas share the rows of each sum, and bits flip in their ranges.
+    FlippedRanges,
     /// A batch is accepted and voided, and only seconds later does its maker hear that it was accepted.
     LateVerdict,
     /// A site is cut off while every node is replaced, and then the removed nodes restart.
@@ -127,6 +129,10 @@ impl Script {
             Self::FrozenBase => {
                 Plan { script: Some(self), frozen_values: 2_000, noise: None, ..Plan::draw(seed) }
             }
+            Self::FlippedRanges => {
+                Plan { script: Some(self), parameters: 1_500, noise: None, ..Plan::draw(seed) }
+                    .with_no_sick_node()
+            }
             // Only after the storm must a site send a voided upload again in time.
             Self::LateVerdict => Plan { quorum: 4, storm: Storm { longest: 1_000, ..plan.storm }, ..plan },
             Self::MissedReplacements
@@ -191,6 +197,8 @@ impl Env {
             // These strike as a node proposes a batch.
             Some(Script::SlowBatch | Script::SlowBatchAfterAPause) => None,
             Some(Script::CutOffBatch | Script::CutOffLastBatch) => None,
+            // This strikes as a node unmasks a range.
+            Some(Script::FlippedRanges) => None,
             Some(Script::UploadsLostInCrashes | Script::FrozenBase | Script::CheatInAStorm) | None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {

@@ -1,6 +1,7 @@
 //! What goes wrong during the storm. Any number of nodes may fail at once, but only a minority lose their disks.
 
 mod ambush;
+mod flips;
 mod node_changes;
 mod old_clusters;
 mod partitions;
@@ -15,6 +16,7 @@ use wardround_ledger::{Command, NodeId};
 use wardround_protocol::{Cursor, Operation, Stage, Steering};
 
 pub use self::ambush::{Ambushes, Target};
+pub use self::flips::Flips;
 pub use self::node_changes::NodeChanges;
 pub use self::sickness::{SICKNESS_LASTS, Sickness};
 use crate::env::{Ailments, Env, Ms, Party, Phase, TICK};

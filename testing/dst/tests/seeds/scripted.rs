@@ -47,6 +47,20 @@ fn versions_that_share_a_frozen_base_outlast_random_storms() {
 }
 
 #[test]
+fn sums_that_the_replicas_share_outlast_random_storms_and_flipped_bits() {
+    let summary = Runner { script: Some(Script::FlippedRanges), ..runner(None) }.sweep(0..40, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    let seeds = |path: &str| summary.coverage.seeds_reaching(path);
+    for who in ["the leader", "another replica"] {
+        assert!(seeds(&format!("range: unmasked by {who}")) >= 30, "{summary}");
+        for place in ["Unmasked", "Range"] {
+            assert!(seeds(&format!("range: flipped as {place} by {who}")) > 0, "{summary}");
+        }
+    }
+    assert_eq!(seeds("aborted: Garbage") + seeds("repeated: Wrapped"), 0, "{summary}");
+}
+
+#[test]
 fn a_round_stays_open_for_a_site_that_has_not_yet_noticed_the_nodes_power_loss() {
     assert_finishes_by(Script::SilentPowerLoss, "site: lost its connections in silence");
 }

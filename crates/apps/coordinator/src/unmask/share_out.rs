@@ -18,6 +18,8 @@ use crate::pieces::place_of;
 
 /// A range with fewer bytes of masks to expand is done sooner than it is handed out.
 const LEAST_WORK_BYTES: u64 = 1 << 30;
+/// The deterministic simulation's models are tiny, and should have several ranges too.
+const SIMULATED_WORK_BYTES: u64 = 8 << 10;
 /// A peer is late when it has taken this many times as long as the leader did for its own range.
 const LATE: u32 = 3;
 /// The most that the record of a check adds to the words. It has 32 bytes for each row, and a few repairs.
@@ -32,7 +34,8 @@ impl SealedSum {
         let rows = self.format.layout().value_rows();
         let bytes = self.format.bytes_of(rows.clone()).end;
         let sites: usize = self.counted.batches.iter().map(|(_, sites)| sites.len()).sum();
-        let count = (1 + bytes * sites as u64 / LEAST_WORK_BYTES).min(self.workers().len() as u64);
+        let least = if wardround_threads::is_simulated() { SIMULATED_WORK_BYTES } else { LEAST_WORK_BYTES };
+        let count = (1 + bytes * sites as u64 / least).min(self.workers().len() as u64);
         self.format.split(rows, bytes.div_ceil(count))
     }
 
