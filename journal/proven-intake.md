@@ -65,12 +65,14 @@ So cut, four sites with 20M values saved three versions whose mean and deviation
 The deterministic simulation now cuts a sum at 8 KiB of work, so every seed with 1,500 or 6,000 values shares its sums among the replicas. Its script `flipped-ranges` also flips bits in those ranges, amid 40 storms.
 That test failed before the change, since no seed reached a second range.
 
+The estimate of a sum's work had counted one mask for each site, and none for the neighbours of dropouts. That put `shared_unmasking.toml` below the 1 GiB at which a sum is cut, so its leader had no range to take over. It counts all masks again.
+
 ## What remains
 
 - A flip in a staged upload, or in a sum before it is hashed, is in every copy. It costs the round, and the inquest blames a node without naming it.
 - If the replicas are alike in their fault, or only one works, the second attempt is no independent check.
 - Nothing checks the decoded mean, the optimizer's step or the unmasked metrics a second time.
-- The models of the suites with real processes are too small to be cut into several ranges, so they reach another replica only in a second attempt. That includes `shared_unmasking.toml`, whose work is below the 1 GiB at which a sum is cut.
+- Among the tests with real processes, `shared_unmasking.toml` is large enough for several ranges, but nothing asserts that its sums are cut.
 
 ## Changed tests
 

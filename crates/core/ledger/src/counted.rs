@@ -21,6 +21,8 @@ const ROWS_PER_THREAD: usize = 256;
 pub struct Counted {
     /// Each batch with its sites, in the order in which they joined it.
     pub batches: Vec<(Digest, Vec<Name>)>,
+    /// How many masks are on the sum of the updates: each site's own, and one for each of its neighbours that is not counted.
+    pub masks: usize,
     /// Each site's declared weight and upload.
     pub(crate) uploads: BTreeMap<RingIndex, (u32, ProvenUpload)>,
     context: Digest,
@@ -40,9 +42,14 @@ impl Round {
         let upload = |(site, upload): (&Name, &ProvenUpload)| {
             (intake.dealt.ring_indices[site], (intake.dealt.weight_of(site), upload.clone()))
         };
+        let uploads = BTreeMap::from_iter(intake.accepted.iter().map(upload));
+        let ring = intake.dealt.context.ring;
+        let absent = ring.indices().filter(|ring_index| !uploads.contains_key(ring_index));
+        let pairs = absent.flat_map(|it| ring.neighbours(it)).filter(|it| uploads.contains_key(it)).count();
         Some(Counted {
             batches: self.batches().map(|(id, kept)| (*id, kept.sites.clone())).collect(),
-            uploads: intake.accepted.iter().map(upload).collect(),
+            masks: uploads.len() + pairs,
+            uploads,
             context: intake.dealt.context_digest,
         })
     }

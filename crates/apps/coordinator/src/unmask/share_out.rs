@@ -33,9 +33,8 @@ impl SealedSum {
     pub fn ranges(&self) -> Vec<Range<usize>> {
         let rows = self.format.layout().value_rows();
         let bytes = self.format.bytes_of(rows.clone()).end;
-        let sites: usize = self.counted.batches.iter().map(|(_, sites)| sites.len()).sum();
         let least = if wardround_threads::is_simulated() { SIMULATED_WORK_BYTES } else { LEAST_WORK_BYTES };
-        let count = (1 + bytes * sites as u64 / least).min(self.workers().len() as u64);
+        let count = (1 + bytes * self.counted.masks as u64 / least).min(self.workers().len() as u64);
         self.format.split(rows, bytes.div_ceil(count))
     }
 

@@ -129,3 +129,14 @@ fn events(rig: &Rig, heard: Cursor) -> Vec<SiteEvent> {
         .site_events(&name(0), Poll { after: heard, ..rig.poll() })
         .map_or_else(Vec::new, |site_events| site_events.events)
 }
+
+/// The leader shares the unmasking among the replicas by this number, and most masks can be those of dropouts.
+#[test]
+fn a_sealed_round_counts_the_masks_that_its_dropouts_leave() {
+    // Each site of this ring has six neighbours.
+    for (counted, masks) in [(8, 8), (7, 7 + 6)] {
+        let mut rig = Rig::sized(8, 4);
+        rig.seal_with(0..counted);
+        assert_eq!(rig.ledger.round().unwrap().counted().unwrap().masks, masks);
+    }
+}
