@@ -928,13 +928,22 @@ components:
           type: object
           additionalProperties: {type: [object, "null"]}
     Recovery:
-      description: The list `waiting_for` is empty once the node has heard enough replicas. The list `foreign` has the replicas whose data folders belong to another cluster than its own. The list `kits_ahead` has the nodes whose kits record entries that no answering replica has.
+      description: The list `waiting_for` is empty once the node has heard enough replicas. The list `foreign` has the replicas whose data folders belong to another cluster than its own. The list `kits_ahead` has the nodes whose kits record entries that no answering replica has. The list `lacks` has the files of the newest versions of the caller's studies that the node does not have.
       type: object
       properties:
         node: {$ref: "#/components/schemas/Count"}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/Count"}}
         foreign: {type: array, items: {$ref: "#/components/schemas/Count"}}
         kits_ahead: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        lacks:
+          type: array
+          items:
+            type: object
+            properties:
+              study: {type: string}
+              version: {$ref: "#/components/schemas/Count"}
+              is_optimizer_state: {type: boolean}
+              hash: {type: string}
     Health:
       description: The study's remaining versions will take `bytes_to_come` of the disk.
       type: object

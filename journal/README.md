@@ -71,6 +71,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The parts of a node](node-parts.md)
 - [Two numbers that looked alike](index-types.md)
 - [One store of chunks](chunk-store.md)
+- [A returning replica votes before it has copied what it missed](returning-replica.md)
 
 ## The site
 
@@ -304,6 +305,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A study waited for an operator if its quorum needed a suspect that lost its state](bug-suspect-without-state.md)
 - [Colluding sites could stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [A patched agent could hide poison in its noise](bug-poison-in-noise.md)
+- [A study whose newest version had no sound copy waited, and `status` did not say why](bug-lost-model-unexplained.md)
 
 ## Bugs that are open
 
@@ -332,7 +334,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [With noise, a site that chooses its rounds steers the model by more than its clip](bug-chosen-rounds.md)
 - [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
 - [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
-- [A study whose newest version has no sound copy waits, and `status` does not say why](bug-lost-model-unexplained.md)
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)

@@ -22,4 +22,4 @@ Repeated orders, an unknown version, a site's kit, a backup and its restore, the
 The archive is now the last source of [every file that a node fetches](../crates/apps/coordinator/src/files/mod.rs), if the ledger says that it has it, so the replicas also get their copies back. The test is `test_a_study_that_has_just_gone_back_goes_on_from_the_archive_if_its_model_is_damaged`.
 
 **A third review** gave the stores flipped, swapped, lengthened, missing and hung copies, and none was served or trained on, archiving mended them, and a hung archive held up no round that did not need it, though it delayed the refill of a replica by 60 s.
-With no sound copy anywhere, [`status` still does not say why the study waits](bug-lost-model-unexplained.md).
+With no sound copy anywhere, [`status` did not yet say why the study waits](bug-lost-model-unexplained.md).

@@ -177,11 +177,12 @@ class Mishaps(Alliance):
 
 
 class Relay(contextlib.AbstractContextManager):
-    """Forwards a port, as a host name or a link does. `bytes_per_s` slows what each connection sends."""
+    """Forwards a port, as a host name or a link does. `bytes_per_s` slows what each connection sends,
+    and `reply_bytes_per_s` what it gets back."""
 
     def __init__(self, port: int, behind: int) -> None:
         self.behind = behind
-        self.bytes_per_s = float("inf")
+        self.bytes_per_s = self.reply_bytes_per_s = float("inf")
         self._target: int | None = behind
         self._open: set[socket.socket] = set()
         self._lock = threading.Lock()
@@ -222,10 +223,10 @@ class Relay(contextlib.AbstractContextManager):
             self._copy(near, far, True)
             back.join()
 
-    def _copy(self, source: socket.socket, sink: socket.socket, is_limited: bool) -> None:
+    def _copy(self, source: socket.socket, sink: socket.socket, is_request: bool) -> None:
         with contextlib.suppress(OSError):
             while piece := source.recv(1 << 14):
-                time.sleep(len(piece) / self.bytes_per_s if is_limited else 0)
+                time.sleep(len(piece) / (self.bytes_per_s if is_request else self.reply_bytes_per_s))
                 sink.sendall(piece)
         hang_up(source)
         hang_up(sink)

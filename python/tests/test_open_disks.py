@@ -3,9 +3,7 @@
 from alliance import NODES
 from cluster import wait_for
 from known_issue import known_issue, promise
-from mishaps import within
 from test_disks import cut_log_short
-from test_lost_versions import damage_every_copy
 
 
 @known_issue("every-copy-lost")
@@ -23,15 +21,3 @@ def test_a_cluster_goes_on_after_every_replicas_log_was_damaged(mishaps):
         not any(map(mishaps.has_exited, names)), "the replicas stop, and only a backup can bring them back"
     )
     assert mishaps.audit("enrolled")
-
-
-@known_issue("lost-model-unexplained")
-def test_status_names_the_file_of_a_newest_version_that_is_damaged_on_every_node(mishaps):
-    mishaps.begin()
-    mishaps.advance(1)
-    file = mishaps.versions()[1]
-    damage_every_copy(mishaps, 1)
-    mishaps.allow(1)
-    wait_for(lambda: any("is damaged" in mishaps.log(f"node-{node}") for node in NODES), "a node to notice")
-    is_named = within(15, lambda: file in mishaps.attempt("status --kit operator").stdout)
-    promise(is_named, "the study waits, and `status` does not say for what")

@@ -90,6 +90,8 @@ pub struct Ailments {
     pub cut_off_from_raft: Ms,
     /// A node's Raft messages and reports get through, but its other calls with peers are held up.
     pub cut_off_from_transfers: Ms,
+    /// Only a node's fetches of models fail.
+    pub cut_off_from_models: Ms,
     /// Half of a node's blocking work hangs, such as applying an entry or writing a file.
     pub lagging: Ms,
     /// All of a node's blocking work hangs. The simulation cannot tell work on the disk from other blocking work.
@@ -216,7 +218,9 @@ impl Ailments {
     /// Until when it has any trouble at all.
     pub fn any(&self) -> Ms {
         let others = [self.cut_off_from_raft, self.lagging, self.disk_hung, self.slow, self.misled_by_clock];
-        others.into_iter().fold(self.absent().max(self.cut_off_from_transfers), Ms::max)
+        others
+            .into_iter()
+            .fold(self.absent().max(self.cut_off_from_transfers).max(self.cut_off_from_models), Ms::max)
     }
 
     /// Ends them all, and sets the clock right. Blocking work that already hangs still takes the time that it was given.
@@ -227,6 +231,7 @@ impl Ailments {
             cut_off,
             cut_off_from_raft,
             cut_off_from_transfers,
+            cut_off_from_models,
             lagging,
             disk_hung,
             slow,
@@ -234,7 +239,7 @@ impl Ailments {
             misled_by_clock,
             clock_error_ms,
         } = self;
-        let cuts = [cut_off, cut_off_from_raft, cut_off_from_transfers, half_reachable];
+        let cuts = [cut_off, cut_off_from_raft, cut_off_from_transfers, cut_off_from_models, half_reachable];
         for until in [down, frozen, lagging, disk_hung, slow].into_iter().chain(cuts) {
             *until = now.min(*until);
         }

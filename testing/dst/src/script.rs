@@ -81,6 +81,10 @@ pub enum Script {
     UncallableLeader,
     /// Links fail for good in one direction. The leader cannot call two followers of five, and a third can call only it.
     LonelyFollower,
+    /// A replica misses three versions, and returns on its own disk. Before it can copy them, the leader dies.
+    ReturningReplica,
+    /// A replica returns on an old copy of its disk. It crashes when it has the log, but not yet the models.
+    RestartInARefill,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -149,6 +153,7 @@ impl Script {
             Self::CutOffBatch | Self::LonelyFollower => Plan { nodes: 5, quorum: 4, ..plan },
             // It waits for a round whose last batch is a follower's.
             Self::CutOffLastBatch => Plan { nodes: 3, quorum: 4, versions: 8, ..plan },
+            Self::ReturningReplica | Self::RestartInARefill => Plan { nodes: 3, versions: 8, ..plan },
             Self::UncallableLeader => Plan { nodes: 3 + 2 * (plan.seed % 2), ..plan },
             Self::ForgedShares => Plan { lie: Some(Lie::ForgedShares), ..plan },
             Self::FalseProof => Plan { lie: Some(Lie::FalseProof), ..plan },
@@ -183,6 +188,8 @@ impl Env {
             Some(Script::GrowthAfterAReplacement) => self.grow_after_a_replacement(aftermath),
             Some(Script::RemovedFounders) => self.restart_removed_founders(aftermath),
             Some(Script::SilentPowerLoss) => self.lose_power_silently(aftermath),
+            Some(Script::ReturningReplica) => self.lose_the_leader_after_a_return(aftermath),
+            Some(Script::RestartInARefill) => self.restart_in_a_refill(aftermath),
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::UncallableLeader) => self.cut_calls_around_the_leader(),
             Some(Script::LonelyFollower) => self.cut_calls_around_a_follower(),

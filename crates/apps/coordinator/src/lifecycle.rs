@@ -1,7 +1,10 @@
 //! How far this node has come between its start and its stop. Only sickness comes and goes; the other steps are final.
 
+use std::collections::BTreeSet;
+
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
+use wardround_identity::Digest;
 use wardround_ledger::NodeId;
 use wardround_protocol::{Sickness, Timing};
 
@@ -12,13 +15,15 @@ pub struct Lifecycle {
     /// When this node caught up.
     caught_up: watch::Sender<Option<Instant>>,
     unheard: watch::Sender<Vec<NodeId>>,
+    copying: watch::Sender<bool>,
+    lacking: watch::Sender<BTreeSet<Digest>>,
     settled: watch::Sender<bool>,
     leaving: watch::Sender<bool>,
     sickness: watch::Sender<Option<Sickness>>,
 }
 
 impl Lifecycle {
-    /// Whether this node has all that was saved before it started. Until then it serves no client.
+    /// Whether this node has the log up to its start, and the newest models. Until then it serves no client.
     pub fn is_caught_up(&self) -> bool {
         self.caught_up.borrow().is_some()
     }
@@ -49,6 +54,33 @@ impl Lifecycle {
 
     pub fn set_unheard_replicas(&self, unheard: Vec<NodeId>) {
         self.unheard.send_replace(unheard);
+    }
+
+    /// Notes whether this node takes part although it is still copying the versions that it missed.
+    pub fn set_copying(&self, is_copying: bool) {
+        self.copying.send_replace(is_copying);
+    }
+
+    /// Returns once this node has caught up, and has copied the older versions too.
+    pub async fn until_stocked(&self) {
+        self.until_caught_up().await;
+        _ = self.copying.subscribe().wait_for(|&is_copying| !is_copying).await;
+    }
+
+    /// Whether this node may vote, and has the models that it found at its peers.
+    pub fn votes_with_its_models(&self, log: &LogView) -> bool {
+        // An early vote comes after `copying` is set, so it is read first.
+        let may_vote = log.raft_status().borrow().may_vote;
+        may_vote && !*self.copying.borrow()
+    }
+
+    /// The files of the newest versions that this node did not have after it last tried to fetch what it needs.
+    pub fn lacking(&self) -> BTreeSet<Digest> {
+        self.lacking.borrow().clone()
+    }
+
+    pub fn set_lacking(&self, lacking: BTreeSet<Digest>) {
+        self.lacking.send_replace(lacking);
     }
 
     /// Notes that this node votes if it should, and has made the copies of batches that its absence cost.

@@ -1,9 +1,10 @@
 //! Which nodes make up the coordinator, and how each is doing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Name, NodeAddress};
+use wardround_identity::{Digest, Name, NodeAddress};
 use wardround_planted::{Bug, is_planted};
 
 use crate::release::Supported;
@@ -78,6 +79,28 @@ pub struct Recovery {
     /// The nodes whose kits record that the log went further than any log that this node has heard of.
     #[serde(default)]
     pub kits_ahead: Vec<u64>,
+    /// The files that it does not have, although it has tried to fetch what it needs.
+    #[serde(default)]
+    pub lacks: Vec<NewestFile>,
+}
+
+/// A file that a study needs for its next round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewestFile {
+    pub study: Name,
+    pub version: u64,
+    /// Otherwise it is that version's model.
+    pub is_optimizer_state: bool,
+    /// Also its name in a node's folder `models`.
+    pub hash: Digest,
+}
+
+impl fmt::Display for NewestFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { study, version, is_optimizer_state, hash } = self;
+        let part = if *is_optimizer_state { "the optimizer's state for " } else { "" };
+        write!(f, "{part}version {version} of {study} (file {hash})")
+    }
 }
 
 /// One node's view of them all.

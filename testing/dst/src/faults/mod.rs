@@ -1,5 +1,6 @@
 //! What goes wrong during the storm. Any number of nodes may fail at once, but only a minority lose their disks.
 
+mod absence;
 mod ambush;
 mod flips;
 mod node_changes;
@@ -76,6 +77,7 @@ pub struct Aftermath {
     /// The sites that the operator has tried to revoke.
     revoked: BTreeSet<usize>,
     has_fallen_sick: bool,
+    absence: Option<absence::Absence>,
     /// The node that an amnesia has cut off, and when the second half of that fault is due.
     laggard: Option<(NodeId, Ms)>,
     /// The round that was aborted so that its retry could be spoiled, and the site to lose then.

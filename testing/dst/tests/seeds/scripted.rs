@@ -200,6 +200,16 @@ fn a_replica_whose_peers_were_all_replaced_while_it_caught_up_starts_again() {
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
+#[test]
+fn a_returning_replica_helps_to_elect_a_leader_before_it_has_the_versions_that_it_missed() {
+    assert_finishes_by(Script::ReturningReplica, "nodes: a leader while one had versions to copy");
+}
+
+#[test]
+fn a_replica_on_an_old_disk_gets_no_vote_by_restarting_before_it_has_its_models() {
+    assert_finishes_by(Script::RestartInARefill, "nodes: no vote after a restart in a refill");
+}
+
 #[track_caller]
 fn assert_is_offered_but_not_sent_again(script: Script) {
     let seeds = 6 * SEEDS;

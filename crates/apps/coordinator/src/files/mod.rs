@@ -132,9 +132,9 @@ impl Files {
         self.0.index.lock().on_disk.clone()
     }
 
-    /// What this node tells a peer that asks for its files. `may_vote` is read first, since the files come before the vote.
-    pub fn list(&self, may_vote: bool) -> FileList {
-        FileList { is_complete: may_vote, files: self.on_disk(), removed: self.0.peers.removed() }
+    /// What this node tells a peer that asks for its files. `is_complete` is read first, since the files come before it.
+    pub fn list(&self, is_complete: bool) -> FileList {
+        FileList { is_complete, files: self.on_disk(), removed: self.0.peers.removed() }
     }
 
     /// Changes when a file has been written, or found damaged.

@@ -43,6 +43,9 @@ async fn readiness(State((monitor, _)): Watched) -> (StatusCode, String) {
         _ if lifecycle.is_ready(log) => return (StatusCode::OK, "ready\n".into()),
         _ if lifecycle.is_leaving() => "being stopped or removed",
         (Some(sickness), ..) => &sickness.to_string(),
+        (None, false, _) if !lifecycle.lacking().is_empty() => {
+            "catching up with the other nodes, but none has sent the newest model; see `wardround status`"
+        }
         (None, true, true) => "making good the copies that its absence cost",
         (None, false, _) => "catching up with the other nodes",
         (None, true, false) => "out of touch with a majority of the replicas",

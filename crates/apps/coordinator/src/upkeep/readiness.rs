@@ -17,7 +17,7 @@ pub async fn settle(
     shares: Arc<Shares>,
     lifecycle: Arc<Lifecycle>,
 ) {
-    lifecycle.until_caught_up().await;
+    lifecycle.until_stocked().await;
     shares.until_safe().await;
     replication.until_safe_and(|| votes_if_it_should(&log) && hears_a_majority(&log, &gossip)).await;
     lifecycle.set_settled();

@@ -40,7 +40,7 @@ impl Reporter {
             uploads: self.intake.staging.whole_hashes(),
             standby_copies: self.intake.staging.copies.lengths(),
             status: self.status(),
-            may_vote: self.log.raft_status().borrow().may_vote,
+            may_vote: self.lifecycle.votes_with_its_models(&self.log),
             condition: self.gossip.vitals.own(),
             round_trip: self.kit.round_trip,
             #[expect(

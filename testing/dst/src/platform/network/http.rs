@@ -9,13 +9,14 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::http::header::CONTENT_LENGTH;
-use axum::http::{Request, Response, StatusCode, request};
+use axum::http::{Method, Request, Response, StatusCode, request};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FusedFuture};
 use futures::{FutureExt, StreamExt};
 use http_body::{Frame, SizeHint};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
+use wardround_coordinator::simulation::peer_route;
 use wardround_net::{Client, reqwest};
 
 use super::pipe::{Inbox, Segment};
@@ -105,7 +106,10 @@ impl Incoming {
     /// Call it on the server's runtime. `router` is the server's API, if it is up.
     pub fn accept(self, router: Option<Router>) {
         let outbox = Outbox::new(self.id, self.route, Direction::Reply);
-        if let Some(router) = router {
+        let fetches_a_model = self.head.uri.path() == peer_route::FILE && self.head.method != Method::PUT;
+        let fails = fetches_a_model
+            && env::with(|env| env.now < env.ailments_of(self.route.client).cut_off_from_models);
+        if let Some(router) = router.filter(|_| !fails) {
             tokio::spawn(self.serve(router, outbox));
         }
     }

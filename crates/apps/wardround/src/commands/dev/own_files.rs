@@ -28,7 +28,7 @@ const IN_A_STATE_FOLDER: [&str; 9] = [
     "receipts.jsonl",
     "uploads-paid-#",
 ];
-const IN_A_DATA_FOLDER: [&str; 19] = [
+const IN_A_DATA_FOLDER: [&str; 20] = [
     ".lock",
     "audit/audit.index",
     "audit/audit.jsonl",
@@ -48,6 +48,7 @@ const IN_A_DATA_FOLDER: [&str; 19] = [
     "models/#.shared",
     "models/new-#.draft",
     "shares/#",
+    "stocked",
 ];
 
 /// Whether wardround makes a file such as `name`, which lies in one of the places of the run in `folder`.

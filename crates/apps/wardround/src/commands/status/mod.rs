@@ -73,7 +73,8 @@ impl Look {
         session.remember(client).map_err(|error| Error::Rejected(format!("{error:#}")))?;
         let waits_for_operator = match &status {
             Ok(Status { leader: None, .. }) | Err(Error::Unavailable(_)) => Waiting::find(client).await,
-            _ => None,
+            Ok(status) => Waiting::find_lost_files(client, status.node).await,
+            Err(_) => None,
         };
         match status {
             Err(error) if waits_for_operator.is_none() => Err(error),

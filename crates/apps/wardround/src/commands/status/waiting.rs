@@ -2,13 +2,14 @@
 //!
 //! A replica that restarts and cannot prove that its disk is current must hear enough of the others before it votes.
 //! If those are gone for good, no leader can be elected, even though a majority of the replicas runs.
+//! A study also waits if no node has a sound copy of its newest version.
 
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use serde::Serialize;
 use wardround_client::{Client, Node};
-use wardround_protocol::Recovery;
+use wardround_protocol::{NewestFile, Recovery};
 
 #[derive(Serialize)]
 pub struct Waiting {
@@ -16,20 +17,20 @@ pub struct Waiting {
     restarted: BTreeSet<u64>,
     /// The replicas that they are waiting to hear.
     silent: BTreeSet<u64>,
+    /// The files that a study needs, and that no node which answers has.
+    lost: Vec<NewestFile>,
     pub advice: String,
 }
 
 impl Waiting {
     /// Asks every node. Call it only when there is no leader, since a node may also wait because it alone is cut off.
     pub async fn find(client: &Client) -> Option<Self> {
-        let ask = async |node: &Node| {
-            tokio::time::timeout(client.timing().delayed_answer(), node.recovery()).await.ok()?.ok()
-        };
-        let answers = join_all(client.nodes().into_iter().map(ask)).await;
+        let answers = ask_all(client).await;
+        let lost = Self::for_lost_files(&answers);
         let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
         let (mut mismatch, mut kits_ahead) = (None, BTreeSet::new());
         let waits = |answer: &Recovery| !(answer.waiting_for.is_empty() && answer.kits_ahead.is_empty());
-        for answer in answers.into_iter().flatten().filter(waits) {
+        for answer in answers.into_iter().filter(waits) {
             kits_ahead.extend(answer.kits_ahead);
             if !answer.foreign.is_empty() {
                 mismatch.get_or_insert(advice_on_folders(answer.node, &BTreeSet::from_iter(answer.foreign)));
@@ -42,8 +43,41 @@ impl Waiting {
             None if kits_ahead.is_empty() => advice(&restarted, &silent),
             None => advice_on_lost_entries(&kits_ahead),
         };
-        (!restarted.is_empty()).then_some(Self { advice, restarted, silent })
+        (!restarted.is_empty()).then_some(Self { advice, restarted, silent, lost: Vec::new() }).or(lost)
     }
+
+    /// For a cluster that has a leader. The others are asked only if this node lacks a file, since one may be frozen.
+    pub async fn find_lost_files(client: &Client, node: u64) -> Option<Self> {
+        ask(client, client.prefer(node)?).await.filter(|answer| !answer.lacks.is_empty())?;
+        Self::for_lost_files(&ask_all(client).await)
+    }
+
+    fn for_lost_files(answers: &[Recovery]) -> Option<Self> {
+        let mut lost = answers.first()?.lacks.clone();
+        lost.retain(|file| answers.iter().all(|answer| answer.lacks.contains(file)));
+        let advice = advice_on_lost_files(&lost, &answers.iter().map(|answer| answer.node).collect());
+        let (restarted, silent) = Default::default();
+        (!lost.is_empty()).then_some(Self { advice, restarted, silent, lost })
+    }
+}
+
+async fn ask(client: &Client, node: &Node) -> Option<Recovery> {
+    tokio::time::timeout(client.timing().delayed_answer(), node.recovery()).await.ok()?.ok()
+}
+
+async fn ask_all(client: &Client) -> Vec<Recovery> {
+    join_all(client.nodes().into_iter().map(|node| ask(client, node))).await.into_iter().flatten().collect()
+}
+
+fn advice_on_lost_files(lost: &[NewestFile], asked: &BTreeSet<u64>) -> String {
+    format!(
+        "The cluster waits for an operator: {} is damaged or missing on every node that answers ({}).\n\
+         Start any other node that may have it, and the study goes on by itself.\n\
+         Or put that file from a backup or from `model get` into one replica's folder `models`, under that name, and restart the replica.\n\
+         If no copy is left, restore the last backup. See \"The newest version is lost\" in docs/runbook.md.",
+        Vec::from_iter(lost.iter().map(ToString::to_string)).join(" and "),
+        names(asked)
+    )
 }
 
 fn advice(restarted: &BTreeSet<u64>, silent: &BTreeSet<u64>) -> String {

@@ -1,0 +1,74 @@
+"""When no node has what a study needs for its next round, `status` names it, and its advice works."""
+
+import json
+import shutil
+
+from alliance import NODES
+from cluster import wait_for
+from mishaps import Mishaps, flip_a_bit, within
+from test_lost_versions import damage_every_copy
+
+
+def waiting(mishaps: Mishaps) -> dict | None:
+    run = mishaps.attempt("--json status --kit operator --timeout 1s")
+    return json.loads(run.stdout or "{}").get("waits_for_operator")
+
+
+def put_back(mishaps: Mishaps, copy: str, file: str) -> None:
+    mishaps.end("node-1")
+    shutil.copy(mishaps.folder / copy, mishaps.folder / "data-1/models" / file)
+    mishaps.start_node(1)
+    mishaps.operate("cluster wait")
+
+
+def test_status_names_the_file_of_a_newest_version_that_is_damaged_on_every_node(mishaps):
+    mishaps.begin()
+    mishaps.advance(1)
+    file = mishaps.versions()[1]
+    mishaps.operate("model get --out kept")
+    damage_every_copy(mishaps, 1)
+    mishaps.allow(1)
+    wait_for(lambda: any("is damaged" in mishaps.log(f"node-{node}") for node in NODES), "a node to notice")
+    assert within(15, lambda: file in mishaps.attempt("status --kit operator").stdout)
+    put_back(mishaps, "kept", file)
+    mishaps.wait_for_version(2)
+    assert waiting(mishaps) is None
+
+
+def test_status_names_a_version_that_the_lone_survivor_never_fetched(mishaps):
+    mishaps.begin()
+    mishaps.advance(1)
+    file = mishaps.versions()[1]
+    mishaps.operate("model get --out kept")
+    copy = mishaps.folder / "data-3/models" / file
+    wait_for(lambda: copy.exists() and mishaps.ask_afresh(3, "model list"), "node 3 to have version 1")
+    mishaps.lose(1, 2)
+    mishaps.end("node-3")
+    copy.unlink()
+    mishaps.delete_milestones()
+    mishaps.start_nodes()
+    found = within(60, lambda: (waiting(mishaps) or {}).get("lost"))
+    assert found == [{"study": "test", "version": 1, "is_optimizer_state": False, "hash": file}]
+    for node in NODES:
+        assert f"no sound copy of version 1 of test (file {file})" in mishaps.log(f"node-{node}")
+    put_back(mishaps, "kept", file)
+    assert mishaps.operate("model get --out model")["hash"] == file
+    assert waiting(mishaps) is None
+
+
+def test_status_names_an_optimizer_state_that_is_damaged_on_every_node(mishaps):
+    mishaps.begin(optimizer={"name": "FedAdam"})
+    mishaps.advance(1)
+    mishaps.operate("cluster backup backup")
+    (state,) = mishaps.folder.glob("backup/optimizer-*")
+    file = state.name.removeprefix("optimizer-")
+    copies = [mishaps.folder / f"data-{node}/models/{file}" for node in NODES]
+    wait_for(lambda: all(copy.exists() for copy in copies), "every node to have the state")
+    mishaps.end(*(f"node-{node}" for node in NODES))
+    for copy in copies:
+        flip_a_bit(copy)
+    mishaps.start_nodes()
+    advice = within(60, lambda: (found := waiting(mishaps)) and found.get("lost") and found["advice"])
+    assert f"the optimizer's state for version 1 of test (file {file})" in (advice or "")
+    put_back(mishaps, f"backup/{state.name}", file)
+    mishaps.advance(1)
