@@ -88,7 +88,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 counted_neighbours: &BTreeSet::from_iter(1..=NEIGHBOURS),
             };
             let answer =
-                times.of(7, "blame: answer", || question.answer(&case, &all_seeds, &[], &mask_words, rng))?;
+                times.of(7, "blame: answer", || question.answer(&case, &all_seeds, &mask_words, rng))?;
             times.of(8, "blame: judge", || question.judge(&case, &answer.bytes))?;
         }
     }

@@ -135,13 +135,6 @@ impl Secrets {
         Zeroizing::new(Label::RoundingKey.bytes(&[&self.seed]))
     }
 
-    /// Encrypts or decrypts the high bits of the site's values, which it keeps on disk. The pad must cover only one text.
-    pub fn toggle_wraps_pad(&self, bytes: &mut [u8]) {
-        let mut pad = Zeroizing::new(vec![0; bytes.len()]);
-        Zeroizing::new(Label::WrapsPad.stream(&[&self.seed])).fill(&mut pad);
-        bytes.iter_mut().zip(pad.iter()).for_each(|(byte, pad)| *byte ^= pad);
-    }
-
     fn mask_secret(&self) -> Zeroizing<Scalar> {
         Label::MaskSecret.scalar(&[&self.seed])
     }

@@ -10,7 +10,6 @@ use rand::CryptoRng;
 use wardround_proofs::{self as proofs, ProveError, Prover, Row, Rows, Statement, Stopped};
 
 use crate::mask::{Integers, Witness};
-use crate::wraps::Wraps;
 
 /// An order to draw the randomness for one round's proof.
 pub struct PrepareJob {
@@ -37,7 +36,6 @@ pub struct ProveJob {
 pub struct Proven {
     pub(super) round: u64,
     pub(super) result: Result<proofs::Proven, ProveError>,
-    pub(super) wraps: Wraps,
 }
 
 impl PrepareJob {
@@ -59,21 +57,19 @@ impl ProveJob {
 
     pub(crate) fn prove(self, rng: &mut impl CryptoRng) -> Proven {
         let Self { round, prover, witness: Witness { body, integers }, wanted } = self;
-        let wraps = Wraps::default();
         let result = match integers {
             Integers::Planned(update, measured) => {
                 let (encoding, contribution) = update.under(&body.format);
                 let upload = encoding.resume(contribution, *measured);
                 let while_wanted = |row: &Row, values: &mut [i64]| match wanted.strong_count() {
                     0 => Err(Stopped),
-                    _ => upload.read(row, values).map(|()| wraps.note(row, values)),
+                    _ => upload.read(row, values),
                 };
                 prover.prove(&body.seeds(), Some(upload.class().into()), &while_wanted, rng)
             }
-            // Noised words hold the proven bounds.
             Integers::Noised(noised) => prover.prove_noised(&body.seeds(), &noised, rng),
         };
-        Proven { round, result, wraps }
+        Proven { round, result }
     }
 }
 

@@ -1,7 +1,6 @@
 //! The site's masked upload on its disk, so that a reboot costs no training.
 //!
-//! The file holds only the masked words and the trailer that the site sends, and the encrypted high bits of any
-//! values that did not fit their words. It has no checksum of its own, because the
+//! The file holds only the masked words and the trailer that the site sends. It has no checksum of its own, because the
 //! state machine takes them back only if they have the hashes that it signed. The site can do without the file, so a
 //! failure to write or read it is only a warning.
 

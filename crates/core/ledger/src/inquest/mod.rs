@@ -65,11 +65,7 @@ impl Inquests {
                 .last_suspension()
                 .is_none_or(|since| version.saturating_sub(since) < FIRST_SUSPENSION_VERSIONS)
         };
-        self.open
-            .values()
-            .filter(|record| !record.may_have_wrapped)
-            .filter(is_recent)
-            .flat_map(Record::unconfirmed)
+        self.open.values().filter(is_recent).flat_map(Record::unconfirmed)
     }
 
     /// Lets go of the sites that are shut out or have sat out for long enough, and closes the inquests to which nothing is
@@ -88,8 +84,7 @@ impl Inquests {
             self.disputes += u64::from(record.settle(audit));
             let is_awaited = record.debtors().next().is_some();
             if !is_awaited {
-                let node_at_fault = record.has_all_its_sites() && !record.may_have_wrapped;
-                audit.record(Event::InquestClosed { round, node_at_fault });
+                audit.record(Event::InquestClosed { round, node_at_fault: record.has_all_its_sites() });
             }
             is_awaited
         });

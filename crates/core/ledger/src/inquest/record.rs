@@ -18,8 +18,6 @@ use crate::{Inquiry, Roster, Round};
 pub(crate) struct Record {
     pub question: Question,
     pub layout: Layout,
-    /// Whether honest sites and nodes could have made the bad row. True answers then blame no node, and nobody gets a strike.
-    pub may_have_wrapped: bool,
     /// The round's cohort and committee, without the encrypted shares.
     pub dealt: Dealt,
     pub seal: Arc<SealSummary>,
@@ -50,11 +48,7 @@ pub(crate) struct Respondent {
 
 impl Record {
     /// `None` unless the round's seal was endorsed, and the inquiry fits the uploads that it counts.
-    pub fn new(
-        round: Round,
-        Inquiry { layout, row, sites, .. }: Inquiry,
-        may_have_wrapped: bool,
-    ) -> Option<Self> {
+    pub fn new(round: Round, Inquiry { layout, row, sites, .. }: Inquiry) -> Option<Self> {
         let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
         let (mut dealt, seal, uploads) = (sealed.intake.dealt, sealed.seal.summary(), sealed.intake.accepted);
         (dealt.share_places, dealt.share_files) = Default::default();
@@ -63,15 +57,12 @@ impl Record {
         if !seal.counted.indices_where(|&counted| counted).eq(sites.keys().copied()) {
             return None;
         }
-        let (asked, degree) = (question.in_layout(&layout)?, dealt.context.ring.degree() as usize);
-        let (mut respondents, mut longest_proof) = (BTreeMap::new(), 0);
+        let mut respondents = BTreeMap::new();
         for (ring_index, (limits, opened)) in sites {
             let signed = &uploads.get(dealt.cohort.members[ring_index].site())?.trailer().body;
-            let statement = Statement::new(&layout, limits.clone()).ok()?;
-            if statement.digest() != *signed.statement.as_bytes() {
+            if Statement::new(&layout, limits.clone()).ok()?.digest() != *signed.statement.as_bytes() {
                 return None;
             }
-            longest_proof = longest_proof.max(asked.answer_bytes(&statement, degree));
             let respondent = Respondent {
                 limits,
                 opened,
@@ -84,11 +75,11 @@ impl Record {
             };
             respondents.insert(ring_index, respondent);
         }
+        let degree = dealt.context.ring.degree() as usize;
         Some(Self {
-            answer_allowance: longest_proof + answer_allowance(&asked, &layout, degree),
+            answer_allowance: answer_allowance(&question.in_layout(&layout)?, &layout, degree),
             question,
             layout,
-            may_have_wrapped,
             dealt,
             seal: Arc::new(seal),
             endorsement,
@@ -245,7 +236,7 @@ impl Record {
     }
 }
 
-/// A bound on the parts of an answer that grow with the model or the cohort, but for its proof.
+/// A bound on the parts of an answer that grow with the model or the cohort.
 fn answer_allowance(question: &wardround_proofs::Question, layout: &Layout, neighbours: usize) -> usize {
     /// A word takes at most 10 bytes in the answer, and under 9 in the slice.
     const WORD_BYTES: usize = 19;
@@ -256,5 +247,6 @@ fn answer_allowance(question: &wardround_proofs::Question, layout: &Layout, neig
     WORD_BYTES * question.row().len
         + ROW_BYTES * layout.row_count()
         + EDGE_BYTES * neighbours
+        + question.answer_bytes(neighbours)
         + codec::encode(layout).len()
 }

@@ -52,16 +52,8 @@ impl Study {
     }
 
     /// `round` has just ended.
-    pub(crate) fn open_inquest(
-        &mut self,
-        round: Round,
-        inquiry: Inquiry,
-        may_have_wrapped: bool,
-        audit: &mut Audit,
-    ) {
-        let Some(record) = Record::new(round, inquiry, may_have_wrapped).filter(|_| !self.finished) else {
-            return;
-        };
+    pub(crate) fn open_inquest(&mut self, round: Round, inquiry: Inquiry, audit: &mut Audit) {
+        let Some(record) = Record::new(round, inquiry).filter(|_| !self.finished) else { return };
         audit.record(Event::InquestOpened { round: record.question.round, row: record.question.row });
         self.inquests.open.insert(record.question.round, record);
     }

@@ -146,19 +146,14 @@ impl Round {
     /// Signs the trailer, and returns the whole upload.
     pub fn proven(&mut self, turn: &mut Turn, proven: Proven) -> Option<Kept> {
         let Proof::UnderWay(obligation, _) = mem::take(&mut self.update.proof) else { return None };
-        let wraps = proven.wraps.seal(&turn.write_ahead.secrets);
         let proven =
             proven.result.inspect_err(|_| self.withdraw(turn, WithdrawalCause::TrainerFailed)).ok()?;
         let round = self.number();
         let (State::ToOffer(outgoing) | State::Offered(outgoing)) = &mut self.update.state else {
             return None;
         };
-        let kept = Kept {
-            round,
-            words: outgoing.words.clone()?,
-            trailer: obligation.sign(proven, &turn.me.key),
-            wraps,
-        };
+        let kept =
+            Kept { round, words: outgoing.words.clone()?, trailer: obligation.sign(proven, &turn.me.key) };
         let bytes = outgoing.trailer.insert(kept.trailer.to_bytes()).clone();
         turn.effects.push(Effect::Trailer { round, bytes, record: kept.record() });
         Some(kept)

@@ -13,8 +13,6 @@ const LEAST_SUSPENSION_VERSIONS: u64 = 16;
 pub(super) struct Inquests {
     /// The round that ended last, with its counted sites, if its sum was spoiled and no round has begun since.
     pub just_spoiled: Option<(u64, BTreeSet<Name>)>,
-    /// The last round that was repeated because its sum may have wrapped. That counts as spoiled too.
-    pub last_wrapped: Option<u64>,
     open: BTreeMap<u64, Inquest>,
     /// The sites that owed an earlier release's inquest into sabotage an answer. The migration must excuse each of them.
     inherited_suspects: BTreeSet<Name>,
@@ -24,7 +22,6 @@ struct Inquest {
     sites: BTreeMap<Name, Part>,
     /// Whether a site was shut out or excused, so that its upload may be what spoiled the sum.
     lacks_a_site: bool,
-    may_have_wrapped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,9 +38,7 @@ impl Inquests {
         let (_, counted) =
             self.just_spoiled.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
         let sites = (&counted - convicted).into_iter().map(|site| (site, Part::Asked)).collect();
-        let (lacks_a_site, may_have_wrapped) =
-            (!counted.is_disjoint(convicted), self.last_wrapped == Some(round));
-        self.open.insert(round, Inquest { sites, lacks_a_site, may_have_wrapped });
+        self.open.insert(round, Inquest { sites, lacks_a_site: !counted.is_disjoint(convicted) });
         Ok(())
     }
 
@@ -72,12 +67,10 @@ impl Inquests {
     }
 
     pub fn close(&mut self, round: u64, node_at_fault: bool) -> Result<(), Flaw> {
-        let Inquest { sites, lacks_a_site, may_have_wrapped } =
-            self.open.remove(&round).ok_or(Flaw::InquestNotOpen(round))?;
+        let Inquest { sites, lacks_a_site } = self.open.remove(&round).ok_or(Flaw::InquestNotOpen(round))?;
         if let Some((site, _)) = sites.into_iter().find(|&(_, part)| part != Part::Answered) {
             return Err(Flaw::StillOwes(site));
         }
-        ensure(!(node_at_fault && may_have_wrapped), Flaw::NodeBlamedForWrap(round))?;
         ensure(!(node_at_fault && lacks_a_site), Flaw::NodeBlamedUnheard(round))
     }
 
