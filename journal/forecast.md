@@ -46,6 +46,8 @@ Each row changes one thing, on the first set. The base here allowed a swing of 2
 
 Headrooms of 16 would repeat the fewest rounds, but miss the 23 bits by one. They are the better choice if uploads turn out to be a small part of real rounds.
 
+[Later we added](bug-needless-repeats.md) allowances for absent sites, and finer units after some wraps. The replays above were not run again with those.
+
 ## Where we left the design
 
 - **A plan holds errors and peaks, and not units and widths.** The invitation comes before the cohort, and the unit depends on the number of sites. Everyone derives both with exact arithmetic.

@@ -45,7 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             small_model: 0,
             ..Terms::uniform(lengths, limit.parse()?)
         };
-        let cohort = Weights { sites, total: TOTAL_WEIGHT.into(), heaviest: TOTAL_WEIGHT };
+        let cohort = Weights { sites, total: TOTAL_WEIGHT.into(), heaviest: TOTAL_WEIGHT.div_ceil(sites) };
         let (mut forecast, mut repeats, mut bits) = (Forecast::default(), Vec::new(), 0.0);
         for (version, round) in (1..).zip(&rounds) {
             forecast = loop {

@@ -4,6 +4,7 @@ use wardround_plan::classes::root;
 use wardround_plan::{Extent, LIFT, NamedSum, Plan, Span, Terms, Weights, power_of_two};
 use wardround_words::Width;
 
+use crate::absence;
 use crate::budget::{self, error_in_units};
 use crate::floats::power_of_two_in;
 use crate::room::Room;
@@ -216,8 +217,8 @@ impl Round<'_> {
         let (unit, peak) = match span {
             _ if self.bound == 0.0 => (f64::INFINITY, 0.0),
             Some(span) => {
-                let (unit, peak) =
-                    ((span.error.lifted() * per_error).min(coarsest), most.min(span.peak.lifted() / LIFT));
+                let error = span.error.lifted() / absence::excess_fall(self.cohort);
+                let (unit, peak) = ((error * per_error).min(coarsest), most.min(span.peak.lifted() / LIFT));
                 // A whole number of bits leaves something over, which the two headrooms share.
                 let bits = self.width(peak * LIFT / unit).bits() as i32;
                 let spare = if bits < 64 { unit / self.finest_that_fits(peak, bits) } else { 1.0 };

@@ -14,6 +14,7 @@
 //!
 //! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
 
+mod absence;
 mod budget;
 pub mod compact;
 mod encoding;

@@ -37,6 +37,9 @@ const LEVEL_OF_FINE_HOLDS: u8 = 2;
 /// An idle tensor's history is forgotten if it asks for this many times the bits of a tensor that has never moved.
 const COSTLY: f64 = 1.25;
 
+/// Units become up to this many times finer for the retry after a wrap, if some tensors may also have shrunk.
+const WRAP_REFINEMENT: f64 = power_of_two(16);
+
 /// What gives a tensor the finest unit that a site accepts.
 const FINEST: Span = Span { error: Size::ZERO, peak: Size::ZERO };
 
@@ -60,7 +63,9 @@ impl Opening<'_> {
         }
         self.forget_costly_idlers(&mut history, &idle_versions);
         let span = |(tensor, past): (usize, &Vec<Span>)| {
-            let mut span = expected(past);
+            // Older sums may show what absences do, but not once all updates have shrunk.
+            let fall = self.likely_fall * if past.len() == 1 { SECOND_ROUND_HEADROOM } else { 1.0 };
+            let mut span = covering_both(expected(past), needed[tensor].map(|last| finer(last, fall)));
             if backoff.fine_versions > 0 {
                 let held = if backoff.holds_finest { Some(FINEST) } else { self.floor(tensor, base) };
                 span = covering_both(span, held);
@@ -94,6 +99,21 @@ impl Opening<'_> {
         for tensor in stale.into_iter().filter(|&it| bits(&kept[it]) > COSTLY * bits(&forgotten[it])) {
             history[tensor].clear();
         }
+    }
+
+    /// A wrapped sum says nothing about any tensor. If the median report fell meanwhile, some of them have shrunk, and nobody
+    /// knows how far. Longer words for the one retry cost less than another repeat.
+    pub(super) fn after_wrap(&self) -> Forecast {
+        let mut next = self.forecast.clone();
+        (next.plan.has_safe_widths, next.misfits.has_wrapped) = (true, true);
+        if self.reported().zip(self.forecast.reported).is_some_and(|(now, then)| now.median < then.median) {
+            for (span, grid) in next.plan.tensors.iter_mut().zip(&self.encoding.grids.arrays) {
+                // A unit finer than the proof's would take further digits.
+                let times = (grid.weight as f64 / 4.0).clamp(1.0, WRAP_REFINEMENT);
+                *span = span.map(|span| finer(span, times));
+            }
+        }
+        next
     }
 
     /// The first time, each tensor gets what this sum needed. A hostile site could pick another tensor for each attempt, so

@@ -11,6 +11,7 @@ pub use verdict::Accepted;
 use wardround_plan::{Forecast, RepeatCause, Weights, is_lopsided};
 use wardround_proofs::Layout;
 
+use crate::absence;
 use crate::encoding::Encoding;
 use histogram::Histogram;
 
@@ -48,6 +49,8 @@ pub struct Opening<'a> {
     forecast: Forecast,
     histogram: Histogram,
     counted: Weights,
+    /// By how many times the next sum may be smaller because heavy sites are absent.
+    likely_fall: f64,
 }
 
 impl Encoding {
@@ -69,7 +72,9 @@ impl Encoding {
             return Review::Malformed;
         };
         let counted = Weights::of(weights.iter().copied());
-        let mut opening = Opening { encoding: self, forecast: forecast.clone(), histogram, counted };
+        let likely_fall = absence::likely_fall(weights, self.cohort);
+        let mut opening =
+            Opening { encoding: self, forecast: forecast.clone(), histogram, counted, likely_fall };
         if let Some(repeat) = opening.repeat_for_clipping() {
             Review::Repeat(repeat)
         } else if let Some(exposure) = self.exposure(weights, opening.histogram.above(0) as usize, colluders)

@@ -32,9 +32,7 @@ impl Opening<'_> {
     /// What to do if the sum [may have wrapped](wardround_proofs::SumError::MayHaveWrapped). The next sum cannot, so a bad row
     /// in that one has a culprit.
     pub fn wrapped(&self) -> Repeat {
-        let mut next = self.forecast.clone();
-        (next.plan.has_safe_widths, next.misfits.has_wrapped) = (true, true);
-        Repeat { cause: RepeatCause::Wrapped, next }
+        Repeat { cause: RepeatCause::Wrapped, next: self.after_wrap() }
     }
 
     /// Judges a sum that opened its commitments. `sizes` is all that [`Self::decode`] returned, in the order of the rows.

@@ -1,20 +1,14 @@
-//! Studies in which a large model's plan fits less often than release 0.3.0's scales did. Every step must still be accurate.
+//! Studies that strain a large model's plan with outliers, absent giants and tenfold changes. Every step must still be accurate.
 
 use wardround_plan::ClipNorm;
+use wardround_plan::RepeatCause::Wrapped;
 
 use crate::alliance::Size::{self, Large, Small};
 use crate::alliance::{LENGTHS, Task};
-use crate::cohorts::Dist::Unrelated;
+use crate::cohorts::Dist::{Normal, Unrelated};
 use crate::cohorts::{Study, tensor};
 use crate::endless::{alliance, outliers};
 use crate::many_sites::mixed;
-
-/// Release 0.3.0 repeated `promised` rounds, and the journal admits `admitted`.
-#[track_caller]
-fn assert_repeats(repeats: usize, promised: usize, admitted: usize) {
-    assert!(repeats <= admitted, "{repeats} repeats are more than the documents admit");
-    assert!(repeats <= promised, "known issue: needless-repeats: {repeats} repeats");
-}
 
 #[test]
 #[should_panic(expected = "known issue: needless-repeats")]
@@ -30,7 +24,9 @@ fn an_outlier_costs_no_repeat() {
         assert!(outliers(&mut alliance, 30, scale) > 0 && alliance.error < 1e-3);
         alliance.repeats.len()
     });
-    assert_repeats(repeats.iter().sum(), 0, 2);
+    let repeats: usize = repeats.iter().sum();
+    assert!(repeats <= 2, "{repeats} repeats are more than the documents admit");
+    assert!(repeats == 0, "known issue: needless-repeats: {repeats} repeats");
 }
 
 /// The repeats if one site of twelve declares this weight, and then does not upload. The others weigh 100 each.
@@ -49,13 +45,11 @@ fn one_absent_site_costs_a_small_model_no_repeat_and_a_large_one_at_most_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: needless-repeats")]
 fn an_absent_site_with_99_hundredths_of_the_weight_costs_no_repeat() {
-    assert_repeats(repeats_without(100_000, Large), 0, 1);
+    assert_eq!(repeats_without(100_000, Large), 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: needless-repeats")]
 fn a_site_that_swings_between_attempts_costs_one_repeat() {
     let mut alliance = alliance(12, Large, &LENGTHS, 4.0);
     alliance.terms.clip_norm = ClipNorm::None;
@@ -64,7 +58,7 @@ fn a_site_that_swings_between_attempts_costs_one_repeat() {
         if task.site == 7 && task.attempt.is_multiple_of(2) { 1.0 } else { [1e-9, 1e-4][tensor % 2] }
     });
     assert!(alliance.error < 1e-3);
-    assert_repeats(alliance.repeats.len(), 1, 2);
+    assert_eq!(alliance.repeats, [(7, Wrapped)]);
 }
 
 /// The repeats in four studies, whose cohorts may gain or lose a giant as their updates rise or fall tenfold.
@@ -87,7 +81,52 @@ fn a_tenfold_rise_or_fall_in_every_round_costs_a_small_model_no_repeat() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: needless-repeats")]
 fn a_tenfold_rise_or_fall_in_every_round_needs_no_repeat() {
-    assert_repeats(repeats_through_tenfold_changes(100_000), 0, 3);
+    assert_eq!(repeats_through_tenfold_changes(100_000), 0);
+}
+
+/// A cohort of twelve often has one or both giants, and a third of it does not upload.
+#[test]
+fn under_a_hundredth_of_tenfold_falls_are_repeated_when_giants_come_and_go() {
+    let play = |seed: u64| {
+        let dist = [Unrelated, Normal][seed as usize % 2];
+        let mut study = Study::new(16, Large, &[tensor(dist, 1100, 1e-3)], seed);
+        for factor in [1.0, 0.1, 0.1, 0.1, 0.1] {
+            study.multiply(factor);
+            study.save_unclipped();
+        }
+        study.alliance.repeats.len()
+    };
+    let repeats: usize = (1000..1200).map(play).sum();
+    assert!(repeats < 8, "{repeats} repeats in 800 falls");
+}
+
+#[test]
+fn an_absence_costs_bits_only_if_the_counted_weights_differ_and_no_weight_costs_more_than_twelve() {
+    let width = |heaviest: u32, absent: &[usize]| {
+        let mut alliance = alliance(12, Large, &[10_000], 4.0);
+        alliance.terms.allows_dominant_site = true;
+        (alliance.weights[0], alliance.absent) = (heaviest, absent.to_vec());
+        alliance.run(3, |_, _| 1e-4);
+        alliance.assert_accurate(0);
+        alliance.encoding().unit_and_width(0).1.bits()
+    };
+    let usual = width(100, &[]);
+    assert_eq!([width(100, &[11]), width(7000, &[])], [usual; 2]);
+    assert!(width(7000, &[11]) > usual && width(u32::MAX, &[11]) <= usual + 12);
+}
+
+#[test]
+fn the_retry_after_a_wrap_has_finer_units_only_if_the_median_fell_and_never_further_digits() {
+    for (size, others, is_finer) in [(1e-4, 1.0, false), (1e-4, 0.3, true), (1e-12, 0.3, true)] {
+        let mut alliance = alliance(12, Large, &LENGTHS, 4.0);
+        alliance.terms.clip_norm = ClipNorm::None;
+        alliance.run(3, |_, tensor| if tensor == 1 { size } else { 1e-4 });
+        let before = alliance.encoding();
+        let trainers = alliance.trainers(|task, _| if task.site == 7 { 1.0 } else { others * 1e-4 });
+        assert_eq!(alliance.attempt(0, &trainers, &|_, _, _| ()).err(), Some(Wrapped));
+        let retry = alliance.encoding();
+        assert_eq!(retry.unit_and_width(0).0 < before.unit_and_width(0).0 / 1e4, is_finer);
+        assert_eq!(retry.layout().values(), before.layout().values());
+    }
 }
