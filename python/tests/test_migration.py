@@ -14,6 +14,12 @@ from cluster import TIMEOUT_S
 from stored import Stored, folders
 
 
+def test_a_node_that_refuses_a_folder_does_not_tidy_it(stored):
+    (leftover := stored.folder / "data-1/models/.unfinished-0").write_bytes(b"half a model")
+    assert "wardround migrate" in refusal(stored, f"node {folders(1)}")
+    assert leftover.exists()
+
+
 def test_each_machine_migrates_its_own_folder_from_the_reports(stored):
     assert "missing: 2,3" in refusal(stored, f"migrate {folders(1)}")
     assert "wardround migrate" in refusal(stored, f"node {folders(1)}")

@@ -15,6 +15,11 @@ impl Disk {
         }
     }
 
+    /// Whether the folder is there, and has a mark.
+    pub fn has_format(&self) -> bool {
+        self.marks().is_ok_and(|marks| !marks.is_empty())
+    }
+
     /// Durably marks the folder with this format, unless it has a higher one. Call it before anything is written in
     /// that format. A crash may leave two marks, and then the higher one counts.
     pub fn raise_format(&self, format: u32) -> io::Result<()> {
