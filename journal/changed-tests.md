@@ -1555,3 +1555,14 @@ It judged the tests of the audit verifier, the migration, the site machine's inq
 | `RemovedNodeVotes` switches the milestones off | Right for the planted bug, but the milestones could then hide a broken rule in the plain script. `the_rule_for_removed_nodes_keeps_every_promise_without_the_milestones` closes that. |
 | Lopsided sets are no way on, for the retry search and the simulator's root | As strict. The holders would not open such a set. |
 | The scenarios, and the simulator's seeds and limits | As strict. No old scenario's values changed, and seeds below 80,000 draw what they did. Limits follow `precision` only where a scenario declares one. The boost's quorum of 12 is needed, since its sender is now convicted. |
+
+## The last changes to proven uploads
+
+Replicas now verify the evidence against a dealer, which changed two tests. Nobody but their author has checked these two.
+
+| Test | Change |
+|---|---|
+| `a_replica_cannot_frame_a_site` | It was an expected failure, and now passes. |
+| `no_command_at_its_largest_stops_a_node` | It showed that padded evidence would outgrow a line without the limits. Such evidence now convicts nobody, which it asserts. A new test holds the limit itself. |
+
+A second reader found the tests that changed with the returning replica, absent heavy sites and Hugging Face folders as strict as before, with one exception. No test covers a node's own refusal of an FP8 tensor that is not frozen, which parsing used to give.

@@ -11,7 +11,7 @@ use wardround_audit::Store;
 use wardround_disk::Disk;
 use wardround_fixtures::{operator, root, signed};
 use wardround_identity::{NodeAddress, codec};
-use wardround_ledger::{Command, Entry, Ledger, Outcome};
+use wardround_ledger::{Command, Decision, Entry, Ledger, Outcome};
 use wardround_protocol::release::formats;
 use wardround_protocol::{NodeChange, Operation, Steering};
 use wardround_replica::MAX_COMMAND_BYTES;
@@ -104,9 +104,22 @@ fn no_command_at_its_largest_stops_a_node() {
         }
     }
     // These show that the cases reach the store, and that they would fail without the limits.
-    for kind in ["node_move_ordered", "node_change_ordered", "archived", "convicted"] {
+    for kind in ["node_move_ordered", "node_change_ordered", "archived"] {
         assert!(would_stop_a_node.contains(kind), "no {kind} in {would_stop_a_node:?}, of {tried:?}");
     }
+    assert!(tried.iter().all(|(kind, _)| kind != "convicted"), "padded evidence has convicted a site");
+}
+
+/// Padded evidence convicts nobody, so the test above cannot reach this limit.
+#[test]
+fn evidence_against_a_dealer_that_would_outgrow_a_line_may_not_be_proposed() {
+    let blame = |command: &Command| matches!(command, Command::Decide { decision: Decision::BlameDealers(evidence), .. } if evidence.len() == 1);
+    let is_limited = |Case { bytes, ledger }: &Case| {
+        let longest = |list: List| list.with_more((MAX_COMMAND_BYTES - bytes.len() - 32) / list.entry.len());
+        let mut padded = lists_in(bytes).filter_map(|list| codec::decode(&longest(list)).ok()).filter(blame);
+        proposable(ledger, bytes).is_some() && padded.any(|command| !may_be_proposed(ledger, &command))
+    };
+    assert!(CASES.iter().filter(|case| blame(&codec::decode(&case.bytes).unwrap())).any(is_limited));
 }
 
 /// If a hundred more entries make a line longer: its kind, and whether each entry adds six bytes or more.
