@@ -1558,7 +1558,7 @@ It judged the tests of the audit verifier, the migration, the site machine's inq
 
 ## The last changes to proven uploads
 
-Replicas now verify the evidence against a dealer, which changed two tests. Nobody but their author has checked these two.
+Replicas now verify the evidence against a dealer, which changed two tests. A second reader found both as strict as before, by reading them. The first now forbids what it used to excuse. In the second, no node may stop, as before, and only the proof that a case reaches the limit has changed. Its new test shows that there is a limit, but not that the limit fits a line, which matters only if padded evidence ever convicts again.
 
 | Test | Change |
 |---|---|

@@ -689,8 +689,8 @@ The check still has no patched agent, lying coordinator, model of many chunks, r
 
 ## The ninth check
 
-The ninth check is the first with proven uploads, the new encoding, the store of chunks and milestones. It adds [11 promises](../bench/promises/PROMISES.md#added-with-proven-uploads), N18 to N28.
-Its maker had written none of the system, but then wrote the one fix below.
+The ninth check is the first with proven uploads, the new encoding, the store of chunks and milestones. Its final code is commit `24765190`. It adds [11 promises](../bench/promises/PROMISES.md#added-with-proven-uploads), N18 to N28.
+Its maker had written none of the system, but then wrote the two fixes below. This check has had no second reader for those, or for its changed tests.
 
 **Of the 61 frozen promises, 11 are broken, 42 held, and 8 held as far as a record shows.** Nine are those of the eighth check. The other two, D7 and D15, break by rules that release 0.3.0 has too.
 No step was wrong, no honest site was convicted or suspended, and no run lost or changed a saved version unless every copy was destroyed.
@@ -702,7 +702,7 @@ No step was wrong, no honest site was convicted or suspended, and no run lost or
 | **Broken** | D7 | [The cut links that stall five replicas](bug-three-late-replicas.md) also abort rounds, if they strike before the deals. Release 0.3.0 aborted three rounds under the same cuts |
 | Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As before. D35's second half has now been played, for false proofs and false words |
 | Held | The other 42 | D34 only in the timetables |
-| Held in episodes | N1, N2, N6, N16 to N18, N21, N23 to N26 | N26 only after the fix below |
+| Held in episodes | N1, N2, N6, N16 to N18, N21, N23 to N26 | N2 and N26 only after the fixes below. N2 only for a node of this release |
 | Held in part | N19, N20, N22 | No episode boosts an update, answers an inquest falsely or makes a plan misfit |
 | Not played again | N3 to N5, N7 to N15 | The eighth check tried most of these by hand |
 | Not played | N27, N28 | No episode flips a bit in a node's memory, or measures transfers and memory |
@@ -712,11 +712,12 @@ No step was wrong, no honest site was convicted or suspended, and no run lost or
 | Fault | How it showed | What was done |
 |---|---|---|
 | **A renewal left most hospitals out, and said nothing.** | In `sites-in-bulk`, `alliance renew` renewed 6 of 26 sites. It works from `roster list --json`, which had only the members of the latest study. The others' memberships would have ended | The list has every site. `test_many_hospitals.py` has the test, which failed first |
+| A node changed a folder that it refused | In one `migration`, the old folder's hashes differed after the new node had refused it. Opening a folder deleted its unfinished files before the format was read. We reproduced that by hand, on release 0.3.0 too, but the record does not name the file | A node now reads the format first. `test_migration.py` has the test, which failed first. Release 0.3.0 still tidies a new folder |
 | An honest site sat out seven rounds | Two cheats stayed silent, and their common neighbour got two strikes | It is [an open bug](bug-honest-neighbour-benched.md). Both episodes still fail for it |
 | Rounds were aborted as `too_few_deals` | In `leader-with-a-lone-follower`, the round under way happened to finish, so the stall met the next one's deals | We first suspected the new code. A script that cut the same links between two rounds showed the same on release 0.3.0 |
 
 Four first failures were faults of the new episodes, and each was played again with the same seed once it was mended. The damage missed the frozen base, since a node stores the tensors in another order than the first file has them.
-A copy of a disk filled the holes of its models. The switch delivered a killed agent's honest offer before the forged one. And a rescue did not wait for a node to have its newest file, which the runbook warns of. One new rule also misread the field `offence`.
+A copy of a disk filled the holes of its models. The switch delivered a killed agent's honest offer before the forged one. And a rescue did not wait for a node to have its newest file, which the runbook warns of. One new rule also misread the field `offence`, and `sites-in-bulk` expected a stale roster to renew the other sites, although the guide asks for a fresh one.
 
 ### What the ninth check added
 
@@ -743,9 +744,18 @@ A copy of a disk filled the holes of its models. The switch delivered a killed a
 
 ### The runs of the ninth check
 
-Every node was a process of its own, from an optimized debug build. The machine had up to nine times more work than cores, and no failure was due to that.
+Every node was a process of its own, from an optimized debug build. The machine had up to ten times more work than cores, and no failure was due to that. No episode that broke a rule was played again with its seed, unless the product or the episode had been mended.
 
 | Commit | Run | Seed | Faults of nodes | Versions | Result |
 |---|---|---|---|---|---|
 | `af0acfe2` | The 74 episodes that needed no change | 9001 | 369 kills, 162 freezes, 3 cuts, 8 partial partitions, 90 empty disks and 22 old ones | 2,078 | 64 broke no rule. The worst error of a step was 5.6e-5 |
 | `af0acfe2`, and the fix for `sites-in-bulk` | The nine new episodes, and five ported ones | 9002 | 78 kills, 23 freezes, 2 cuts, 14 empty disks and 7 old ones | 257 | 12 broke no rule. The worst error was 8.1e-4, in narrow words, where a step may use all of its precision |
+| With that fix | A timetable with three replicas, on disk images | 9003 | 34, with 7 power cuts and 4 full disks | 354 | Every rule held |
+| `822175bd` | Those 14 episodes, and 12 old ones | 9004 | 199 kills, 71 freezes, 2 cuts, 54 empty disks and 17 old ones | 756 | 24 broke no rule. Two were started again, since another program had one of their ports before the study began |
+| `822175bd` | A timetable with five replicas | 9005 | 36 | 407 | Every rule held |
+| `fd189377`, in which [an intact replica votes at once](returning-replica.md) | 40 episodes, chiefly of disks, saves and migrations | 9006 | 325 kills, 121 freezes, 1 cut, 77 empty disks and 33 old ones | 1,079 | 34 broke no rule. Five broke theirs as before, and `migration` broke N2. It held with the same seed after the fix |
+| **`24765190`** | 16 main episodes | 9007 | 145 kills, 47 freezes, 2 cuts, 17 empty disks and 21 old ones | 531 | 15 broke no rule, and `false-words` broke D15 as before |
+
+So only 16 of the 88 episodes, and no timetable, ran on the final code. On the records of seeds 9001 and 9004, the episodes' 80 rules noticed all 90 spoiled records. On the first timetable's record, its rules noticed all 34.
+
+The check still has no lying coordinator, real trainer or second machine. It ran no world of the simulator, and its largest model has 2.4 million values.
