@@ -1566,3 +1566,5 @@ Replicas now verify the evidence against a dealer, which changed two tests. A se
 | `no_command_at_its_largest_stops_a_node` | It showed that padded evidence would outgrow a line without the limits. Such evidence now convicts nobody, which it asserts. A new test holds the limit itself. |
 
 A second reader found the tests that changed with the returning replica, absent heavy sites and Hugging Face folders as strict as before, with one exception. No test covers a node's own refusal of an FP8 tensor that is not frozen, which parsing used to give.
+
+A second reader also went through [the ninth check's table of changed tests](promise-check.md#changed-tests), and the code of `rounds.nobody_convicted`. That rule still allows no blame in an episode without a cheat.
