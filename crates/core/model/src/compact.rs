@@ -1,58 +1,119 @@
-//! A version as a *compact step* from the one before, for sites on thin links.
+//! A version as a *compact step* from the one before. Replicas exchange it, and sites download it in place of the file.
 //!
-//! The step is rounded before it is applied, so whoever has the parent and the step gets the very same bits. It lists the
-//! averaged tensors in layout order, each after one byte that gives its [`Form`]. See `journal/compact-steps.md`.
+//! The step is rounded before it is applied, so whoever has the parent and the step gets the very same bits. It is a
+//! sequence of independent *pieces*, each for a run of one averaged tensor's elements. They come in no particular order, and
+//! cover each element once. A copy of a tied tensor has none. See `journal/compact-steps.md`.
+//!
+//! | Bytes, little-endian | Content of a piece |
+//! |---|---|
+//! | 4 | The tensor's index among the averaged ones |
+//! | 8 | The index of its first element in that tensor |
+//! | 4 | The number of elements, from 1 to 65,536 |
+//! | 1 | 0 if their new bytes follow, 1 if the blocks of [`compact::round`] do, and 2 if they stay as they are |
+//! | 4 | The length of what follows |
 
-use bytes::Bytes;
-use wardround_encoding::compact;
+use std::ops::Range;
 
-use crate::{Layout, Model, Tensor};
+use bytes::{Buf, BufMut, Bytes};
+use wardround_encoding::compact::{self, Damaged};
+
+use crate::header::pieces;
+use crate::{DType, Header, Layout, Model, ModelError, Tensor, WriteRange};
+
+/// Applies a compact step to its parent's file in place, as the step's bytes arrive. It holds at most one piece.
+///
+/// A step that fits the model may still be false, so check the file against its hash afterwards.
+pub struct StepReader {
+    header: Header,
+    /// The start of a piece whose end has not come yet.
+    unread: Vec<u8>,
+    elements_left: usize,
+}
 
 /// How a compact step holds one tensor.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Form {
-    /// Its new bytes follow.
     Whole,
-    /// The blocks of [`compact::round`] follow.
-    Rounded { error: f64 },
-    /// It is a copy of a tied tensor, and nothing follows.
+    Rounded {
+        error: f64,
+    },
+    /// It is a copy of a tied tensor.
     Tied,
+}
+
+/// The start of a piece.
+#[derive(Clone)]
+pub(crate) struct Head {
+    pub tensor: usize,
+    pub elements: Range<usize>,
+    content: u8,
+    pub body_len: usize,
 }
 
 /// The elements that are worked on at a time. They are whole blocks, and stay in a core's cache from one pass to the next.
 pub(crate) const PIECE: usize = 32 * compact::BLOCK;
 
+const MOST_ELEMENTS: usize = wardround_proofs::Layout::MAX_COLUMNS;
 const WHOLE: u8 = 0;
 const ROUNDED: u8 = 1;
-const TIED: u8 = 2;
+const UNCHANGED: u8 = 2;
 
-impl Model {
-    /// The next version's file, made in this one's memory if nothing else shares it. It is `None` if `step` does not fit this
-    /// model. A step that fits may still be false, so check the file against its hash.
-    pub fn after_compact_step(self, mut step: &[u8]) -> Option<Bytes> {
-        let (bytes, layout, ranges) = self.into_parts();
-        let mut file = bytes.try_into_mut().unwrap_or_else(|shared| shared[..].into());
-        let (mut change, mut old) = (Vec::new(), Vec::new());
-        for (tensor, range) in layout.tensors().iter().zip(&ranges) {
-            let values = &mut file[range.clone()];
-            match *step.split_off_first()? {
-                WHOLE => values.copy_from_slice(step.split_off(..values.len())?),
-                ROUNDED => {
-                    for piece in values.chunks_mut(PIECE * tensor.dtype.size()) {
-                        change.resize(piece.len() / tensor.dtype.size(), 0.0);
-                        compact::read(&mut step, &mut change).ok()?;
-                        (*piece).clone_into(&mut old);
-                        tensor.dtype.add(&old, &change, piece);
-                    }
-                }
-                TIED => {}
-                _ => return None,
+impl StepReader {
+    /// `header` is the parent's, in the [view of its averaged tensors](crate::TensorTerms::averaged_header).
+    pub fn new(header: Header) -> Self {
+        Self { elements_left: elements_in_step(header.layout()), header, unread: Vec::new() }
+    }
+
+    /// Takes the step's next bytes, however they are cut, and applies each piece that they complete.
+    pub fn feed<F: WriteRange>(&mut self, mut bytes: &[u8], file: &mut F) -> Result<(), F::Error> {
+        loop {
+            let head = self.unread.first_chunk().map(|head| Head::read(head, self.header.layout()));
+            let head = head.transpose().map_err(ModelError::from)?;
+            let missing = Head::LEN + head.as_ref().map_or(0, |head| head.body_len) - self.unread.len();
+            match head {
+                Some(head) if missing == 0 => self.apply(&head, file)?,
+                _ if bytes.is_empty() => return Ok(()),
+                _ => self.unread.put((&mut bytes).take(missing)),
             }
         }
-        for (copy, source) in layout.ties() {
-            file.copy_within(ranges[source].clone(), ranges[copy].start);
+    }
+
+    /// Completes the file. It fails if the step has ended early.
+    pub fn finish<F: WriteRange>(self, file: &mut F) -> Result<(), F::Error> {
+        if self.elements_left > 0 || !self.unread.is_empty() {
+            return Err(ModelError::from(Damaged).into());
         }
-        step.is_empty().then(|| file.freeze())
+        for (copy, source) in self.header.layout().ties() {
+            let [copy, source] = [copy, source].map(|tensor| pieces(self.header.bytes_of_tensor(tensor)));
+            for (to, from) in copy.zip(source) {
+                let values = file.read(from)?;
+                file.write(to.start, &values)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply<F: WriteRange>(&mut self, head: &Head, file: &mut F) -> Result<(), F::Error> {
+        let left = self.elements_left.checked_sub(head.elements.len());
+        self.elements_left = left.ok_or(ModelError::from(Damaged))?;
+        let place = self.header.bytes_of(head.tensor, head.elements.clone());
+        let (dtype, mut values) =
+            (self.header.layout().tensors()[head.tensor].dtype, file.read(place.clone())?);
+        head.apply(&self.unread[Head::LEN..], dtype, &mut values).map_err(ModelError::from)?;
+        self.unread.clear();
+        file.write(place.start, &values)
+    }
+}
+
+impl Model {
+    /// What a [`StepReader`] makes of this file, in its own memory if nothing else shares that. It is `None` if `step` does
+    /// not fit this model.
+    pub fn after_compact_step(self, step: &[u8]) -> Option<Bytes> {
+        let (bytes, header) = self.into_parts();
+        let (mut file, mut reader) = (Vec::from(bytes), StepReader::new(header));
+        reader.feed(step, &mut &mut file[..]).ok()?;
+        reader.finish(&mut &mut file[..]).ok()?;
+        Some(file.into())
     }
 }
 
@@ -70,29 +131,67 @@ pub(crate) fn forms(layout: &Layout, errors: &[f64]) -> Option<Vec<Form>> {
     (4 * likely < 3 * layout.tensors().iter().map(Tensor::byte_len).sum::<usize>()).then_some(forms)
 }
 
-/// The step from `base` to the `next` file, unless it has turned out no shorter than that. `rounded` has the bytes of all
-/// pieces in order, each with its tensor's index.
-pub(crate) fn join<'a>(
-    base: &Model,
-    next: &[u8],
-    forms: &[Form],
-    rounded: impl Iterator<Item = (usize, &'a [u8])>,
-) -> Option<Vec<u8>> {
-    let (mut step, mut rounded) = (Vec::new(), rounded.peekable());
-    for (index, form) in forms.iter().enumerate() {
-        match form {
-            Form::Whole => {
-                step.push(WHOLE);
-                step.extend(&next[base.tensor_range(index)]);
-            }
-            Form::Rounded { .. } => step.push(ROUNDED),
-            Form::Tied => step.push(TIED),
-        }
-        while let Some((_, bytes)) = rounded.next_if(|&(tensor, _)| tensor == index) {
-            step.extend(bytes);
-        }
+/// How many elements the pieces of a step cover.
+pub(crate) fn elements_in_step(layout: &Layout) -> usize {
+    layout.parameters() - layout.ties().map(|(copy, _)| layout.tensors()[copy].elements()).sum::<usize>()
+}
+
+/// Rounds the `change` to a tensor's elements from `first` on, and appends it to `step` as a piece.
+pub(crate) fn write_rounded(tensor: usize, first: usize, change: &mut [f64], error: f64, step: &mut Vec<u8>) {
+    let start = step.len();
+    step.extend([0; Head::LEN]);
+    compact::round(change, error, step);
+    let (elements, body_len) = (first..first + change.len(), step.len() - start - Head::LEN);
+    Head { tensor, elements, content: ROUNDED, body_len }.write(&mut step[start..]);
+}
+
+/// Appends a piece to `step` that turns the `old` bytes of these elements into the `new` ones.
+pub(crate) fn write_whole(tensor: usize, elements: Range<usize>, old: &[u8], new: &[u8], step: &mut Vec<u8>) {
+    let (content, body) = if old == new { (UNCHANGED, &[][..]) } else { (WHOLE, new) };
+    Head { tensor, elements, content, body_len: body.len() }.write(&mut *step);
+    step.extend(body);
+}
+
+impl Head {
+    pub const LEN: usize = 21;
+
+    /// It fails unless the layout has such elements.
+    pub fn read(bytes: &[u8; Self::LEN], layout: &Layout) -> Result<Self, Damaged> {
+        let mut bytes = &bytes[..];
+        let (tensor, first) = (bytes.get_u32_le() as usize, bytes.get_u64_le() as usize);
+        let (len, content, body_len) =
+            (bytes.get_u32_le() as usize, bytes.get_u8(), bytes.get_u32_le() as usize);
+        let room = layout.tensors().get(tensor).ok_or(Damaged)?.elements().saturating_sub(first);
+        let fits = (1..=room.min(MOST_ELEMENTS)).contains(&len) && body_len <= compact::most_bytes(len);
+        if fits { Ok(Self { tensor, elements: first..first + len, content, body_len }) } else { Err(Damaged) }
     }
-    (step.len() < next.len()).then_some(step)
+
+    /// Turns the old bytes of the piece's elements into the new ones.
+    pub fn apply(&self, mut body: &[u8], dtype: DType, values: &mut [u8]) -> Result<(), Damaged> {
+        match self.content {
+            WHOLE => values.copy_from_slice(body.split_off(..values.len()).ok_or(Damaged)?),
+            ROUNDED => {
+                let (mut change, mut old) = ([0.0; compact::BLOCK], Vec::new());
+                for block in values.chunks_mut(compact::BLOCK * dtype.size()) {
+                    let change = &mut change[..block.len() / dtype.size()];
+                    compact::read(&mut body, change)?;
+                    (*block).clone_into(&mut old);
+                    dtype.add(&old, change, block);
+                }
+            }
+            UNCHANGED => {}
+            _ => return Err(Damaged),
+        }
+        if body.is_empty() { Ok(()) } else { Err(Damaged) }
+    }
+
+    fn write(&self, mut bytes: impl BufMut) {
+        bytes.put_u32_le(self.tensor as u32);
+        bytes.put_u64_le(self.elements.start as u64);
+        bytes.put_u32_le(self.elements.len() as u32);
+        bytes.put_u8(self.content);
+        bytes.put_u32_le(self.body_len as u32);
+    }
 }
 
 impl Form {

@@ -47,4 +47,6 @@ pub enum ModelError {
          with the second; write the model again with this release's `wardround.save_model`"
     )]
     FalseTie { copy: String, original: String },
+    #[error(transparent)]
+    Step(#[from] wardround_encoding::compact::Damaged),
 }

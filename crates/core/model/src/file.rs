@@ -20,9 +20,7 @@ use crate::{DType, Header, Layout, ModelError, Tensor};
 #[derive(Clone)]
 pub struct Model {
     bytes: Bytes,
-    layout: Layout,
-    /// Where each tensor lies in the file, in layout order.
-    ranges: Vec<Range<usize>>,
+    header: Header,
     /// The names of the file's tensors that are not in this view.
     left_out: Vec<String>,
 }
@@ -32,8 +30,8 @@ impl Model {
     pub fn parse(bytes: impl Into<Bytes>) -> Result<Self, ModelError> {
         let bytes = bytes.into();
         let (header_len, metadata) = SafeTensors::read_metadata(&bytes)?;
-        let Header { layout, ranges, .. } = Header::of(&metadata, size_of::<u64>() + header_len)?;
-        Ok(Self { bytes, layout, ranges, left_out: Vec::new() })
+        let header = Header::of(&metadata, size_of::<u64>() + header_len)?;
+        Ok(Self { bytes, header, left_out: Vec::new() })
     }
 
     /// Writes a file from tensors and their little-endian bytes. Their order does not affect its bytes.
@@ -94,7 +92,12 @@ impl Model {
     }
 
     pub fn layout(&self) -> &Layout {
-        &self.layout
+        &self.header.layout
+    }
+
+    /// The header, in this view.
+    pub fn header(&self) -> &Header {
+        &self.header
     }
 
     /// The whole file.
@@ -104,23 +107,24 @@ impl Model {
 
     /// Each tensor with its little-endian bytes, in layout order.
     pub fn tensors(&self) -> impl ExactSizeIterator<Item = (&Tensor, &[u8])> {
-        self.layout.tensors().iter().zip(self.ranges.iter().map(|range| &self.bytes[range.clone()]))
+        self.header
+            .layout
+            .tensors()
+            .iter()
+            .zip(self.header.ranges.iter().map(|range| &self.bytes[range.clone()]))
     }
 
     /// The tensor called `name`, with its little-endian bytes.
     pub fn tensor(&self, name: &str) -> Option<(&Tensor, &[u8])> {
-        let index = self.layout.position(name)?;
-        Some((&self.layout.tensors()[index], self.tensor_bytes(index)))
+        let index = self.header.layout.position(name)?;
+        Some((&self.header.layout.tensors()[index], self.tensor_bytes(index)))
     }
 
     /// A view of the same file with only the tensors that are `wanted`. A step from it leaves the others as they are.
     pub fn only(self, wanted: impl Fn(&Tensor) -> bool) -> Self {
-        let Self { bytes, layout, ranges, mut left_out } = self;
-        let (kept, others): (Vec<_>, Vec<_>) =
-            Vec::from(layout).into_iter().zip(ranges).partition(|(tensor, _)| wanted(tensor));
-        left_out.extend(others.into_iter().map(|(tensor, _)| tensor.name));
-        let (tensors, ranges) = kept.into_iter().unzip();
-        Self { bytes, layout: Layout::new(tensors), ranges, left_out }
+        let Self { bytes, header, mut left_out } = self;
+        left_out.extend(header.layout.tensors().iter().filter(|it| !wanted(it)).map(|it| it.name.clone()));
+        Self { bytes, header: header.only(wanted), left_out }
     }
 
     /// The names of the file's tensors that are not in this view.
@@ -132,9 +136,12 @@ impl Model {
     pub fn with_tensors_of(self, other: &Self) -> Option<Self> {
         let mut file = self.bytes.to_vec();
         for (tensor, values) in other.tensors() {
-            let index =
-                self.layout.position(&tensor.name).filter(|&it| self.layout.tensors()[it] == *tensor)?;
-            file[self.ranges[index].clone()].copy_from_slice(values);
+            let index = self
+                .header
+                .layout
+                .position(&tensor.name)
+                .filter(|&it| self.header.layout.tensors()[it] == *tensor)?;
+            file[self.header.ranges[index].clone()].copy_from_slice(values);
         }
         Some(Self { bytes: file.into(), ..self })
     }
@@ -168,33 +175,28 @@ impl Model {
 
     /// Gives each [tied](crate::ties) tensor in `file`, which is laid out as this one, the values of its source.
     pub(crate) fn copy_tied_tensors(&self, file: &mut [u8]) {
-        for (copy, source) in self.layout.ties() {
-            file.copy_within(self.ranges[source].clone(), self.ranges[copy].start);
+        for (copy, source) in self.header.layout.ties() {
+            file.copy_within(self.header.ranges[source].clone(), self.header.ranges[copy].start);
         }
     }
 
     pub(crate) fn tensor_bytes(&self, index: usize) -> &[u8] {
-        &self.bytes[self.ranges[index].clone()]
+        &self.bytes[self.header.ranges[index].clone()]
     }
 
-    /// Where a tensor lies in the file.
-    pub(crate) fn tensor_range(&self, index: usize) -> Range<usize> {
-        self.ranges[index].clone()
-    }
-
-    pub(crate) fn into_parts(self) -> (Bytes, Layout, Vec<Range<usize>>) {
-        (self.bytes, self.layout, self.ranges)
+    pub(crate) fn into_parts(self) -> (Bytes, Header) {
+        (self.bytes, self.header)
     }
 
     /// Copies the header and the tensors that are left out into `file`, which is as long as this one. Returns the room
     /// for each other tensor's bytes, in layout order.
     pub(crate) fn lay_out<'a>(&self, mut file: &'a mut [u8]) -> Vec<&'a mut [u8]> {
-        let mut file_order: Vec<usize> = (0..self.ranges.len()).collect();
-        file_order.sort_by_key(|&index| (self.ranges[index].start, self.ranges[index].end));
-        let mut rooms: Vec<&mut [u8]> = self.ranges.iter().map(|_| Default::default()).collect();
+        let mut file_order: Vec<usize> = (0..self.header.ranges.len()).collect();
+        file_order.sort_by_key(|&index| (self.header.ranges[index].start, self.header.ranges[index].end));
+        let mut rooms: Vec<&mut [u8]> = self.header.ranges.iter().map(|_| Default::default()).collect();
         let mut done = 0;
         for index in file_order {
-            let Range { start, end } = self.ranges[index];
+            let Range { start, end } = self.header.ranges[index];
             let (unchanged, rest) = file.split_at_mut(start - done);
             unchanged.copy_from_slice(&self.bytes[done..start]);
             (rooms[index], file) = rest.split_at_mut(end - start);
@@ -207,7 +209,7 @@ impl Model {
 
 impl fmt::Debug for Model {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Model").field("layout", &self.layout).finish_non_exhaustive()
+        f.debug_struct("Model").field("layout", &self.header.layout).finish_non_exhaustive()
     }
 }
 

@@ -8,21 +8,15 @@ use safetensors::{Dtype, SafeTensorError};
 
 use crate::layout::{STATISTICS_KEY, Statistic};
 use crate::ties::{self, TIES_KEY};
-use crate::{DType, Layout, ModelError, Opaque, Tensor};
+use crate::{DType, Layout, ModelError, Opaque, ReadRange, Tensor};
 
-/// The parsed start of a safetensors file.
+/// The parsed start of a safetensors file. It may be a *view*, which lists [only](Self::only) some of the tensors.
+#[derive(Clone, Debug)]
 pub struct Header {
     pub(crate) layout: Layout,
     /// Where each tensor lies in the file, in layout order.
     pub(crate) ranges: Vec<Range<usize>>,
-    data_start: usize,
-}
-
-/// Reads ranges of a file. It is asked for none beyond the file's end.
-pub trait ReadRange {
-    type Error: From<ModelError>;
-
-    fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, Self::Error>;
+    pub(crate) data_start: usize,
 }
 
 /// The limit of the safetensors library.
@@ -78,6 +72,37 @@ impl Header {
 
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    /// A view of the same file with only the tensors that are `wanted`.
+    pub fn only(self, wanted: impl Fn(&Tensor) -> bool) -> Self {
+        let tensors = Vec::from(self.layout).into_iter().zip(self.ranges);
+        let (tensors, ranges) = tensors.filter(|(tensor, _)| wanted(tensor)).unzip();
+        Self { layout: Layout::new(tensors), ranges, data_start: self.data_start }
+    }
+
+    /// Where the tensor with this index in the layout lies in the file.
+    pub fn bytes_of_tensor(&self, tensor: usize) -> Range<usize> {
+        self.ranges[tensor].clone()
+    }
+
+    /// Where some elements of a tensor lie in the file.
+    pub fn bytes_of(&self, tensor: usize, elements: Range<usize>) -> Range<usize> {
+        let (start, size) = (self.ranges[tensor].start, self.layout.tensors()[tensor].dtype.size());
+        start + elements.start * size..start + elements.end * size
+    }
+
+    /// Fills `values` with a tensor's elements, from the element `first` on.
+    pub fn read_values<R: ReadRange>(
+        &self,
+        file: &mut R,
+        tensor: usize,
+        first: usize,
+        values: &mut [f64],
+    ) -> Result<(), R::Error> {
+        let bytes = file.read(self.bytes_of(tensor, first..first + values.len()))?;
+        self.layout.tensors()[tensor].dtype.read(&bytes, values);
+        Ok(())
     }
 
     /// Like [`Model::check_finite`](crate::Model::check_finite).
@@ -179,7 +204,7 @@ pub(crate) fn header_bytes(entries: &Entries) -> Vec<u8> {
     [&(text.len() as u64).to_le_bytes()[..], &text].concat()
 }
 
-fn pieces(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+pub(crate) fn pieces(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
     let end = range.end;
     range.step_by(PIECE_BYTES).map(move |start| start..end.min(start + PIECE_BYTES))
 }
@@ -188,14 +213,6 @@ fn pieces(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
 mod tests {
     use super::*;
     use crate::Model;
-
-    impl ReadRange for &[u8] {
-        type Error = ModelError;
-
-        fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, ModelError> {
-            Ok(self[range].to_vec())
-        }
-    }
 
     fn model(len: usize, last: f32) -> Model {
         let values = Vec::from_iter((1..len).map(|at| at as f32).chain([last]).flat_map(f32::to_le_bytes));

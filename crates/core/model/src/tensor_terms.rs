@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::file::file_type;
 use crate::limits::matches;
-use crate::{Layout, Model, ModelError, Tensor, Update};
+use crate::{Header, Layout, Model, ModelError, Tensor, Update};
 
 /// The signed choice of tensors, by patterns of names in which `*` matches any text. By default all are averaged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +71,11 @@ impl TensorTerms {
     /// The view of `model` that an update is for.
     pub fn averaged(&self, model: Model) -> Model {
         model.only(|tensor| self.is_averaged(tensor))
+    }
+
+    /// The same view of a file that is not in memory.
+    pub fn averaged_header(&self, header: Header) -> Header {
+        header.only(|tensor| self.is_averaged(tensor))
     }
 
     /// The view of `model` that a trainer may change: its averaged and its local tensors.

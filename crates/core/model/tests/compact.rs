@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StudentT;
-use wardround_model::{Change, DType, Model, Next, Optimizer, Stepper, Tensor, Update};
+use wardround_model::{Change, DType, Model, Next, Optimizer, StepReader, Stepper, Tensor, Update};
 
 const LARGE: usize = 50_001;
 const SMALL: usize = 900;
@@ -110,6 +110,20 @@ fn a_tied_copy_is_not_sent_and_stays_equal_to_its_source() {
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
+    #[test]
+    fn a_step_gives_the_same_file_however_its_bytes_arrive(seed: u64, longest in 1..40_000usize) {
+        let (base, mut rng) = (model(&draw(1, 1.0)), StdRng::seed_from_u64(seed));
+        let next = step(&base, Update::from_flat(base.layout(), &draw(2, 1e-3)), ERROR);
+        let (mut file, mut reader) = (base.bytes().to_vec(), StepReader::new(base.header().clone()));
+        let mut rest = &next.compact_step.unwrap()[..];
+        while !rest.is_empty() {
+            let bytes = rest.split_off(..rng.random_range(0..=longest.min(rest.len()))).unwrap();
+            reader.feed(bytes, &mut &mut file[..]).unwrap();
+        }
+        reader.finish(&mut &mut file[..]).unwrap();
+        prop_assert!(file == next.model);
+    }
+
     #[test]
     fn no_bytes_from_a_lying_node_cause_a_panic_and_no_other_length_fits(seed: u64, damaged in 0..2000usize) {
         let (base, mut rng) = (model(&draw(1, 1.0)), StdRng::seed_from_u64(seed));
