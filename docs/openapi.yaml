@@ -579,6 +579,18 @@ paths:
         "403": {$ref: "#/components/responses/Refused"}
         "404": {$ref: "#/components/responses/Missing"}
         "503": {$ref: "#/components/responses/Unavailable"}
+    post:
+      summary: Have the node add up some rows of those of the named batches that it has
+      tags: [peer]
+      x-roles: [node]
+      requestBody: {description: "A `WantedSum`.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: A `PartialSum`, which is still masked.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Unavailable"}
     put:
       summary: Have the node keep a batch on its disk
       tags: [peer]

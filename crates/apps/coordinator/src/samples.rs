@@ -13,7 +13,10 @@ use crate::backup::Snapshot;
 use crate::chunk_transfer::{ChunkSet, Received};
 use crate::milestone::Milestone;
 use crate::peers::vitals::Condition;
-use crate::peers::{BatchLabel, FileLabel, FileList, Part, Relay, Report, StandbyLabel, Wanted, WantedBytes};
+use crate::peers::{
+    BatchLabel, FileLabel, FileList, Part, PartialSum, Relay, Report, StandbyLabel, Wanted, WantedBytes,
+    WantedSum,
+};
 use crate::unmask::RangeOutcome;
 
 const CRATES: &[&str] = &[
@@ -131,6 +134,8 @@ fn peer_messages() -> Samples {
         .binary::<Result<(), String>>("search of the archive")
         .binary::<ChunkSet>("ChunkSet")
         .binary::<Received<BootId>>("answer to a shipment")
+        .binary::<WantedSum>("WantedSum")
+        .binary::<PartialSum>("PartialSum")
         .json::<Wanted>("Wanted")
         .json::<WantedBytes>("WantedBytes")
         .json::<FileLabel>("FileLabel")

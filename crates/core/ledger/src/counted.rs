@@ -81,4 +81,11 @@ impl Counted {
         }
         Ok(total)
     }
+
+    /// Some of the sites, so that their commitments can be added up without all others' in memory.
+    pub fn only(&self, is_wanted: impl Fn(&Name) -> bool) -> Self {
+        let mut some = self.clone();
+        some.uploads.retain(|_, (_, upload)| is_wanted(upload.site()));
+        some
+    }
 }

@@ -15,15 +15,18 @@ pub mod standby_copier;
 pub mod store;
 pub mod verifier;
 
+use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
 use tracing::error;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
 use wardround_net::blocking;
-use wardround_protocol::Timing;
+use wardround_protocol::{Timing, UploadFormat};
 
 use self::batch_bytes::BatchBytes;
 use self::batches::Batches;
@@ -33,6 +36,8 @@ use self::scratch::Scratch;
 use self::staging::Staging;
 use self::store::Store;
 use crate::budget::Budget;
+use crate::peers::{PartialSum, WantedSum};
+use crate::pieces::{for_each_piece, place_of};
 use crate::sum_tap::{SumPlace, SumTap};
 use crate::throttle::Throttle;
 
@@ -57,6 +62,12 @@ pub struct Effort {
     pub own_faults: Counter,
 }
 
+/// Where a batch has the commitments of these of its sites. They follow its words.
+pub fn commitments_of(format: &UploadFormat, sites: Range<usize>) -> Range<usize> {
+    let (start, each) = (format.word_bytes() as usize, format.commitment_bytes() as usize);
+    start + sites.start * each..start + sites.end * each
+}
+
 impl Intake {
     pub fn open(
         disk: &Disk,
@@ -71,6 +82,31 @@ impl Intake {
         let scratch = spills.clone();
         let staging = Staging::new(pool.clone(), Scratch::new(spills), throttle, timing);
         Ok(Self { staging, batches, store, pool, scratch, formats, effort: Effort::default(), tap })
+    }
+
+    /// Adds up those of the wanted batches of which this node has a sound copy, if there are any.
+    pub async fn partial_sum(&self, format: &Arc<UploadFormat>, wanted: &WantedSum) -> Option<PartialSum> {
+        let (mut batches, mut sound) = (BTreeSet::new(), Vec::new());
+        for &id in &wanted.batches {
+            sound.extend(self.sound_batch(id).await.inspect(|_| _ = batches.insert(id)));
+        }
+        sound.first()?;
+        let (format, rows) = (format.clone(), wanted.rows.clone());
+        blocking(move || {
+            let mut words = vec![0; place_of(&format, 0, rows.clone()).len()];
+            for_each_piece(&format, rows, &mut words, |rows, _, piece| {
+                let place = place_of(&format, 0, rows.clone());
+                sound.iter().for_each(|batch| format.add(rows.clone(), piece, &batch.bytes()[place.clone()]));
+            });
+            Some(PartialSum { batches, words: words.into() })
+        })
+        .await
+    }
+
+    /// Some bytes of a batch, if this node has a sound copy.
+    pub async fn read_batch(&self, id: Digest, bytes: Range<usize>) -> Option<Bytes> {
+        let batch = self.sound_batch(id).await?.share();
+        batch.get(bytes).map(|bytes| batch.slice_ref(bytes))
     }
 
     /// A batch that this node has, checked against its hash just now. One that is damaged in memory is read back from

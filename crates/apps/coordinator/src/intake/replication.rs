@@ -165,7 +165,8 @@ impl BatchReplication {
             let format = self.intake.formats.of_round(round).await?;
             let mut bytes = self.intake.pool.take(BatchBytes::len_for(&format, sites));
             let peer = self.gossip.peers.get(source).ok_or(io::ErrorKind::NotFound)?;
-            peer.batch(id, 0, &mut bytes).await?;
+            let fetched = peer.batch(id, 0..bytes.len()).await?;
+            bytes.copy_from_slice(&fetched);
             let batch = blocking(move || BatchBytes::checked(bytes)).await;
             self.intake.batches.keep_accepted(id, round, Arc::new(batch.ok_or(io::ErrorKind::InvalidData)?));
             io::Result::Ok(())

@@ -136,7 +136,7 @@ impl Unmasker {
         let format = sum.format.clone();
         let rows = format.layout().value_rows().end..format.rows().end;
         let (last, first_pass) =
-            tokio::try_join!(sum.gather(rows), async { Ok(sum.shares(Pass::Reports).await?) })?;
+            tokio::try_join!(sum.gather(rows, 0), async { Ok(sum.shares(Pass::Reports).await?) })?;
         let last = sum.take_off(&first_pass, last).await;
         let (last, reviewed) = blocking(move || {
             let words = format.integers(last.rows.clone(), &last.words);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, RoundTrip, Signature, Signed, Time};
 use wardround_ledger::{BootId, Handover, Ledger, NodeId};
@@ -57,6 +58,21 @@ pub struct WantedBytes {
     pub id: Digest,
     pub start: usize,
     pub end: usize,
+}
+
+/// Asks for some rows of the sum of these batches, or of as many of them as the node has.
+#[derive(Serialize, Deserialize)]
+pub struct WantedSum {
+    pub round: RoundId,
+    pub rows: Range<usize>,
+    pub batches: BTreeSet<Digest>,
+}
+
+/// The answer to a [`WantedSum`]: the sum of the masked words of these batches.
+#[derive(Serialize, Deserialize)]
+pub struct PartialSum {
+    pub batches: BTreeSet<Digest>,
+    pub words: Bytes,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -1,12 +1,18 @@
 //! Adds up a range of the sealed batches: their words, and their sites' commitments.
+//!
+//! This works on any replica, and takes memory for that range only. A peer that has some of the batches adds them up
+//! itself, so a range crosses the link once however many uploads there are.
+//!
+//! Each call takes the number of the `attempt`. The first uses this node's own copies where it has them. The next prefers
+//! the peers' copies, so that one machine's fault does not show twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::join_all;
-use rand::seq::SliceRandom;
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
 use tracing::error;
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{Decision, Failure};
@@ -15,10 +21,10 @@ use wardround_proofs::Total;
 use wardround_protocol::AbortReason;
 
 use super::SealedSum;
-use crate::intake::batch_bytes::BatchBytes;
-use crate::peers::Peer;
+use crate::intake::commitments_of;
 use crate::peers::spread::spread;
-use crate::pieces::{for_each_piece, place_of};
+use crate::peers::{PartialSum, Peer, WantedSum};
+use crate::pieces::place_of;
 
 /// Some rows of a round's sum.
 pub struct Gathered {
@@ -28,70 +34,159 @@ pub struct Gathered {
     pub total: Total,
 }
 
+/// About how many bytes of words or commitments are read at a time.
+const PIECE_BYTES: u64 = 8 << 20;
+/// How many batches' commitments are read at a time.
+const READS_AT_ONCE: usize = 16;
+
 impl SealedSum {
-    pub async fn gather(&self, rows: Range<usize>) -> Result<Gathered, Failure> {
-        let (format, counted) = (self.format.clone(), self.counted.clone());
-        let place = place_of(&format, 0, rows.clone());
-        let parts_of = |(id, sites): &(Digest, Vec<Name>)| {
-            self.parts_of(*id, [place.clone(), BatchBytes::commitments(&format, sites.len())])
-        };
-        let batches = join_all(counted.batches.iter().map(parts_of)).await;
-        blocking(move || {
-            let mut words = vec![0; place.len()];
-            for_each_piece(&format, rows.clone(), &mut words, |rows, place, piece| {
-                batches.iter().for_each(|[words, _]| format.add(rows.clone(), piece, &words[place.clone()]));
-            });
-            let each = (format.commitment_bytes() as usize).max(1);
-            let of_batches = counted.batches.iter().zip(&batches);
-            let commitments = BTreeMap::from_iter(
-                of_batches.flat_map(|((_, sites), [_, all])| sites.iter().zip(all.chunks(each))),
-            );
-            let committed = rows.start..rows.end.min(format.layout().row_count());
-            match counted.total(&format, committed, |site| commitments.get(site)) {
-                Ok(total) => Ok(Gathered { rows, words, total }),
-                // The batch matched its hash. So if this happens again, every copy was made wrong.
-                Err(wrong) => {
-                    error!("{wrong}");
-                    Err(Failure::Suspect(Decision::Abort(AbortReason::BatchLost)))
-                }
+    pub async fn gather(&self, rows: Range<usize>, attempt: usize) -> Result<Gathered, Failure> {
+        let (words, total) =
+            tokio::join!(self.words(rows.clone(), attempt), self.total(rows.clone(), attempt));
+        Ok(Gathered { rows, words, total: total? })
+    }
+
+    /// The sum of the counted sites' masked words in these rows.
+    pub async fn words(&self, rows: Range<usize>, attempt: usize) -> Vec<u8> {
+        let mut words = Vec::new();
+        for piece in self.format.split(rows.clone(), PIECE_BYTES) {
+            let sum = self.piece(piece.clone(), attempt).await;
+            if piece == rows {
+                return sum;
             }
+            words.reserve_exact(place_of(&self.format, 0, piece.start..rows.end).len());
+            words.extend(sum);
+        }
+        words
+    }
+
+    /// The sum of the counted sites' commitments to these rows. It reads all their commitments however few the rows are, and
+    /// can check any part of the rows, so ask for a wide range once.
+    pub async fn total(&self, rows: Range<usize>, attempt: usize) -> Result<Total, Failure> {
+        let committed = self.format.layout().row_count();
+        let rows = rows.start.min(committed)..rows.end.min(committed);
+        let each = self.format.commitment_bytes().max(1);
+        let places = Vec::from_iter((self.counted.batches.iter()).flat_map(|(id, sites)| {
+            sites.iter().enumerate().map(|(index, site)| (*id, index, site.clone()))
+        }));
+        let mut total: Option<Total> = None;
+        for places in places.chunks(PIECE_BYTES.div_ceil(each) as usize) {
+            let runs =
+                places.chunk_by(|a, b| a.0 == b.0).map(|run| (run[0].0, run[0].1..run[0].1 + run.len()));
+            let reads = Vec::from_iter(
+                runs.map(|(id, sites)| self.read(id, commitments_of(&self.format, sites), attempt)),
+            );
+            let runs: Vec<Bytes> = stream::iter(reads).buffered(READS_AT_ONCE).collect().await;
+            let sites = Vec::from_iter(places.iter().map(|(.., site)| site.clone()));
+            let (format, counted, rows) = (self.format.clone(), self.counted.clone(), rows.clone());
+            let adding = blocking(move || {
+                let bytes = runs.iter().flat_map(|run| run.chunks(each as usize));
+                let commitments: BTreeMap<Name, _> = sites.into_iter().zip(bytes).collect();
+                let some = counted.only(|site| commitments.contains_key(site));
+                some.total(&format, rows, |site| commitments.get(site))
+                    .map(|new| total.into_iter().fold(new, Total::and))
+            });
+            // The batch matched its hashes. So if this happens again, every copy was made wrong.
+            total = Some(adding.await.map_err(|wrong| {
+                error!("{wrong}");
+                Failure::Suspect(Decision::Abort(AbortReason::BatchLost))
+            })?);
+        }
+        total.ok_or_else(|| Failure::Node("the round counts no site".into()))
+    }
+
+    async fn piece(&self, rows: Range<usize>, attempt: usize) -> Vec<u8> {
+        let all = BTreeSet::from_iter(self.counted.batches.iter().map(|(id, _)| *id));
+        let own =
+            if prefers_peers(attempt) { BTreeSet::new() } else { &all & &self.node.intake.batches.ids() };
+        let (others, own) = tokio::join!(
+            self.parts(&all - &own, rows.clone(), attempt),
+            self.parts(own.clone(), rows.clone(), attempt)
+        );
+        let mut parts = Vec::from_iter(others.into_iter().chain(own));
+        let mut sum = Vec::from(parts.pop().expect("a sealed round has a batch"));
+        if parts.is_empty() {
+            return sum;
+        }
+        let format = self.format.clone();
+        blocking(move || {
+            parts.iter().for_each(|part| format.add(rows.clone(), &mut sum, part));
+            sum
         })
         .await
     }
 
-    /// Gets two ranges of a batch from a copy that matches its hash, here or at a peer.
-    async fn parts_of(&self, id: Digest, ranges: [Range<usize>; 2]) -> [Bytes; 2] {
-        let intake = &self.node.intake;
-        let here = async || {
-            Some(intake.sound_batch(id).await?.share()).map(|all| ranges.clone().map(|it| all.slice(it)))
-        };
-        loop {
-            if let Some(parts) = here().await {
-                return parts;
-            }
-            tokio::select! {
-                biased;
-                () = intake.batches.until_held(&id, true) => {}
-                parts = self.fetch(id, &ranges) => return parts,
-            }
+    /// Sums that together have each of these batches once.
+    async fn parts(&self, batches: BTreeSet<Digest>, rows: Range<usize>, attempt: usize) -> Vec<Bytes> {
+        let len = place_of(&self.format, 0, rows.clone()).len();
+        let (mut wanted, mut parts) = (WantedSum { round: self.round, rows, batches }, Vec::new());
+        while !wanted.batches.is_empty() {
+            let here = || self.node.intake.partial_sum(&self.format, &wanted);
+            let PartialSum { batches, words } = self
+                .here_or_there(&wanted.batches, attempt, here, |peer| peer.partial_sum(&wanted, len))
+                .await;
+            wanted.batches = &wanted.batches - &batches;
+            parts.push(words);
         }
+        parts
     }
 
-    /// Peers known to have the batch are asked first, in no order, so that they share the load.
-    async fn fetch(&self, id: Digest, [first, second]: &[Range<usize>; 2]) -> [Bytes; 2] {
-        let (gossip, inventories) = (&self.node.gossip, self.node.gossip.inventories());
-        let is_listed = |peer: &Peer| {
-            inventories.iter().any(|(boot_id, held)| boot_id.node == peer.id && held.contains(&id))
-        };
-        let mut peers: Vec<_> = gossip.peers.replicas().collect();
-        peers.shuffle(&mut rand::rng());
-        peers.sort_by_key(|peer| !is_listed(peer));
-        let one = async |peer: &Peer, range: &Range<usize>| {
-            let mut bytes = vec![0; range.len()];
-            peer.batch(id, range.start, &mut bytes).await?;
-            io::Result::Ok(Bytes::from(bytes))
-        };
-        let both = async |peer: &Peer| tokio::try_join!(one(peer, first), one(peer, second));
-        spread(gossip, &peers, 1, both).await.remove(0).into()
+    async fn read(&self, id: Digest, bytes: Range<usize>, attempt: usize) -> Bytes {
+        let here = || self.node.intake.read_batch(id, bytes.clone());
+        self.here_or_there(&[id].into(), attempt, here, |peer| peer.batch(id, bytes.clone())).await
     }
+
+    /// Gets something from a node that has a sound copy of any of these batches. Peers that are known to have the most of
+    /// them are asked first. Among equals, each node begins with another, so that they share the load.
+    async fn here_or_there<'a, T, H, F>(
+        &'a self,
+        batches: &BTreeSet<Digest>,
+        attempt: usize,
+        here: impl Fn() -> H,
+        there: impl Fn(&'a Peer) -> F,
+    ) -> T
+    where
+        H: Future<Output = Option<T>>,
+        F: Future<Output = io::Result<T>>,
+    {
+        let (gossip, timing) = (&self.node.gossip, self.node.log.timing);
+        let listed = BTreeMap::from_iter(
+            gossip
+                .inventories()
+                .iter()
+                .map(|(boot_id, held)| (boot_id.node, held.intersection(batches).count())),
+        );
+        let mut peers: Vec<_> = gossip.peers.replicas().collect();
+        peers.sort_by_key(|peer| peer.id < self.node.log.boot_id.node);
+        let turn = (attempt / 2).checked_rem(peers.len()).unwrap_or(0);
+        peers.rotate_left(turn);
+        peers.sort_by_key(|peer| batches.len() - listed.get(&peer.id).unwrap_or(&0));
+        let ask = async || spread(gossip, &peers, 1, &there).await.remove(0);
+        if prefers_peers(attempt)
+            && listed.iter().any(|(&peer, &count)| count > 0 && gossip.is_working(peer))
+            && let Ok(answer) = timeout(timing.outage(), ask()).await
+        {
+            return answer;
+        }
+        if let Some(answer) = here().await {
+            return answer;
+        }
+        // This node may get a copy meanwhile, and then be the only one that has it.
+        let look_again = async {
+            loop {
+                sleep(timing.suspicion()).await;
+                if let Some(answer) = here().await {
+                    return answer;
+                }
+            }
+        };
+        tokio::select! {
+            answer = ask() => answer,
+            answer = look_again => answer,
+        }
+    }
+}
+
+fn prefers_peers(attempt: usize) -> bool {
+    attempt % 2 == 1
 }

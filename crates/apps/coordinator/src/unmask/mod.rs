@@ -100,7 +100,7 @@ impl SealedSum {
             return Err(Failure::Node(format!("the sum has no rows {rows:?}")));
         }
         let first_pass = async { Ok(self.shares(Pass::Reports).await?) };
-        let (gathered, first) = tokio::try_join!(self.gather(rows), first_pass)?;
+        let (gathered, first) = tokio::try_join!(self.gather(rows, 0), first_pass)?;
         let (gathered, second) = tokio::join!(self.take_off(&first, gathered), self.shares(Pass::Updates));
         let second = second?;
         let Gathered { rows, mut words, total } = self.take_off(&second, gathered).await;

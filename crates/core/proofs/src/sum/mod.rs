@@ -117,6 +117,19 @@ impl Total {
         Ok(())
     }
 
+    /// The total of both totals' sites.
+    ///
+    /// # Panics
+    /// Unless both are of the same rows of one round, and have no site in common.
+    pub fn and(mut self, other: Self) -> Self {
+        assert!((&self.layout, self.context, &self.range) == (&other.layout, other.context, &other.range));
+        assert!(other.sites.keys().all(|site| !self.sites.contains_key(site)), "a site is in both totals");
+        self.sites.extend(other.sites);
+        self.rows.iter_mut().zip(other.rows).for_each(|(sum, row)| *sum += row);
+        self.bounds.iter_mut().zip(other.bounds).for_each(|(sum, bound)| *sum += bound);
+        self
+    }
+
     /// Names the uploads that were added, in whatever order. Replicas can compare it.
     pub fn digest(&self) -> [u8; 32] {
         let sites = Vec::from_iter(self.sites.values().copied());
