@@ -36,6 +36,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Proving every upload](proven-uploads.md)
 - [The body of a proven upload](upload-body.md)
 - [Blame for a spoiled sum](blame.md)
+- [A site that spoiled one sum of a large model was not named](bug-spoiler-passes-for-a-wrap.md)
 - [Proofs in the ledger, and what the migration does with the old inquest](proofs-in-the-ledger.md)
 - [Differential privacy that the sites enforce](privacy.md)
 - [A crafted model that makes a trainer late](late-trainers.md)
@@ -331,7 +332,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
 - [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
-- [A site that spoils one sum of a large model is not named](bug-spoiler-passes-for-a-wrap.md)
 - [With noise, a site that chooses its rounds steers the model by more than its clip](bug-chosen-rounds.md)
 - [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
 - [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)

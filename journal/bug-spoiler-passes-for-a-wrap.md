@@ -1,23 +1,44 @@
-# A site that spoils one sum of a large model is not named
+# A site that spoiled one sum of a large model was not named
 
-**This bug is open.** Release 0.3.0 opened an inquest into every sum of noise.
+**This bug is fixed.** No release had it: 0.3.0 opened an inquest into every sum of noise.
 
-**How it shows.** [A review of the changed tests](changed-tests.md#a-second-review) found that every test of narrow words has its cheat go on cheating. A site that sends noise in one round, and is honest in the retry, costs that round and is neither convicted nor suspended.
-The log blames a wrap. Nothing wrong is saved, but the frozen promise D35 says that whoever spoils a sum is convicted or suspended.
+**How it showed.** [A review of the changed tests](changed-tests.md#a-second-review) found that every test of narrow words had its cheat go on cheating. A site that sent noise in one round, and was honest in the retry, was neither convicted nor suspended.
+The log blamed a wrap. Nothing wrong was saved, but the frozen promise D35 says that whoever spoils a sum is convicted or suspended.
 
-**The cause.** An honest sum that wraps differs from its commitments too, and sites [answer no question about a row that could have wrapped](../docs/proofs.md#blame). So the round is repeated in words that cannot wrap, and only a failure there has a culprit.
+**The cause.** An honest sum that wraps differs from its commitments too, and sites answered no question about a row that could have wrapped.
 
-**What limits it.** Each wrap keeps the words that wide for twice as many versions as the last, so a cheat buys ever fewer rounds. A model of up to 100,000 values, or one with differential privacy, cannot wrap.
+**The fix.** Every wrap now has [an inquest](../docs/proofs.md#blame), with no strikes and no blame for a node. An answer only shows that a site's words equal its integers and masks modulo the width, which is true whether or not the sum wrapped.
 
-**What we tried.** Commit `a0e36d13` opens an inquest after every wrap, with no strikes and no blame for a node. An answer only shows that a site's words equal its integers and masks modulo the width, which is true whether or not the sum wrapped. That convicted the spoiler after one lost round, and its suites passed.
+We had thought that a wider limit on the carries would be enough. But a site's masked words lose the high bits of a value that exceeds the width, and an answer needs those.
 
-We had thought that a wider limit on the carries would be enough. But a site's masked words lose the high bits of a value that exceeds the width, so the site had to keep those to answer. A second reader then found, by reading, why the next commit takes it back:
+| Where the high bits come from | Result |
+|---|---|
+| The disk, encrypted, for the rows that overflow (commit `a0e36d13`) | Taken back. The time of an answer showed how many rows overflow, under widths that a lying coordinator chooses. The state folder alone gave those bits, which can be nearly the whole update. They took up to nine bytes a value. |
+| The disk, for every row, keyed from the pairwise seeds too | Not built. It would more than triple the file, for an event in under 1% of rounds, and the disk would still yield the update. |
+| Nowhere: a site answers if its values fit | Not built. Each answer would tell the coordinator that they fit. |
+| **The update, which stays in memory until the round ends** | Chosen. The site encodes the one row again with the code that masked it, keeps that row's high bits in case it is asked again, and lets the update go. |
 
-- The time of an answer showed how many of a site's rows overflow, under widths that a lying coordinator chooses.
-- The state folder alone gave those high bits, which under such a plan are nearly the whole update.
-- They took up to nine bytes a value, for which no free space was checked.
-- A site that had lost its upload sat out 16 versions after an honest wrap, and such suspensions doubled.
+The price is that the agent holds its update and base version until the round ends, where it dropped them after the proof. Its peak is the same.
 
-**The planned fix.** Start from that commit. Keep the high bits of every row in a fixed size or not at all, decrypt only the row that is asked about, key them from the pairwise seeds too, and count no honest wrap towards a longer suspension.
+## A site that has rebooted
 
-**The test.** `a_site_that_spoils_one_sum_of_narrow_words_is_convicted_or_suspended` in [`inquest/cheats.rs`](../testing/dst/tests/inquest/cheats.rs).
+It has lost its update, so it signs only its edges whenever its *public* bound exceeds the row's words. A cheat can do the same, so both must be suspended, and the suspension must be light.
+
+- It lasts 2 versions. A site that does not even sign its edges owes them for 16, since a cheat could be hiding behind it.
+- It neither doubles nor counts towards a later one. The first attempt had an honest site sit out 16 versions, and then 32.
+- It makes no site a suspect, the next round does not wait for an answer that cannot come, and a study that needs the site takes it back at once.
+
+A cheat gains little by that. The words stay safe for twice as many versions after each wrap, and a sum that it spoils meanwhile has an inquest of the full weight.
+
+**What is left.** An inquest examines one row. A cheat that spoils another row of a sum that honest sites wrapped is not named, but that round was lost anyway.
+
+## Changed tests
+
+The tests are in [`inquest/wraps.rs`](../testing/dst/tests/inquest/wraps.rs) and [`inquest/cheats.rs`](../testing/dst/tests/inquest/cheats.rs).
+
+| Old test | Its replacement | Why |
+|---|---|---|
+| `a_site_refuses_a_narrow_row_whether_or_not_its_values_fit` | `a_site_without_its_update_refuses_…`, and `an_answer_about_a_narrow_row_holds_and_is_as_long_…` | A site with its update now answers. Both still demand that a reply shows nothing of the values. |
+| `a_site_gives_no_answer_about_a_row_that_could_have_wrapped` | `a_false_question_about_a_narrow_row_is_refused_…`, and `neither_a_sites_disk_nor_its_reply_shows_…` | The same, through the site's state machine. |
+| `garbage_in_narrow_words_costs_two_rounds_…`, and the larger model of `one_corrupted_word_in_the_first_round_…` | They demand one lost round. | Stricter. |
+| The ledger's `a_sum_that_wrapped_or_was_too_coarse_…` and `words_that_hide_behind_a_wrap_…` | Their sites now answer the wrap's inquest. | Nobody may be suspended afterwards, as before. |

@@ -1546,7 +1546,7 @@ It judged the tests of the audit verifier, the migration, the site machine's inq
 |---|---|
 | Most of `secagg/tests/encoding` was deleted | **Weaker.** Nothing played heavy tails, or large cohorts that are drawn anew. Nothing compared what a site sends in two sums. The encoding's `many_sites.rs`, `retries.rs`, `endless.rs` and `misfits.rs` port those cases, the last three on shorter tensors. They found no wrong step and no leak, but [four studies repeated more rounds](bug-needless-repeats.md), and one still does. Tests of check words, forged histograms, strict rounds and cut tensors went with those mechanisms, and the ignored measurements were not ported. |
 | The encoding's true mean took each site's clipping from the encoder | **Weaker**, and not listed. It now works the factor out from the round's bound, and compares the two. |
-| Garbage in narrow words costs two rounds, and the simulator counts them within one version | **Weaker than D35.** [A cheat that stops after one round is never named](bug-spoiler-passes-for-a-wrap.md), which now has an expected failure. The simulator had no such rule before. Its excuses for a second cheat and a flipped bit are needed, since an inquest examines one row. |
+| Garbage in narrow words costs two rounds, and the simulator counts them within one version | **Weaker than D35.** [A cheat that stops after one round is never named](bug-spoiler-passes-for-a-wrap.md), which has been fixed since. The simulator had no such rule before. Its excuses for a second cheat and a flipped bit are needed, since an inquest examines one row. |
 | FedAdam's round need not be repeated | The accuracy is as strict, but any number of repeats passed. Now at most one does. |
 | The LoRA upload may have 170 kB more | The proof is new, and the slack above the real upload is no larger than before. A round now sends 2.6 times the adapter. |
 | The wrap fixture's second tensor has 51,000 values | As strict. One of 2,000 now has 64 bits, and cannot wrap. |

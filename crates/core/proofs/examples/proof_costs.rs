@@ -87,8 +87,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 opened: question.opened_masks(&seeds, &mask_words).ok_or("a seed is missing")?,
                 counted_neighbours: &BTreeSet::from_iter(1..=NEIGHBOURS),
             };
-            let answer =
-                times.of(7, "blame: answer", || question.answer(&case, &all_seeds, &mask_words, rng))?;
+            let answer = times
+                .of(7, "blame: answer", || question.answer(&case, &all_seeds, Some(&[]), &mask_words, rng))?;
             times.of(8, "blame: judge", || question.judge(&case, &answer.bytes))?;
         }
     }

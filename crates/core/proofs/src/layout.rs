@@ -195,6 +195,11 @@ impl Row {
         let spare = 64 - self.word_bits;
         (word << spare).cast_signed() >> spare
     }
+
+    /// How many times `2^word_bits` the value exceeds what its word holds [as a signed integer](Self::signed).
+    pub fn wraps(&self, value: i64) -> i64 {
+        ((i128::from(value) + (1 << (self.word_bits - 1))) >> self.word_bits) as i64
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

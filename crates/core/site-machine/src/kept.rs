@@ -7,12 +7,16 @@ use bytes::Bytes;
 use wardround_identity::{Digest, PublicKey, codec};
 use wardround_protocol::Trailer;
 
+use crate::wraps::Wraps;
+
 /// An upload whose words and trailer the site has both signed.
 #[derive(Clone)]
 pub(crate) struct Kept {
     pub round: u64,
     pub words: Bytes,
     pub trailer: Trailer,
+    /// In memory only.
+    pub wraps: Wraps,
 }
 
 impl Kept {
@@ -30,6 +34,6 @@ impl Kept {
         let trailer: Trailer = codec::decode(&rest[end_of_words..]).ok()?;
         let (words, signed) = (file.slice(..end_of_words), &trailer.signed.body);
         let is_whole = trailer.is_signed_by(signer) && Digest::of(&words) == signed.words;
-        is_whole.then_some(Self { round: signed.round, words, trailer })
+        is_whole.then_some(Self { round: signed.round, words, trailer, wraps: Wraps::default() })
     }
 }

@@ -10,6 +10,7 @@ use rand::CryptoRng;
 use wardround_proofs::{self as proofs, ProveError, Prover, Row, Rows, Statement, Stopped};
 
 use crate::mask::{Integers, Witness};
+use crate::wraps::Wraps;
 
 /// An order to draw the randomness for one round's proof.
 pub struct PrepareJob {
@@ -36,6 +37,7 @@ pub struct ProveJob {
 pub struct Proven {
     pub(super) round: u64,
     pub(super) result: Result<proofs::Proven, ProveError>,
+    pub(super) wraps: Wraps,
 }
 
 impl PrepareJob {
@@ -57,7 +59,7 @@ impl ProveJob {
 
     pub(crate) fn prove(self, rng: &mut impl CryptoRng) -> Proven {
         let Self { round, prover, witness: Witness { body, integers }, wanted } = self;
-        let result = match integers {
+        let (result, wraps) = match integers {
             Integers::Planned(update, measured) => {
                 let (encoding, contribution) = update.under(&body.format);
                 let upload = encoding.resume(contribution, *measured);
@@ -65,11 +67,14 @@ impl ProveJob {
                     0 => Err(Stopped),
                     _ => upload.read(row, values),
                 };
-                prover.prove(&body.seeds(), Some(upload.class().into()), &while_wanted, rng)
+                let result = prover.prove(&body.seeds(), Some(upload.class().into()), &while_wanted, rng);
+                let measured = upload.into_measured();
+                (result, Wraps::of_update(body.format, update, measured))
             }
-            Integers::Noised(noised) => prover.prove_noised(&body.seeds(), &noised, rng),
+            // Noised words hold the proven bounds.
+            Integers::Noised(noised) => (prover.prove_noised(&body.seeds(), &noised, rng), Wraps::default()),
         };
-        Proven { round, result }
+        Proven { round, result, wraps }
     }
 }
 

@@ -9,7 +9,7 @@ use crate::log::{Event, Line};
 use crate::record::{Fact, Flaw};
 use crate::rounds::{self, Round, Rounds};
 
-/// The first may be put down to words that wrapped. The second has words that cannot wrap.
+/// The inquest into the first may examine a row in which honest words wrapped. The second has words that cannot wrap.
 const MOST_LOST_ROUNDS: usize = 2;
 
 /// The kinds of garbage that spoil shares, for which a site may be convicted without having forged an upload.
@@ -59,7 +59,7 @@ fn losses_have_causes(run: &Run, rounds: &Rounds, found: &mut Findings) {
 }
 
 /// An inquest examines one row, so a round that exposes one cheat is not held against the others in it. The count begins
-/// again with each version, since a cheat that stops after one round cannot be told from a wrap.
+/// again with each version, since a cheat that stops after one round can hide behind such a row.
 fn within_two_rounds(run: &Run, rounds: &Rounds, found: &mut Findings) {
     let (mut wrapped, mut lost) = (BTreeSet::new(), BTreeMap::<_, Vec<u64>>::new());
     for line in &run.log.lines {

@@ -39,14 +39,14 @@ fn words_that_differ_from_their_commitments_cost_one_round_and_convict_their_sen
     }
 }
 
-/// Round 1 has no bound on outliers and no plan. The larger model's words can wrap there, so it takes a second round.
+/// Round 1 has no bound on outliers and no plan. The larger model's words can wrap there.
 #[test]
 fn one_corrupted_word_in_the_first_round_is_never_saved() {
-    for (values, rounds) in [(100, 1), (120_000, 2)] {
+    for values in [100, 120_000] {
         let mut alliance = Alliance::with_model(20, "invite = 20\nquorum = 17", zeros(values));
         alliance.plot = Plot::new([CHEAT], Garbage::OneStep, Defence::Bluff);
         alliance.save(1);
-        assert_eq!((alliance.rounds_lost(), alliance.convicted()), (rounds, vec![CHEAT]), "{values} values");
+        assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![CHEAT]), "{values} values");
         assert_clean(&mut alliance);
     }
 }
@@ -58,20 +58,19 @@ fn a_false_size_report_is_blamed_before_any_update_is_opened() {
     assert_eq!(alliance.count(|event| matches!(event, Event::Opened { round: 2 })), 0);
 }
 
-/// The first failure could be an honest wrap, so the round is repeated in words that cannot wrap.
+/// The failure could be an honest wrap, so the round is repeated in wider words as well.
 #[test]
-fn garbage_in_narrow_words_costs_two_rounds_and_convicts_its_sender() {
+fn garbage_in_narrow_words_costs_one_round_and_convicts_its_sender() {
     let mut alliance = Alliance::with_model(12, "invite = 12\nquorum = 5\ncolluders = 1", zeros(120_000));
     alliance.save(3);
     let before = alliance.rounds_lost();
     alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Bluff);
     alliance.save(1);
-    assert_eq!((alliance.rounds_lost() - before, alliance.convicted()), (2, vec![CHEAT]));
+    assert_eq!((alliance.rounds_lost() - before, alliance.convicted()), (1, vec![CHEAT]));
     assert_clean(&mut alliance);
 }
 
 #[test]
-#[should_panic(expected = "known issue: spoiler-passes-for-a-wrap")]
 fn a_site_that_spoils_one_sum_of_narrow_words_is_convicted_or_suspended() {
     let mut alliance = Alliance::with_model(12, "invite = 12\nquorum = 5\ncolluders = 1", zeros(120_000));
     alliance.save(3);
@@ -83,7 +82,7 @@ fn a_site_that_spoils_one_sum_of_narrow_words_is_convicted_or_suspended() {
     assert_eq!(alliance.rounds_lost() - before, 1);
     assert_clean(&mut alliance);
     let named = [alliance.convicted(), alliance.suspended()].concat();
-    assert_eq!(named, [CHEAT], "known issue: spoiler-passes-for-a-wrap");
+    assert_eq!(named, [CHEAT]);
 }
 
 #[test]

@@ -69,18 +69,21 @@ fn a_site_that_is_told_false_opened_masks_signs_only_its_true_edges() {
     assert_eq!(reply, Reply::Edges(answer(ask(&mut alliance, counted[0], |_| ())).edges));
 }
 
-/// Whether it could answer about such a row would tell whether its values fit those words.
+/// Only site 0 has values that do not fit their words. `wraps.rs` has the true questions about such a row.
 #[test]
-fn a_site_gives_no_answer_about_a_row_that_could_have_wrapped() {
+fn a_false_question_about_a_narrow_row_is_refused_whether_or_not_the_values_fit() {
     let mut alliance =
         Alliance::with_model(6, "invite = 6\nquorum = 5\ncolluders = 1", wardround_fixtures::zeros(120_000));
     alliance.save(3);
     alliance.plot = Plot::new([CHEAT], Garbage::OtherReport, Defence::Silence);
     alliance.counts_all = true;
+    alliance.hospitals[0].spikes = crate::wraps::BEYOND_ITS_WORDS;
     alliance.run_until(|alliance| alliance.ledger.can_review());
     alliance.lead();
-    let Replied { reply, no_answer } = ask(&mut alliance, 0, |asked| asked.row = 0).unwrap().remove(0);
-    assert!(matches!((reply, no_answer), (Reply::Edges(_), Some(NoAnswer::NarrowRow))));
+    let replies = [0, 1].map(|site| ask(&mut alliance, site, |asked| asked.row = 0).unwrap().remove(0));
+    for Replied { reply, no_answer } in replies {
+        assert!(matches!((reply, no_answer), (Reply::Edges(_), Some(NoAnswer::FalseOpenedMasks))));
+    }
 }
 
 #[test]

@@ -21,15 +21,20 @@ use crate::audit::Audit;
 /// one lasts twice as long, so the rounds that a silent cheat spoils grow only with the logarithm of the study's length.
 const FIRST_SUSPENSION_VERSIONS: u64 = 16;
 
+/// For how many versions a site sits out if it signs only its edges after a sum that may have wrapped. An honest site does so
+/// if it has rebooted. A cheat that does so gains few rounds, since each wrap keeps the words safe for longer.
+const SUSPENSION_AFTER_WRAP_VERSIONS: u64 = 2;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Inquests {
-    /// The open inquests, by round. A site that owes two a reply is not invited, so there are few for each site.
+    /// The open inquests, by round. A site that owes a reply for two spoiled sums is not invited, and wraps are rare, so there
+    /// are few for each site.
     pub open: BTreeMap<u64, Record>,
     /// Replies ever taken.
     pub findings: usize,
     /// Grows whenever a dispute may have been raised.
     pub disputes: u64,
-    /// How many suspensions each site has sat out to their end.
+    /// How many suspensions for spoiled sums each site has sat out to their end.
     served: BTreeMap<Name, u32>,
 }
 
@@ -49,9 +54,15 @@ impl Inquests {
         self.open.values().flat_map(Record::debtors)
     }
 
-    /// The debtors that the round after `last_round` would be the first to go without.
+    /// The same, for the sums that no wrap can explain.
+    pub fn debtors_for_spoiled_sums(&self) -> impl Iterator<Item = &Name> {
+        self.open.values().filter(|record| !record.may_have_wrapped).flat_map(Record::debtors)
+    }
+
+    /// The debtors that the round after `last_round` would be the first to go without, and that may yet reply.
     pub fn newly_overdue(&self, last_round: u64) -> impl Iterator<Item = &Name> {
-        self.open.get(&last_round).into_iter().flat_map(Record::debtors)
+        let record = self.open.get(&last_round).into_iter();
+        record.flat_map(|record| record.debtors().filter(|site| !record.has_lost_update(site)))
     }
 
     /// The sites whose answers rest on an edge that its other end has not confirmed, once for each inquest.
@@ -65,7 +76,11 @@ impl Inquests {
                 .last_suspension()
                 .is_none_or(|since| version.saturating_sub(since) < FIRST_SUSPENSION_VERSIONS)
         };
-        self.open.values().filter(is_recent).flat_map(Record::unconfirmed)
+        self.open
+            .values()
+            .filter(|record| !record.may_have_wrapped)
+            .filter(is_recent)
+            .flat_map(Record::unconfirmed)
     }
 
     /// Lets go of the sites that are shut out or have sat out for long enough, and closes the inquests to which nothing is
@@ -75,16 +90,24 @@ impl Inquests {
             record.dismiss_shut_out_sites(roster);
             for (site, since) in record.suspensions() {
                 let served = self.served.get(&site).copied().unwrap_or(0);
-                if version.saturating_sub(since) >= FIRST_SUSPENSION_VERSIONS << served.min(32) {
+                let versions = if record.has_lost_update(&site) {
+                    SUSPENSION_AFTER_WRAP_VERSIONS
+                } else if record.may_have_wrapped {
+                    FIRST_SUSPENSION_VERSIONS
+                } else {
+                    FIRST_SUSPENSION_VERSIONS << served.min(32)
+                };
+                if version.saturating_sub(since) >= versions {
                     record.dismiss(&site);
-                    self.served.insert(site.clone(), served + 1);
+                    self.served.insert(site.clone(), served + u32::from(!record.may_have_wrapped));
                     audit.record(Event::Excused { round, site });
                 }
             }
             self.disputes += u64::from(record.settle(audit));
             let is_awaited = record.debtors().next().is_some();
             if !is_awaited {
-                audit.record(Event::InquestClosed { round, node_at_fault: record.has_all_its_sites() });
+                let node_at_fault = record.has_all_its_sites() && !record.may_have_wrapped;
+                audit.record(Event::InquestClosed { round, node_at_fault });
             }
             is_awaited
         });

@@ -18,6 +18,8 @@ use crate::{Inquiry, Roster, Round};
 pub(crate) struct Record {
     pub question: Question,
     pub layout: Layout,
+    /// Whether honest sites and nodes could have made the bad row. True answers then blame no node, and nobody gets a strike.
+    pub may_have_wrapped: bool,
     /// The round's cohort and committee, without the encrypted shares.
     pub dealt: Dealt,
     pub seal: Arc<SealSummary>,
@@ -48,7 +50,11 @@ pub(crate) struct Respondent {
 
 impl Record {
     /// `None` unless the round's seal was endorsed, and the inquiry fits the uploads that it counts.
-    pub fn new(round: Round, Inquiry { layout, row, sites, .. }: Inquiry) -> Option<Self> {
+    pub fn new(
+        round: Round,
+        Inquiry { layout, row, sites, .. }: Inquiry,
+        may_have_wrapped: bool,
+    ) -> Option<Self> {
         let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
         let (mut dealt, seal, uploads) = (sealed.intake.dealt, sealed.seal.summary(), sealed.intake.accepted);
         (dealt.share_places, dealt.share_files) = Default::default();
@@ -57,12 +63,15 @@ impl Record {
         if !seal.counted.indices_where(|&counted| counted).eq(sites.keys().copied()) {
             return None;
         }
-        let mut respondents = BTreeMap::new();
+        let (asked, degree) = (question.in_layout(&layout)?, dealt.context.ring.degree() as usize);
+        let (mut respondents, mut longest_proof) = (BTreeMap::new(), 0);
         for (ring_index, (limits, opened)) in sites {
             let signed = &uploads.get(dealt.cohort.members[ring_index].site())?.trailer().body;
-            if Statement::new(&layout, limits.clone()).ok()?.digest() != *signed.statement.as_bytes() {
+            let statement = Statement::new(&layout, limits.clone()).ok()?;
+            if statement.digest() != *signed.statement.as_bytes() {
                 return None;
             }
+            longest_proof = longest_proof.max(asked.answer_bytes(&statement, degree));
             let respondent = Respondent {
                 limits,
                 opened,
@@ -75,11 +84,11 @@ impl Record {
             };
             respondents.insert(ring_index, respondent);
         }
-        let degree = dealt.context.ring.degree() as usize;
         Some(Self {
-            answer_allowance: answer_allowance(&question.in_layout(&layout)?, &layout, degree),
+            answer_allowance: longest_proof + answer_allowance(&asked, &layout, degree),
             question,
             layout,
+            may_have_wrapped,
             dealt,
             seal: Arc::new(seal),
             endorsement,
@@ -138,6 +147,16 @@ impl Record {
     pub fn debtors(&self) -> impl Iterator<Item = &Name> {
         let debtors = self.respondents.iter().filter(|(_, respondent)| respondent.owes);
         debtors.map(|(&ring_index, _)| self.member(ring_index).site())
+    }
+
+    /// Whether the sum may have wrapped, and the site has done all that it could if it has rebooted since.
+    pub fn has_lost_update(&self, site: &Name) -> bool {
+        self.may_have_wrapped
+            && self.respondent(site).is_some_and(|(ring_index, it)| {
+                it.edges.is_some()
+                    && !it.has_answered
+                    && !self.differences.as_flattened().contains(&ring_index)
+            })
     }
 
     /// The sites that have answered, but could be hiding an error in an edge.
@@ -236,7 +255,7 @@ impl Record {
     }
 }
 
-/// A bound on the parts of an answer that grow with the model or the cohort.
+/// A bound on the parts of an answer that grow with the model or the cohort, but for its proof.
 fn answer_allowance(question: &wardround_proofs::Question, layout: &Layout, neighbours: usize) -> usize {
     /// A word takes at most 10 bytes in the answer, and under 9 in the slice.
     const WORD_BYTES: usize = 19;
@@ -247,6 +266,5 @@ fn answer_allowance(question: &wardround_proofs::Question, layout: &Layout, neig
     WORD_BYTES * question.row().len
         + ROW_BYTES * layout.row_count()
         + EDGE_BYTES * neighbours
-        + question.answer_bytes(neighbours)
         + codec::encode(layout).len()
 }

@@ -22,9 +22,9 @@ impl Study {
         self.inquests.debtors().collect()
     }
 
-    /// For each site, how many inquests it owes a reply.
+    /// For each site, how many inquests it owes a reply, without those into sums that may have wrapped.
     pub(crate) fn debts(&self) -> BTreeMap<&Name, u32> {
-        counts(self.inquests.debtors())
+        counts(self.inquests.debtors_for_spoiled_sums())
     }
 
     /// For each site, in how many recent inquests its answer rests on an edge that the other end has not confirmed.
@@ -52,8 +52,16 @@ impl Study {
     }
 
     /// `round` has just ended.
-    pub(crate) fn open_inquest(&mut self, round: Round, inquiry: Inquiry, audit: &mut Audit) {
-        let Some(record) = Record::new(round, inquiry).filter(|_| !self.finished) else { return };
+    pub(crate) fn open_inquest(
+        &mut self,
+        round: Round,
+        inquiry: Inquiry,
+        may_have_wrapped: bool,
+        audit: &mut Audit,
+    ) {
+        let Some(record) = Record::new(round, inquiry, may_have_wrapped).filter(|_| !self.finished) else {
+            return;
+        };
         audit.record(Event::InquestOpened { round: record.question.round, row: record.question.row });
         self.inquests.open.insert(record.question.round, record);
     }

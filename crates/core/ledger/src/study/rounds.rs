@@ -101,12 +101,12 @@ impl Study {
             {
                 Outcome::NoOp
             }
-            Decision::Repeat { cause, next, .. } => {
+            Decision::Repeat { cause, next, inquiry, .. } => {
                 shared.audit.record(Event::Recalibrated { round: number, cause });
                 self.encoding_record.note_repeated(number, cause);
                 self.forecast = next;
                 self.attempts.held_by_bound += u32::from(cause == RepeatCause::BoundsFixed);
-                self.abort(number, AbortReason::Recalibrate, shared)
+                self.abort_with(number, AbortReason::Recalibrate, inquiry, shared)
             }
             Decision::Investigate(inquiry) => {
                 self.abort_with(number, AbortReason::Garbage, Some(inquiry), shared)
@@ -214,7 +214,7 @@ impl Study {
         }
         self.note_abort(&ended, why, shared.audit);
         if let Some(inquiry) = inquiry {
-            self.open_inquest(ended, inquiry, shared.audit);
+            self.open_inquest(ended, inquiry, why == AbortReason::Recalibrate, shared.audit);
         }
         self.after_round(shared)
     }

@@ -31,7 +31,7 @@ impl Study {
         roster: &'a Roster,
         now: Time,
     ) -> impl Iterator<Item = (&'a Name, &'a Enrolment, Standing)> {
-        let (debts, strikes) = (self.debts(), self.strikes());
+        let (suspended, debts, strikes) = (self.suspended(), self.debts(), self.strikes());
         let implicated: BTreeSet<_> = self.implicated().collect();
         let own = roster.standings(now).filter(|(name, ..)| self.charter.body.members.has_site(name));
         own.map(move |(name, site, on_roster)| {
@@ -39,7 +39,7 @@ impl Study {
                 on_roster
             } else if debts.get(name).is_some_and(|&count| count > 1) {
                 Standing::Suspect
-            } else if debts.contains_key(name) {
+            } else if suspended.contains(name) {
                 Standing::Suspended
             } else if strikes.get(name).is_some_and(|&count| count >= STRIKES_TO_BENCH) {
                 Standing::BenchedForStrikes

@@ -160,7 +160,11 @@ fn a_sum_that_wrapped_or_was_too_coarse_counts_as_opened_and_is_repeated_with_no
             matches!(rig.conclude(), Decision::Repeat { after: Pass::Updates, cause: it, .. } if it == cause)
         );
         assert!(rig.events.contains(&Event::Recalibrated { round: 2, cause }));
-        assert_eq!(*rig.last_event(), Event::Aborted { round: 2, reason: AbortReason::Recalibrate });
+        assert!(rig.events.contains(&Event::Aborted { round: 2, reason: AbortReason::Recalibrate }));
+        let asked = if cause == RepeatCause::Wrapped { QUORUM } else { 0 };
+        assert_eq!(rig.ledger.suspended().len(), asked);
+        (0..asked).for_each(|site| rig.answer(site));
+        assert_eq!(rig.events.contains(&Event::InquestClosed { round: 2, node_at_fault: false }), asked > 0);
         assert!(rig.ledger.suspended().is_empty());
 
         let before = rig.ledger.clone();
@@ -178,11 +182,14 @@ fn words_that_hide_behind_a_wrap_are_blamed_in_the_second_round() {
         rig.play_until(Stage::Upload);
         let boosted = rig.send_upload(0, |integers| integers[..100].iter_mut().for_each(|it| *it *= 3));
         seal_beside(&mut rig, boosted);
-        rig.conclude()
+        let ending = rig.conclude();
+        // As if the first inquest had examined another row, in which honest words wrapped.
+        (0..QUORUM).for_each(|site| rig.answer(site));
+        ending
     });
     assert!(matches!(
         endings,
-        [Decision::Repeat { cause: RepeatCause::Wrapped, .. }, Decision::Investigate(_)]
+        [Decision::Repeat { cause: RepeatCause::Wrapped, inquiry: Some(_), .. }, Decision::Investigate(_)]
     ));
     assert_eq!(rig.version(), 1);
 }

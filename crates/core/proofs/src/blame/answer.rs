@@ -2,7 +2,7 @@
 //!
 //! Over the integers, the words less the masks and the values are `2^k` times some small carries. Anyone can form a
 //! commitment `K` to those from the site's edges, and the site proves that their norm is small. Any other difference,
-//! divided by `2^k` in the field, is huge.
+//! divided by `2^k` in the field, is huge. That holds whether or not the values fit their words, so every row can be asked about.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +19,7 @@ use crate::layout::Row;
 use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Claim, Shape, Witness};
 use crate::seeds::{Seeds, derived};
-use crate::statement::Statement;
+use crate::statement::{MAX_LIMIT, Statement};
 use crate::transcript::{Reader, Writer};
 
 /// The public facts about one site's row. An answer begins with their digest, so it is evidence about no others.
@@ -47,9 +47,9 @@ pub struct Answer {
 /// Why a site does not answer. A false answer would convict it, while silence only suspends it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NoAnswer {
-    /// Whether the site could answer would tell whether its values fit those words.
-    #[error("the coordinator asks about a row whose words are too narrow for blame; tell the alliance")]
-    NarrowRow,
+    /// It could answer if its values fit their words, but that would tell the coordinator that they do.
+    #[error("the agent has restarted since that round, and no longer has the update that this answer needs")]
+    UpdateLost,
     #[error("the coordinator's account of the opened masks is false; tell the alliance")]
     FalseOpenedMasks,
     #[error("the site no longer has the seeds, words or commitments of that round")]
@@ -65,15 +65,25 @@ pub struct Judged {
 }
 
 impl Question {
-    /// For a site, which needs its seeds and its upload but not its update. It checks its own answer before returning it.
+    /// For a site. It checks its own answer before returning it.
+    ///
+    /// `wraps` has the [wraps](Row::wraps) of the site's values in this row. Without them, it answers only if its public bound fits
+    /// the words.
     pub fn answer(
         &self,
         case: &Case,
         seeds: &Seeds,
+        wraps: Option<&[i64]>,
         mask_words: MaskWords,
         rng: &mut dyn CryptoRng,
     ) -> Result<Answer, NoAnswer> {
-        let answer = self.unchecked_answer(case, seeds, mask_words, rng)?;
+        let wraps = match wraps {
+            Some(wraps) => wraps,
+            None if !self.fits(case) => return Err(NoAnswer::OtherUpload),
+            None if self.row.holds(case.statement.weighted_bound(&self.row)) => &[],
+            None => return Err(NoAnswer::UpdateLost),
+        };
+        let answer = self.unchecked_answer(case, seeds, wraps, mask_words, rng)?;
         match self.judge(case, &answer.bytes) {
             Ok(judged) if judged.edges() == Some(&answer.edges) => Ok(answer),
             _ => Err(NoAnswer::WordsDiffer),
@@ -89,9 +99,9 @@ impl Question {
         Ok(Judged { edges: self.proven_edges(case, known, answer) })
     }
 
-    /// The exact length of the answer of a site with so many counted neighbours.
-    pub fn answer_bytes(&self, counted_neighbours: usize) -> usize {
-        ITEM_BYTES * (1 + counted_neighbours) + self.shape(counted_neighbours).proof_bytes()
+    /// The exact length of the answer of a site with this statement and so many counted neighbours.
+    pub fn answer_bytes(&self, statement: &Statement, counted_neighbours: usize) -> usize {
+        ITEM_BYTES * (1 + counted_neighbours) + self.shape(statement, counted_neighbours).proof_bytes()
     }
 
     /// What every answer about these facts begins with.
@@ -115,14 +125,12 @@ impl Question {
         &self,
         case: &Case,
         seeds: &Seeds,
+        wraps: &[i64],
         mask_words: MaskWords,
         rng: &mut dyn CryptoRng,
     ) -> Result<Answer, NoAnswer> {
         if !self.fits(case) || seeds.ring_index != case.ring_index {
             return Err(NoAnswer::OtherUpload);
-        }
-        if !self.row.holds(case.statement.weighted_bound(&self.row)) {
-            return Err(NoAnswer::NarrowRow);
         }
         let (engine, neighbours) = (Engine::fastest(), case.counted_neighbours);
         let opened = seeds.without_pairs(|other| neighbours.contains(other));
@@ -141,24 +149,26 @@ impl Question {
             rests.iter_mut().zip(words.iter()).for_each(|(rest, &word)| *rest -= sign * i128::from(word));
             blinding -= edge_blinding;
         }
-        // The site's value fits its word, so it is what rounding to a multiple of 2^k takes off.
+        // Rounding to a multiple of 2^k takes off as much of the site's value as fits its word, and leaves its wraps.
         let bits = self.row.word_bits;
-        let carries = Zeroizing::new(Vec::from_iter(
+        let mut carries = Zeroizing::new(Vec::from_iter(
             rests.iter().map(|rest| ((rest + (1 << (bits - 1))) >> bits) as i64),
         ));
-        let squares: u128 = carries.iter().map(|carry| u128::from(carry.unsigned_abs()).pow(2)).sum();
+        carries.iter_mut().zip(wraps).for_each(|(carry, &wraps)| *carry = carry.saturating_sub(wraps));
+        let mut squares = carries.iter().map(|carry| u128::from(carry.unsigned_abs()).pow(2));
+        let unused = squares.try_fold(self.limit(case.statement, neighbours.len()), u128::checked_sub);
         let witness = Witness {
             rows: &[Row { first_value: 0, weight: 1, ..self.row }],
             values: &*carries,
             bounds: &[],
             blindings: &[blinding * inverse_power_of_two(bits)],
-            unused: self.limit(neighbours.len()) - squares,
+            unused: unused.ok_or(NoAnswer::WordsDiffer)?,
             limit_blinding: Scalar::ZERO,
         };
 
         let mut bytes = Vec::from_iter(self.digest(case).into_iter().chain(edges.iter().flatten().copied()));
         let mut writer = Writer::new(Label::CarryProof.hasher(&[&bytes]));
-        let prepared = norm::Prepared::new(engine, self.shape(neighbours.len()), rng);
+        let prepared = norm::Prepared::new(engine, self.shape(case.statement, neighbours.len()), rng);
         prepared.prove(&mut writer, &witness, rng).expect("a vector never stops");
         bytes.extend(writer.finish());
         Ok(Answer { bytes, edges })
@@ -174,11 +184,12 @@ impl Question {
         let claim = Claim {
             rows: &[(known - hidden) * inverse_power_of_two(self.row.word_bits)],
             weights: &[1],
-            limit: Point::mul_base(&self.limit(neighbours.len()).into()),
+            limit: Point::mul_base(&self.limit(case.statement, neighbours.len()).into()),
         };
         let (mut reader, mut equations) =
             (Reader::new(Label::CarryProof.hasher(&[head]), proof), Equations::new(&[answer]));
-        norm::verify(&self.shape(neighbours.len()), &claim, &mut reader, &mut equations).ok()?;
+        norm::verify(&self.shape(case.statement, neighbours.len()), &claim, &mut reader, &mut equations)
+            .ok()?;
         reader.finish().ok()?;
         Equations::all_hold([&equations]).then(|| encoded.as_chunks().0.to_vec())
     }
@@ -207,13 +218,17 @@ impl Question {
         all.skip(self.row.index).step_by(self.layout.row_count()).flatten().copied().collect()
     }
 
-    fn limit(&self, neighbours: usize) -> u128 {
-        self.row.len as u128 * (neighbours as u128 + 2).pow(2)
+    /// The masks and the word add at most `(neighbours + 2) / 2` to each carry. The values add a vector whose norm is at most
+    /// `wraps`, or is below a half if that is 0. It follows from the public bound, so it tells nothing of the site's class.
+    fn limit(&self, statement: &Statement, neighbours: usize) -> u128 {
+        let wraps =
+            (statement.weighted_bound(&self.row) / u128::from(self.row.weight)) >> (self.row.word_bits - 1);
+        (self.row.len as u128 * (neighbours as u128 + 2).pow(2) + 2 * wraps.pow(2)).min(MAX_LIMIT)
     }
 
     /// The blinding base is `J`, so a false row blinding, which leaves a multiple of `H` in `K`, cannot be hidden.
-    fn shape(&self, neighbours: usize) -> Shape {
-        Shape::new(Blinder::J, self.layout.columns(), 1, self.limit(neighbours))
+    fn shape(&self, statement: &Statement, neighbours: usize) -> Shape {
+        Shape::new(Blinder::J, self.layout.columns(), 1, self.limit(statement, neighbours))
     }
 }
 

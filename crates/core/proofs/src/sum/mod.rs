@@ -46,7 +46,7 @@ pub enum AddError {
 pub enum SumError {
     /// The proven bounds let this row overflow its words, so nobody need be at fault.
     #[error(
-        "row {row} of the sum does not open its commitments, and may have wrapped; repeat the round in wider words"
+        "row {row} of the sum does not open its commitments, and may have wrapped; hold an inquest, and repeat the round in wider words"
     )]
     MayHaveWrapped { row: usize },
     /// No wrap can explain it, so a site or a node is at fault.

@@ -8,11 +8,14 @@ use wardround_legacy::audit as old;
 use super::flaw::{Flaw, ensure};
 
 const LEAST_SUSPENSION_VERSIONS: u64 = 16;
+const LEAST_SUSPENSION_AFTER_WRAP_VERSIONS: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Inquests {
     /// The round that ended last, with its counted sites, if its sum was spoiled and no round has begun since.
     pub just_spoiled: Option<(u64, BTreeSet<Name>)>,
+    /// The last round that was repeated because its sum may have wrapped. That counts as spoiled too.
+    pub last_wrapped: Option<u64>,
     open: BTreeMap<u64, Inquest>,
     /// The sites that owed an earlier release's inquest into sabotage an answer. The migration must excuse each of them.
     inherited_suspects: BTreeSet<Name>,
@@ -22,6 +25,7 @@ struct Inquest {
     sites: BTreeMap<Name, Part>,
     /// Whether a site was shut out or excused, so that its upload may be what spoiled the sum.
     lacks_a_site: bool,
+    may_have_wrapped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,7 +42,9 @@ impl Inquests {
         let (_, counted) =
             self.just_spoiled.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
         let sites = (&counted - convicted).into_iter().map(|site| (site, Part::Asked)).collect();
-        self.open.insert(round, Inquest { sites, lacks_a_site: !counted.is_disjoint(convicted) });
+        let (lacks_a_site, may_have_wrapped) =
+            (!counted.is_disjoint(convicted), self.last_wrapped == Some(round));
+        self.open.insert(round, Inquest { sites, lacks_a_site, may_have_wrapped });
         Ok(())
     }
 
@@ -60,17 +66,23 @@ impl Inquests {
             return Ok(());
         }
         let part = *self.part(round, site.clone())?;
-        let has_served = matches!(part, Part::Suspended(since) if step >= since + LEAST_SUSPENSION_VERSIONS);
+        let least = match self.open[&round].may_have_wrapped {
+            true => LEAST_SUSPENSION_AFTER_WRAP_VERSIONS,
+            false => LEAST_SUSPENSION_VERSIONS,
+        };
+        let has_served = matches!(part, Part::Suspended(since) if step >= since + least);
         ensure(has_served, Flaw::ExcusedEarly(site.clone()))?;
         self.open.get_mut(&round).into_iter().for_each(|inquest| inquest.dismiss(&site));
         Ok(())
     }
 
     pub fn close(&mut self, round: u64, node_at_fault: bool) -> Result<(), Flaw> {
-        let Inquest { sites, lacks_a_site } = self.open.remove(&round).ok_or(Flaw::InquestNotOpen(round))?;
+        let Inquest { sites, lacks_a_site, may_have_wrapped } =
+            self.open.remove(&round).ok_or(Flaw::InquestNotOpen(round))?;
         if let Some((site, _)) = sites.into_iter().find(|&(_, part)| part != Part::Answered) {
             return Err(Flaw::StillOwes(site));
         }
+        ensure(!(node_at_fault && may_have_wrapped), Flaw::NodeBlamedForWrap(round))?;
         ensure(!(node_at_fault && lacks_a_site), Flaw::NodeBlamedUnheard(round))
     }
 
@@ -81,9 +93,10 @@ impl Inquests {
     }
 
     /// A site that one inquest has suspended may be invited, because the study may not be able to do without it.
+    /// Inquests into sums that may have wrapped do not count.
     pub fn may_invite(&self, site: &Name) -> Result<(), Flaw> {
         let owes = |inquest: &&Inquest| inquest.sites.get(site).is_some_and(|&part| part != Part::Answered);
-        let debts = self.open.values().filter(owes).count();
+        let debts = self.open.values().filter(|inquest| !inquest.may_have_wrapped).filter(owes).count();
         ensure(debts < 2 && !self.inherited_suspects.contains(site), Flaw::StillOwes(site.clone()))
     }
 

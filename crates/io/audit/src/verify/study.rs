@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed};
 use wardround_legacy::audit as old;
+use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
     AbortReason, CapPermit, Charter, Conviction, Event, Line, PrivacySpent, Restoration, RetryWaiver,
@@ -153,10 +154,13 @@ impl Study {
                 tally.counted += self.close_round();
                 ensure(epsilon_spent == self.epsilon_spent(), Flaw::WrongEpsilon)?;
             }
-            Event::Recalibrated { round, .. } => self.round(round)?.abort(AbortReason::Recalibrate)?,
+            Event::Recalibrated { round, cause } => {
+                self.round(round)?.abort(AbortReason::Recalibrate)?;
+                self.inquests.last_wrapped = (cause == RepeatCause::Wrapped).then_some(round);
+            }
             Event::Aborted { round, reason } => {
                 self.round(round)?.abort(reason)?;
-                if reason == AbortReason::Garbage {
+                if reason == AbortReason::Garbage || self.inquests.last_wrapped == Some(round) {
                     self.inquests.just_spoiled = Some((round, self.round(round)?.respondents()));
                 }
                 tally.aborted += 1;

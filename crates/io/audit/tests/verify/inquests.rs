@@ -2,6 +2,7 @@
 
 use wardround_audit::Flaw;
 use wardround_identity::{Digest, Membership};
+use wardround_plan::RepeatCause;
 use wardround_protocol::{AbortReason, AllianceEvent, Conviction, Dealing, Event, Offence, binding};
 use wardround_secagg::Secrets;
 
@@ -92,6 +93,20 @@ fn an_inquest_follows_a_spoiled_sum_and_hears_only_the_counted() {
     for reason in [None, Some(AbortReason::Recalibrate), Some(AbortReason::RejectedByValidation)] {
         assert_eq!(Case::new().ending(reason).then([opened(2)]).flaw(), Some(Flaw::GroundlessInquest(2)));
     }
+}
+
+#[test]
+fn an_inquest_may_follow_a_wrap_and_then_blames_no_node() {
+    let flaw = |cause, node_at_fault| {
+        let mut case = Case::new().ending(Some(AbortReason::Recalibrate));
+        *case.story.event("2 save") = Event::Recalibrated { round: 2, cause };
+        let answers = ["a", "b", "c"].map(|site| Event::Answered { round: 2, site: name(site) });
+        let ending = [Event::Aborted { round: 2, reason: AbortReason::Recalibrate }, opened(2)];
+        case.then(ending).then(answers).then([Event::InquestClosed { round: 2, node_at_fault }]).flaw()
+    };
+    assert_eq!(flaw(RepeatCause::Wrapped, false), None);
+    assert_eq!(flaw(RepeatCause::Wrapped, true), Some(Flaw::NodeBlamedForWrap(2)));
+    assert_eq!(flaw(RepeatCause::TooCoarse, false), Some(Flaw::GroundlessInquest(2)));
 }
 
 #[test]
