@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use wardround_encoding::{Clipped, Contribution, Encoding, MARK_WIDTH, Measured, UpdateError};
+use wardround_encoding::{Clipped, Contribution, Encoding, MARK_WIDTH, Measured, UpdateError, Upload};
 use wardround_identity::{Digest, Name};
 use wardround_model::{Model, Reporter, Trained, Update};
 use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
@@ -113,7 +113,7 @@ impl MaskJob {
             Work::Planned { update, reporter, mark_key } => {
                 let metrics = metric_row(&reporter.words(update.trained.evaluation.as_ref()));
                 let (encoding, contribution) = update.under(&body.format);
-                let masked = encoding.encode(contribution).map(|upload| {
+                let masked = encoding.encode(contribution).and_then(Upload::if_wanted).map(|upload| {
                     let words = body.words(&upload, &upload.marks(&mark_key), &metrics);
                     (words, upload.clipped(), upload.into_measured())
                 });
@@ -171,6 +171,7 @@ impl Masked {
             Err(UpdateError::NotFinite { .. } | UpdateError::BeyondLimit { .. }) => {
                 Err(WithdrawalCause::OutOfRange)
             }
+            Err(UpdateError::NoChange) => Err(WithdrawalCause::NoChange),
             Err(_) => Err(WithdrawalCause::WrongShape),
         }
     }

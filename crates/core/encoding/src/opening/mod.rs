@@ -95,6 +95,9 @@ impl Encoding {
         if is_lopsided(weights.iter().copied()) {
             return Some(Exposure::OneSiteOutweighs);
         }
+        if self.plan.is_for_movers_only {
+            return None;
+        }
         // A sum of zeros shows nothing.
         let other_movers = movers.checked_sub(1)?;
         // Nobody knows which sites moved. At worst they are the heaviest one and the lightest ones.
