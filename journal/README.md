@@ -309,6 +309,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Colluding sites could stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [A patched agent could hide poison in its noise](bug-poison-in-noise.md)
 - [A study whose newest version had no sound copy waited, and `status` did not say why](bug-lost-model-unexplained.md)
+- [A start with most volumes unmounted can give up saved versions](bug-unmounted-volumes.md)
 
 ## Bugs that are open
 
@@ -341,7 +342,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
-- [A start with most volumes unmounted can give up saved versions](bug-unmounted-volumes.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update on a grid of its own](bug-values-show-in-sum.md)

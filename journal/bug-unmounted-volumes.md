@@ -1,6 +1,6 @@
 # A start with most volumes unmounted can give up saved versions
 
-**This bug is fixed for nodes that can write to their kits, and open for the others.** Release 0.3.0 has it for all.
+**This bug is fixed.** Release 0.3.0 has it.
 
 **How it shows.** [An independent review](attacking-the-migration.md) found it. Two of three replicas start while their volumes are not mounted, so their data folders are empty. The cluster starts from the third disk, which may lag, and so gives up the versions that only the other two have.
 When the volumes are put back, a node stops if its snapshot holds a given-up entry and the new history's snapshot is not beyond its own. [The start can then be undone](../docs/runbook.md#a-forced-start-gave-entries-up).
@@ -15,9 +15,15 @@ So two empty folders still follow a survivor that has everything, as the runbook
 - The term is compared first. An index alone would let a deposed leader's uncommitted tail pass, and would let an old kit block the history after a forced start.
 - Peers hear only the milestone with which a node started. A current one could be ahead of the position in the same answer, and would hold up a restart under load.
 
-**What is left.** A node with a read-only kit has nowhere to keep the note, and warns of that. A power cut can take back the last second of it, which matters only if the survivor lacks nothing older.
+**The second fix: kits that cannot know.** The first fix took a missing note for consent, so read-only kits still lost versions. So did a kit that is copied afresh from a secret store at each start, and a power cut could take back a note's last second.
+The burden is now reversed. A majority with empty folders starts only if each of its notes is *exact*: it is of this cluster, the kit can be written, and the machine has not rebooted since it was written. Otherwise the nodes wait, and `status` says why.
 
-**What to do with read-only kits.** Have the service manager start a node only once its volume is mounted, as systemd's `RequiresMountsFor=` does, or make the bare mount point unwritable for the node.
+- The operator's consent is a file `accept-loss` in the data folder, which the node deletes when it starts. An option could be left in a service file, and deleting a note is impossible in a read-only kit.
+- One unsure kit holds up the whole emptied majority. It may have been the leader's, and only the leader is sure to have noted an entry before it was answered.
+- A restored or migrated log now has term 0, which no leader has. Nothing can have been confirmed on it, so a restore needs no new step, even with read-only kits.
+- The shipped unit has `RequiresMountsFor=`. In `compose.yaml` the kit is on the data's volume, so a node without that volume does not start at all.
+
+A writable kit whose note is replaced by an older one of the same boot still passes for exact. The operator's guide says to leave the file out of copies.
 
 **What we have considered.** None of these was built. The third was begun, until we saw that the frozen check of the promises wipes two disks beside a current one and expects no operator.
 
@@ -25,10 +31,11 @@ So two empty folders still follow a survivor that has everything, as the runbook
 |---|---|
 | The kit notes that its node once had a log, or on which file system | That is just as true of a node whose disk is lost for good. |
 | A returning node stops whenever its log has entries that a later history lacks | After a truthful `--trust-disk`, such entries may never have been committed, and that replica must rejoin as it is. The cluster would also have gone on from the older version by then. |
-| Empty folders on a majority wait for an option, which says that the disks are lost | This would fix it. But it changes the documented steps for lost disks, so scripts that follow them would wait for good. |
+| Empty folders on a majority wait for an option, which says that the disks are lost | This would fix it. But it changes the documented steps for lost disks, so scripts that follow them would wait for good. The second fix asks for this only where a kit cannot know. |
 
-**The test.** [`test_unmounted_volumes.py`](../python/tests/test_unmounted_volumes.py) has the fixed case, the way to give versions up, and the expected failure with kits that cannot be written. The earlier test waited for the cluster to start from the third disk, so it became that expected failure.
+**The test.** [`test_unmounted_volumes.py`](../python/tests/test_unmounted_volumes.py) has the wait and the way to give versions up, each with kits that can and cannot be written, and a restore. The unit tests in `milestone.rs` have the reboot and the fresh copy.
 
-**Changed tests.** Four tests give entries up on purpose: two in `test_damaged_logs.py`, the `lagging_disk` case in `test_same_model.py`, and `models_and_audit_lines_that_the_cluster_has_forgotten_are_set_aside`. The milestones now stopped them, so each first deletes those files, as the runbook says. Their assertions are unchanged.
+**Changed tests.** Four tests give entries up on purpose: two in `test_damaged_logs.py`, the `lagging_disk` case in `test_same_model.py`, and `models_and_audit_lines_that_the_cluster_has_forgotten_are_set_aside`. The milestones now stopped them, so each first takes the runbook's step, which was to delete those files and is now to write `accept-loss`. So does `test_lost_newest_version.py`. Their assertions are unchanged.
+The expected failure for read-only kits waited for the cluster to start from the third disk. It now demands that it does not, and still that version 2 survives.
 
 The planted bug `RemovedNodeVotes` no longer forked the log, since the milestones stopped the removed founders too. It now switches them off, as the planted bugs of growth do.

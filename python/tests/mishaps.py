@@ -99,10 +99,11 @@ class Mishaps(Alliance):
         for seen in (self.folder / kit).glob("seen-*"):
             seen.unlink()
 
-    def delete_milestones(self) -> None:
-        """The runbook's step that lets a cluster go on from logs which lack something."""
-        for path in self.folder.glob("node-*/milestone.json"):
-            path.unlink()
+    def accept_loss(self, *nodes: int) -> None:
+        """The runbook's step that lets a cluster go on from logs which may lack something."""
+        for node in nodes:
+            (self.folder / f"data-{node}").mkdir(mode=0o700, exist_ok=True)
+            (self.folder / f"data-{node}/accept-loss").touch()
 
     def restore(self) -> None:
         """Loses every node, and follows "Restore" in `docs/operations.md` as far as starting the new ones."""

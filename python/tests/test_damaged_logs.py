@@ -196,7 +196,7 @@ def test_a_start_without_two_volumes_is_undone_as_the_stopped_nodes_advise(misha
     mishaps.end(*NAMES)
     for node in 1, 2:
         (mishaps.folder / f"data-{node}").rename(mishaps.folder / f"volume-{node}")
-    mishaps.delete_milestones()
+    mishaps.accept_loss(1, 2)
     mishaps.start_nodes()
     mishaps.operate("cluster wait")
     mishaps.lose(1, 2)
@@ -270,11 +270,11 @@ def give_up_a_study(mishaps: Mishaps, forced_by: str) -> None:
     mishaps.copy("data-1", "given-up")
 
     mishaps.lose(1, 2)
-    mishaps.delete_milestones()
     mishaps.copy("old-operator", "operator")
     trusts = forced_by == "trusting an old disk"
     if trusts:
         mishaps.copy("old-data-2", "data-2")
+    mishaps.accept_loss(1, 2)
     for node in NODES:
         mishaps.start_node(node, "--trust-disk" if trusts and node == 2 else "")
     mishaps.operate("cluster wait")

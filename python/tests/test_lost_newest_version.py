@@ -45,7 +45,7 @@ def test_status_names_a_version_that_the_lone_survivor_never_fetched(mishaps):
     mishaps.lose(1, 2)
     mishaps.end("node-3")
     copy.unlink()
-    mishaps.delete_milestones()
+    mishaps.accept_loss(1, 2)
     mishaps.start_nodes()
     found = within(60, lambda: (waiting(mishaps) or {}).get("lost"))
     assert found == [{"study": "test", "version": 1, "is_optimizer_state": False, "hash": file}]

@@ -133,7 +133,7 @@ def test_the_sites_still_refuse_a_model_whose_opened_sum_was_lost_with_the_clust
         scripted.attempt(START, check=True)
     elif way_back == "lagging_disk":
         scripted.lose(1, 2)
-        scripted.delete_milestones()
+        scripted.accept_loss(1, 2)
         scripted.forget_versions("operator")
         for node in NODES:
             scripted.start_node(node, "--trust-disk" if node == 3 else "")

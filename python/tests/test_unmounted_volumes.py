@@ -1,8 +1,9 @@
 """Two of three replicas start on empty folders, while the third disk lags by a version."""
 
+import pytest
+
 from alliance import NODES, SITES
 from cluster import wait_for
-from known_issue import known_issue, promise
 from mishaps import hashes
 from test_disks import who_waits
 
@@ -15,21 +16,41 @@ def test_a_saved_version_outlasts_a_start_without_two_volumes(mishaps):
     assert 2 in versions_with_the_volumes_back(mishaps)
 
 
-def test_an_operator_can_give_up_what_only_the_lost_disks_had(mishaps):
+@pytest.mark.parametrize("kits", ["writable", "unwritable"])
+def test_an_operator_can_give_up_what_only_the_lost_disks_had(mishaps, kits):
+    if kits == "unwritable":
+        make_unwritable(mishaps, NODES)
     start_without_two_volumes(mishaps)
     mishaps.end("node-1", "node-2", "node-3")
-    mishaps.delete_milestones()
+    mishaps.accept_loss(1, 2)
     mishaps.start_nodes()
     assert max(hashes(wait_for(lambda: mishaps.ask_afresh(1, "model list"), "the cluster"))) == 1
+    assert not (mishaps.folder / "data-1/accept-loss").exists(), "it must serve for one start only"
 
 
-@known_issue("unmounted-volumes")
-def test_it_outlasts_that_start_even_if_the_kits_cannot_be_written(mishaps):
-    for node in NODES:
-        (mishaps.folder / f"node-{node}/milestone.json").mkdir()
+@pytest.mark.parametrize("unwritable", [NODES, [1, 2]], ids=["all", "two"])
+def test_it_outlasts_that_start_even_if_the_kits_cannot_be_written(mishaps, unwritable):
+    make_unwritable(mishaps, unwritable)
     start_without_two_volumes(mishaps)
-    wait_for(lambda: mishaps.ask_afresh(3, "model list"), "the cluster to start from the third disk")
-    promise(2 in versions_with_the_volumes_back(mishaps), "version 2 was given up, though no disk was lost")
+    waiting = wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(3, "model list"), "an outcome")
+    assert "advice" in waiting, "the cluster has started from the third disk"
+    way_on = "`accept-loss` in the data folder of node 1 and node 2"
+    wait_for(lambda: way_on in who_waits(mishaps)["advice"], "`status` to say what ends the wait")
+    assert 2 in versions_with_the_volumes_back(mishaps), "version 2 was given up, though no disk was lost"
+
+
+def test_a_backup_is_restored_with_no_further_step_if_the_kits_cannot_be_written(mishaps):
+    make_unwritable(mishaps, NODES)
+    mishaps.begin()
+    mishaps.advance(1)
+    mishaps.operate("cluster backup backup")
+    mishaps.restore()
+    assert 1 in mishaps.versions()
+
+
+def make_unwritable(mishaps, nodes) -> None:
+    for node in nodes:
+        (mishaps.folder / f"node-{node}/milestone.json").mkdir()
 
 
 def start_without_two_volumes(mishaps) -> None:

@@ -18,7 +18,7 @@ use wardround_audit::Store;
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit, codec};
 use wardround_ledger::NodeId;
-use wardround_replica::{Mending, Place};
+use wardround_replica::{Logs, Mending};
 
 use crate::milestone::Milestones;
 
@@ -81,7 +81,7 @@ impl ClusterId {
         let has_log = log.list()?.iter().any(|name| !name.starts_with(MARK));
         if !has_log && audit.is_empty() && disk.sub("models")?.list()?.is_empty() {
             // A mark that outlived its data must not give a new cluster the id of an old one.
-            return mark(disk, UNDECIDED).map(|()| Self::new(kit, State::default()));
+            return mark(disk, UNDECIDED).and_then(|()| Self::new(disk, kit, State::default()));
         }
         let (outer, inner) = (marks(disk)?, marks(&log)?);
         let mut ids = outer.union(&inner).filter(|mark| *mark != UNDECIDED);
@@ -102,7 +102,7 @@ impl ClusterId {
                 )));
             }
             None if audit.is_empty() && (!has_log || !outer.is_empty()) => {
-                return Ok(Self::new(kit, State::default()));
+                return Self::new(disk, kit, State::default());
             }
             None => {
                 return Err(io::Error::other(format!(
@@ -114,11 +114,11 @@ impl ClusterId {
         };
         let hold = if outer.contains(&id) && inner.contains(&id) { Hold::Marked } else { Hold::Unmarked };
         let own = Some(Claim { id, is_running: false });
-        Ok(Self::new(kit, State { own, hold, heard: BTreeMap::new() }))
+        Self::new(disk, kit, State { own, hold, heard: BTreeMap::new() })
     }
 
-    fn new(kit: &Kit, state: State) -> Self {
-        Self { state: Mutex::new(state), milestones: Milestones::of(kit) }
+    fn new(disk: &Disk, kit: &Kit, state: State) -> io::Result<Self> {
+        Ok(Self { state: Mutex::new(state), milestones: Milestones::open(disk, kit)? })
     }
 
     /// The id, if this node has one yet.
@@ -140,8 +140,8 @@ impl ClusterId {
     ///
     /// `founds` says that none of them has a log, and that this node is the one to draw a new cluster's id. A node that
     /// has only just got its id is told no, since the gate may have counted the answers of another cluster's nodes.
-    /// So is one whose best log, which ends at `last`, falls short of a milestone.
-    pub fn settle(&self, disk: &Disk, kit: &Kit, founds: bool, last: Place) -> io::Result<bool> {
+    /// So is one whose [`Milestones`] do not allow a start from these logs.
+    pub fn settle(&self, disk: &Disk, kit: &Kit, founds: bool, logs: &Logs) -> io::Result<bool> {
         let mut state = self.state.lock();
         let State { own, hold, heard } = &mut *state;
         let Some(Claim { id, .. }) = own.clone() else {
@@ -154,14 +154,16 @@ impl ClusterId {
             *hold = Hold::Borrowed;
             return Ok(false);
         }
-        if !self.milestones.are_reached(&id, last) {
+        if !self.milestones.allow(&id, logs) {
             return Ok(false);
         }
         if *hold != Hold::Marked {
             *hold = Hold::Unmarked;
             MutexGuard::unlocked(&mut state, || mark(disk, &id))?;
         }
-        (state.own, state.hold) = (Some(Claim { id, is_running: true }), Hold::Marked);
+        (state.own, state.hold) = (Some(Claim { id: id.clone(), is_running: true }), Hold::Marked);
+        drop(state);
+        self.milestones.note_start(disk, kit, id, logs)?;
         Ok(true)
     }
 

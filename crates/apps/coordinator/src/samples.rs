@@ -153,6 +153,7 @@ fn log_and_snapshot() -> Samples {
         .binary::<Decision>("Decision")
         .binary::<Entry>("Entry")
         .json::<Milestone>("Milestone")
+        .json::<crate::milestone::Record>("Record")
         .binary::<Ledger>("Ledger")
         .binary::<Snapshot>("backup");
     samples

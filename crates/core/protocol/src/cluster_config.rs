@@ -79,6 +79,9 @@ pub struct Recovery {
     /// The nodes whose kits record that the log went further than any log that this node has heard of.
     #[serde(default)]
     pub kits_ahead: Vec<u64>,
+    /// The nodes, of a majority with empty folders, whose kits cannot show that the other logs lack nothing.
+    #[serde(default)]
+    pub kits_unsure: Vec<u64>,
     /// The files that it does not have, although it has tried to fetch what it needs.
     #[serde(default)]
     pub lacks: Vec<NewestFile>,

@@ -35,7 +35,7 @@ mod types;
 
 pub use config::Config;
 pub use error::{Error, Unavailable};
-pub use machine::{Machine, Place};
+pub use machine::{Logs, Machine, Place};
 pub use members::Members;
 pub use peers::link::Network;
 pub use replica::Replica;

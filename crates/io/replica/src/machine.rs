@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::NodeId;
 use crate::codec::{decode, encode};
 
 /// Where a command is in the log. A log that ends at or after a committed command's place has that command, unless a
@@ -18,6 +19,18 @@ pub struct Place {
     pub index: u64,
 }
 
+/// What a round of the recovery gate's probes has found, on this node and on the voters that answered.
+#[derive(Clone, Debug, Default)]
+pub struct Logs {
+    /// None of them has a log, so starting would found a cluster.
+    pub is_new: bool,
+    /// The furthest place that the best log can hold. Its term is 0 until the cluster has had a leader.
+    pub last: Place,
+    /// The voters with empty folders, if they are a majority and this node is one of them. The best log may then lack
+    /// entries that were committed, and only the owner can know.
+    pub emptied: Vec<NodeId>,
+}
+
 /// State in memory, rebuilt at each start from a snapshot and the log. One method runs at a time, and an error
 /// or a panic in any of them stops the node. Commands and outcomes are encoded with `postcard`.
 pub trait Machine: Send + Sync + 'static {
@@ -26,11 +39,8 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Asked each time that the recovery gate has heard enough voters, until it says yes. Till then the gate goes on
     /// probing, and nothing is written to the log. It is asked again about each later round, until the log has caught up.
-    ///
-    /// `is_new` says that neither this node nor those voters have a log, so
-    /// that starting would found a cluster. `last` is the furthest place for [`Self::apply`] that the best of
-    /// their logs can hold. It may block.
-    fn may_start(&self, _is_new: bool, _last: Place) -> io::Result<bool> {
+    /// It may block.
+    fn may_start(&self, _logs: &Logs) -> io::Result<bool> {
         Ok(true)
     }
 
@@ -54,7 +64,7 @@ pub trait Machine: Send + Sync + 'static {
 
 /// A [`Machine`] that deals in bytes, so that nothing but [`crate::Replica`] is generic.
 pub(crate) trait ByteMachine: Send + Sync {
-    fn may_start(&self, is_new: bool, last: Place) -> io::Result<bool>;
+    fn may_start(&self, logs: &Logs) -> io::Result<bool>;
     fn apply(&self, place: Place, command: &[u8]) -> io::Result<Bytes>;
     fn snapshot(&self) -> io::Result<Vec<u8>>;
     fn prepare_to_restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
@@ -62,8 +72,8 @@ pub(crate) trait ByteMachine: Send + Sync {
 }
 
 impl<M: Machine> ByteMachine for M {
-    fn may_start(&self, is_new: bool, last: Place) -> io::Result<bool> {
-        Machine::may_start(self, is_new, last)
+    fn may_start(&self, logs: &Logs) -> io::Result<bool> {
+        Machine::may_start(self, logs)
     }
 
     fn apply(&self, place: Place, command: &[u8]) -> io::Result<Bytes> {

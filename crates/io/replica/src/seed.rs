@@ -18,7 +18,8 @@ pub async fn seed(config: &Config, disk: Disk, snapshot: Vec<u8>, age: u64) -> R
     if store.durable().last.is_some() || !config.is_voter() {
         return Err(Error::Config("only a voter with an empty folder can start from a snapshot".into()));
     }
-    let last = LogId::new_term_index(1, age + 1);
+    // No leader has term 0, so the other voters can tell that they cannot have lost anything yet.
+    let last = LogId::new_term_index(0, age + 1);
     let last_membership = StoredMembershipOf::<Types>::new(Some(last), config.membership());
     let meta = SnapshotMeta { last_log_id: Some(last), last_membership };
     store.set_vote(Vote::new(1, NOBODY));

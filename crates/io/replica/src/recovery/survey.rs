@@ -79,6 +79,13 @@ impl Survey {
         self.own.is_lost() && !self.is_new() && self.members().electorates.iter().any(has_lost_most)
     }
 
+    /// The voters of that majority, or nobody if there is none.
+    pub fn emptied(&self) -> Vec<NodeId> {
+        let voters = self.members().voters();
+        let lost = self.lost_logs().chain([self.me]);
+        lost.filter(|node| self.follows_survivors() && voters.contains(node)).collect()
+    }
+
     /// The voters with damaged logs, if this node is one of a majority whose logs are empty or only partly refilled. The
     /// logs that are left may then lag, so only an operator may choose them. Empty folders alone are such a choice, as after a restore.
     pub fn damage_to_a_majority(&self) -> Option<Vec<NodeId>> {

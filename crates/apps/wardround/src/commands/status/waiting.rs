@@ -28,10 +28,13 @@ impl Waiting {
         let answers = ask_all(client).await;
         let lost = Self::for_lost_files(&answers);
         let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
-        let (mut mismatch, mut kits_ahead) = (None, BTreeSet::new());
-        let waits = |answer: &Recovery| !(answer.waiting_for.is_empty() && answer.kits_ahead.is_empty());
+        let (mut mismatch, mut kits_ahead, mut kits_unsure) = (None, BTreeSet::new(), BTreeSet::new());
+        let waits = |it: &Recovery| {
+            !(it.waiting_for.is_empty() && it.kits_ahead.is_empty() && it.kits_unsure.is_empty())
+        };
         for answer in answers.into_iter().filter(waits) {
             kits_ahead.extend(answer.kits_ahead);
+            kits_unsure.extend(answer.kits_unsure);
             if !answer.foreign.is_empty() {
                 mismatch.get_or_insert(advice_on_folders(answer.node, &BTreeSet::from_iter(answer.foreign)));
             }
@@ -40,8 +43,9 @@ impl Waiting {
         }
         let advice = match mismatch {
             Some(advice) => advice,
-            None if kits_ahead.is_empty() => advice(&restarted, &silent),
-            None => advice_on_lost_entries(&kits_ahead),
+            None if !kits_ahead.is_empty() => advice_on_lost_entries(&kits_ahead),
+            None if !kits_unsure.is_empty() => advice_on_empty_folders(&kits_unsure),
+            None => advice(&restarted, &silent),
         };
         (!restarted.is_empty()).then_some(Self { advice, restarted, silent, lost: Vec::new() }).or(lost)
     }
@@ -96,6 +100,17 @@ fn advice_on_lost_entries(kits_ahead: &BTreeSet<u64>) -> String {
          Check that every replica runs, that its volume is mounted and that --data names its own folder. Do not use --trust-disk.\n\
          If those disks are gone for good, see \"When most disks are lost\" in docs/runbook.md.",
         names(kits_ahead)
+    )
+}
+
+fn advice_on_empty_folders(kits_unsure: &BTreeSet<u64>) -> String {
+    let nodes = names(kits_unsure);
+    format!(
+        "The cluster waits for an operator: most replicas have empty data folders, and the other disks may lack saved versions. \
+         The kit of {nodes} cannot rule that out, because it is read-only or a fresh copy, or its machine has rebooted.\n\
+         Check that every replica's volume is mounted and that --data names its own folder, and restart it.\n\
+         If those disks are gone for good, put an empty file `accept-loss` in the data folder of {nodes}, and restart each. \
+         See \"When most disks are lost\" in docs/runbook.md."
     )
 }
 

@@ -339,7 +339,7 @@ impl StoreBuilder<Types, Store, Applier, (Writer, TempDir)> for Builder {
 struct Stateless;
 
 impl ByteMachine for Stateless {
-    fn may_start(&self, _: bool, _: crate::Place) -> io::Result<bool> {
+    fn may_start(&self, _: &crate::Logs) -> io::Result<bool> {
         Ok(true)
     }
 

@@ -102,7 +102,7 @@ impl Machine for List {
     /// The command's position in the list.
     type Outcome = usize;
 
-    fn may_start(&self, _: bool, _: wardround_replica::Place) -> io::Result<bool> {
+    fn may_start(&self, _: &wardround_replica::Logs) -> io::Result<bool> {
         Ok(!self.refuses_the_logs.load(Ordering::SeqCst))
     }
 
