@@ -44,14 +44,22 @@ pub fn few_valued_tensors(extents: &[Extent], trained: Trained) -> Vec<usize> {
     (0..extents.len()).filter(is_few_valued).collect()
 }
 
-/// The update and the old values of a tensor's first elements that moved.
+/// The update and the old values of a tensor's first elements that moved. It looks at all of the update, or its time would
+/// show where the first of those lies.
 fn sample(trained: Trained, tensor: usize, len: usize) -> (Vec<f64>, Vec<f64>) {
-    let elements = chunks(0..len).flat_map(|elements| {
+    let without_base = Trained { base: &|_, _, _: &mut [f64]| (), ..trained };
+    let moves = without_base.scan(tensor, len, |chunk| has_moved(&chunk.update));
+    let elements = chunks(0..len).zip(moves).filter(|&(_, has_moved)| has_moved).flat_map(|(elements, _)| {
         let mut chunk = Chunk::default();
         trained.load(tensor, elements, &mut chunk);
         chunk.update.into_iter().zip(chunk.old)
     });
     elements.filter(|&(update, _)| update != 0.0).take(SAMPLE).unzip()
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn has_moved(update: &[f64]) -> bool {
+    update.iter().fold(0, |bits, value| bits | value.abs().to_bits()) != 0
 }
 
 /// How many different magnitudes an update has.

@@ -30,6 +30,7 @@ mod placement;
 mod room;
 mod rounding;
 mod scan;
+mod survey;
 mod upload;
 
 pub use encoding::Encoding;

@@ -18,13 +18,14 @@ pub struct Trained<'a> {
     pub base: &'a dyn Tensors,
 }
 
-/// The values of one chunk, and scratch space for its random words.
+/// The values of one chunk, and scratch space for its random words and for floats.
 #[derive(Default)]
 pub(crate) struct Chunk {
     pub first: usize,
     pub update: Vec<f64>,
     pub old: Vec<f64>,
     pub rooms: [Vec<u8>; 2],
+    pub spare: Vec<f64>,
 }
 
 impl Trained<'_> {
@@ -43,16 +44,6 @@ impl Trained<'_> {
         len: usize,
         visit: impl Fn(&mut Chunk) -> T + Sync,
     ) -> Vec<T> {
-        self.try_scan(tensor, len, |chunk| Some(visit(chunk))).unwrap_or_default()
-    }
-
-    /// The same, but it gives up once `visit` does.
-    pub(crate) fn try_scan<T: Send>(
-        self,
-        tensor: usize,
-        len: usize,
-        visit: impl Fn(&mut Chunk) -> Option<T> + Sync,
-    ) -> Option<Vec<T>> {
         let visit = |chunk: &mut Chunk, index: usize| {
             self.load(tensor, index * CHUNK..len.min((index + 1) * CHUNK), chunk);
             visit(chunk)

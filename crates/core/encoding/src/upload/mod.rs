@@ -14,9 +14,10 @@ use crate::encoding::Encoding;
 use crate::error::UpdateError;
 use crate::floats::{peak, squares};
 use crate::grid::place_of_digit;
-use crate::noise::{self, Noise};
+use crate::noise::{self, Noise, Sizes};
 use crate::rounding::{Random, offset_of, random_words, stream_of};
 use crate::scan::{Chunk, Trained};
+use crate::survey::Survey;
 
 /// The width of a [move mark](Upload::marks).
 pub const MARK_WIDTH: Width = Width::new(32).unwrap();
@@ -74,25 +75,25 @@ struct Prepared {
 }
 
 impl Encoding {
-    /// Prepares a site's upload. It reads the update twice, on all cores if it is large.
+    /// Prepares a site's upload. It reads the update twice, on all cores if it is large. Its work does not depend on the values.
     pub fn encode<'a>(&'a self, contribution: Contribution<'a>) -> Result<Upload<'a>, UpdateError> {
         let Contribution { trained, weight, .. } = contribution;
         let (extents, heaviest) = (&self.terms.tensors, self.cohort.heaviest);
         if weight > heaviest {
             return Err(UpdateError::Weight { weight, heaviest });
         }
-        let mut hasher = self.check_and_hash_update(contribution)?;
+        let (mut hasher, surveys) = self.check_and_hash_update(contribution)?;
         let noise_words = stream_of(&hasher);
         self.check_and_hash_sums(contribution.sums, &mut hasher)?;
         self.hash_units(weight, &mut hasher);
         let rounding_words = stream_of(&hasher);
-        let noises = noise::for_update(extents, trained);
-        noise::check(extents, &noises, trained)?;
+        let noises = noise::for_update(extents, &surveys);
 
         let measure = |(tensor, &noise): (usize, &Noise)| {
             let words = random_words(self.grids.arrays[tensor].depth);
             let chunks = trained.scan(tensor, extents[tensor].len, |chunk| {
-                let Chunk { first, update, old, rooms: [for_noise, for_rounding] } = chunk;
+                let Chunk { first, update, old, rooms: [for_noise, for_rounding], spare } = chunk;
+                let sizes = noise.sizes(update, old, spare);
                 let random = noise_words.words(tensor, *first, old.len(), for_noise);
                 let (squares, peak) = measure_with_noise(update, old, random, noise);
                 let random = rounding_words.words(tensor, *first * words, old.len() * words, for_rounding);
@@ -104,11 +105,12 @@ impl Encoding {
                         old,
                     ),
                 };
-                Measure { squares, peak, nearness, nearest: *first + index }
+                Measure { sizes, squares, peak, nearness, nearest: *first + index }
             });
             chunks.into_iter().fold(Measure::default(), Measure::and)
         };
         let measures = Vec::from_iter(noises.iter().enumerate().map(measure));
+        noise::check(extents, &noises, &Vec::from_iter(measures.iter().map(|it| it.sizes)))?;
         let (class, clipped) = self.clip_and_report(&measures);
         let prepare = |(tensor, noise): (usize, Noise)| {
             let factor = if extents[tensor].is_real() { clipped.factor } else { 1.0 };
@@ -133,13 +135,16 @@ impl Encoding {
     fn check_and_hash_update(
         &self,
         contribution: Contribution,
-    ) -> Result<Zeroizing<blake3::Hasher>, UpdateError> {
+    ) -> Result<(Zeroizing<blake3::Hasher>, Vec<Survey>), UpdateError> {
         let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("wardround encoding v1 dither"));
         hasher.update(&contribution.seed.to_le_bytes());
-        let without_base = Trained { base: &|_, _, _: &mut [f64]| (), ..contribution.trained };
+        let mut surveys = Vec::new();
         for (tensor, extent) in self.terms.tensors.iter().enumerate() {
-            let chunks = without_base.scan(tensor, extent.len, |chunk| peak_and_hash(chunk, extent.format));
-            let (peaks, hashes): (Vec<f64>, Vec<[u8; 32]>) = chunks.into_iter().unzip();
+            let look_at =
+                |chunk: &mut Chunk| (Survey::of(chunk, extent.format), peak_and_hash(chunk, extent.format));
+            let (parts, (peaks, hashes)): (Vec<_>, (Vec<_>, Vec<_>)) =
+                contribution.trained.scan(tensor, extent.len, look_at).into_iter().unzip();
+            surveys.push(parts.into_iter().fold(Survey::default(), Survey::and));
             hasher.update(Zeroizing::new(hashes).as_flattened());
             let largest = peak(&peaks);
             if !largest.is_finite() {
@@ -148,7 +153,7 @@ impl Encoding {
                 return Err(UpdateError::BeyondLimit { tensor, largest });
             }
         }
-        Ok(hasher)
+        Ok((hasher, surveys))
     }
 
     fn check_and_hash_sums(&self, sums: &[Vec<f64>], hasher: &mut blake3::Hasher) -> Result<(), UpdateError> {
@@ -240,6 +245,8 @@ impl fmt::Debug for Upload<'_> {
 /// a good part of both, so they are what the clipping must go by.
 #[derive(Clone, Copy, Default)]
 struct Measure {
+    /// Those from before the noise was added.
+    sizes: Sizes,
     squares: f64,
     peak: f64,
     /// The element that is [nearest to being rounded away from zero](nearest_to_rounding_up), and how near.
@@ -250,7 +257,12 @@ struct Measure {
 impl Measure {
     fn and(self, other: Self) -> Self {
         let nearer = if other.nearness > self.nearness { other } else { self };
-        Self { squares: self.squares + other.squares, peak: self.peak.max(other.peak), ..nearer }
+        Self {
+            sizes: self.sizes.and(other.sizes),
+            squares: self.squares + other.squares,
+            peak: self.peak.max(other.peak),
+            ..nearer
+        }
     }
 }
 

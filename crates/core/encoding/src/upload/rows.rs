@@ -95,7 +95,7 @@ impl Upload<'_> {
 
     /// A loaded chunk with the words of its noise, and those of its rounding.
     fn with_random_words<'a>(&self, tensor: usize, chunk: &'a mut Chunk) -> (Elements<'a>, &'a [Random]) {
-        let Chunk { first, update, old, rooms: [for_noise, for_rounding] } = chunk;
+        let Chunk { first, update, old, rooms: [for_noise, for_rounding], .. } = chunk;
         let (len, words) = (update.len(), random_words(self.encoding.grids.arrays[tensor].depth));
         let random = self.measured.noise_words.words(tensor, *first, len, for_noise);
         let elements = Elements { update, old, random, noise: self.measured.tensors[tensor].noise };

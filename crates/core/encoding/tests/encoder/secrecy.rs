@@ -187,7 +187,6 @@ fn an_update_is_read_as_often_whether_or_not_it_is_below_the_plans_unit() {
 
 /// A coordinator can hold a site's place back until it has trained, and then time its offer.
 #[test]
-#[should_panic(expected = "known issue: masking-time")]
 fn a_tensor_is_read_as_often_whether_or_not_it_moved() {
     let len = 100 * LEN;
     let encoding = Encoding::new(&Terms::uniform([len], 1.0), &Plan::default(), Weights::of([1])).unwrap();
@@ -200,7 +199,7 @@ fn a_tensor_is_read_as_often_whether_or_not_it_moved() {
         encode_on(&encoding, Trained { update, base: ZEROS }, 1, 0);
         (count.into_inner() as f64 / len as f64).round()
     });
-    assert!(idle == moved, "known issue: masking-time: {idle} passes if it is idle, and {moved} if it moved");
+    assert!(idle == moved, "{idle} passes if it is idle, and {moved} if it moved");
 }
 
 #[test]
