@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model, read
-from ._link import AgentError, OnlyRank
+from ._link import AgentError, OnlyRank, Payload, arrays_in
 from ._metrics import from_study_file
 from ._patients import Privacy
 from ._task import Task
@@ -107,7 +107,7 @@ class _Recipient(OnlyRank):
         self._ties = model.ties
         self._round = round
 
-    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
+    def send(self, kind: str, *payload: Payload, **fields: Any) -> None:
         if kind == "wrong_shape":
             raise ValueError(f"the weights do not fit the model: {fields['message']}")
         if kind == "evaluation" and fields["loss"] is not None:
@@ -115,7 +115,8 @@ class _Recipient(OnlyRank):
         if kind == "metric":
             _say(f"round {self._round}: `{fields['name']}` is {_figure(fields['measurement'])}")
         if kind == "update":
-            self._apply(dict(zip(self._unfrozen, payload, strict=True)))
+            steps = [np.concatenate(list(arrays_in(tensor))) for tensor in payload]
+            self._apply(dict(zip(self._unfrozen, steps, strict=True)))
 
     def has_news(self) -> bool:
         return False

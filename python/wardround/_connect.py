@@ -13,7 +13,6 @@ from collections.abc import Iterator
 from types import TracebackType
 
 from ._alone import tasks_alone
-from ._file import parse
 from ._first_rank import FirstRank
 from ._link import AgentError, Link, has_agent
 from ._meeting import Meeting
@@ -60,7 +59,7 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
     message, file, deadline = offer.fields, offer.file, offer.deadline
     frozen, local = frozenset(message.get("frozen", ())), frozenset(message.get("local", ()))
     needs_noted_ties = message.get("needs_noted_ties", False)
-    model = dataclasses.replace(parse(file), frozen=frozen, local=local, needs_noted_ties=needs_noted_ties)
+    model = dataclasses.replace(file.model(), frozen=frozen, local=local, needs_noted_ties=needs_noted_ties)
     settings = json.loads(message["settings"] or "{}")
     privacy = Privacy(**message["privacy"]) if message.get("privacy") else None
     if privacy and privacy.unit == "patient":

@@ -9,16 +9,16 @@ from __future__ import annotations
 import json
 import os
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from . import _checkpoint, _opaque
-from ._tensors import Weights, is_bfloat16, to_array
+from ._tensors import NARROW, Weights, is_bfloat16, is_narrow, to_array, widen
 from ._ties import find_ties
 
 
@@ -63,9 +63,19 @@ def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None
             file.write(stored[name][-1].tobytes())
 
 
+class Backing(Protocol):
+    """What holds the bytes of a model that an agent has sent."""
+
+    def copy(self, *, keeps_bfloat16: bool) -> Weights:
+        """Arrays that a script may change."""
+
+    def release(self) -> None:
+        """Gives back the memory that reading the model's tensors has taken."""
+
+
 @dataclass(frozen=True)
 class Model:
-    """A parsed file, whose arrays may be views of its bytes."""
+    """A parsed file, whose arrays may be views of its bytes. Those in bfloat16 may be `NARROW`."""
 
     tensors: Weights
     has_order: bool
@@ -80,12 +90,19 @@ class Model:
     """Whether the study's optimizer could take tied weights apart that are not in `ties`."""
     bfloat16: frozenset[str] = frozenset()
     """The names of the tensors that the file has in that type."""
+    backing: Backing | None = None
 
     def unfrozen(self) -> Weights:
         return {name: array for name, array in self.tensors.items() if name not in self.frozen}
 
     def copy(self) -> Weights:
-        return {name: array.copy() for name, array in self.tensors.items()}
+        if self.backing:
+            return self.backing.copy(keeps_bfloat16=False)
+        return {name: widen(it) if is_narrow(it) else it.copy() for name, it in self.tensors.items()}
+
+    def release(self) -> None:
+        if self.backing:
+            self.backing.release()
 
 
 def read(path: str | os.PathLike[str]) -> Model:
@@ -121,13 +138,21 @@ def _parse_named(path: Path, file: bytes) -> Model:
 def parse(file: bytes | bytearray) -> Model:
     start = 8 + int.from_bytes(file[:8], "little")
     header = json.loads(file[8:start])
+    data = memoryview(file)[start:]
+    return from_header(header, lambda name: data[slice(*header[name]["data_offsets"])])
+
+
+def from_header(
+    header: Mapping[str, Any], bytes_of: Callable[[str], memoryview], backing: Backing | None = None
+) -> Model:
+    header = dict(header)
     metadata = header.pop("__metadata__", None) or {}
     order, ties = json.loads(metadata.get(_ORDER, "[]")), json.loads(metadata.get(_TIES, "{}"))
     has_order = sorted(order) == sorted(header)
-    data = memoryview(file)[start:]
     names = order if has_order else sorted(header, key=_numbers_by_value)
     bfloat16 = frozenset(name for name in names if header[name]["dtype"] == "BF16")
-    return Model({name: _view(header[name], data) for name in names}, has_order, ties=ties, bfloat16=bfloat16)
+    tensors = {name: view(header[name], bytes_of(name)) for name in names}
+    return Model(tensors, has_order, ties=ties, bfloat16=bfloat16, backing=backing)
 
 
 _ORDER = "wardround.order"
@@ -149,16 +174,12 @@ _TYPES = {
 }
 
 
-def _view(entry: Mapping[str, Any], data: memoryview) -> NDArray[Any]:
-    begin, end = entry["data_offsets"]
+def view(entry: Mapping[str, Any], data: memoryview) -> NDArray[Any]:
+    """The tensor that has this entry in a header, and these bytes."""
     if entry["dtype"] in _opaque.TYPES:
-        return _opaque.from_file(entry["dtype"], entry["shape"], data[begin:end])
-    if entry["dtype"] == "BF16":
-        # A bfloat16 is the upper half of a float32.
-        flat = (np.frombuffer(data[begin:end], "<u2").astype(np.uint32) << 16).view(np.float32)
-    else:
-        flat = np.frombuffer(data[begin:end], _TYPES[entry["dtype"]])
-    return flat.reshape(entry["shape"])
+        return _opaque.from_file(entry["dtype"], entry["shape"], data)
+    dtype = NARROW if entry["dtype"] == "BF16" else _TYPES[entry["dtype"]]
+    return np.frombuffer(data, dtype).reshape(entry["shape"])
 
 
 def _store(name: str, value: Any) -> tuple[str, Sequence[int], NDArray[Any]]:

@@ -11,6 +11,8 @@ import contextlib
 import os
 import socket
 import threading
+from collections import deque
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
@@ -18,7 +20,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._link import AgentError, Link, Offer, Question
+from ._link import AgentError, Link, Offer, Payload, Question, arrays_in
 from ._meeting import Meeting
 from ._pooling import Message, site_figures, trained_together
 from ._turns import Turn, Turns
@@ -188,6 +190,13 @@ class FirstRank:
                 if rank.link:
                     self._note_done(rank)
             elif self._round:
+                if message.kind == "update" and any(
+                    it.link and it.is_training for it in self._ranks.values()
+                ):
+                    # The script may change its weights before the last rank is done.
+                    message = Message(
+                        "update", [_drained(deque(arrays_in(*message.payload)))], message.fields
+                    )
                 self._round.answer.append(message)
                 if message.kind in _ANSWERS:
                     self._note_done(rank)
@@ -260,7 +269,7 @@ class _FirstTurn:
     def has_ranks(self) -> bool:
         return (first := self._current()) is not None and len(first._ranks) > 1
 
-    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
+    def send(self, kind: str, *payload: Payload, **fields: Any) -> None:
         if first := self._current():
             with first._changed:
                 if self._current():
@@ -287,6 +296,12 @@ class _FirstTurn:
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _FirstTurn, (None, self._turn, self._figures)
+
+
+def _drained(arrays: deque[NDArray[Any]]) -> Iterator[NDArray[Any]]:
+    """Frees each array once it is sent, so that this process and the agent never both hold all of them."""
+    while arrays:
+        yield arrays.popleft()
 
 
 _APART = (

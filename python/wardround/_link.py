@@ -19,12 +19,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._pipes import Pipes, end_with
+from ._received import Group, Received
 
 PROTOCOL = "1"
 _TAKEN = "taken"
 _GONE = "the site agent has gone; see its log, and start it again"
 
 Question = Literal["cancelled", "should_stop"]
+Payload = NDArray[Any] | Iterator[NDArray[Any]]
+"""Numbers that follow a message. An iterator's are made as they are sent."""
+
+
+def arrays_in(*payload: Payload) -> Iterator[NDArray[Any]]:
+    for part in payload:
+        yield from [part] if isinstance(part, np.ndarray) else part
 
 
 class AgentError(RuntimeError):
@@ -36,7 +44,7 @@ class Offer:
     """A task as the agent sent it."""
 
     fields: dict[str, Any]
-    file: bytearray
+    file: Received
     deadline: float | None
     """When the round would like the weights, by this machine's monotonic clock."""
 
@@ -51,7 +59,7 @@ class Recipient(Protocol):
     @property
     def sends_weights(self) -> bool: ...
 
-    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None: ...
+    def send(self, kind: str, *payload: Payload, **fields: Any) -> None: ...
 
     def has_news(self) -> bool: ...
 
@@ -96,6 +104,16 @@ class Link:
         agent.setblocking(True)
         self._socket = agent
         self._gone = gone
+        self._frozen: Group | None = None
+        self._has_sent_frozen = False
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_frozen": None}
+
+    @property
+    def has_frozen(self) -> bool:
+        """Whether an earlier task has brought frozen tensors, so that the next need not."""
+        return self._frozen is not None and self._frozen.size > 0
 
     @classmethod
     def inherit(cls, *, has_ranks: bool = False) -> Link:
@@ -136,10 +154,10 @@ class Link:
         except BlockingIOError:
             raise AgentError(f"another process has the link to the site agent; {_ONE_LOOP}") from None
 
-    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
+    def send(self, kind: str, *payload: Payload, **fields: Any) -> None:
         with self._peer_present():
             self._socket.sendall(json.dumps({"kind": kind, **fields}, allow_nan=False).encode() + b"\n")
-            for values in payload:
+            for values in arrays_in(*payload):
                 self._socket.sendall(values.reshape(-1).data)
 
     def receive(self) -> dict[str, Any]:
@@ -159,25 +177,30 @@ class Link:
         if kind == "refused":
             raise AgentError(fields["message"])
         deadline = None if fields["time_left"] is None else time.monotonic() + fields["time_left"]
-        return Offer(fields, self.read(fields["bytes"]), deadline)
+        file = Received(self._fill, fields, self._frozen)
+        self._frozen = file.frozen
+        return Offer(fields, file, deadline)
 
     def send_offer(self, offer: Offer | None) -> None:
         """Passes the agent's reply on to another rank."""
         if offer is None:
             return self.send("finish")
         time_left = None if offer.deadline is None else offer.deadline - time.monotonic()
-        self.send("task", np.frombuffer(offer.file, np.uint8), **offer.fields | {"time_left": time_left})
+        without_frozen, self._has_sent_frozen = self._has_sent_frozen, True
+        fields = offer.fields | {"time_left": time_left, "without_frozen": without_frozen}
+        self.send("task", offer.file.pieces(without_frozen=without_frozen), **fields)
 
     def read(self, length: int) -> bytearray:
-        data = bytearray(length)
-        rest = memoryview(data)
+        self._fill(memoryview(data := bytearray(length)))
+        return data
+
+    def _fill(self, rest: memoryview) -> None:
         while rest:
             with self._peer_present():
                 count = self._socket.recv_into(rest)
             if count == 0:
                 raise AgentError(self._gone)
             rest = rest[count:]
-        return data
 
     def hang_up(self) -> None:
         """Closes the socket for every process that has it."""

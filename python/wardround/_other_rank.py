@@ -8,9 +8,7 @@ import threading
 from dataclasses import dataclass
 from typing import Any
 
-from numpy.typing import NDArray
-
-from ._link import Link, Offer, Question, give_up_input, protocol_of_input
+from ._link import Link, Offer, Payload, Question, give_up_input, protocol_of_input
 from ._meeting import Meeting
 from ._pipes import end_with
 
@@ -57,7 +55,7 @@ class _OtherTurn:
     has_ranks = True
     sends_weights = False
 
-    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
+    def send(self, kind: str, *payload: Payload, **fields: Any) -> None:
         if not (rank := self._own_rank()):
             raise RuntimeError("with several ranks, report and submit in the process that runs the loop")
         with rank._lock:

@@ -9,10 +9,9 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from ._file import Model
-from ._tensors import is_torch, to_array
+from ._tensors import is_torch, number_type, to_array, widen
 
 log = logging.getLogger("wardround")
 
@@ -26,7 +25,7 @@ class Message:
     """A message for the agent, with the arrays that follow it."""
 
     kind: str
-    payload: Sequence[NDArray[Any]]
+    payload: Sequence[Any]
     fields: dict[str, Any]
 
 
@@ -59,7 +58,7 @@ def site_figures(ranks: Sequence[Sequence[Message]], *, sharded: bool) -> list[M
 
 def sketch(model: Model, weights: object) -> list[float] | None:
     """The steps of evenly spaced weights. It is `None` unless all of those are given, and finite."""
-    old = {name: array for name, array in sorted(model.unfrozen().items()) if array.dtype.kind == "f"}
+    old = {name: array for name, array in sorted(model.unfrozen().items()) if number_type(array).kind == "f"}
     stride = (sum(array.size for array in old.values()) // _VALUES_IN_A_SKETCH + 1) | 1
     steps: list[float] = []
     if not isinstance(weights, Mapping) or not weights:
@@ -71,7 +70,8 @@ def sketch(model: Model, weights: object) -> list[float] | None:
         try:
             # Only the chosen values leave a GPU.
             values = to_array((new if is_torch(new) else to_array(new)).reshape(-1)[chosen])
-            steps += np.subtract(values, array.reshape(-1)[chosen], dtype=np.float64).tolist()
+            steps += np.subtract(values, widen(array.reshape(-1)[chosen]), dtype=np.float64).tolist()
+            model.release()
         except (TypeError, ValueError):
             return None
     return steps if np.isfinite(steps).all() else None

@@ -18,16 +18,38 @@ if TYPE_CHECKING:
 Weights = dict[str, NDArray[Any]]
 """A model's tensors by name."""
 
+NARROW = np.dtype([("BF16", "<u2")])
+"""How this package holds bfloat16, which NumPy lacks. Scripts never see it."""
+
 
 def to_state_dict(weights: Mapping[str, NDArray[Any]]) -> dict[str, torch.Tensor]:
     """PyTorch tensors for `load_state_dict`, which share memory with `weights`."""
     import torch
 
     arrays = {name: np.asarray(array) for name, array in weights.items()}
-    return {
-        name: _opaque.to_torch(array) if _opaque.in_file(array) else torch.from_numpy(array)
-        for name, array in arrays.items()
-    }
+
+    def converted(array: NDArray[Any]) -> torch.Tensor:
+        if is_narrow(array):
+            return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+        return _opaque.to_torch(array) if _opaque.in_file(array) else torch.from_numpy(array)
+
+    return {name: converted(array) for name, array in arrays.items()}
+
+
+def is_narrow(array: NDArray[Any]) -> bool:
+    return bool(array.dtype == NARROW)
+
+
+def widen(array: NDArray[Any]) -> NDArray[Any]:
+    """A `NARROW` array as float32, of which a bfloat16 is the upper half. Any other stays as it is."""
+    if not is_narrow(array):
+        return array
+    return np.asarray(np.left_shift(array.view("<u2"), np.uint32(16), dtype=np.uint32)).view(np.float32)
+
+
+def number_type(array: NDArray[Any]) -> np.dtype[Any]:
+    """The type that a script is given."""
+    return np.dtype(np.float32) if is_narrow(array) else array.dtype
 
 
 def to_array(value: Any) -> NDArray[Any]:
@@ -40,7 +62,7 @@ def to_array(value: Any) -> NDArray[Any]:
         value = value.detach().cpu()
         value = (value.float() if is_bfloat16(value) else value).numpy()
     array = np.asarray(value)
-    return array.astype(np.float32) if is_bfloat16(array) else array
+    return array.astype(np.float32) if is_bfloat16(array) else widen(array)
 
 
 def to_floats(value: Any, *, missing: float) -> NDArray[np.float64]:
@@ -62,7 +84,7 @@ def is_bfloat16(value: Any) -> bool:
 
 def must_be_frozen(array: NDArray[Any]) -> bool:
     """Whether it holds complex numbers, or floats of 8 bits or fewer."""
-    return array.dtype.kind in "cV"
+    return number_type(array).kind in "cV"
 
 
 def _with_masks(value: Any) -> Any:

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from ._tensors import Weights, is_torch, to_array
+from ._tensors import Weights, is_torch, number_type, to_array, widen
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -44,7 +44,7 @@ def find_drifting_tie(model: Model, new: Mapping[str, Any]) -> tuple[str, str] |
     """
     alike: dict[int, list[tuple[str, float, float, NDArray[Any]]]] = {}
     for name, value in new.items():
-        if model.tensors[name].dtype.kind != "f" or not (array := to_array(value)).size:
+        if number_type(model.tensors[name]).kind != "f" or not (array := to_array(value)).size:
             continue
         if (least := float(array.min())) != (most := float(array.max())):
             # A model can have thousands of pairs of one size, so a few values of each are compared first.
@@ -71,8 +71,8 @@ def _has_drifted(model: Model, new: Mapping[str, Any], name: str, other: str) ->
     """A difference so small that rounding could have removed it does not count. That may happen to two
     biases that start alike and get the same gradients."""
     epsilon, tiny = np.max([_number_format(model, it) for it in (name, other)], axis=0)
-    given, back = model.tensors[other].ravel(), to_array(new[other]).ravel()
-    old, array = model.tensors[name], to_array(new[name])
+    given, back = widen(model.tensors[other]).ravel(), to_array(new[other]).ravel()
+    old, array = widen(model.tensors[name]), to_array(new[name])
     for was, now in (old.ravel(), array.ravel()), (old.T.ravel(), array.T.ravel()):
         if _are_equal(model, name, other, now, back) and not np.array_equal(was, given):
             rounding = epsilon * np.maximum(np.abs(now), np.abs(was), dtype=np.float64) + tiny
@@ -93,7 +93,7 @@ def _are_equal(model: Model, name: str, other: str, ours: NDArray[Any], theirs: 
 
 def _number_format(model: Model, name: str) -> tuple[float, float]:
     """The relative and the least distance between neighbouring values of a tensor in the file."""
-    info = np.finfo(model.tensors[name].dtype)
+    info = np.finfo(number_type(model.tensors[name]))
     return _BFLOAT16_EPSILON if name in model.bfloat16 else float(info.eps), float(info.smallest_subnormal)
 
 

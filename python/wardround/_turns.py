@@ -20,9 +20,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
-from numpy.typing import NDArray
-
-from ._link import AgentError, Link, Offer, OnlyRank
+from ._link import AgentError, Link, Offer, OnlyRank, Payload
 
 
 class Turns:
@@ -44,7 +42,8 @@ class Turns:
                     "the script asked for a task before its last request was answered; "
                     "loop over wardround.connect() in one place, and do not interrupt its wait"
                 )
-            self._write(number + 1, _Phase.ASKING, "ready", round=self._round, samples=samples)
+            kept = {"has_frozen": True} if self._link.has_frozen else {}
+            self._write(number + 1, _Phase.ASKING, "ready", round=self._round, samples=samples, **kept)
         offer = self._link.receive_offer()
         with self._record.locked():
             if self._record.read()[1] is _Phase.ASKING:
@@ -86,7 +85,7 @@ class Turn(OnlyRank):
     number: int
     round: int
 
-    def send(self, kind: str, *payload: NDArray[Any], **fields: Any) -> None:
+    def send(self, kind: str, *payload: Payload, **fields: Any) -> None:
         with self.turns._record.locked():
             number, phase = self.turns._record.read()
             if number != self.number:

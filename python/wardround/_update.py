@@ -1,6 +1,8 @@
 """From a script's new weights to an update: new minus old, as float32, with tensors sorted by name.
 
 Frozen tensors are not part of it. A float64 tensor's part is also sent in float64.
+
+The weights are checked first. The differences are then made a piece at a time, as they are sent.
 """
 
 from __future__ import annotations
@@ -12,15 +14,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model
-from ._tensors import must_be_frozen, to_array
+from ._tensors import is_torch, must_be_frozen, number_type, to_array, widen
 from ._ties import aliases, find_drifting_tie
+
+_PIECE_VALUES = 1 << 20
+
+Steps = Iterator[NDArray[np.float32]]
+"""One tensor's part of an update, in at least one piece."""
 
 
 class WrongShapeError(Exception):
     """The weights are not those of the study's model."""
 
 
-def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float32]]:
+def update(model: Model, new: object, *, partial: bool) -> list[Steps]:
     old = model.unfrozen()
     if new is None:
         raise WrongShapeError("they are None; have the function that trains return the new weights")
@@ -32,7 +39,7 @@ def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float
     if (missing := old.keys() - new.keys()) and not partial:
         problems.append(f"they lack {_some(missing)} (partial=True keeps absent tensors as they were)")
     frozen = model.frozen & new.keys()
-    if changed := [name for name in frozen if _has_changed(name, model.tensors[name], new[name])]:
+    if changed := [name for name in frozen if _has_changed(model, name, new[name])]:
         problems.append(
             f"the study freezes {_some(changed)}, which changed (do not train the tensors in task.frozen, "
             "and keep frozen batch normalization in eval mode; leave out any whose type you convert)"
@@ -40,9 +47,14 @@ def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float
     if problems:
         raise WrongShapeError(", and ".join(problems))
     new = _with_ties(model, new)
-    steps = {name: _difference(name, old[name], new.get(name, old[name])) for name in sorted(old)}
+    checked = {name: _checked(name, old[name], new.get(name, old[name])) for name in sorted(old)}
+
+    def differ(*names: str) -> bool:
+        pairs = zip(*(_steps(model, name, checked[name]) for name in names), strict=True)
+        return not all(np.array_equal(ours, theirs, equal_nan=True) for ours, theirs in pairs)
+
     for copy, source in model.ties.items():
-        if copy in old and source in old and not np.array_equal(steps[copy], steps[source], equal_nan=True):
+        if copy in old and source in old and differ(copy, source):
             raise WrongShapeError(
                 f"`{copy}` and `{source}` differ, but were one tensor when the first model was saved (tie "
                 "them in the trainer too, or save a first model in which each has its own memory)"
@@ -56,14 +68,14 @@ def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float
                 "with a first model that has only one of them, or one that wardround.save_model wrote from "
                 "the tied network's own state_dict)"
             )
-    return list(steps.values())
+    return [_steps(model, name, value) for name, value in checked.items()]
 
 
 def local_bytes(model: Model, new: Mapping[str, Any]) -> list[NDArray[Any]]:
     """The local tensors among weights that `update` has accepted, in the file's types and sorted by name."""
     new, tensors = _with_ties(model, new), []
     for name in sorted(model.local):
-        dtype, values = model.tensors[name].dtype, to_array(new.get(name, model.tensors[name]))
+        dtype, values = number_type(model.tensors[name]), to_array(new.get(name, model.tensors[name]))
         if dtype.kind != "f" and values.dtype.kind == "f":
             values = np.rint(values)
         with np.errstate(all="ignore"):
@@ -84,11 +96,12 @@ def _with_ties(model: Model, new: Mapping[str, Any]) -> Mapping[str, Any]:
     return {copy: sources[source] for copy, source in model.ties.items() if source in sources} | sources
 
 
-def no_update(model: Model, given: Mapping[str, Any]) -> list[NDArray[np.float32]]:
+def no_update(model: Model, given: Mapping[str, Any]) -> list[Steps]:
     """The update of a script that passes no weights. It must not have trained those that it was `given`."""
     for name, old in model.unfrozen().items():
-        if name in given and not np.array_equal(old, given[name]):
+        if name in given and not np.array_equal(widen(old), to_array(given[name])):
             raise WrongShapeError(f"none were passed, but `{name}` has changed; submit task.weights")
+        model.release()
     return update(model, {}, partial=True)
 
 
@@ -100,14 +113,17 @@ def in_float64(model: Model, new: Mapping[str, Any]) -> Iterator[tuple[str, NDAr
             with np.errstate(all="ignore"):
                 exact = np.ascontiguousarray(np.subtract(to_array(new[name]), old, dtype=np.float64))
                 loses_digits = (exact != exact.astype(np.float32)).any()
+            model.release()
             if loses_digits:
                 yield name, exact
 
 
-def _has_changed(name: str, old: NDArray[Any], value: object) -> bool:
-    if must_be_frozen(old):
-        return _dense(name, value).tobytes() != old.tobytes()
-    return bool(_difference(name, old, value).any())
+def _has_changed(model: Model, name: str, value: object) -> bool:
+    if must_be_frozen(old := model.tensors[name]):
+        has_changed = _dense(name, value).tobytes() != old.tobytes()
+        model.release()
+        return has_changed
+    return any(piece.any() for piece in _steps(model, name, _checked(name, old, value)))
 
 
 def _dense(name: str, value: object) -> NDArray[Any]:
@@ -117,12 +133,33 @@ def _dense(name: str, value: object) -> NDArray[Any]:
         raise WrongShapeError(f"`{name}` is not a dense tensor ({error})") from error
 
 
-def _difference(name: str, old: NDArray[Any], value: object) -> NDArray[np.float32]:
-    new = _dense(name, value)
-    if new.dtype.kind not in "fiub":
-        raise WrongShapeError(f"`{name}` holds {new.dtype}, not real numbers")
-    if new.shape != old.shape:
-        raise WrongShapeError(f"`{name}` has shape {new.shape}, not {old.shape}")
+def _checked(name: str, old: NDArray[Any], value: Any) -> Any:
+    """`value` itself, if it can take the place of `old`. A converted copy of each would fill the memory."""
+    if _can_be_cut(value) and old.size > 1 and tuple(value.shape) == old.shape:
+        dtype, shape = _dense(name, value[(slice(1),) * old.ndim]).dtype, old.shape
+    else:
+        dtype, shape = (array := _dense(name, value)).dtype, array.shape
+    if dtype.kind not in "fiub":
+        raise WrongShapeError(f"`{name}` holds {dtype}, not real numbers")
+    if shape != old.shape:
+        raise WrongShapeError(f"`{name}` has shape {shape}, not {old.shape}")
+    return value
+
+
+def _can_be_cut(value: Any) -> bool:
+    return type(value) is np.ndarray or (is_torch(value) and str(value.layout) == "torch.strided")
+
+
+def _steps(model: Model, name: str, value: Any) -> Steps:
+    old = model.tensors[name].reshape(-1)
+    new = (value if _can_be_cut(value) else to_array(value)).reshape(-1)
+    for first in range(0, old.size or 1, _PIECE_VALUES):
+        piece = slice(first, first + _PIECE_VALUES)
+        yield _difference(widen(old[piece]), to_array(new[piece]))
+        model.release()
+
+
+def _difference(old: NDArray[Any], new: NDArray[Any]) -> NDArray[np.float32]:
     # Subtract before narrowing, or a small step of a large counter or a float64 would be lost.
     integers = new.dtype.kind != "f" and old.dtype.kind != "f"
     wide = np.dtype(np.int64) if integers else np.result_type(new.dtype, old.dtype, np.float32)

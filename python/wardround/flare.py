@@ -170,7 +170,7 @@ _LOSSES = ("val_loss", "eval_loss", "loss")
 def _add(old: Any, step: Any) -> Any:
     """A step of an unknown tensor or of the wrong shape is passed on, so that `submit` can name it."""
     step = to_array(step)
-    return old + step.astype("float64") if old is not None and old.shape == step.shape else step
+    return to_array(old) + step.astype("float64") if old is not None and old.shape == step.shape else step
 
 
 def _main() -> None:

@@ -208,12 +208,12 @@ impl Shell {
         let update = if self.attack.contains(&Attack::Update) {
             Update::from_flat(base.layout(), &Vec::from_iter(self.poison.iter().map(|it| 1e6 * *it as f32)))
         } else {
-            let mut task = job.into_task(base.clone(), None)?;
+            let mut task = job.into_task(base.clone().into(), None)?;
             // The trainer then hands in its sum of clipped gradients, and needs no process for each patient.
             task.privacy = None;
             self.trainer.train(task).await?.update
         };
-        Ok(Input::Noised { round, base, update: Some(update), delay: Duration::ZERO })
+        Ok(Input::Noised { round, base: base.into(), update: Some(update), delay: Duration::ZERO })
     }
 }
 

@@ -15,7 +15,7 @@ pub mod vitals;
 mod workers;
 
 pub use agent::{
-    ACCUSATION, Agent, RECEIPTS_FILE, SpendingHold, Stopped, accept_restore, charter_served_by,
+    ACCUSATION, Agent, RECEIPTS_FILE, SpendingHold, Stopped, Storage, accept_restore, charter_served_by,
     is_state_folder, memory_on, receipts_before_restores, stored_memory,
 };
 pub use wardround_client::failover::{Link, ModelPieces, UploadPieces};

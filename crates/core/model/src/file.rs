@@ -132,20 +132,6 @@ impl Model {
         &self.left_out
     }
 
-    /// A copy in which the tensors of `other` replace those of the same name. `None` if one of them does not fit.
-    pub fn with_tensors_of(self, other: &Self) -> Option<Self> {
-        let mut file = self.bytes.to_vec();
-        for (tensor, values) in other.tensors() {
-            let index = self
-                .header
-                .layout
-                .position(&tensor.name)
-                .filter(|&it| self.header.layout.tensors()[it] == *tensor)?;
-            file[self.header.ranges[index].clone()].copy_from_slice(values);
-        }
-        Some(Self { bytes: file.into(), ..self })
-    }
-
     /// The same tensors and metadata, in a file that ends with the tensors that `is_last` picks.
     pub(crate) fn with_last(&self, is_last: impl Fn(&Tensor) -> bool) -> Self {
         let (header, _) = self.header_and_data();

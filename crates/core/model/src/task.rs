@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_privacy::Privacy;
 
-use crate::{Evaluation, MetricTerms, Model, Update};
+use crate::{Base, Evaluation, MetricTerms, Update};
 
 /// One round's work.
 pub struct Task {
@@ -14,7 +14,7 @@ pub struct Task {
     pub version: u64,
     pub round: u64,
     /// The whole file, in a view of the tensors that the trainer may change. Those that it leaves out are frozen.
-    pub model: Model,
+    pub model: Base,
     /// The names of the tensors in `model` that stay at this site.
     pub local: Vec<String>,
     /// The study's optimizer could take tied weights apart, unless the model's header notes the tie.

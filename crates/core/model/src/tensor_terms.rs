@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::file::file_type;
 use crate::limits::matches;
-use crate::{Header, Layout, Model, ModelError, Tensor, Update};
+use crate::{Base, Header, Layout, Model, ModelError, Tensor, Update};
 
 /// The signed choice of tensors, by patterns of names in which `*` matches any text. By default all are averaged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +79,7 @@ impl TensorTerms {
     }
 
     /// The view of `model` that a trainer may change: its averaged and its local tensors.
-    pub fn unfrozen(&self, model: Model) -> Model {
+    pub fn unfrozen(&self, model: Base) -> Base {
         model.only(|tensor| self.kind_of(tensor) != TensorKind::Frozen)
     }
 
@@ -108,7 +108,7 @@ impl TensorTerms {
         model
     }
 
-    fn is_averaged(&self, tensor: &Tensor) -> bool {
+    pub fn is_averaged(&self, tensor: &Tensor) -> bool {
         self.kind_of(tensor) == TensorKind::Averaged
     }
 }

@@ -118,5 +118,5 @@ fn has_few_values(name: &str, old: impl Fn(usize) -> f32, step: impl Fn(usize) -
     let old = Vec::from_iter((0..10_000).flat_map(|index| old(index).to_le_bytes()));
     let model = wardround_model::Model::from_tensors([(Tensor::new(name, [10_000], DType::F32), old)]);
     let update = Update::from_iter([wardround_model::Change::Float32((0..10_000).map(step).collect())]);
-    model.unwrap().few_values(&limits(&[]), &update).is_some()
+    wardround_model::Base::from(model.unwrap()).few_values(&limits(&[]), &update).is_some()
 }

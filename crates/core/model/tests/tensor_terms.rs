@@ -55,8 +55,9 @@ fn a_file_whose_tensors_are_all_averaged_stays_as_it_is() {
 #[test]
 fn the_change_to_local_tensors_is_taken_out_of_the_update() {
     let terms = terms(&[], &["b"], &["a", "d"]);
-    let unfrozen = terms.unfrozen(model(&[("a", 2), ("b", 9), ("c", 2), ("d", 1), ("e", 1)]));
+    let unfrozen = terms.unfrozen(model(&[("a", 2), ("b", 9), ("c", 2), ("d", 1), ("e", 1)]).into());
     let mut update = Update::from_flat(unfrozen.layout(), &[1.0, 2.0, 3.0, 4.0, 5.0, 6.0]);
     assert_eq!(terms.take_local(unfrozen.layout(), &mut update).to_flat(), [1.0, 2.0, 5.0]);
-    assert_eq!((update.to_flat(), unfrozen.left_out()), (vec![3.0, 4.0, 6.0], &["b".to_string()][..]));
+    assert_eq!(update.to_flat(), [3.0, 4.0, 6.0]);
+    assert!(unfrozen.left_out().iter().map(|(name, _)| name).eq(["b"]));
 }

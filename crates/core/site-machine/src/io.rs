@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::CryptoRng;
 use wardround_identity::{Digest, Name, Signed};
-use wardround_model::{Model, Trained, Update};
+use wardround_model::{Base, Trained, Update};
 use wardround_protocol::{KeepUp, Refusal, SiteEvents, SiteMessage, Upload, WithdrawalCause};
 
 use super::{
@@ -21,10 +21,10 @@ pub enum Input {
     /// The answer to the latest poll.
     SiteEvents(SiteEvents),
     /// The result of [`Effect::Train`]. `base` is the model that was trained on.
-    Trained { round: u64, base: Model, trained: Trained },
+    Trained { round: u64, base: Base, trained: Trained },
     /// The same in a study with differential privacy. There is no `update` if the site sends noise alone, and `delay`
     /// becomes the mask job's [fixed delay](MaskJob::fixed_delay).
-    Noised { round: u64, base: Model, update: Option<Update>, delay: Duration },
+    Noised { round: u64, base: Base, update: Option<Update>, delay: Duration },
     /// The result of [`Effect::DrawNoise`].
     Noise(Committed),
     /// The result of [`Effect::Prepare`].

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use wardround_encoding::{Clipped, Contribution, Encoding, MARK_WIDTH, Measured, UpdateError, Upload};
 use wardround_identity::{Digest, Name};
-use wardround_model::{Model, Reporter, Trained, Update};
+use wardround_model::{Base, Reporter, Trained, Update};
 use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
 use wardround_protocol::privacy::{Noise, Privacy};
 use wardround_protocol::{Encoder, UploadFormat, WithdrawalCause, metric_row};
@@ -70,7 +70,7 @@ pub(super) enum Integers {
 
 /// An update whose integers are worked out whenever a row is read. They are the same each time.
 pub(super) struct PlannedUpdate {
-    pub base: Model,
+    pub base: Base,
     pub trained: Trained,
     pub weight: u32,
     pub seed: u32,

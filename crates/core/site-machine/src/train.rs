@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wardround_model::{Model, Task};
+use wardround_model::{Base, Task};
 use wardround_protocol::{Invitation, layout_digest};
 
 use super::invitation::Invited;
@@ -25,10 +25,10 @@ impl TrainJob {
     /// site's own link leaves of the invitation's training time.
     ///
     /// The invitation names the model only by its hash, so this is where its layout is held to the charter.
-    pub fn into_task(self, model: Model, time_left: Option<Duration>) -> Result<Task, Misbehaviour> {
+    pub fn into_task(self, model: Base, time_left: Option<Duration>) -> Result<Task, Misbehaviour> {
         let (Self(invitation), layout) = (self, model.layout());
         require(layout_digest(layout) == invitation.charter.body.layout, Misbehaviour::WrongLayout)?;
-        let model = invitation.charter.body.tensors.averaged(model);
+        let model = model.only(|tensor| invitation.charter.body.tensors.is_averaged(tensor));
         Ok(Task {
             study: invitation.charter.body.name.to_string(),
             version: invitation.base.number,

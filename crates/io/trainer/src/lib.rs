@@ -8,6 +8,7 @@ mod child;
 mod confinement;
 mod failure;
 mod job;
+mod model_stream;
 mod output;
 mod process;
 mod supervisor;

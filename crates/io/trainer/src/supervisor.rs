@@ -215,8 +215,9 @@ impl Supervisor {
         }
         let (layout, metrics) = (task.model.layout().clone(), task.metrics.clone());
         let unit = task.privacy.map(|terms| terms.unit);
-        let local = task.local.iter().filter_map(|name| task.model.tensor(name));
-        let local_bytes = local.map(|(_, bytes)| bytes.len()).sum();
+        let local = task.local.iter().filter_map(|name| layout.position(name));
+        let local_bytes = local.map(|index| layout.tensors()[index].byte_len()).sum();
+        let has_frozen = running.reader.has_frozen;
         let answer = running.reader.answer(task.round, &layout, &metrics, local_bytes, unit);
         // An answer can come before the task is written. Ending then would cut the task off, and the trainer would read
         // the next one as the rest of this model.
@@ -228,7 +229,7 @@ impl Supervisor {
         };
         let instruct = async {
             // If a write fails, the reading side finds out why.
-            let _ = running.writer.task(task, given).await;
+            let _ = running.writer.task(task, given, has_frozen).await;
             written.notify_one();
             reply.closed().await;
             let _ = running.writer.cancel().await;

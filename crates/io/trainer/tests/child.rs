@@ -39,7 +39,10 @@ async fn a_task_reaches_the_trainer_and_its_update_comes_back() {
     assert_eq!(trainer.samples().await, Ok(7));
     let trained = train(&mut trainer).await.unwrap();
     assert_eq!(trained.update.to_flat(), [1.0]);
-    assert_eq!(std::fs::read(dir.path().join("model")).unwrap(), task().model.bytes().to_vec());
+    assert_eq!(
+        std::fs::read(dir.path().join("model")).unwrap(),
+        task().model.load().unwrap().bytes().to_vec()
+    );
     assert!(signalled(&dir, "task").await.contains(r#""study":"sepsis","version":3,"round":5"#));
 }
 
@@ -117,7 +120,7 @@ async fn a_float64_tensor_keeps_the_digits_that_the_trainer_sends_for_it() {
         next; wide $ONE$ONE; submit $ONE; next"#;
     let (mut trainer, _dir) = start(script, PATIENT);
     let model = Model::from_tensors([(Tensor::new("w", [1], DType::F64), [0; 8])]).unwrap();
-    let mut change = async || soon(trainer.train(Task { model: model.clone(), ..task() })).await;
+    let mut change = async || soon(trainer.train(Task { model: model.clone().into(), ..task() })).await;
     for expected in [
         Change::Float64(vec![f64::MIN_POSITIVE]),
         Change::Float64(vec![1.0 + 0.5f64.powi(30)]),
@@ -151,7 +154,7 @@ async fn a_task_that_is_skipped_early_is_still_written_whole() {
         read -r line; signal task "$line"; cat > rest"#;
     let (mut trainer, dir) = start(script, PATIENT);
     let model = Model::from_tensors([(Tensor::new("w", [1 << 20], DType::F32), vec![0; 4 << 20])]).unwrap();
-    let large = Task { model: model.clone(), ..task() };
+    let large = Task { model: model.clone().into(), ..task() };
     assert_eq!(soon(trainer.train(large)).await.err(), Some(Failure::Skipped));
     tokio::select! {
         _ = trainer.train(Task { round: 6, ..task() }) => panic!("the script answers nothing"),
@@ -349,7 +352,7 @@ fn task() -> Task {
         study: "sepsis".into(),
         version: 3,
         round: 5,
-        model,
+        model: model.into(),
         local: Vec::new(),
         settings_json: "{}".into(),
         time_left: None,

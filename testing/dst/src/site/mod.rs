@@ -11,7 +11,7 @@ use std::io;
 use wardround_disk::Disk;
 use wardround_identity::Name;
 use wardround_site::budget::BudgetError;
-use wardround_site::{Agent, Stopped};
+use wardround_site::{Agent, Stopped, Storage};
 
 pub use self::liar::Lie;
 use self::liar::Notebook;
@@ -53,7 +53,8 @@ fn start_agent(site: usize, study: StudyNumber) {
         Agent::new(env.cast.site_kit(site), env.cast.approval(site), state, RandomTrainer { site, study })
     });
     tokio::spawn(async move {
-        let ending = agent.map_links(|node| Tap { site, study, node }).run().await;
+        let ending =
+            agent.with_storage(storage_of(site)).map_links(|node| Tap { site, study, node }).run().await;
         env::with(|env| match ending {
             Ok(()) => env.sites[site].agents_at_work -= 1,
             Err(Stopped::ShutOut(_)) => env.ailments_mut(Party::Site(site)).down = env.now + RESTART_AFTER,
@@ -62,6 +63,14 @@ fn start_agent(site: usize, study: StudyNumber) {
             Err(stopped) => env.history.accusations.push((site, stopped.to_string())),
         });
     });
+}
+
+/// The models are tiny, so two sites in three treat them as large ones, which stream through files.
+fn storage_of(site: usize) -> Storage {
+    match site % 3 {
+        0 => Storage::default(),
+        kind => Storage { most_in_memory: 0, piece_bytes: 1 << (8 * (kind - 1)), skips_writes: false },
+    }
 }
 
 impl Site {

@@ -26,10 +26,10 @@ use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 use wardround_disk::Disk;
 use wardround_identity::{Approvals, Kit};
-use wardround_site::Agent;
+use wardround_site::{Agent, Storage};
 
 use self::actor::Actor;
-pub use self::disk::drops_uploads;
+pub use self::disk::skips_writes;
 use self::last_mile::LastMiles;
 use self::link::Watched;
 use self::trainer::Sleeper;
@@ -158,7 +158,9 @@ async fn run_agent(actor: Arc<Actor>) {
         let approval =
             Approvals::in_kit(host.folder.kit(&actor.name)).choose(Some(&study_name(host.folder.study)))?;
         actor.state.send_modify(|state| state.study = approval.charter);
-        let agent = Agent::new(kit, approval, host.open_disk(&actor)?, Sleeper(actor.clone()));
+        let storage = Storage { skips_writes: skips_writes(&host.world.scenario), ..Storage::default() };
+        let agent =
+            Agent::new(kit, approval, host.open_disk(&actor)?, Sleeper(actor.clone())).with_storage(storage);
         anyhow::Ok(agent.map_links(|node| Watched { node, actor: actor.clone() }).run().await?)
     };
     if let Err(error) =

@@ -29,7 +29,9 @@ impl Trainer for Sleeper {
         let Task { version, round, model, .. } = task;
         self.0.host.recorder.note(Fact::BeganTraining { site: self.0.name.clone(), round, version });
         let (actor, part) = (self.0.clone(), self.0.state.borrow().part.clone());
-        let (training, base) = (seconds(part.training_s), actor.host.world.network_in(&model));
+        let (training, world) = (seconds(part.training_s), &actor.host.world);
+        let weights = world.scenario.task.as_ref().map(|_| model.load().map_err(|_| Failure::Skipped));
+        let base = weights.transpose()?.and_then(|weights| world.network_in(&weights));
         let stop = allowed.filter(|_| actor.host.world.scenario.training.interruptible);
         let training = stop.map_or(training, |stop| stop.min(training));
         let done = Instant::now() + training;

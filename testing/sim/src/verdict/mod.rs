@@ -32,7 +32,7 @@ use crate::folder::RunFolder;
 use crate::record::{self, Entry, Fact};
 use crate::runner::Outcome;
 use crate::scenario::{GarbageKind, Moment};
-use crate::site::drops_uploads;
+use crate::site::skips_writes;
 use crate::tally::Tally;
 use crate::world::{World, study_name};
 
@@ -151,8 +151,9 @@ fn notes(world: &World, folder: &RunFolder, timeline: &Timeline) -> Vec<String> 
         });
     let late =
         late.map(|outage| format!("{} came after its round's version was proposed", outage.fault.event));
-    let unkept = drops_uploads(&world.scenario).then(|| {
-        "the sites shared one disk and none was to reboot, so their uploads were not written to it".into()
+    let unkept = skips_writes(&world.scenario).then(|| {
+        "the sites shared one disk and none was to reboot, so their uploads were not written to it. Each held its \
+         model in memory, and masked its upload a second time as it sent it".into()
     });
     let faults = timeline.faults.iter().map(|outage| outage.fault);
     let unused = faults.filter(|it| it.nodes.iter().all(|&node| flip::is_waiting(folder, node, it)));

@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, error, info, warn};
 use wardround_client::failover::{Link, Nodes, Route, upkeep};
-use wardround_disk::Disk;
 use wardround_identity::{Approval, Digest, Name, Time, codec};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
@@ -30,6 +29,7 @@ use super::kept_upload::KeptUpload;
 use super::left_out::LeftOut;
 use super::policy_filter::PolicyFilter;
 use super::receipts::{ReceiptChecker, Receipts};
+use super::space::Space;
 use super::spending::Spending;
 use super::stopped::Stopped;
 use super::store::Store;
@@ -78,8 +78,8 @@ pub(super) struct Records {
     pub evidence: Evidence,
     pub spending: Spending,
     pub used_models: Option<UsedModels>,
-    /// The state folder, for the model's frozen and local tensors.
-    pub disk: Disk,
+    /// The state folder, for the model and its local tensors.
+    pub space: Space,
 }
 
 /// A reply to an inquest is about one row, and gets the threads of an upload with this many values.
@@ -109,7 +109,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         records: Records,
         trainer: T,
     ) -> Self {
-        let Records { store, kept_upload, receipts, evidence, spending, used_models, disk } = records;
+        let Records { store, kept_upload, receipts, evidence, spending, used_models, space } = records;
         let uplink = Uplink::default();
         Self {
             hold: nodes.timing.delayed_answer(),
@@ -127,7 +127,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 trainer,
                 uplink.clone(),
                 spending.clone(),
-                disk,
+                space,
                 used_models,
             ))),
             jobs: Jobs { workers: Workers::default(), spending, uplink },

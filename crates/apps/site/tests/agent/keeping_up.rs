@@ -8,7 +8,7 @@ use wardround_protocol::{KeepUp, SiteEvent, Stage, Version};
 use crate::rig::*;
 
 /// Saves a version with other weights, and offers the step to it. Returns that step's length.
-fn save(rig: &mut Rig) -> usize {
+pub fn save(rig: &mut Rig) -> usize {
     rig.next_round();
     let model = &rig.play.model;
     let mean = Update::from_flat(model.layout(), &vec![0.001; model.layout().parameters()]);

@@ -7,6 +7,7 @@ mod failover;
 mod fake;
 mod floods;
 mod keeping_up;
+mod large_models;
 mod open_bugs;
 #[path = "../../../../core/site-machine/tests/play/mod.rs"]
 mod play;

@@ -32,6 +32,7 @@ pub struct Rig {
     pub script: Arc<watch::Sender<Script>>,
     /// The hospital's rules at the next boot.
     pub policy: Policy,
+    pub storage: wardround_site::Storage,
     folder: TempDir,
     agent: Option<JoinHandle<Result<(), Stopped>>>,
 }
@@ -73,6 +74,7 @@ impl Rig {
             cluster,
             script: Arc::default(),
             policy: Policy::default(),
+            storage: Default::default(),
             folder: TempDir::new().unwrap(),
             agent: None,
         }
@@ -93,6 +95,7 @@ impl Rig {
         let approval = self.approvals().choose(None).unwrap();
         let agent = Agent::new(self.play.kits[0].clone(), approval, disk, FakeTrainer(self.script.clone()))
             .with_policy(self.policy.clone())
+            .with_storage(self.storage)
             .map_links(|node| FakeNode { cluster: self.cluster.clone(), id: node.id() as usize });
         self.agent = Some(tokio::spawn(agent.run()));
     }
@@ -262,7 +265,9 @@ impl Trainer for FakeTrainer {
             script.busy_until = (!script.takes.is_zero()).then(|| Instant::now() + script.takes);
             script.begun += 1;
             script.time_left = task.time_allowed(Duration::ZERO);
-            script.model = Digest::of(task.model.bytes());
+            let mut file = vec![0; task.model.file().size() as usize];
+            task.model.file().read_at(0, &mut file).unwrap();
+            script.model = Digest::of(&file);
         });
         self.until_free().await;
         let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wardround_identity::Digest;
-use wardround_model::{Model, Reporter, Trained};
+use wardround_model::{Base, Reporter, Trained};
 use wardround_proofs::Prover;
 use wardround_protocol::{
     Obligation, Placed, Placement, SiteMessage, Upload, UploadFormat, Withdrawal, WithdrawalCause,
@@ -51,7 +51,7 @@ enum State {
     #[default]
     Unstarted,
     Training,
-    Trained(Model, Contents),
+    Trained(Base, Contents),
     Masking,
     ToOffer(Outgoing),
     /// Kept even once accepted, because the batch that holds it may yet be lost.
@@ -96,7 +96,7 @@ impl Round {
         Ok(())
     }
 
-    pub fn trained(&mut self, turn: &mut Turn, base: Model, contents: Contents) -> Result<(), SitOut> {
+    pub fn trained(&mut self, turn: &mut Turn, base: Base, contents: Contents) -> Result<(), SitOut> {
         if !matches!(self.update.state, State::Training) {
             return Ok(());
         }
@@ -246,7 +246,7 @@ impl Round {
         Ok(())
     }
 
-    fn mask(&mut self, turn: &mut Turn, base: Model, contents: Contents) -> Result<State, SitOut> {
+    fn mask(&mut self, turn: &mut Turn, base: Base, contents: Contents) -> Result<State, SitOut> {
         let Some((context, format)) = self.context.as_ref().zip(self.update.format.take()) else {
             return Ok(State::Trained(base, contents));
         };

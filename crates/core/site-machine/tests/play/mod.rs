@@ -302,7 +302,7 @@ impl Play {
             evaluation: None,
             local: None,
         };
-        Input::Trained { round: self.invitation.round, base: self.model.clone(), trained }
+        Input::Trained { round: self.invitation.round, base: self.model.clone().into(), trained }
     }
 
     /// `start` has the first values of the update, and the rest are zeros. Without it the site sends noise alone.
@@ -313,7 +313,7 @@ impl Play {
         });
         Input::Noised {
             round: self.invitation.round,
-            base: self.model.clone(),
+            base: self.model.clone().into(),
             update,
             delay: Duration::ZERO,
         }

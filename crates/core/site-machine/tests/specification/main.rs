@@ -115,7 +115,7 @@ impl Study {
         play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(formed, site))]);
         let (round, trained) =
             (play.invitation.round, Trained { update, evaluation: Some(evaluation()), local: None });
-        play.step(site, Input::Trained { round, base: play.model.clone(), trained });
+        play.step(site, Input::Trained { round, base: play.model.clone().into(), trained });
         let upload = play.sent.uploads[&site].words.as_ref().unwrap();
         assert_eq!(upload.len(), expected.len());
         let wrong = upload.iter().zip(&expected).position(|(byte, expected)| byte != expected);

@@ -1,211 +1,233 @@
-//! Fetches the version to train on. A broken download goes on from where it broke, at any node and in a later round.
-//!
-//! A site that has a version needs only a *compact step* to the next, which is about half as long as the file. A site
-//! whose downlink is too thin to fetch a whole file in one round goes on with that older file, and collects the steps
-//! from it meanwhile. If it began each new version afresh, it would never finish one.
-//!
-//! Frozen tensors lie at the [start of the file](super::fixed_part), so the download of a later version begins after them.
+//! Fetches the version to train on. A broken download goes on from where it broke, at any node and in a later round. That
+//! of a large model also goes on after a reboot.
 
-use std::collections::TryReserveError;
-use std::mem;
+use std::io;
+use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::TryStreamExt;
+use tokio::sync::{Mutex, watch};
 use tracing::warn;
 use wardround_client::Error;
 use wardround_client::failover::{Activity, Link, Nodes, Outcome, Route};
 use wardround_identity::Digest;
-use wardround_model::TensorTerms;
+use wardround_model::{Stored, TensorTerms};
 use wardround_net::blocking;
-use wardround_protocol::{ModelQuery, Version};
+use wardround_protocol::{ModelQuery, Version, fixed_part_bytes};
 
-use super::compact::{Progress, Step};
-use super::fixed_part::FixedPart;
+use super::model_file::{ModelFile, Parts};
+use super::way::{Taken, Way};
+use crate::agent::space::{Space, Storage};
 use crate::agent::stopped::Stopped;
 
-/// The way to the newest version that the site has been told of. It is in memory only.
+/// The site's copy of the model. Any of its futures may be dropped without losing a byte.
 pub struct Download {
-    file: FileDownload,
-    /// The compact steps from `file`'s version on, in order. All but the last have ended.
-    steps: Vec<Step>,
-    tensors: TensorTerms,
+    space: Space,
+    way: Option<Arc<Mutex<Way>>>,
 }
 
-/// One version's whole file.
-struct FileDownload {
-    version: Version,
-    so_far: Vec<u8>,
-    hasher: blake3::Hasher,
-    whole: Option<Bytes>,
+/// A version's file, which matches its hash.
+pub struct Fetched {
+    pub file: Parts,
+    /// What the charter calls its fixed part's digest.
+    pub fixed_part: Digest,
 }
 
-/// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
-const HASH_STRIDE: usize = 128 << 10;
-/// Bounds the memory. It is enough for a site whose steps each take up to about 80% of a round.
-const MOST_STEPS: usize = 4;
+/// The rough share of a download that has come, from 0 to 1.
+pub type Progress = watch::Sender<f64>;
+
+/// The inner error is the site's own, and no node's.
+type Stoppable<T> = Result<io::Result<T>, Stopped>;
 
 impl Download {
-    /// The whole file of `version`, which matches its hash. The inner error means that it does not fit in memory.
+    pub(in crate::agent) fn new(space: Space) -> Self {
+        Self { space, way: None }
+    }
+
+    /// The inner error means that neither the disk nor the memory can hold the model.
     pub async fn fetch(
+        &mut self,
         version: Version,
         tensors: &TensorTerms,
-        slot: &mut Option<Self>,
-        fixed_part: &FixedPart,
         nodes: &Nodes<impl Link>,
         progress: &Progress,
-    ) -> Result<Result<Bytes, TryReserveError>, Stopped> {
-        if let Some(download) = slot
-            && download.leads_to(version)
-            && let Some(whole) = download.follow_steps(nodes, progress).await?
-        {
-            return Ok(Ok(whole));
-        }
-        // The old buffer is used again, because fresh pages cost more than hashing.
-        let buffer = slot.take().map(|old| old.file.into_buffer()).unwrap_or_default();
-        let start =
-            fixed_part.start_of_download(buffer, tensors.fixed_bytes.min(version.bytes) as usize).await;
-        match FileDownload::new(version, start).await {
-            Ok(file) => {
-                let download = slot.insert(Self { file, steps: Vec::new(), tensors: tensors.clone() });
-                download.file.finish(nodes, progress).await.map(Ok)
+    ) -> Stoppable<Fetched> {
+        let mut space = self.space.clone();
+        loop {
+            let (opened_in, terms) = (space.clone(), tensors.clone());
+            let way = match self.way.clone() {
+                Some(way) => Ok(way),
+                None => blocking(move || Way::open(opened_in, version, terms))
+                    .await
+                    .map(|way| Arc::new(way.into())),
+            };
+            let fetched = match way {
+                Ok(way) => {
+                    Fetching::on(self.way.insert(way), &space, progress)
+                        .fetch(version, tensors, nodes)
+                        .await?
+                }
+                Err(error) => Err(error),
+            };
+            let Err(error) = fetched else { return Ok(fetched) };
+            self.discard().await;
+            if space.storage.skips_writes {
+                return Ok(Err(error));
             }
-            Err(too_large) => Ok(Err(too_large)),
+            warn!("the model is held in memory from now on, because the state folder failed: {error}");
+            space.storage = Storage { skips_writes: true, ..space.storage };
         }
     }
 
     /// Moves on to `version` if a compact step leads there. It never begins a whole file.
     pub async fn keep_up(&mut self, version: Version, nodes: &Nodes<impl Link>) -> Result<(), Stopped> {
-        if self.leads_to(version) && !self.steps.is_empty() {
-            self.follow_steps(nodes, &Progress::default()).await?;
+        let Some(way) = &self.way else { return Ok(()) };
+        if Fetching::on(way, &self.space, &Progress::default()).follow(version, false, nodes).await?.is_err()
+        {
+            self.discard().await;
         }
         Ok(())
     }
 
-    /// Whether this download is the shortest way to `version`. It adds the step to it if that is missing.
-    fn leads_to(&mut self, version: Version) -> bool {
-        let newest = self.steps.last().map_or(self.file.version, |step| step.to);
-        let is_next = version.bytes == newest.bytes && version.number.checked_sub(1) == Some(newest.number);
-        // Nodes keep only the newest step, so an unfinished one cannot be finished now.
-        let is_shorter = self.file.missing() < version.bytes / 2 && self.steps.iter().all(Step::has_ended);
-        if is_next && is_shorter && self.steps.len() < MOST_STEPS {
-            self.steps.push(Step::to(version));
-            return true;
-        }
-        version == newest
+    /// Forgets and removes all that the site has of the model.
+    pub async fn discard(&mut self) {
+        self.remove(true).await;
     }
 
-    /// The newest version's file, or `None` if a step was not to be had or did not lead to its hash. The step is
-    /// fetched first, because the nodes will not keep it.
-    async fn follow_steps(
-        &mut self,
-        nodes: &Nodes<impl Link>,
-        progress: &Progress,
-    ) -> Result<Option<Bytes>, Stopped> {
-        if let Some(step) = self.steps.last_mut() {
-            step.finish(nodes, progress).await?;
-            if step.is_empty() {
-                self.steps.clear();
-                return Ok(None);
-            }
+    /// Removes the version's file, once no round will need it.
+    pub async fn finish(&mut self) {
+        self.remove(false).await;
+    }
+
+    async fn remove(&mut self, with_fixed_part: bool) {
+        let (way, space) = (self.way.take(), self.space.clone());
+        // Work whose future was dropped may still be making files.
+        if let Some(way) = way {
+            drop(way.lock().await);
         }
-        let parent = self.file.finish(nodes, progress).await?;
-        let Some(version) = self.steps.last().map(|step| step.to) else { return Ok(Some(parent)) };
-        // With no other reference left, the steps are applied in the parent's own memory.
-        self.file = FileDownload::empty(version);
-        self.file.whole = Step::apply_all(parent, mem::take(&mut self.steps), self.tensors.clone()).await;
-        Ok(self.file.whole.clone())
+        _ = blocking(move || ModelFile::remove(&space, with_fixed_part)).await;
     }
 }
 
-impl FileDownload {
-    /// `so_far` is what the site has of the file's start.
-    async fn new(version: Version, mut so_far: Vec<u8>) -> Result<Self, TryReserveError> {
-        so_far.try_reserve_exact(version.bytes.try_into().unwrap_or(usize::MAX) - so_far.len())?;
-        let mut file = Self { so_far, ..Self::empty(version) };
-        if file.so_far.is_empty() {
-            return Ok(file);
-        }
-        // Frozen tensors can have gigabytes.
-        Ok(blocking(move || {
-            file.hash_up_to(file.so_far.len() - file.so_far.len() % HASH_STRIDE);
-            file
-        })
-        .await)
+/// Moves bytes from the nodes along a way.
+struct Fetching<'a> {
+    way: &'a Arc<Mutex<Way>>,
+    piece_bytes: usize,
+    progress: &'a Progress,
+}
+
+impl<'a> Fetching<'a> {
+    fn on(way: &'a Arc<Mutex<Way>>, space: &Space, progress: &'a Progress) -> Self {
+        Self { way, piece_bytes: space.storage.piece_bytes, progress }
     }
 
-    fn empty(version: Version) -> Self {
-        Self { version, so_far: Vec::new(), hasher: blake3::Hasher::new(), whole: None }
+    async fn fetch(
+        self,
+        version: Version,
+        tensors: &TensorTerms,
+        nodes: &Nodes<impl Link>,
+    ) -> Stoppable<Fetched> {
+        let (followed, tensors) = (self.follow(version, true, nodes).await?, tensors.clone());
+        let hand_out = move |Way { file, .. }: &mut Way| {
+            followed?;
+            file.keep_fixed_part()?;
+            // A round that is repeated must not train on bytes that the disk has spoiled meanwhile.
+            file.forget_hash();
+            let mut start = vec![0; version.bytes.min(8) as usize];
+            file.parts().read_at(0, &mut start)?;
+            let fixed_part = file.hash_up_to(fixed_part_bytes(&tensors, &start).min(version.bytes))?;
+            Ok(Fetched { file: file.parts().clone(), fixed_part })
+        };
+        Ok(self.with_way(hand_out).await)
     }
 
-    async fn finish(&mut self, nodes: &Nodes<impl Link>, progress: &Progress) -> Result<Bytes, Stopped> {
-        let mut route = Route::new(nodes);
+    async fn follow(
+        &self,
+        version: Version,
+        may_begin_file: bool,
+        nodes: &Nodes<impl Link>,
+    ) -> Stoppable<()> {
+        let (mut route, mut goal) = (Route::new(nodes), Some(version));
         loop {
-            if let Some(whole) = &self.whole {
-                return Ok(whole.clone());
-            }
-            if let Outcome::Refused(reason) =
-                route.attempt(|link, activity| self.resume(link, activity, progress)).await?
-            {
-                warn!(version = self.version.number, "the model was refused: {reason}");
-                route.try_elsewhere().await;
-            }
-        }
-    }
-
-    /// A cancelled trainer may still be reading the model, and then keeps it.
-    fn into_buffer(self) -> Vec<u8> {
-        self.whole.map_or(self.so_far, |whole| whole.try_into_mut().map(Vec::from).unwrap_or_default())
-    }
-
-    async fn resume(
-        &mut self,
-        link: &impl Link,
-        activity: Activity,
-        progress: &Progress,
-    ) -> Result<(), Error> {
-        if self.missing() > 0 {
-            let mut pieces = link
-                .model(ModelQuery { version: self.version.number, offset: self.offset(), compact: false })
-                .await?;
-            // Reading to the end lets the connection be used again.
-            while let Some(piece) = pieces.try_next().await? {
-                if piece.len() as u64 > self.missing() {
-                    return Err(self.start_over(&activity));
+            let goal = goal.take();
+            let next = self.with_way(move |way| {
+                goal.map_or(Ok(()), |goal| way.lead_to(goal, may_begin_file))?;
+                if may_begin_file || way.has_steps() {
+                    way.advance()?;
                 }
-                self.so_far.extend_from_slice(&piece);
-                self.hash_up_to(self.so_far.len() - self.so_far.len() % HASH_STRIDE);
-                activity.reached(self.offset());
-                progress.send_replace(self.offset() as f64 / self.version.bytes as f64);
+                Ok(way.query().filter(|_| may_begin_file || way.has_steps()))
+            });
+            let query = match next.await {
+                Ok(Some(query)) => query,
+                done => return Ok(done.map(drop)),
+            };
+            match route.attempt(|link, activity| self.transfer(link, query, activity)).await? {
+                Outcome::Answered(Ok(())) => route = Route::new(nodes),
+                Outcome::Answered(failed) => return Ok(failed),
+                Outcome::Refused(_) if query.compact => {
+                    if let Err(error) = self.with_way(Way::end_transfer).await {
+                        return Ok(Err(error));
+                    }
+                }
+                Outcome::Refused(reason) => {
+                    warn!(version = query.version, "the model was refused: {reason}");
+                    route.try_elsewhere().await;
+                }
+                Outcome::Again => {}
             }
         }
-        if self.missing() > 0 {
-            return Err(Error::Unavailable("the model ended early".into()));
+    }
+
+    /// The outer error means that the transfer can be resumed.
+    async fn transfer(
+        &self,
+        link: &impl Link,
+        query: ModelQuery,
+        activity: Activity,
+    ) -> Result<io::Result<()>, Error> {
+        let mut pieces = match link.model(query).await {
+            Err(Error::Rejected(_)) if query.compact => {
+                return Ok(self.with_way(Way::end_transfer).await.map(drop));
+            }
+            pieces => pieces?,
+        };
+        let mut offset = query.offset;
+        // Reading to the end lets the connection be used again.
+        let taken = loop {
+            let mut way = self.way.lock().await;
+            let Some(piece) = pieces.try_next().await? else {
+                drop(way);
+                break self.with_way(Way::end_transfer).await;
+            };
+            way.arrived.extend_from_slice(&piece);
+            offset += piece.len() as u64;
+            activity.reached(offset);
+            let likely_bytes =
+                if query.compact { way.file.changing_bytes() / 2 } else { way.file.version.bytes };
+            self.progress.send_replace(offset as f64 / likely_bytes.max(1) as f64);
+            if way.arrived.len() >= self.piece_bytes {
+                drop(way);
+                match self.with_way(Way::store).await {
+                    Ok(Taken::Stored) => {}
+                    other => break other,
+                }
+            }
+        };
+        let is_same = |next: ModelQuery| (next.version, next.compact) == (query.version, query.compact);
+        match taken {
+            Ok(Taken::FalseFile) => {
+                activity.distrust();
+                Err(Error::Unavailable("the model does not match its hash".into()))
+            }
+            Ok(_) if self.way.lock().await.query().is_some_and(is_same) => {
+                Err(Error::Unavailable("the model ended early".into()))
+            }
+            taken => Ok(taken.map(drop)),
         }
-        self.hash_up_to(self.so_far.len());
-        if Digest::from(self.hasher.finalize()) != self.version.hash {
-            return Err(self.start_over(&activity));
-        }
-        self.whole = Some(mem::take(&mut self.so_far).into());
-        Ok(())
     }
 
-    fn hash_up_to(&mut self, end: usize) {
-        self.hasher.update(self.so_far.get(self.hasher.count() as usize..end).unwrap_or_default());
-    }
-
-    fn start_over(&mut self, activity: &Activity) -> Error {
-        warn!(version = self.version.number, "a node sent other bytes than the version's; trying another");
-        self.so_far.clear();
-        self.hasher.reset();
-        activity.distrust();
-        Error::Unavailable("the model does not match its hash".into())
-    }
-
-    fn offset(&self) -> u64 {
-        self.so_far.len() as u64
-    }
-
-    fn missing(&self) -> u64 {
-        if self.whole.is_some() { 0 } else { self.version.bytes - self.offset() }
+    /// The lock goes to the other thread, so that nothing follows work whose future was dropped until that work has ended.
+    async fn with_way<T: Send + 'static>(&self, work: impl FnOnce(&mut Way) -> T + Send + 'static) -> T {
+        let mut way = self.way.clone().lock_owned().await;
+        blocking(move || work(&mut way)).await
     }
 }

@@ -8,7 +8,7 @@
 use std::io;
 
 use wardround_disk::Disk;
-use wardround_model::{Model, Optimizer, TensorKind, Update};
+use wardround_model::{Base, Model, Optimizer, TensorKind, Update};
 use wardround_net::blocking;
 use wardround_protocol::{Charter, Return};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
@@ -19,7 +19,7 @@ use wardround_trainer::{Failure, Task, Trained, Trainer};
 pub async fn train(
     trainer: &mut impl Trainer,
     task: Task,
-    whole: Model,
+    whole: Base,
     charter: &Charter,
     returns: Vec<Return>,
     disk: &Disk,
@@ -49,7 +49,7 @@ pub async fn train(
 }
 
 /// The model with this site's local tensors for `version`, and the number of the file that they came from.
-fn load(disk: &Disk, whole: Model, version: u64, returns: &[Return]) -> io::Result<(Model, Option<u64>)> {
+fn load(disk: &Disk, whole: Base, version: u64, returns: &[Return]) -> io::Result<(Base, Option<u64>)> {
     let Some(number) = stored(disk)?.filter(|&number| descends_from(version, number, returns)).max() else {
         return Ok((whole, None));
     };
@@ -72,7 +72,8 @@ fn descends_from(mut version: u64, number: u64, returns: &[Return]) -> bool {
 }
 
 /// The file of the local tensors after training. A trainer that does not send their `exact` bytes has sent their `change`.
-fn changed(old: &Model, exact: Option<Vec<u8>>, change: &Update) -> io::Result<Vec<u8>> {
+fn changed(old: &Base, exact: Option<Vec<u8>>, change: &Update) -> io::Result<Vec<u8>> {
+    let old = old.load().map_err(io::Error::other)?;
     let mut rest = exact.as_deref();
     let tensors = old.tensors().map(|(tensor, old)| {
         (tensor.clone(), rest.as_mut().and_then(|rest| rest.split_off(..old.len())).unwrap_or(old))

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 use wardround_identity::{Digest, Name};
-use wardround_model::Model;
+use wardround_model::Base;
 use wardround_protocol::{Charter, ModelUse, Risk};
 
 /// One study's use of one model, and a line of the record.
@@ -31,14 +31,14 @@ pub(crate) struct UsedModels {
 const FILE: &str = "used-models.jsonl";
 
 impl UsedModel {
-    pub fn new(charter: &Charter, model: &Model) -> Self {
-        Self {
-            values: Digest::of(&model.hash_of_values()),
+    pub fn new(charter: &Charter, model: &Base) -> io::Result<Self> {
+        Ok(Self {
+            values: Digest::of(&model.hash_of_values()?),
             study: charter.name.clone(),
             charter: charter.digest(),
             has_noise: charter.privacy.is_some(),
             accepts_sharing: charter.accepts(Risk::SameModel),
-        }
+        })
     }
 
     fn clashes_with(&self, other: &Self) -> bool {

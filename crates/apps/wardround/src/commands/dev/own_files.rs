@@ -17,7 +17,7 @@ const IN_A_SITES_KIT: &[&str] = &["budget-records.jsonl", "state-folders.jsonl",
 const IN_A_NODES_KIT: &[&str] = &["cluster-membership.json", "cluster.key", "milestone.json", "rotation.key"];
 /// A study's name follows each of these.
 const IN_A_KIT_FOR_EACH_STUDY: [&str; 3] = ["approved-", "seen-version-", crate::shown_model::SHOWN];
-const IN_A_STATE_FOLDER: [&str; 9] = [
+const IN_A_STATE_FOLDER: [&str; 11] = [
     ".lock",
     "activity.jsonl",
     "format-#",
@@ -25,7 +25,9 @@ const IN_A_STATE_FOLDER: [&str; 9] = [
     "local-#.safetensors",
     "masked-upload",
     "memory",
+    "model-#",
     "receipts.jsonl",
+    "step",
     "uploads-paid-#",
 ];
 const IN_A_DATA_FOLDER: [&str; 20] = [
