@@ -308,6 +308,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A study waited for an operator if its quorum needed a suspect that lost its state](bug-suspect-without-state.md)
 - [Colluding sites could stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [A patched agent could hide poison in its noise](bug-poison-in-noise.md)
+- [With noise, a site that chose its rounds steered the model by more than its clip](bug-chosen-rounds.md)
 - [A study whose newest version had no sound copy waited, and `status` did not say why](bug-lost-model-unexplained.md)
 - [A start with most volumes unmounted can give up saved versions](bug-unmounted-volumes.md)
 - [The time that a site took to mask showed how much of the model it left unmoved](bug-masking-time.md)
@@ -334,7 +335,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
 - [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
-- [With noise, a site that chooses its rounds steers the model by more than its clip](bug-chosen-rounds.md)
 - [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)

@@ -15,7 +15,7 @@ No attack got false words saved, or had an honest site convicted. The faults wer
 | A site has its true trailer accepted at one node, and then gives a false one to another node that holds its words. | The conviction voided the other sites' receipts, or aborted the round if it was sealed. | The second trailer is refused as `duplicate`. |
 | A site in an inquest sends a true answer with other edges, again and again. | A node verified the whole proof before each refusal, which takes up to a second. | Every refusal comes before the proof, and a proof always ends in a finding. |
 | An honest model has over 294,000 tensors. | Its forecast would outgrow an entry of the log, which a leader proposes for ever. We worked this out from the encoding, and did not play it. | A study with over 250,000 is refused. |
-| With noise, a site drops out whenever its noise points the wrong way. | It steers by 2.7 clips a round among eight honest sites. | [Open](bug-chosen-rounds.md). |
+| With noise, a site drops out whenever its noise points the wrong way. | It steers by 2.7 clips a round among eight honest sites. | [Fixed](bug-chosen-rounds.md). |
 
 For the idle site, we also considered leaving sites out by turns. That takes up to a round for each site, and the difference of two attempts shows one site's size report.
 Lowering the cap however many sites kept still would let one short time box flatten a large study's weights for good.

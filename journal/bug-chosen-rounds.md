@@ -1,8 +1,6 @@
-# With noise, a site that chooses its rounds steers the model by more than its clip
+# With noise, a site that chose its rounds steered the model by more than its clip
 
-**This bug is open.**
-
-**How it shows.** [An attack on the proven uploads](attacking-the-proven-uploads.md) found it. A patched agent pledges ordinary noise, and pushes in one direction by a whole clip.
+**How it showed.** [An attack on the proven uploads](attacking-the-proven-uploads.md) found it. A patched agent pledges ordinary noise, and pushes in one direction by a whole clip.
 It must know the rotation to make its upload, so it also knows where its noise will point. It drops out of each round in which that noise would undo its push. All its proofs are true, and it looks like a site with a poor link.
 
 If one site's noise has a deviation of `σ` clips in each value, it moves the sum by `Φ(1/σ) + σ φ(1/σ)` clips a round, where `Φ` and `φ` are the normal distribution and density.
@@ -18,7 +16,7 @@ With the patient as the unit, a site's update may be `max_samples` clips, beside
 
 **The cause.** A site may drop out at any moment, and knows its own noise before it does.
 
-**What we considered.** We built neither.
+**What we considered first.** We built neither.
 
 - A site that pledges and does not upload could sit out some rounds. The table below works that out.
 - The rotation could come after the upload. But sites rotate their updates by it, and nobody else can, so they would have to upload again.
@@ -35,6 +33,37 @@ Suppose that each such dropout costs a site `k` rounds. If it uploads unless its
 
 The rule is cheap only where the gain is small already. The gain is large in a small study, and that is where the quorum cannot spare a site for eight rounds.
 
-**The planned fix.** There is none. A larger quorum shares the noise among more sites, and `wardround roster list` shows how often each site was invited and counted.
+We then looked for a cure that keeps an upload's length, and found none. A site knows what any one vector that it uploads will add to the sum, so the coordinator must have more than one to choose from.
 
-**The test.** `a_site_that_chooses_its_rounds_steers_the_model_by_no_more_than_a_clip_in_each` in [`mechanism.rs`](../crates/core/privacy/tests/mechanism.rs).
+- Uploading the noise before the rotation, and the update after it, is also two vectors. It would open the sum of the updates with the noise of another set of sites, which needs a new argument for privacy.
+- Asking for `−2 N` only after a coin would send half as much more on average. But a site could drop out then, and cost the round.
+
+**The fix.** A site masks two sides, `X + N` and `X − N`. A coin at the seal says which side's sum is opened, so whatever a site knew when it uploaded, its noise adds nothing in expectation.
+
+- A noised row has twice its words, so the pairwise masks of the two sides are different words of one stream. Nothing that stores, copies or adds uploads had to change.
+- The self mask covers the plus side and the report mask the minus side. A noised study has no size report, so no fourth secret is dealt.
+- The coin is a hash of the cluster key's signature of the seal, made in the entry that seals. A round is sealed once, so there is no second toss. The side is in the digest that holders confirm.
+- We guessed that the same commitments and proof would serve both sides as they were. They do not quite: the noise's blinding is pledged before any mask exists, so only one side's blinding can be that of its masks. The site therefore sends one more scalar for each row, the difference for the minus side. It has the blindings of both of the site's own masks in it, and one of them is never opened, so it is uniform. A false one spoils the minus side and is convicted as false words are.
+
+**Both sides together would give the sum without noise.** We went through the ways in which a coordinator could try for both.
+
+| It tries | Why that fails |
+|---|---|
+| Taking the report seeds that go with a confirmation | A holder sends none in a noised round. It goes by its approved charter, and refuses a noised seal that names no side |
+| Telling each side to some holders | These are two seals. Seeds need an endorsement, and two endorsements share an honest holder |
+| Asking again, also after a holder's reboot | The confirmation is on the holder's disk before it leaves, and the request for seeds names no side |
+| A retry, or a restore of the cluster | Each round has fresh secrets and noise, and a site joins no round twice |
+| Calling a site absent | Its mask key removes only pairwise masks, and then neither seed is released |
+| An inquest on the other side | The site takes the side from the endorsed seal. Its answer reveals nothing in any case |
+
+One thing is worse. Whoever breaks the masks' own assumptions, with more than `c` holders, a site that is restored with its memory, or a site's state folder in mid-round, used to get an update with that site's share of the noise. It now gets it with none. That share was always too little to protect it.
+
+**What it gains and costs.** In 250 rounds with the real ledger and site machines, a site left each round in which its plus side pushed the wrong way. It made 120 uploads. Their plus sides, which is what the old code opened, pushed by 0.89 of its noise's deviation each. The saved models moved by 0.02 for each, where chance alone gives 0.09.
+A noised upload has twice the words, so 70 to 84 bits for each parameter of a large model, and 96 bytes of commitments for each row in place of 64. Masking and adding double. Drawing the noise, proving and verifying, which are most of the work, stay as they were.
+
+**What is left.** Holders see the side before they confirm. Hostile ones can therefore refuse a side, but only if fewer than `t` honest holders answer, and they could abort such a round before too. A site that spoils one side gains once or twice, until that side comes up and it is convicted or suspended.
+
+## Changed tests
+
+- `a_site_that_chooses_its_rounds_steers_the_model_by_no_more_than_a_clip_in_each` in the privacy crate was the expected failure. It had no protocol in it, so it could only have tossed a coin of its own. `a_site_that_chooses_its_rounds_gains_nothing_from_its_noise` in [`noise.rs`](../testing/dst/tests/inquest/noise.rs) plays as many rounds with the real coin. The old limit of 1.1 clips was half a standard error above a perfect result, so the new one is three standard errors.
+- Tests that look under a noised upload's masks now read one side. Their limits are the same.

@@ -16,7 +16,7 @@ use wardround_encoding::words_of;
 use wardround_identity::{Approvals, Kit, Time};
 use wardround_model::{Model, Update};
 use wardround_plan::Tensors;
-use wardround_proofs::{CommittedNoise, Seeds, noise_limit};
+use wardround_proofs::{CommittedNoise, Seeds, Side, noise_limit};
 use wardround_protocol::privacy::Privacy;
 use wardround_protocol::{
     Charter, Encoder, Offer, Placement, Poll, SiteEvent, SiteMessage, UploadQuery, WithdrawalCause,
@@ -46,7 +46,7 @@ struct Args {
 enum Attack {
     /// Pledge the longest poison that passes for noise. All poisoners pledge the same
     Noise,
-    /// Also withdraw from each round in which that poison would land the wrong way
+    /// Also withdraw from each round in which that poison would land the wrong way on the plus side
     Withdraw,
     /// Send poison in place of the update, which the encoding clips to its bound
     Update,
@@ -175,7 +175,7 @@ impl Shell {
         self.poison.iter().map(|value| (value * longest) as i64).collect()
     }
 
-    /// What this site's pledged poison would add to the round's sum, with its signs and once that is rotated back.
+    /// What this site's pledged poison would add to the sum of the plus side, with its signs and once that is rotated back.
     fn landing(&self, placement: &Placement, charter: &Charter, base: &Model) -> Result<Vec<f64>> {
         let format = placement.context.format(base.layout(), charter)?;
         let (Encoder::Noised(encoding, rotation), Some(terms)) = (format.encoder(), charter.privacy) else {
@@ -185,7 +185,9 @@ impl Shell {
         let noise = CommittedNoise::new(encoding.statement(), self.longest_poison(terms), &mut rand::rng())?;
         let (signed, mut lands) = (noise.with_update(vec![0; self.poison.len()], &seeds), Vec::new());
         for row in encoding.layout().rows() {
-            lands.extend(words_of(&signed, &row)?.to_signed().into_iter().map(|value| value as f64));
+            lands.extend(
+                words_of(&signed.side(Side::Plus), &row)?.to_signed().into_iter().map(|value| value as f64),
+            );
         }
         rotation.undo(&mut lands);
         Ok(lands)

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
 use wardround_proofs::Total;
 use wardround_protocol::UploadFormat;
-use wardround_secagg::RingIndex;
+use wardround_secagg::{RingIndex, Side};
 
 use crate::{ProvenUpload, Round};
 
@@ -26,6 +26,7 @@ pub struct Counted {
     /// Each site's declared weight and upload.
     pub(crate) uploads: BTreeMap<RingIndex, (u32, ProvenUpload)>,
     context: Digest,
+    pub(crate) side: Option<Side>,
 }
 
 /// This node has no commitments for the site that match the hash in the log.
@@ -51,6 +52,7 @@ impl Round {
             masks: uploads.len() + pairs,
             uploads,
             context: intake.dealt.context_digest,
+            side: self.side(),
         })
     }
 }
@@ -63,7 +65,7 @@ impl Counted {
         rows: Range<usize>,
         commitments: impl Fn(&Name) -> Option<B> + Sync,
     ) -> Result<Total, WrongCommitments> {
-        let mut total = Total::of_rows(format.layout(), *self.context.as_bytes(), rows.clone());
+        let mut total = Total::of_rows(format.layout(), *self.context.as_bytes(), rows.clone()).on(self.side);
         let restore = |(weight, upload): &&(u32, ProvenUpload)| {
             let bytes = commitments(upload.site())?;
             upload.trailer().body.restore(&format.statement(*weight), bytes.as_ref(), rows.clone())

@@ -130,27 +130,6 @@ fn the_best_test_of_a_planted_update_against_zeros_is_right_as_often_as_the_hosp
     assert!(right <= 0.82 && (right - told).abs() < 0.04, "{right}, where the hospital is told {told}");
 }
 
-/// The site pledges honest noise, and pushes one value by a whole clip. It learns the rotation before it uploads, so it drops
-/// out of each round in which its noise would push that value back by more.
-#[test]
-#[should_panic(expected = "known issue: chosen-rounds")]
-fn a_site_that_chooses_its_rounds_steers_the_model_by_no_more_than_a_clip_in_each() {
-    const ROUNDS: u8 = 250;
-    let terms = terms(Unit::Hospital, 3.0, 100, 84, 8).unwrap();
-    let (encoding, update) = (encoding(&terms), vec![[vec![1.0], vec![0.0; 99]].concat()]);
-    let push = |round: u8| {
-        let (rotation, mut noise) = (Rotation::new([round; 32]), [0; 100]);
-        Noise::draw(&terms, wardround_gaussian::sample).read(&encoding.layout().row(0), &mut noise).unwrap();
-        let words = encoding.encode(&update, &rotation, &[round; 32]).into_iter().zip(noise);
-        let mut sent = Vec::from_iter(words.map(|(update, noise)| (update + noise) as f64 / terms.scale()));
-        rotation.undo(&mut sent);
-        sent[0].max(0.0)
-    };
-    // The mean is 2.7, and its deviation 0.22.
-    let clips = (0..ROUNDS).map(push).sum::<f64>() / f64::from(ROUNDS);
-    assert!(clips < 1.1, "known issue: chosen-rounds: it moved the sum by {clips:.2} clips a round");
-}
-
 const VALUES: usize = 10_000;
 
 fn of_usual_size(unit: Unit) -> Privacy {

@@ -15,6 +15,7 @@ mod report;
 mod rotation;
 mod rows;
 mod seeds;
+mod side;
 mod statement;
 mod sum;
 #[cfg(test)]
@@ -31,6 +32,7 @@ pub use prover::{Proven, Prover};
 pub use rotation::Rotation;
 pub use rows::{Rows, Stopped};
 pub use seeds::{Seed, Seeds};
+pub use side::Side;
 pub use statement::{Limits, LimitsError, MAX_LIMIT, Statement};
 pub use sum::{AddError, CheckRecord, CheckedRange, CheckedRows, CheckedSum, SumError, Total};
 pub use transcript::FalseProof;

@@ -13,6 +13,7 @@ use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Witness};
 use crate::rows::{Rows, Stopped};
 use crate::seeds::Seeds;
+use crate::side::Side;
 use crate::statement::Statement;
 use crate::transcript::Writer;
 use crate::verifier::NoisePledge;
@@ -24,7 +25,7 @@ pub struct CommittedNoise<N> {
     proven: ProvenNoise,
 }
 
-/// An update with its noise. As [`Rows`], it gives their sum, which is what the site masks.
+/// An update with its noise.
 pub struct Noised<N, U> {
     noise: N,
     pub(crate) signs: NoiseSigns,
@@ -56,15 +57,19 @@ impl<N: Rows> CommittedNoise<N> {
     }
 }
 
-impl<N: Rows, U: Rows> Rows for Noised<N, U> {
-    fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
-        let mut noise = Zeroizing::new(vec![0; row.len]);
-        self.noise.read(row, &mut noise)?;
-        self.update.read(row, values)?;
-        let sign: i64 = self.signs.apply(row.index, 1);
-        let add = |(value, noise): (&mut i64, &i64)| *value = value.wrapping_add(noise.wrapping_mul(sign));
-        values.iter_mut().zip(noise.iter()).for_each(add);
-        Ok(())
+impl<N: Rows, U: Rows> Noised<N, U> {
+    /// The integers that the site masks on this side.
+    pub fn side(&self, side: Side) -> impl Rows {
+        move |row: &Row, values: &mut [i64]| -> Result<(), Stopped> {
+            let mut noise = Zeroizing::new(vec![0; row.len]);
+            self.noise.read(row, &mut noise)?;
+            self.update.read(row, values)?;
+            let sign: i64 = self.signs.apply(row.index, if side == Side::Plus { 1 } else { -1 });
+            for (value, noise) in values.iter_mut().zip(noise.iter()) {
+                *value = value.wrapping_add(noise.wrapping_mul(sign));
+            }
+            Ok(())
+        }
     }
 }
 

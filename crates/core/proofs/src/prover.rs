@@ -13,6 +13,7 @@ use crate::norm::{self, Witness};
 use crate::report;
 use crate::rows::{Rows, Stopped};
 use crate::seeds::Seeds;
+use crate::side::Side;
 use crate::statement::Statement;
 use crate::transcript::Writer;
 use crate::verifier::Upload;
@@ -106,7 +107,10 @@ impl Prover {
             .zip(layout.report_row())
             .map(|(class, row)| report::commit(layout.classes(), class, &blindings[row]));
         commitments.extend(report.iter().flat_map(|report| report.1));
-        commitments.extend(noise.iter().flat_map(|noise| &noise.commitments));
+        if let Some(noise) = noise {
+            commitments.extend(&noise.commitments);
+            commitments.extend(offsets(statement, seeds, noise, &blindings));
+        }
 
         let upload = Upload {
             statement,
@@ -201,7 +205,7 @@ fn own_limits(statement: &Statement, class: Option<usize>) -> Option<Vec<u128>> 
     Some(limits)
 }
 
-/// The blindings of the update's rows. Together with the noise's, they are those of the masks.
+/// The blindings of the update's rows. Together with the noise's, they are those of the plus side's masks.
 fn blindings(
     statement: &Statement,
     seeds: &Seeds,
@@ -222,4 +226,13 @@ fn blindings(
         }
     }
     Ok(blindings)
+}
+
+/// For each row, the blinding of the update minus the noise, less that of the minus side's masks. Each has the blindings of
+/// both the self mask and the report mask in it, and one of those is never opened, so it reveals nothing.
+fn offsets(statement: &Statement, seeds: &Seeds, noise: &ProvenNoise, of_update: &[Scalar]) -> Vec<u8> {
+    let (signs, rows) = (NoiseSigns::of(seeds), 0..of_update.len());
+    let of_masks = Seeds::blindings(&[seeds.clone().on(Some(Side::Minus))], statement.layout(), rows.clone());
+    let offset = |row: usize| of_update[row] - signs.apply(row, noise.blindings[row]) - of_masks[row];
+    rows.flat_map(|row| offset(row).to_bytes()).collect()
 }

@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 use crate::group::Scalar;
 use crate::hash::Label;
 use crate::layout::Layout;
+use crate::side::Side;
 
 /// The secret from which one mask's words are expanded.
 pub type Seed = [u8; 16];
@@ -57,6 +58,14 @@ impl Seeds {
     pub fn with_pair_mask(mut self, neighbour: u32, seed: Seed) -> Self {
         assert_ne!(neighbour, self.ring_index, "a site is not its own neighbour");
         self.pairs.insert(neighbour, seed.into());
+        self
+    }
+
+    /// A site's seeds with the self mask of this side, as a node has them once that side is opened.
+    pub fn on(mut self, side: Option<Side>) -> Self {
+        if side == Some(Side::Minus) {
+            self.own = self.report.take();
+        }
         self
     }
 

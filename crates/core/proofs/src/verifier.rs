@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::equations::Equations;
-use crate::group::{Blinder, ITEM_BYTES, Point, decode_points};
+use crate::group::{Blinder, ITEM_BYTES, Point, Scalar, decode_points};
 use crate::hash::Label;
 use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Claim, Shape};
@@ -40,8 +40,10 @@ pub struct Verified {
     /// A hash of all these fields.
     pub(crate) digest: [u8; 32],
     pub(crate) first_row: usize,
-    /// For each row from that one on, the commitment to what was masked, which includes any noise.
+    /// For each row from that one on, the commitment to the update.
     pub(crate) rows: Vec<Point>,
+    /// With noise, for the same rows: the commitment to the noise with its sign, and the offset of the minus side's blinding.
+    pub(crate) noise: Vec<(Point, Scalar)>,
 }
 
 /// Verifies several uploads for much less than each costs alone. The results are those of [`Upload::verify`], in order.
@@ -82,7 +84,7 @@ impl Upload<'_> {
     /// # Panics
     /// If the layout has no such rows.
     pub fn verified_earlier_in(&self, rows: Range<usize>) -> Result<Verified, FalseProof> {
-        self.points(rows.clone()).map(|points| self.witness(rows, points))
+        self.points(rows.clone()).and_then(|points| self.witness(rows, points))
     }
 
     /// The hash of all that the update's proof is about.
@@ -106,9 +108,9 @@ impl Upload<'_> {
         let weights = Vec::from_iter(layout.rows().map(|row| row.weight));
         let public = |limit: u128| Point::mul_base(&limit.into());
 
-        let pledge = statement
-            .noise_limit()
-            .map(|_| NoisePledge::of(statement, &self.commitments[ITEM_BYTES * rows.len()..]));
+        let pledge = statement.noise_limit().map(|_| {
+            NoisePledge::of(statement, &self.commitments[ITEM_BYTES * rows.len()..ITEM_BYTES * points.len()])
+        });
         if pledge != self.pledge {
             return Err(FalseProof::OtherNoise);
         }
@@ -133,7 +135,7 @@ impl Upload<'_> {
             norm::verify(&statement.shape(part, largest), &claim, &mut reader, equations)?;
         }
         reader.finish()?;
-        Ok(self.witness(0..layout.row_count(), points))
+        self.witness(0..layout.row_count(), points)
     }
 
     /// The commitments to these rows of the update, and then to those of any noise.
@@ -142,36 +144,42 @@ impl Upload<'_> {
             return Err(FalseProof::Malformed);
         }
         let mut points = Vec::new();
-        for all in self.commitments.chunks((ITEM_BYTES * self.statement.layout().row_count()).max(1)) {
-            let some = &all[ITEM_BYTES * rows.start..ITEM_BYTES * rows.end];
+        for some in self.sections(rows).take(2) {
             points.extend(decode_points(some).ok_or(FalseProof::Malformed)?);
         }
         Ok(points)
     }
 
-    /// The update's commitments never leave here apart from the noise's, so no sum without noise can be tested.
-    fn witness(&self, range: Range<usize>, mut rows: Vec<Point>) -> Verified {
-        let noise = rows.split_off(range.len());
+    /// These rows of the update's commitments. With noise, those of the noise's commitments and of the offsets follow.
+    fn sections(&self, rows: Range<usize>) -> impl Iterator<Item = &[u8]> {
+        let sections = self.commitments.chunks((ITEM_BYTES * self.statement.layout().row_count()).max(1));
+        sections.map(move |all| &all[ITEM_BYTES * rows.start..ITEM_BYTES * rows.end])
+    }
+
+    fn witness(&self, range: Range<usize>, mut rows: Vec<Point>) -> Result<Verified, FalseProof> {
         let signs = NoiseSigns { context: self.context, ring_index: self.ring_index };
-        for ((row, noise), index) in rows.iter_mut().zip(noise).zip(range.clone()) {
-            *row += signs.apply(index, noise);
-        }
-        let digest = self.hasher().finalize().into();
-        Verified {
+        let offsets = self.sections(range.clone()).nth(2).unwrap_or_default().as_chunks().0;
+        let noise = (range.clone().zip(rows.split_off(range.len())).zip(offsets))
+            .map(|((row, noise), &offset)| {
+                Some((signs.apply(row, noise), Scalar::from_canonical_bytes(offset).into_option()?))
+            })
+            .collect::<Option<_>>();
+        Ok(Verified {
             statement: self.statement.clone(),
             context: self.context,
             ring_index: self.ring_index,
-            digest,
+            digest: self.hasher().finalize().into(),
             first_row: range.start,
             rows,
-        }
+            noise: noise.ok_or(FalseProof::Malformed)?,
+        })
     }
 }
 
 impl Statement {
     /// The exact length of an upload's commitments.
     pub fn commitment_bytes(&self) -> usize {
-        ITEM_BYTES * self.layout().row_count() * if self.noise_limit().is_some() { 2 } else { 1 }
+        ITEM_BYTES * self.layout().row_count() * if self.noise_limit().is_some() { 3 } else { 1 }
     }
 
     /// The exact length of an upload's proof.

@@ -2,17 +2,18 @@
 //! specification.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wardround_encoding::width_of;
 use wardround_identity::{Digest, Signed, Statement};
-use wardround_proofs::{self as proofs, Edge, Judged, Layout, OpenedMasks};
-use wardround_secagg::{Disclosure, End, RingIndex, mask_words};
+use wardround_proofs::{self as proofs, Edge, Judged, Layout, OpenedMasks, Row};
+use wardround_secagg::{Disclosure, End, RingIndex, Side, mask_words};
 
-use crate::upload_format::words_of;
-use crate::{Committee, Endorsement, Placed, Placement, SealSummary, Slice, bytes_of_row};
+use crate::upload_format::{words_in_row, words_of};
+use crate::{Committee, Endorsement, Placed, Placement, SealSummary, Slice};
 
 /// The inquests that concern one site, as of the site events that bring it.
 ///
@@ -55,6 +56,8 @@ pub struct Question {
     /// The digest of the layout of the round's uploads.
     pub layout: [u8; 32],
     pub row: u32,
+    /// With differential privacy, the side of that row which was opened.
+    pub side: Option<Side>,
 }
 
 /// What a site sends to an inquest.
@@ -130,6 +133,7 @@ impl SiteQuestion {
             context: context.digest(),
             layout,
             row: self.row,
+            side: self.seal.side,
         }
     }
 
@@ -184,7 +188,17 @@ impl Question {
     /// The question as the mathematics needs it. There is none unless `layout` is the one named, and has the row.
     pub fn in_layout(&self, layout: &Layout) -> Option<proofs::Question> {
         let question = proofs::Question::new(layout, *self.context.as_bytes(), self.row as usize);
-        question.filter(|_| *layout.digest() == self.layout)
+        question.filter(|_| *layout.digest() == self.layout).map(|question| question.on(self.side))
+    }
+
+    /// Where the row lies in the body of each upload.
+    ///
+    /// # Panics
+    /// If `layout` lacks the row.
+    pub fn bytes_in(&self, layout: &Layout) -> Range<u64> {
+        let bytes = |row: Row| width_of(&row).bytes(words_in_row(&row, self.side.is_some())) as u64;
+        let start = layout.rows().take(self.row as usize).map(bytes).sum();
+        start..start + bytes(layout.row(self.row as usize))
     }
 
     /// The row's words, if the slice shows them to be those of the upload with this hash.
@@ -193,8 +207,10 @@ impl Question {
     /// If `layout` lacks the row.
     pub fn words_in(&self, layout: &Layout, slice: &Slice, upload: &Digest) -> Option<Vec<u64>> {
         let row = layout.row(self.row as usize);
-        let bytes = slice.open(upload, bytes_of_row(layout, row.index))?;
-        let values = words_of(width_of(&row), row.len, &bytes).to_signed();
+        let bytes = slice.open(upload, self.bytes_in(layout))?;
+        let (first, mut values) = (self.side.map_or(0, |side| side.words(row.len).start), vec![0; row.len]);
+        words_of(width_of(&row), words_in_row(&row, self.side.is_some()), &bytes)
+            .read_signed(first, &mut values);
         Some(values.into_iter().map(|value| row.word(value)).collect())
     }
 }

@@ -8,7 +8,7 @@ use wardround_plan::{Plan, Weights};
 use wardround_proofs::NoisePledge;
 use wardround_secagg::{
     ByHolderIndex, ByRingIndex, DealTerms, EncryptedShares, HolderIndex, KeyProof, MaskKey, Ring, Secret,
-    Share, ShareKey,
+    Share, ShareKey, Side,
 };
 
 use crate::{CapPermit, Charter, Version, capped};
@@ -136,6 +136,8 @@ pub struct Upload {
 pub struct Seal {
     #[serde(deserialize_with = "crate::bounded::by_ring_index")]
     pub uploads: ByRingIndex<Option<Signed<Upload>>>,
+    /// With differential privacy: the one side of these uploads that is opened. No site could know it before the seal.
+    pub side: Option<Side>,
 }
 
 /// Enough of a [`Seal`] to check what the holders confirmed, without every site's signature.
@@ -144,6 +146,7 @@ pub struct SealSummary {
     /// Whether each site is counted, by ring index.
     pub counted: ByRingIndex<bool>,
     pub uploads: Digest,
+    pub side: Option<Side>,
 }
 
 /// A holder's word that this is the only counted set that it will help to unmask.
@@ -159,6 +162,7 @@ pub struct Confirmation {
 ///
 /// The shares of the report seeds need no endorsement. A holder confirms one seal only, so any `t` shares of a site's
 /// report seed come from holders that will never release its mask key, and too few others are left to open that.
+/// With differential privacy there is no size report, and `report_seeds` holds no share.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Confirm {
     pub confirmation: Signed<Confirmation>,
@@ -302,7 +306,11 @@ impl Seal {
     }
 
     pub fn summary(&self) -> SealSummary {
-        SealSummary { counted: self.counted(), uploads: Digest::of_value("wardround uploads v1", self) }
+        SealSummary {
+            counted: self.counted(),
+            uploads: Digest::of_value("wardround uploads v1", &self.uploads),
+            side: self.side,
+        }
     }
 
     /// Whether each site is counted, by ring index.

@@ -119,7 +119,8 @@ impl WrongSecret {
         let shares = self.shares.iter().map(|dealt| (dealt.holder_index, dealt.share.clone())).collect();
         let dealer = Dealer { mask_key, terms, binding, counted: self.secret != Secret::MaskKey, shares };
         self.shares.iter().all(was_dealt)
-            && !wrong_dealers(terms.threshold(), self.secret.pass(), &vec![dealer].into()).is_empty()
+            && !wrong_dealers(terms.threshold(), self.secret.pass(None), None, &vec![dealer].into())
+                .is_empty()
     }
 }
 

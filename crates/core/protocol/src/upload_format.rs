@@ -2,7 +2,8 @@
 //!
 //! A body is the *words* and then the [trailer](crate::Trailer). The words are the rows of the proofs' layout, of which the
 //! size report is the last, and then two rows that nothing commits to: the move marks and the metrics. Each row is packed
-//! in its own width and begins a new byte.
+//! in its own width and begins a new byte. With differential privacy, a row has the words of both [sides](Side), one after
+//! the other.
 
 use std::ops::Range;
 
@@ -11,7 +12,7 @@ use wardround_encoding::{Encoding, EncodingError, MARK_WIDTH, NoisedEncoding, wi
 use wardround_identity::Digest;
 use wardround_model::Evaluation;
 use wardround_plan::{Plan, Weights};
-use wardround_proofs::{Layout, Rotation, Row, Rows, Statement};
+use wardround_proofs::{Layout, Rotation, Row, Rows, Side, Statement};
 use wardround_secagg::{Masker, RingIndex};
 use wardround_words::{Width, Words};
 use zeroize::Zeroize;
@@ -27,6 +28,8 @@ const METRIC_WIDTH: Width = Width::new(32).unwrap();
 pub struct UploadFormat {
     encoder: Encoder,
     weight_cap: Option<u32>,
+    /// The side that the seal of a noised round has named.
+    side: Option<Side>,
     parameters: usize,
     marks: usize,
     metrics: usize,
@@ -114,13 +117,30 @@ impl UploadFormat {
             _ => return Err(FormatError::Rotation),
         };
         let parameters = charter.tensors.averaged_layout(layout).parameters();
-        let mut format =
-            UploadFormat { encoder, weight_cap: None, parameters, marks, metrics, offsets: vec![0] };
+        let mut format = UploadFormat {
+            encoder,
+            weight_cap: None,
+            side: None,
+            parameters,
+            marks,
+            metrics,
+            offsets: vec![0],
+        };
         for row in 0..=format.metrics_row() {
             let (width, len) = format.shape(row);
             format.offsets.push(format.offsets[row] + width.bytes(len) as u64);
         }
         Ok(format)
+    }
+
+    /// The format of a round whose seal names this side.
+    pub fn on(self, side: Option<Side>) -> Self {
+        Self { side, ..self }
+    }
+
+    /// Whether the round is noised, and this format is from before its seal. It then cannot [read a sum](Self::integers).
+    pub fn lacks_side(&self) -> bool {
+        self.planned().is_none() && self.side.is_none()
     }
 
     pub fn encoder(&self) -> &Encoder {
@@ -246,16 +266,18 @@ impl UploadFormat {
     }
 
     /// The bytes of these rows as signed integers, for checking a sum. It stops at any other row.
+    /// With noise, they are those of the side that the seal names.
     ///
     /// # Panics
     /// Unless `bytes` are as long as these rows.
     pub fn integers<'a>(&'a self, rows: Range<usize>, bytes: &'a [u8]) -> impl Rows + use<'a> {
         self.assert_fits(&rows, bytes);
         move |row: &Row, values: &mut [i64]| {
-            if !rows.contains(&row.index) {
+            if !rows.contains(&row.index) || self.lacks_side() {
                 return Err(wardround_proofs::Stopped);
             }
-            self.words(row.index, &bytes[self.within(&rows, row.index)]).read_signed(0, values);
+            let first = self.side.map_or(0, |side| side.words(row.len).start);
+            self.words(row.index, &bytes[self.within(&rows, row.index)]).read_signed(first, values);
             Ok(())
         }
     }
@@ -288,19 +310,14 @@ impl UploadFormat {
             (METRIC_WIDTH, self.metrics)
         } else {
             let row = self.layout().row(row);
-            (width_of(&row), row.len)
+            (width_of(&row), words_in_row(&row, self.planned().is_none()))
         }
     }
 }
 
-/// Where a committed row lies in the body of any upload that has this layout.
-///
-/// # Panics
-/// If the layout has no such row.
-pub fn bytes_of_row(layout: &Layout, row: usize) -> Range<u64> {
-    let bytes = |row: Row| width_of(&row).bytes(row.len) as u64;
-    let start = layout.rows().take(row).map(bytes).sum();
-    start..start + bytes(layout.row(row))
+/// How many words a committed row has in a body.
+pub(crate) fn words_in_row(row: &Row, is_noised: bool) -> usize {
+    if is_noised { Side::BOTH.len() * row.len } else { row.len }
 }
 
 /// The row that carries these words of a site's metrics.

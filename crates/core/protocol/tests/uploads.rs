@@ -27,8 +27,17 @@ fn rows_lie_end_to_end_and_the_size_report_the_marks_and_the_metrics_are_last() 
     assert_eq!(end, format.word_bytes());
     let last = Vec::from_iter(rows[rows.len() - 3..].iter().map(|row| (row.width.bits(), row.len)));
     assert_eq!(last, [(32, 96), (32, 2), (32, Evaluation::WORDS)]);
-    for row in format.layout().rows() {
-        assert_eq!(bytes_of_row(format.layout(), row.index), rows[row.index].bytes);
+}
+
+#[test]
+fn an_inquest_finds_each_row_from_the_layout_alone() {
+    for (format, side) in [(planned(), None), (noised(), Some(wardround_secagg::Side::Minus))] {
+        let (digest, layout) = (Default::default(), *format.layout().digest());
+        for row in 0..format.layout().row_count() {
+            let question =
+                Question { study: digest, round: 1, context: digest, layout, row: row as u32, side };
+            assert_eq!(question.bytes_in(format.layout()), format.row(row).bytes);
+        }
     }
 }
 
@@ -50,9 +59,9 @@ fn a_site_above_the_cap_must_prove_what_one_at_the_cap_must() {
 
 #[test]
 fn any_bytes_add_up_word_by_word_whatever_their_padding_and_however_the_rows_are_split() {
-    let (format, rng) = (noised(), &mut StdRng::seed_from_u64(1));
+    let (format, rng) = (noised().on(Some(wardround_secagg::Side::Minus)), &mut StdRng::seed_from_u64(1));
     assert!(
-        format.layout().rows().any(|row| row.len * usize::from(row.word_bits) % 8 != 0),
+        format.rows().map(|row| format.row(row)).any(|row| row.len * row.width.bits() % 8 != 0),
         "a row has padding"
     );
     let (one, other) = (random_words(&format, rng), vec![0xff; format.word_bytes() as usize]);

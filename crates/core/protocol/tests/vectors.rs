@@ -99,7 +99,10 @@ fn vectors() -> BTreeMap<&'static str, String> {
     };
     let by_ring_index =
         || cohort.members.iter().map(|member| committee.holder_index_of(member.site()).unwrap().position());
-    let seal = Seal { uploads: by_ring_index().map(|index| Some(sites[index].upload(&context))).collect() };
+    let seal = Seal {
+        uploads: by_ring_index().map(|index| Some(sites[index].upload(&context))).collect(),
+        side: None,
+    };
     let first = &sites[0];
     let confirmation = first.key.sign(Confirmation {
         study: context.study,

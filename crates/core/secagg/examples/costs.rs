@@ -112,7 +112,7 @@ fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
     let size = cohort.deals.len() as u32;
     let ring = Ring::for_cohort(size, size - size / 3, default_colluders(size));
     let passes = [Pass::Reports, Pass::Updates].map(|pass| (pass, cohort.release(pass, absent)));
-    let unmasker = Unmasker { context: CONTEXT, ring, threshold: cohort.threshold };
+    let unmasker = Unmasker { context: CONTEXT, ring, threshold: cohort.threshold, side: None };
     let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread starts");
     let unmask = |(pass, dealers): &(Pass, ByRingIndex<Dealer>)| {
         unmasker.unmask(*pass, dealers).expect("the dealers are honest")
@@ -162,8 +162,13 @@ impl Cohort {
     fn dealer(&self, pass: Pass, ring_index: usize, counted: bool) -> Dealer {
         let (terms, encrypted_shares) = &self.deals[ring_index];
         let open = |(holder_index, ciphertext): (HolderIndex, _)| {
-            let share =
-                site(holder_index.0).open(&BINDING, terms, holder_index, ciphertext, pass.secret(counted)?);
+            let share = site(holder_index.0).open(
+                &BINDING,
+                terms,
+                holder_index,
+                ciphertext,
+                pass.secret(counted, None)?,
+            );
             Some((holder_index, share.expect("the dealer is honest")))
         };
         let shares = encrypted_shares.indexed().take(self.threshold as usize).filter_map(open).collect();

@@ -40,3 +40,4 @@ pub use secrets::Secrets;
 pub use shamir::Share;
 pub use terms::{Culprit, DealTerms, Delivery, shares_tree};
 pub use unmask::{Dealer, Opened, UnmaskError, Unmasker, wrong_dealers};
+pub use wardround_proofs::Side;

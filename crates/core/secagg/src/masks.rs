@@ -6,7 +6,7 @@ use std::fmt;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use serde::{Deserialize, Serialize};
-use wardround_proofs::{Layout, Row, Seed, Seeds};
+use wardround_proofs::{Layout, Row, Seed, Seeds, Side};
 use wardround_words::{Sign, Stream, Width, Words};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
@@ -66,6 +66,15 @@ impl Masks {
         self.seeds.iter().fold(Seeds::new(self.context, self.ring_index.0), add)
     }
 
+    /// A site's masks as they cover this side of its upload.
+    pub fn on(mut self, side: Option<Side>) -> Self {
+        if side == Some(Side::Minus) {
+            let seed = self.seeds.remove(&Mask::Report).expect("a site has all its masks");
+            self.seeds.insert(Mask::Own, seed);
+        }
+        self
+    }
+
     /// What puts these masks on the rows of an upload that has this layout.
     pub fn masker(&self, layout: &Layout) -> Masker {
         Masker::new(layout, [self], Sign::Plus)
@@ -104,8 +113,13 @@ impl Masker {
     /// Applies every mask that covers this row to the whole row. Rows are independent, so callers may split an upload over
     /// threads or machines. Rows after those of the layout are masked as its values are.
     pub fn apply(&self, row: usize, words: &mut Words) {
+        self.apply_from(row, 0, words);
+    }
+
+    /// The same for the part of a row that begins at its word `first`.
+    pub fn apply_from(&self, row: usize, first: usize, words: &mut Words) {
         let masks = if self.report_row == Some(row) { &self.on_report } else { &self.on_other_rows };
-        words.mask(masks, row, 0);
+        words.mask(masks, row, first);
     }
 
     /// How many masks [`Self::apply`] expands for a row of values.

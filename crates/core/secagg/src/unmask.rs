@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rayon::prelude::*;
-use wardround_proofs::{Layout, Seeds};
+use wardround_proofs::{Layout, Seeds, Side};
 use wardround_words::Sign;
 use zeroize::Zeroizing;
 
@@ -28,6 +28,8 @@ pub struct Unmasker {
     pub context: [u8; 32],
     pub ring: Ring,
     pub threshold: u32,
+    /// With noise, the side that the seal names.
+    pub side: Option<Side>,
 }
 
 /// The masks on each counted upload that do not cancel in the sum, as far as the passes have opened them.
@@ -92,7 +94,9 @@ impl Unmasker {
             .ring
             .indices()
             .filter(|&ring_index| cohort.left_masks(ring_index))
-            .filter_map(|ring_index| Some((ring_index, pass.secret(cohort.dealer(ring_index).counted)?)))
+            .filter_map(|ring_index| {
+                Some((ring_index, pass.secret(cohort.dealer(ring_index).counted, self.side)?))
+            })
             .map(|(ring_index, which)| {
                 Ok((which, Quorum::choose(ring_index, cohort.dealer(ring_index), self.threshold)?))
             })
@@ -155,10 +159,15 @@ impl Opened {
 }
 
 /// The index of each dealer whose `threshold` lowest holder indices give another secret than the one that it committed to.
-pub fn wrong_dealers(threshold: u32, pass: Pass, dealers: &ByRingIndex<Dealer>) -> Vec<RingIndex> {
+pub fn wrong_dealers(
+    threshold: u32,
+    pass: Pass,
+    side: Option<Side>,
+    dealers: &ByRingIndex<Dealer>,
+) -> Vec<RingIndex> {
     let mut weights = BTreeMap::new();
     let mut is_wrong = |ring_index, dealer: &Dealer| {
-        let Some(which) = pass.secret(dealer.counted) else { return false };
+        let Some(which) = pass.secret(dealer.counted, side) else { return false };
         Quorum::choose(ring_index, dealer, threshold).is_ok_and(
             |Quorum { holder_indices, shares, .. }| {
                 let weights = weights
@@ -230,7 +239,8 @@ impl Cohort<'_> {
         match which {
             Secret::SelfSeed => Ok(vec![(ring_index, Mask::Own, MaskSeed::own(context, ring_index, secret))]),
             Secret::ReportSeed => {
-                Ok(vec![(ring_index, Mask::Report, MaskSeed::report(context, ring_index, secret))])
+                let mask = if self.round.side.is_some() { Mask::Own } else { Mask::Report };
+                Ok(vec![(ring_index, mask, MaskSeed::report(context, ring_index, secret))])
             }
             Secret::MaskKey => {
                 let neighbours = Vec::from_iter(self.counted_neighbours(ring_index));

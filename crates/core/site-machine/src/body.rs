@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use wardround_encoding::words_of;
+use wardround_encoding::{width_of, words_of};
 use wardround_planted::{Bug, is_planted};
-use wardround_proofs::{Rows, Seeds};
+use wardround_proofs::{Noised, Rows, Seeds, Side};
 use wardround_protocol::{Placed, Placement, UploadFormat};
 use wardround_secagg::{InvalidMaskKey, Masks, Secrets};
 use wardround_words::Words;
@@ -52,6 +52,32 @@ impl Body {
             }
             words
         };
+        self.pack(masked_row)
+    }
+
+    /// The same for a study with differential privacy. Each row has both sides, under different words of the pairwise
+    /// masks and under different masks of the site's own.
+    pub fn noised_words(&self, noised: &Noised<impl Rows, impl Rows>) -> Bytes {
+        let (format, layout) = (&self.format, self.format.layout());
+        let sides = Side::BOTH.map(|side| (side, self.masks.clone().on(Some(side)).masker(layout)));
+        self.pack(|index| {
+            if index >= layout.row_count() {
+                return Words::zeros(format.row(index).width, 0);
+            }
+            let (row, mut masked) = (layout.row(index), Vec::new());
+            for (side, masker) in &sides {
+                let mut words = words_of(&noised.side(*side), &row).expect("the integers are in memory");
+                if !is_planted(Bug::UploadNotMasked) {
+                    masker.apply_from(index, side.words(row.len).start, &mut words);
+                }
+                masked.extend(words.to_signed());
+            }
+            Words::from_signed(width_of(&row), &masked)
+        })
+    }
+
+    fn pack(&self, masked_row: impl Fn(usize) -> Words + Sync) -> Bytes {
+        let format = &self.format;
         let mut bytes = vec![0; format.word_bytes() as usize];
         let (mut rest, mut parts) = (&mut bytes[..], Vec::new());
         for rows in format.split(format.rows(), PART_BYTES) {
@@ -60,7 +86,7 @@ impl Body {
             parts.push((rows, room.expect("the rows fill the words")));
         }
         parts.into_par_iter().for_each(|(rows, mut room)| {
-            for words in rows.map(masked_row) {
+            for words in rows.map(&masked_row) {
                 let room = room.split_off_mut(..words.as_bytes().len());
                 room.expect("the rows fill their part").copy_from_slice(words.as_bytes());
             }

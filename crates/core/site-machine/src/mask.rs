@@ -6,13 +6,12 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use wardround_encoding::{Clipped, Contribution, Encoding, MARK_WIDTH, Measured, UpdateError, Upload};
+use wardround_encoding::{Clipped, Contribution, Encoding, Measured, UpdateError, Upload};
 use wardround_identity::{Digest, Name};
 use wardround_model::{Base, Reporter, Trained, Update};
 use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
 use wardround_protocol::privacy::{Noise, Privacy};
 use wardround_protocol::{Encoder, UploadFormat, WithdrawalCause, metric_row};
-use wardround_words::Words;
 use zeroize::Zeroizing;
 
 use crate::Body;
@@ -122,7 +121,7 @@ impl MaskJob {
                 })
             }
             Work::Rounded(noised) => {
-                let words = body.words(&noised, &Words::zeros(MARK_WIDTH, 0), &metric_row(&[]));
+                let words = body.noised_words(&noised);
                 Ok((words, Clipped { factor: 1.0, is_outlier: false }, Integers::Noised(noised)))
             }
             Work::Unrounded { .. } => unreachable!("only a noised format is given noise"),

@@ -6,7 +6,7 @@ use std::fmt;
 use rand::CryptoRng;
 use wardround_identity::SigningKey;
 use wardround_proofs::{Edge, NoAnswer, Question, Seeds};
-use wardround_protocol::{EdgeDisclosure, FullAnswer, Reply, SiteQuestion, Slice, bytes_of_row};
+use wardround_protocol::{EdgeDisclosure, FullAnswer, Reply, SiteQuestion, Slice};
 use wardround_secagg::{End, Secrets, mask_words};
 
 use crate::Misbehaviour;
@@ -51,7 +51,8 @@ impl ReplyJob {
         let question = question.ok_or(Misbehaviour::NoSuchRow)?;
         let seeds = masks_of(&self.asked.placement, &self.secrets)
             .map_err(|invalid| Misbehaviour::InvalidMaskKey { ring_index: invalid.ring_index })?
-            .seeds();
+            .seeds()
+            .on(self.asked.seal.side);
         let upload = match &self.task {
             Task::Answer(upload) => upload.as_ref().ok_or(NoAnswer::OtherUpload),
             Task::Disclose { other, theirs } => {
@@ -78,7 +79,7 @@ impl ReplyJob {
         rng: &mut impl CryptoRng,
     ) -> Result<Reply, NoAnswer> {
         let (layout, hash) = (self.asked.statement.layout(), upload.trailer.signed.body.words);
-        let slice = Slice::of(&upload.words, bytes_of_row(layout, question.row().index));
+        let slice = Slice::of(&upload.words, self.asked.question().bytes_in(layout));
         let words = self.asked.question().words_in(layout, &slice, &hash).ok_or(NoAnswer::OtherUpload)?;
         let mut answer = self.asked.answer_without_proof(words, upload.trailer.commitments.clone());
         let wraps = upload.wraps.of_row(question.row());

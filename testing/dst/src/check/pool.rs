@@ -38,9 +38,16 @@ impl Pool {
         pool
     }
 
-    /// Whether any holder gave a share of any self seed.
-    pub fn has_self_seeds(&self) -> bool {
-        self.0.keys().any(|&(_, secret)| secret == Secret::SelfSeed)
+    /// Whether any holder gave a share of this secret of any site.
+    pub fn has_any(&self, wanted: Secret) -> bool {
+        self.0.keys().any(|&(_, secret)| secret == wanted)
+    }
+
+    /// Whether any holder gave a share of a seed that masks an update.
+    pub fn opens_updates(round: &Transcript) -> bool {
+        let (pool, is_noised) =
+            (Self::of(round), round.holding.iter().any(|it| it.context.rotation.is_some()));
+        pool.has_any(Secret::SelfSeed) || is_noised && pool.has_any(Secret::ReportSeed)
     }
 
     pub fn holder_indices(&self, dealer: RingIndex, secret: Secret) -> BTreeSet<HolderIndex> {

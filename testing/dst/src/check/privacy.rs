@@ -33,9 +33,13 @@ pub fn check(env: &Env) -> Finding {
         let pool = Pool::of(round);
         let is_opened = env.history.events().any(|event| *event == Event::Opened { round: *number });
         ensure!(
-            is_opened || !pool.has_self_seeds(),
+            is_opened || !pool.has_any(Secret::SelfSeed),
             "self seeds were released in round {number}, which the log never opened"
         );
+        if holding.context.rotation.is_some() && pool.has_any(Secret::ReportSeed) {
+            ensure!(is_opened, "a side's seeds were released in round {number}, which the log never opened");
+            ensure!(!pool.has_any(Secret::SelfSeed), "seeds of both sides were released in round {number}");
+        }
         for colluders in (0..everyone).filter(|set| set.count_ones() == env.plan.colluders) {
             let adversary = Adversary::new(colluders, &pool, committee, holding, env);
             for seed in [Secret::SelfSeed, Secret::ReportSeed] {

@@ -1,6 +1,7 @@
 //! Patched agents that send poison in place of their noise, in a study with differential privacy.
 
-use wardround_fixtures::CurrentStudy;
+use wardround_fixtures::{CurrentStudy, zeros};
+use wardround_secagg::Side;
 
 use crate::alliance::{Alliance, ELEMENTS};
 use crate::plot::{Defence, Garbage, Plot};
@@ -48,4 +49,48 @@ fn poison_that_is_aimed_once_the_rotation_is_known_is_never_saved_and_convicts_i
     assert_eq!(offences(&alliance), ["false_answer"]);
     // The retry rule leaves two more sites out, so that the two sums differ by three.
     assert_harmless(&alliance, SITES - 3);
+}
+
+/// The site wants the first value above the second, and leaves each round in which its noise would push the other way. No
+/// update pushes either way, and the other sites add no noise, so all that the model drifts is what the site has gained.
+#[test]
+fn a_site_that_chooses_its_rounds_gains_nothing_from_its_noise() {
+    const ROUNDS: u64 = 250;
+    let study = format!("invite = 4\nquorum = 3\n{}", PRIVACY.replace("= 10", "= 300"));
+    let mut alliance = Alliance::with_model(4, &study, zeros(100));
+    alliance.hospitals.iter_mut().for_each(|site| site.sample = |_| 0);
+    alliance.hospitals[0].sample = |deviation| deviation.into();
+    alliance.plot = Plot::new([0], Garbage::None, Defence::Bluff);
+    (alliance.plot.chooses_rounds, alliance.counts_all) = (true, true);
+    (0..ROUNDS).for_each(|_| alliance.save(1));
+
+    let terms = alliance.ledger.study().unwrap().charter.body.privacy.unwrap();
+    let (tensor, bytes) = alliance.model.tensors().next().unwrap();
+    let (values, uploads) = (tensor.dtype.values(bytes), alliance.hospitals[0].forged.len());
+    let clips = (values[0] - values[1]) / 2f64.sqrt() * 4.0 / terms.clip;
+    let gain = clips / terms.noise_in_clips(1) / uploads as f64;
+    let pushes: f64 = alliance.hospitals[0].forged.values().map(|forged| forged.push).sum();
+    let without_a_coin = pushes / 2f64.sqrt() / f64::from(terms.noise_steps) / uploads as f64;
+    println!("each of {uploads} uploads gained {gain:.3}, where the plus side had {without_a_coin:.3}");
+    assert!(without_a_coin > 0.6, "the attack is too weak to show anything");
+    // If the site knew the side, each upload would gain 0.8 of its noise's deviation. Chance alone gives about 0.09.
+    assert!(uploads > 90 && gain.abs() < 0.27, "{uploads} uploads gained {gain:.3} deviations each");
+}
+
+/// This is how a site could still choose after the coin, if it went unnamed.
+#[test]
+fn a_site_that_spoils_one_side_is_convicted_when_that_side_is_first_opened() {
+    for side in Side::BOTH {
+        for (defence, offence) in [(Defence::Bluff, "false_answer"), (Defence::FalseEdge, "false_edge")] {
+            let mut alliance = noised();
+            alliance.plot = Plot::new([0], Garbage::OneSide(side), defence);
+            alliance.run_until(|it| it.ledger.round().is_some_and(|round| round.side() == Some(side)));
+            assert_eq!(alliance.rounds_lost(), 0);
+            alliance.save(1);
+            assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![0]));
+            assert_eq!(offences(&alliance), [offence]);
+            assert_eq!(alliance.suspended(), NO_SITE);
+            alliance.export();
+        }
+    }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use wardround_identity::{Digest, Kit};
 use wardround_proofs::Seeds;
 use wardround_protocol::{
-    Answer, Edges, FullAnswer, Question, Reply, SiteEvents, SiteMessage, SiteQuestion, Slice, bytes_of_row,
+    Answer, Edges, FullAnswer, Question, Reply, SiteEvents, SiteMessage, SiteQuestion, Slice,
 };
 use wardround_secagg::mask_words;
 
@@ -58,10 +58,11 @@ fn answer(kit: &Kit, forged: &Forged, asked: SiteQuestion) -> Option<FullAnswer>
     let SiteQuestion { placement, seal, statement, row, opened, .. } = asked;
     let (context, layout) = (&placement.context, statement.layout().clone());
     let (study, round) = (context.study, context.round);
-    let question = Question { study, round, context: context.digest(), layout: *layout.digest(), row };
+    let question =
+        Question { study, round, context: context.digest(), layout: *layout.digest(), row, side: None };
     let counted = placement.neighbours.iter().filter(|other| seal.counted[other.ring_index]);
     let ends = BTreeSet::from_iter(counted.map(|other| other.end()));
-    let slice = Slice::of(&forged.words, bytes_of_row(&layout, row as usize));
+    let slice = Slice::of(&forged.words, question.bytes_in(&layout));
     let mut answer = Answer {
         question,
         ring_index: placement.own.ring_index,

@@ -27,10 +27,13 @@ impl Formats {
     }
 
     /// The format of every upload and every sum of this round. It is an error if the round is not under way or has no
-    /// cohort yet.
+    /// cohort yet. The seal of a noised round completes its format, so ask again after the seal to read a sum.
     pub async fn of_round(&self, round: RoundId) -> io::Result<Arc<UploadFormat>> {
-        if let Some((_, format)) =
-            self.formats.lock().get(&round.study).filter(|(known, _)| *known == round.number)
+        if let Some((_, format)) = self
+            .formats
+            .lock()
+            .get(&round.study)
+            .filter(|(known, format)| *known == round.number && !format.lacks_side())
         {
             return Ok(format.clone());
         }

@@ -17,7 +17,7 @@ use crate::rig::*;
 /// The true question about the agent's first row, in a round that counted every site.
 pub fn question(rig: &Rig, formed: &Formed) -> SiteQuestion {
     let (play, context) = (&rig.play, formed.context.digest());
-    let seal = SealSummary { counted: vec![true; SITES].into(), uploads: Digest::default() };
+    let seal = SealSummary { counted: vec![true; SITES].into(), uploads: Digest::default(), side: None };
     let confirmation =
         Confirmation { study: formed.context.study, round: ROUND, context, seal: seal.digest() };
     let sign =

@@ -7,8 +7,8 @@ use wardround_encoding::{
 };
 use wardround_plan::{Extent, Format, NamedSum, NoiseScale, RepeatCause, Terms};
 use wardround_proofs::{
-    CommittedNoise, Layout, NoisePledge, Proven, Prover, Rotation, Row, Rows, Seeds, Statement, SumError,
-    Total, Upload,
+    CommittedNoise, Layout, NoisePledge, Proven, Prover, Rotation, Row, Rows, Seeds, Side, Statement,
+    SumError, Total, Upload,
 };
 use wardround_words::{Sign, Stream, Words};
 
@@ -229,6 +229,7 @@ fn a_noised_round_gives_the_clipped_mean_with_all_its_noise_and_no_cohort_can_wr
         (noised_encoding(), Rotation::new([1; 32]), &mut StdRng::seed_from_u64(1));
     let (layout, statement, mut node) =
         (encoding.layout(), encoding.statement(), Node::new(encoding.layout(), 0));
+    node.total = node.total.on(Some(Side::Plus));
     for site in 0..COUNTED {
         let noise = Vec::from_iter(normal(site.into(), 1001).iter().map(|it| (20.0 * it).round() as i64));
         let noise = CommittedNoise::new(statement, noise, rng).unwrap();
@@ -240,7 +241,7 @@ fn a_noised_round_gives_the_clipped_mean_with_all_its_noise_and_no_cohort_can_wr
         let proven =
             Prover::prepare(statement, rng).prove_noised(&Masks::applied(site).seeds(), &noised, rng);
         node.verify(site, statement, Some(pledge), &proven.unwrap());
-        node.receive(site, layout.rows().map(|row| words_of(&noised, &row).unwrap()));
+        node.receive(site, layout.rows().map(|row| words_of(&noised.side(Side::Plus), &row).unwrap()));
     }
     let mean = encoding.decode(&node.check(layout.value_rows(), rng).unwrap(), COUNTED, &rotation).unwrap();
     let expected = (0.01 + 2.0 / 1000f64.sqrt()) / 2.0;

@@ -59,7 +59,8 @@ impl Record {
         let (mut dealt, seal, uploads) = (sealed.intake.dealt, sealed.seal.summary(), sealed.intake.accepted);
         (dealt.share_places, dealt.share_files) = Default::default();
         let (study, round, context) = (dealt.context.study, dealt.context.round, dealt.context_digest);
-        let question = Question { study, round, context, layout: *layout.digest(), row };
+        let question =
+            Question { study, round, context, layout: *layout.digest(), row, side: sealed.seal.side };
         if !seal.counted.indices_where(|&counted| counted).eq(sites.keys().copied()) {
             return None;
         }

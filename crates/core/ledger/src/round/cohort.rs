@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Signed, Statement};
+use wardround_identity::{Digest, Name, Signed};
 use wardround_merkle::Tree;
 use wardround_plan::Plan;
 use wardround_protocol::{
@@ -12,7 +12,7 @@ use wardround_protocol::{
 };
 use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex};
 
-use super::{Phase, Round};
+use super::{Phase, Round, draws};
 use crate::audit::Audit;
 use crate::setup::{Holders, Setup};
 use crate::share_files::{SharePlace, StoredShareFiles};
@@ -192,7 +192,7 @@ impl Dealt {
             plan,
             rotation: None,
         };
-        context.rotation = charter.privacy.map(|_| draw_rotation(context.digest(), authority));
+        context.rotation = charter.privacy.map(|_| draws::rotation(context.digest(), authority));
         let sites = || cohort.members.iter().map(Member::site);
         Self {
             holders,
@@ -205,17 +205,4 @@ impl Dealt {
             tree: Arc::new(tree).into(),
         }
     }
-}
-
-/// The seed of a noised round's rotation, which no site may know before it has pledged its noise.
-///
-/// Applying an entry has no randomness. But every node makes the same signature, and no site can.
-fn draw_rotation(context: Digest, authority: &Authority) -> Digest {
-    #[derive(Serialize)]
-    struct Draw(Digest);
-    impl Statement for Draw {
-        const DOMAIN: &'static str = "wardround draw v1";
-    }
-    let unguessable = authority.cluster_key.sign(Draw(context)).signature;
-    Digest::of_value("wardround rotation seed v1", &unguessable)
 }

@@ -1,6 +1,6 @@
 //! Holders sign the seal. A threshold of signatures shows each of them that no other set can be unmasked.
 //!
-//! Each confirmation comes with the shares of the report seeds.
+//! Each confirmation comes with the shares of the report seeds, unless the round is noised.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,7 +31,11 @@ impl Round {
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
         require(report_seeds.body.secret == Secret::ReportSeed, Refusal::Malformed)?;
+        let has_reports = self.side().is_none();
         let Phase::Confirm(Confirming { sealed, signatures }) = &mut self.phase else {
+            if !has_reports {
+                return Ok(Outcome::NoOp);
+            }
             // The seal needs no more signatures, but some of the shares that came with them may have been bad.
             return self.take_release(sender, report_seeds, shares, roster, audit);
         };
@@ -41,7 +45,9 @@ impl Round {
         if signatures.contains_key(&holder_index) {
             return Ok(Outcome::Done);
         }
-        sealed.take_shares(sender, holder_index, report_seeds, shares, roster, audit)?;
+        if has_reports {
+            sealed.take_shares(sender, holder_index, report_seeds, shares, roster, audit)?;
+        }
         signatures.insert(holder_index, confirmation.signature);
         if signatures.len() >= sealed.intake.dealt.holders.threshold as usize {
             audit.record(Event::Confirmed { round: self.number() });

@@ -34,7 +34,7 @@ impl Round {
         let Phase::Unmask(Releasing { sealed, pass, .. }) = &mut self.phase else { return Ok(Outcome::NoOp) };
         let (holder_index, secret) =
             (sealed.intake.dealt.holders.holder_index_of(&sender.body)?, release.body.secret);
-        if secret.pass() != *pass || !sealed.wants(holder_index, secret) {
+        if secret.pass(sealed.seal.side) != *pass || !sealed.wants(holder_index, secret) {
             return Ok(Outcome::NoOp);
         }
         sealed.take_shares(sender, holder_index, release, shares, roster, audit)?;
@@ -54,7 +54,12 @@ impl Round {
     /// The evidence against each dealer whose released shares do not give the secret that it committed to.
     pub fn wrong_secrets(&self, shares: &CohortShares) -> Vec<WrongSecret> {
         let Phase::Unmask(Releasing { sealed, pass, .. }) = &self.phase else { return Vec::new() };
-        let wrong = wrong_dealers(sealed.intake.dealt.holders.threshold, *pass, &sealed.dealers(*pass));
+        let wrong = wrong_dealers(
+            sealed.intake.dealt.holders.threshold,
+            *pass,
+            sealed.seal.side,
+            &sealed.dealers(*pass),
+        );
         wrong.into_iter().filter_map(|ring_index| sealed.wrong_secret(ring_index, *pass, shares)).collect()
     }
 
@@ -106,6 +111,6 @@ impl Releasing {
     }
 
     fn is_complete(&self) -> bool {
-        self.pass.secrets().all(|secret| self.sealed.has_enough(secret))
+        self.pass.secrets(self.sealed.seal.side).all(|secret| self.sealed.has_enough(secret))
     }
 }

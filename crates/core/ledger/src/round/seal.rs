@@ -14,10 +14,10 @@ use wardround_protocol::{AbortReason, Confirmation, Event, Seal};
 use wardround_secagg::retry::Rule;
 
 use self::shares::Shares;
-use super::{Intake, Phase, Round};
+use super::{Intake, Phase, Round, draws};
 use crate::audit::Audit;
 use crate::nodes::Nodes;
-use crate::{BootId, Outcome};
+use crate::{Authority, BootId, Outcome};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed {
@@ -78,12 +78,12 @@ impl Round {
 
     /// Seals a round that [is ready](Self::is_ready_to_seal). If a change of the roster has made its set unfit
     /// meanwhile, it takes uploads again.
-    pub(crate) fn seal(&mut self, rule: &Rule<&Name>, audit: &mut Audit) {
+    pub(crate) fn seal(&mut self, rule: &Rule<&Name>, authority: &Authority, audit: &mut Audit) {
         let may_seal = self.may_seal(rule).is_ok();
         self.advance(|phase| match phase {
             Phase::Upload(intake) if !may_seal => Phase::Upload(intake.reopened()),
             Phase::Upload(intake) => {
-                let sealed = Sealed::new(intake);
+                let sealed = Sealed::new(intake, authority);
                 audit.record(Event::Sealed { round: sealed.confirmation.round, sites: sealed.sites() });
                 Phase::confirming(sealed)
             }
@@ -97,23 +97,25 @@ impl Sealed {
         self.intake.accepted.keys().cloned().collect()
     }
 
-    fn new(intake: Intake) -> Self {
+    fn new(intake: Intake, authority: &Authority) -> Self {
         let Intake { dealt, accepted, .. } = &intake;
-        let seal = Seal {
+        let mut seal = Seal {
             uploads: dealt
                 .cohort
                 .members
                 .iter()
                 .map(|member| accepted.get(member.site()).map(|it| it.upload().clone()))
                 .collect(),
+            side: None,
         };
+        seal.side = dealt.context.rotation.map(|_| draws::side(seal.digest(), authority));
         let confirmation = Confirmation {
             study: dealt.context.study,
             round: dealt.context.round,
             context: dealt.context_digest,
             seal: seal.digest(),
         };
-        let shares = Shares::new(dealt, &seal.counted());
+        let shares = Shares::new(dealt, &seal);
         Self { intake, seal: Arc::new(seal), confirmation, shares }
     }
 }

@@ -48,7 +48,7 @@ impl Study {
         }
         if self.round.as_ref().is_some_and(|round| round.is_ready_to_seal(shared.nodes)) {
             let rule = self.retry_rule(shared.roster);
-            self.round.iter_mut().for_each(|round| round.seal(&rule, shared.audit));
+            self.round.iter_mut().for_each(|round| round.seal(&rule, shared.authority, shared.audit));
         }
     }
 

@@ -57,11 +57,13 @@ impl Round {
                 of_length(&confirm.report_seeds.body.shares, confirming.sealed.seal.uploads.len())?;
                 return Ok(!confirming.signatures.contains_key(&holder_index()?));
             }
-            (SiteMessage::Confirm(confirm), Phase::Unmask(releasing)) if releasing.pass == Pass::Reports => {
+            (SiteMessage::Confirm(confirm), Phase::Unmask(releasing))
+                if releasing.pass == Pass::Reports && self.side().is_none() =>
+            {
                 return wants(&releasing.sealed, holder_index()?, &confirm.report_seeds.body);
             }
             (SiteMessage::Release(release), Phase::Unmask(releasing))
-                if release.body.secret.pass() == releasing.pass =>
+                if release.body.secret.pass(self.side()) == releasing.pass =>
             {
                 return wants(&releasing.sealed, holder_index()?, &release.body);
             }
@@ -73,7 +75,7 @@ impl Round {
             (SiteMessage::Keys(_), _) => Stage::Keys,
             (SiteMessage::Deal(_), _) => Stage::Deal,
             (SiteMessage::Confirm(_), _) => Stage::Confirm,
-            (SiteMessage::Release(release), _) if release.body.secret.pass() == Pass::Reports => {
+            (SiteMessage::Release(release), _) if release.body.secret.pass(self.side()) == Pass::Reports => {
                 Stage::Reports
             }
             (SiteMessage::Release(_), _) => Stage::Unmask,

@@ -159,7 +159,7 @@ fn a_sites_message_is_refused_if_it_is_relabelled_for_another_study() {
             SiteMessage::Deal(deal) => (Stage::Deal, &mut deal.dealing.body.study),
             SiteMessage::Confirm(confirm) => (Stage::Confirm, &mut confirm.confirmation.body.study),
             SiteMessage::Release(release)
-                if release.body.secret.pass() == wardround_secagg::Pass::Reports =>
+                if release.body.secret.pass(None) == wardround_secagg::Pass::Reports =>
             {
                 (Stage::Reports, &mut release.body.study)
             }

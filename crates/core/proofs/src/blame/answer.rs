@@ -19,6 +19,7 @@ use crate::layout::Row;
 use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Claim, Shape, Witness};
 use crate::seeds::{Seeds, derived};
+use crate::side::Side;
 use crate::statement::{MAX_LIMIT, Statement};
 use crate::transcript::{Reader, Writer};
 
@@ -117,6 +118,7 @@ impl Question {
             &words,
             &case.opened.0,
             &neighbours,
+            self.side.map(|side| side as u8).as_slice(),
         ])
     }
 
@@ -196,10 +198,16 @@ impl Question {
 
     /// `<q, G> - O - C_r`.
     fn known_part(&self, case: &Case) -> Option<Point> {
-        let mut points = decode_points(&[&case.opened.0[..], &self.commitments(case)].concat())?;
+        let commitments = self.commitments(case);
+        let (points, offset) = commitments.split_at(commitments.len().min(2 * ITEM_BYTES));
+        let mut points = decode_points(&[&case.opened.0[..], points].concat())?;
         if let [_, _, noise] = &mut points[..] {
             *noise = NoiseSigns { context: self.context, ring_index: case.ring_index }
                 .apply(self.row.index, *noise);
+            if self.side == Some(Side::Minus) {
+                let offset = Scalar::from_canonical_bytes(offset.try_into().ok()?).into_option()?;
+                *noise = -(*noise + Blinder::H.times(&offset));
+            }
         }
         let taken: Point = points.iter().sum();
         Some(public_row(&Vec::from_iter(case.words.iter().map(|&word| self.row.signed(word)))) - taken)
@@ -208,11 +216,12 @@ impl Question {
     fn fits(&self, case: &Case) -> bool {
         *case.statement.layout() == self.layout
             && case.commitments.len() == case.statement.commitment_bytes()
+            && case.statement.noise_limit().is_some() == self.side.is_some()
             && case.words.len() == self.row.len
             && !case.counted_neighbours.contains(&case.ring_index)
     }
 
-    /// The row's commitment, and that of its noise if there is any.
+    /// The row's commitment, and with noise also the noise's commitment and the offset.
     fn commitments(&self, case: &Case) -> Vec<u8> {
         let all = case.commitments.chunks(ITEM_BYTES);
         all.skip(self.row.index).step_by(self.layout.row_count()).flatten().copied().collect()

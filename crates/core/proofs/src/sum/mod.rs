@@ -11,11 +11,12 @@ use std::ops::Range;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::group::Point;
+use crate::group::{Point, Scalar};
 use crate::hash::Label;
 use crate::layout::{Layout, Row};
 use crate::rows::{Rows, Stopped};
 use crate::seeds::Seeds;
+use crate::side::Side;
 use crate::verifier::Verified;
 
 /// The sum of the counted sites' commitments.
@@ -28,6 +29,10 @@ pub struct Total {
     /// The rows whose commitments are added up.
     range: Range<usize>,
     rows: Vec<Point>,
+    /// With noise, the side whose sum this checks.
+    side: Option<Side>,
+    /// For each of those rows, how far its blinding is from that of the masks. Only the minus side has any.
+    offsets: Vec<Scalar>,
     /// For each part, the sum of the sites' proven bounds on its norm.
     bounds: Vec<u128>,
 }
@@ -99,11 +104,29 @@ impl Total {
     /// A total that can check only these rows, for a node that unmasks no others. It has the digest of the whole.
     pub fn of_rows(layout: &Layout, context: [u8; 32], range: Range<usize>) -> Self {
         let (rows, bounds) = (vec![Point::default(); range.len()], vec![0; layout.parts().len()]);
-        Self { layout: layout.clone(), context, sites: BTreeMap::new(), range, rows, bounds }
+        let offsets = vec![Scalar::ZERO; range.len()];
+        Self {
+            layout: layout.clone(),
+            context,
+            sites: BTreeMap::new(),
+            range,
+            rows,
+            side: None,
+            offsets,
+            bounds,
+        }
+    }
+
+    /// Makes a total of no sites one for this side. Noised uploads need a side, so that no sum without noise can be tested.
+    pub fn on(self, side: Option<Side>) -> Self {
+        assert!(self.sites.is_empty(), "the side is chosen before any upload is added");
+        Self { side, ..self }
     }
 
     pub fn add(&mut self, upload: &Verified) -> Result<(), AddError> {
-        if (upload.context, upload.statement.layout()) != (self.context, &self.layout) {
+        if (upload.context, upload.statement.layout()) != (self.context, &self.layout)
+            || upload.statement.noise_limit().is_some() != self.side.is_some()
+        {
             return Err(AddError::OtherRound);
         }
         let skipped = self.range.start.checked_sub(upload.first_row).ok_or(AddError::OtherRound)?;
@@ -113,6 +136,15 @@ impl Total {
         }
         self.sites.insert(upload.ring_index, upload.digest);
         self.rows.iter_mut().zip(rows).for_each(|(sum, row)| *sum += row);
+        let sums = self.rows.iter_mut().zip(&mut self.offsets);
+        for ((sum, offsets), (noise, offset)) in sums.zip(upload.noise.iter().skip(skipped)) {
+            if self.side == Some(Side::Minus) {
+                *sum -= noise;
+                *offsets += offset;
+            } else {
+                *sum += noise;
+            }
+        }
         self.bounds.iter_mut().enumerate().for_each(|(part, sum)| *sum += upload.statement.norm_bound(part));
         Ok(())
     }

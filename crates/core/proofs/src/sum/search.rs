@@ -39,8 +39,11 @@ pub(super) fn check(
     let blindings: Vec<Zeroizing<_>> = in_ranges(rows.len(), layout.columns(), |some| {
         Seeds::blindings(opened, layout, rows.start + some.start..rows.start + some.end)
     });
-    let tested =
-        |(row, &blinding)| Tested { row: layout.row(row), factor: rng.random::<u128>().max(1), blinding };
+    let tested = |(row, &of_masks): (usize, &Scalar)| Tested {
+        row: layout.row(row),
+        factor: rng.random::<u128>().max(1),
+        blinding: of_masks + total.offsets[row - total.range.start],
+    };
     let mut rows = Vec::from_iter(rows.zip(blindings.iter().flat_map(|some| some.iter())).map(tested));
     // The search goes from left to right. A cheat must not escape blame by also wrapping an earlier row.
     rows.sort_by_key(|tested| total.can_wrap(&tested.row));

@@ -28,7 +28,7 @@ impl<'a> Hearing<'a> {
     }
 
     fn on(round: &'a Round, row: usize) -> Self {
-        let question = Question::new(round.layout(), CONTEXT, row).unwrap();
+        let question = Question::new(round.layout(), CONTEXT, row).unwrap().on(round.side);
         let of = |site: u32| {
             let is_neighbour =
                 |&other: &u32| other != site && are_neighbours(site.min(other), site.max(other));
@@ -58,7 +58,13 @@ impl<'a> Hearing<'a> {
 
     fn honest_answer(&self, case: &Case) -> Result<Answer, NoAnswer> {
         let site = case.ring_index;
-        self.question.answer(case, &seeds(site), Some(&self.wraps(site)), &mask_words, &mut rng(1))
+        self.question.answer(
+            case,
+            &seeds(site).on(self.round.side),
+            Some(&self.wraps(site)),
+            &mask_words,
+            &mut rng(1),
+        )
     }
 
     /// The site's best answer. Each of `shifts` pretends that the site's mask with that neighbour adds so much more to the
@@ -72,7 +78,13 @@ impl<'a> Hearing<'a> {
         };
         let answer = self
             .question
-            .unchecked_answer(&self.case(site), &seeds(site), &self.wraps(site), &shifted, &mut rng(1))
+            .unchecked_answer(
+                &self.case(site),
+                &seeds(site).on(self.round.side),
+                &self.wraps(site),
+                &shifted,
+                &mut rng(1),
+            )
             .unwrap();
         let judged = self.question.judge(&self.case(site), &answer.bytes).unwrap();
         self.answers.insert(site, judged);

@@ -37,25 +37,46 @@ fn signed_noise(site: u32) -> Vec<i64> {
 }
 
 /// Every site's update is all tens.
-fn noised_round() -> Round {
-    let mut round = Round::new(statement());
+fn noised_round(side: Side) -> Round {
+    let mut round = Round { side: Some(side), ..Round::new(statement()) };
     for site in (0..SITES).filter(|&site| site != ABSENT) {
         let rng = &mut rng(site.into());
         let committed = CommittedNoise::new(&round.statement, noise(site), rng).unwrap();
         let (pledge, noised) =
             (committed.pledge(), committed.with_update(vec![10; COUNT as usize], &seeds(site)));
         let proven = Prover::prepare(&round.statement, rng).prove_noised(&seeds(site), &noised, rng).unwrap();
-        round.mask(site, read_all(round.layout(), &noised), proven, Some(pledge));
+        round.mask(site, read_all(round.layout(), &noised.side(side)), proven, Some(pledge));
     }
     round
 }
 
 #[test]
-fn a_noised_sum_is_saved_exactly() {
-    let round = noised_round();
-    let noises = Vec::from_iter(round.counted().into_iter().map(signed_noise));
-    let expected = (0..COUNT as usize).map(|index| noises.iter().map(|noise| 10 + noise[index]).sum());
-    assert_eq!(round.saved(), Ok(expected.collect()));
+fn either_side_of_a_noised_sum_is_saved_exactly_under_the_same_commitments_and_proofs() {
+    let rounds = Side::BOTH.map(noised_round);
+    for (round, sign) in rounds.iter().zip([1, -1]) {
+        let noises = Vec::from_iter(round.counted().into_iter().map(signed_noise));
+        let expected =
+            (0..COUNT as usize).map(|index| noises.iter().map(|noise| 10 + sign * noise[index]).sum());
+        assert_eq!(round.saved(), Ok(expected.collect()));
+    }
+    assert_eq!(rounds[0].sent[&3].proven, rounds[1].sent[&3].proven);
+}
+
+/// Its proof holds, and so does the sum of the plus side.
+#[test]
+fn a_site_whose_offsets_are_false_is_convicted_if_the_minus_side_is_opened() {
+    let [plus, minus] = Side::BOTH.map(|side| {
+        let (mut round, rng, other) = (noised_round(side), &mut rng(3), seeds(3).with_report_mask([7; 16]));
+        let committed = CommittedNoise::new(&round.statement, noise(3), rng).unwrap();
+        let (pledge, noised) = (committed.pledge(), committed.with_update(vec![10; COUNT as usize], &other));
+        let proven = Prover::prepare(&round.statement, rng).prove_noised(&other, &noised, rng).unwrap();
+        round.mask(3, read_all(round.layout(), &noised.side(side)), proven, Some(pledge));
+        round
+    });
+    assert!(plus.saved().is_ok());
+    let mut hearing = Hearing::new(&minus, minus.unmasked());
+    hearing.all_answer_but(&[]);
+    assert_eq!(hearing.false_answers(), [3]);
 }
 
 #[test]
@@ -67,7 +88,10 @@ fn colluders_who_pledge_the_same_noise_add_no_more_than_independent_sites_do() {
         let mut sum = vec![0; COUNT as usize];
         for site in 0..COLLUDERS {
             let noise = CommittedNoise::new(&statement, vec![1; COUNT as usize], rng).unwrap();
-            sum = read_all(statement.layout(), &noise.with_update(sum, &Seeds::new([context; 32], site)));
+            sum = read_all(
+                statement.layout(),
+                &noise.with_update(sum, &Seeds::new([context; 32], site)).side(Side::Plus),
+            );
         }
         squares += sum.iter().map(|value| (value * value) as f64).sum::<f64>();
     }
@@ -78,7 +102,7 @@ fn colluders_who_pledge_the_same_noise_add_no_more_than_independent_sites_do() {
 
 #[test]
 fn noise_that_was_not_pledged_is_refused() {
-    let round = noised_round();
+    let round = noised_round(Side::Plus);
     for pledge in [None, round.sent[&2].pledge] {
         assert_eq!(Upload { pledge, ..round.upload(3) }.verify().unwrap_err(), FalseProof::OtherNoise);
     }
@@ -89,14 +113,16 @@ fn noise_that_was_not_pledged_is_refused() {
 
 #[test]
 fn a_site_that_masks_other_noise_than_it_pledged_is_convicted() {
-    let mut round = noised_round();
-    signed_noise(3)
-        .into_iter()
-        .enumerate()
-        .for_each(|(index, noise)| round.change_word(3, index, 1000 - noise));
-    let mut hearing = Hearing::new(&round, round.unmasked());
-    hearing.all_answer_but(&[]);
-    assert_eq!(hearing.false_answers(), [3]);
+    for side in Side::BOTH {
+        let mut round = noised_round(side);
+        signed_noise(3)
+            .into_iter()
+            .enumerate()
+            .for_each(|(index, noise)| round.change_word(3, index, 1000 - noise));
+        let mut hearing = Hearing::new(&round, round.unmasked());
+        hearing.all_answer_but(&[]);
+        assert_eq!(hearing.false_answers(), [3]);
+    }
 }
 
 #[test]
@@ -126,8 +152,10 @@ fn the_update_and_the_noise_are_each_held_to_their_own_bound() {
         norm::Prepared::new(engine, statement.shape(0, limit), rng)
             .prove(&mut writer, &witness, rng)
             .unwrap();
-        let mut proven =
-            Proven { commitments: [commit_all(update), commit_all(noise)].concat(), proof: writer.finish() };
+        let mut proven = Proven {
+            commitments: [commit_all(update), commit_all(noise), vec![0; 3 * 32]].concat(),
+            proof: writer.finish(),
+        };
         let values = &vec![update; COUNT as usize];
         let secrets = Secrets {
             values,
@@ -154,10 +182,10 @@ fn the_update_and_the_noise_are_each_held_to_their_own_bound() {
 
 #[test]
 fn a_guess_at_the_sum_without_noise_cannot_be_tested() {
-    let round = noised_round();
+    let round = noised_round(Side::Plus);
     let sum_of = |index: usize| {
         let point = |(&site, sent): (&u32, &Sent)| {
-            let point = decode_points(&sent.proven.commitments).unwrap()[index];
+            let point = decode_points(&sent.proven.commitments[..6 * 32]).unwrap()[index];
             if index < 3 { point } else { NoiseSigns::of(&seeds(site)).apply(index - 3, point) }
         };
         round.sent.iter().map(point).sum::<Point>()
@@ -166,6 +194,14 @@ fn a_guess_at_the_sum_without_noise_cannot_be_tested() {
     assert_eq!(sum_of(0) + sum_of(3), public_row(&round.true_sum()[..128]) + opened);
     assert_ne!(sum_of(0), public_row(&[70; 128]) + opened);
     assert_ne!(sum_of(0), public_row(&[70; 128]));
+
+    // The offsets complete the blinding of the updates alone only with the masks of both sides.
+    let offset = |sent: &Sent| Scalar::from_bytes_mod_order(sent.proven.commitments.as_chunks().0[6]);
+    let offsets: Scalar = round.sent.values().map(offset).sum();
+    let of_minus = Seeds::blindings(&noised_round(Side::Minus).all_opened(), round.layout(), 0..1)[0];
+    let rest = sum_of(0) + sum_of(0) - public_row(&[140; 128]) - Blinder::H.times(&offsets) - opened;
+    assert_eq!(rest, Blinder::H.times(&of_minus));
+    assert_ne!(rest, opened);
 }
 
 #[test]

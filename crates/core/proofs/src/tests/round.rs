@@ -60,6 +60,8 @@ pub fn read_all(layout: &Layout, source: &dyn Rows) -> Vec<i64> {
 pub struct Round {
     pub statement: Statement,
     pub sent: BTreeMap<u32, Sent>,
+    /// With noise, the side that is opened. Only its words are kept.
+    pub side: Option<Side>,
 }
 
 #[derive(Clone)]
@@ -112,7 +114,7 @@ pub fn upload<'a>(statement: &'a Statement, site: u32, proven: &'a Proven) -> Up
 
 impl Round {
     pub fn new(statement: Statement) -> Self {
-        Self { statement, sent: BTreeMap::new() }
+        Self { statement, sent: BTreeMap::new(), side: None }
     }
 
     /// All sites but one send what `update` gives them, and report the top class.
@@ -138,12 +140,12 @@ impl Round {
     }
 
     pub fn mask(&mut self, site: u32, plain: Vec<i64>, proven: Proven, pledge: Option<NoisePledge>) {
-        let (mut words, seeds) = (Vec::new(), seeds(site));
+        let (mut words, seeds) = (Vec::new(), seeds(site).on(self.side));
         for row in self.layout().rows() {
             let (mut values, mut stream) =
                 (plain[row.first_value as usize..][..row.len].to_vec(), vec![0; row.len]);
             for mask in seeds.masks(self.layout(), row.index) {
-                mask_words(mask.seed, &row, &mut stream);
+                self.mask_words(mask.seed, &row, &mut stream);
                 let apply =
                     if mask.is_added { i64::wrapping_add_unsigned } else { i64::wrapping_sub_unsigned };
                 values.iter_mut().zip(&stream).for_each(|(value, &word)| *value = apply(*value, word));
@@ -151,6 +153,12 @@ impl Round {
             words.extend(values.into_iter().map(|value| row.word(value)));
         }
         self.sent.insert(site, Sent { plain, words, proven, pledge });
+    }
+
+    fn mask_words(&self, seed: &Seed, row: &Row, words: &mut [u64]) {
+        let mut both_sides = vec![0; 2 * row.len];
+        mask_words(seed, row, &mut both_sides);
+        words.copy_from_slice(&both_sides[self.side.unwrap_or(Side::Plus).words(row.len)]);
     }
 
     pub fn change_word(&mut self, site: u32, index: usize, by: i64) {
@@ -163,7 +171,7 @@ impl Round {
     }
 
     pub fn total(&self) -> Total {
-        let mut total = Total::new(self.layout(), CONTEXT);
+        let mut total = Total::new(self.layout(), CONTEXT).on(self.side);
         for verified in verify_batch(&Vec::from_iter(self.sent.keys().map(|&site| self.upload(site)))) {
             total.add(&verified.unwrap()).unwrap();
         }
@@ -171,7 +179,7 @@ impl Round {
     }
 
     pub fn opened(&self, site: u32) -> Seeds {
-        seeds_with(site, |other| !self.sent.contains_key(&other))
+        seeds_with(site, |other| !self.sent.contains_key(&other)).on(self.side)
     }
 
     pub fn all_opened(&self) -> Vec<Seeds> {
@@ -187,7 +195,7 @@ impl Round {
                 let words = &sent.words[row.first_value as usize..];
                 values.iter_mut().zip(words).for_each(|(value, &word)| *value = value.wrapping_add(word));
                 for mask in self.opened(site).masks(self.layout(), row.index) {
-                    mask_words(mask.seed, &row, &mut stream);
+                    self.mask_words(mask.seed, &row, &mut stream);
                     let undo = if mask.is_added { u64::wrapping_sub } else { u64::wrapping_add };
                     values.iter_mut().zip(&stream).for_each(|(value, &word)| *value = undo(*value, word));
                 }

@@ -105,7 +105,10 @@ impl Round {
         let dealer = |(ring_index, site): (u32, &Site)| {
             let counted = counted.contains(&ring_index);
             let share = |holder_index| {
-                Some((HolderIndex(holder_index), self.share(ring_index, holder_index, pass.secret(counted)?)))
+                Some((
+                    HolderIndex(holder_index),
+                    self.share(ring_index, holder_index, pass.secret(counted, None)?),
+                ))
             };
             let shares = (0..self.holders).filter_map(share).collect();
             Dealer {
@@ -120,7 +123,7 @@ impl Round {
     }
 
     fn unmasker(&self) -> Unmasker {
-        Unmasker { context: CONTEXT, ring: self.ring, threshold: self.threshold }
+        Unmasker { context: CONTEXT, ring: self.ring, threshold: self.threshold, side: None }
     }
 
     fn unmask(&self, pass: Pass, dealers: &ByRingIndex<Dealer>) -> Result<Opened, UnmaskError> {

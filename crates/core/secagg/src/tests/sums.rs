@@ -71,13 +71,13 @@ fn shares_of_the_wrong_secret_name_their_dealer() {
     let round = Round::small();
     for (pass, ring_index) in [(Pass::Reports, 1), (Pass::Reports, 3), (Pass::Updates, 1)] {
         let mut dealers = round.release(pass, &[0, 1, 2]);
-        let right = pass.secret(dealers[RingIndex(ring_index)].counted);
+        let right = pass.secret(dealers[RingIndex(ring_index)].counted, None);
         for wrong in Secret::ALL.into_iter().filter(|&secret| Some(secret) != right) {
             dealers[RingIndex(ring_index)].shares =
                 (0..4).map(|holder| (HolderIndex(holder), round.share(ring_index, holder, wrong))).collect();
             let ring_index = RingIndex(ring_index);
             assert_eq!(round.unmask(pass, &dealers).unwrap_err(), UnmaskError::WrongSecret { ring_index });
-            assert_eq!(wrong_dealers(round.threshold, pass, &dealers), [ring_index]);
+            assert_eq!(wrong_dealers(round.threshold, pass, None, &dealers), [ring_index]);
         }
     }
 }

@@ -119,7 +119,8 @@ fn asked_in(mut play: Play) -> (Play, Formed, SiteQuestion) {
 
 /// A question to the victim about the first row, and a counted set that every holder has signed.
 fn question(play: &Play, formed: &Formed, counted: Vec<bool>) -> SiteQuestion {
-    let seal = SealSummary { counted: counted.into(), uploads: Digest::default() };
+    let side = formed.context.rotation.map(|_| wardround_secagg::Side::Minus);
+    let seal = SealSummary { counted: counted.into(), uploads: Digest::default(), side };
     let (Context { study, round, .. }, context) = (&formed.context, formed.context.digest());
     let confirmation = Confirmation { study: *study, round: *round, context, seal: seal.digest() };
     let sign =
@@ -127,8 +128,8 @@ fn question(play: &Play, formed: &Formed, counted: Vec<bool>) -> SiteQuestion {
     let placement = play.placement(formed, VICTIM);
     let statement = play.format(formed).statement(placement.own.member.dealing.body.weight);
     let secrets = play.stored[VICTIM].secrets_for_inquest(ROUND).unwrap();
-    let opened = secrets.masks(context.as_bytes(), placement.own.ring_index, &[]).unwrap().seeds();
-    let row = wardround_proofs::Question::new(statement.layout(), *context.as_bytes(), 0).unwrap();
+    let opened = secrets.masks(context.as_bytes(), placement.own.ring_index, &[]).unwrap().seeds().on(side);
+    let row = wardround_proofs::Question::new(statement.layout(), *context.as_bytes(), 0).unwrap().on(side);
     SiteQuestion {
         placement,
         committee: Arc::new(play.committee()),

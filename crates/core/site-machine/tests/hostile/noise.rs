@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use wardround_identity::{Role, Terms};
 use wardround_protocol::privacy::{BadPrivacy, Privacy, Rho};
-use wardround_protocol::{SiteEvent, Stage};
-use wardround_secagg::Secret;
+use wardround_protocol::{Seal, SiteEvent, Stage};
+use wardround_secagg::{Secret, Side};
 use wardround_site_machine::Misbehaviour;
 
 use crate::coordinator::{Coordinator, HONEST_HOLDERS, VICTIM, all};
@@ -144,7 +144,7 @@ fn an_upload_holds_nothing_but_the_noised_values_and_every_site_weighs_the_same(
     let formed = liar.play.form();
     liar.place([VICTIM], &formed);
     let play = &liar.play;
-    let words = first_values(&play.unmasked_rows(&formed, VICTIM, |_| true), usize::MAX);
+    let words = plus_side(&play.unmasked_rows(&formed, VICTIM, |_| true));
     assert_eq!(words.len(), NOISED_PARAMETERS);
     let deviation = mean_square(&Vec::from_iter(words.into_iter().map(|word| word as f64))).sqrt();
     assert!((0.95..1.05).contains(&(deviation / f64::from(play.privacy().noise_steps))), "{deviation}");
@@ -166,6 +166,69 @@ fn sites_refuse_a_signed_charter_whose_noise_does_not_give_its_epsilon() {
         let lie = Misbehaviour::UnsoundPrivacy(BadPrivacy::TooLittleNoise);
         assert_eq!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()), all(0..SITES, lie));
     }
+}
+
+/// The two sides' sums together would be twice the sum of the updates, with no noise.
+#[test]
+fn a_liar_gets_the_seeds_of_one_side_only_whatever_it_asks_and_whoever_reboots() {
+    for (side, other) in [(Side::Plus, Side::Minus), (Side::Minus, Side::Plus)] {
+        let mut liar = Coordinator::new(Play::private(8.0, 10));
+        let formed = upload_all(&mut liar);
+        let [seal, second] =
+            [side, other].map(|side| Seal { side: Some(side), ..liar.play.seal(&formed, &[]) });
+        assert!(liar.seal(HONEST_HOLDERS, &seal).is_empty());
+        assert_eq!(open_sides(&liar, &formed), []);
+        assert!(liar.endorse(HONEST_HOLDERS, &liar.endorsement(&seal)).is_empty());
+        HONEST_HOLDERS.step_by(2).for_each(|holder| liar.reboot(holder, &formed));
+        assert_eq!(liar.seal(HONEST_HOLDERS, &second), all(HONEST_HOLDERS, Misbehaviour::SecondSeal));
+        liar.endorse(HONEST_HOLDERS, &liar.endorsement(&second));
+        assert_eq!(open_sides(&liar, &formed), [side]);
+    }
+}
+
+#[test]
+fn a_liar_that_tells_each_side_to_some_of_the_holders_opens_at_most_one() {
+    for split in HONEST_HOLDERS {
+        let mut liar = Coordinator::new(Play::private(8.0, 10));
+        let formed = upload_all(&mut liar);
+        for (side, holders) in Side::BOTH.into_iter().zip([HONEST_HOLDERS.start..split, split..HOLDERS]) {
+            let seal = Seal { side: Some(side), ..liar.play.seal(&formed, &[]) };
+            liar.seal(holders.clone(), &seal);
+            liar.endorse(holders, &liar.endorsement(&seal));
+        }
+        assert!(open_sides(&liar, &formed).len() < 2);
+    }
+}
+
+/// Without a side, a holder would release the report seeds at once and the self seeds later.
+#[test]
+fn holders_refuse_a_noised_seal_that_names_no_side() {
+    let mut liar = Coordinator::new(Play::private(8.0, 10));
+    let formed = upload_all(&mut liar);
+    let seal = Seal { side: None, ..liar.play.seal(&formed, &[]) };
+    assert_eq!(liar.seal(HONEST_HOLDERS, &seal), all(HONEST_HOLDERS, Misbehaviour::SealSide));
+    assert_eq!(open_sides(&liar, &formed), []);
+}
+
+/// Not even the pairwise masks are left, as in the sum, so only the site's other seed hides that side.
+#[test]
+fn the_masks_of_the_plus_side_leave_the_minus_side_hidden() {
+    let mut liar = Coordinator::new(Play::private(8.0, 10));
+    let formed = upload_all(&mut liar);
+    let row = liar.play.unmasked_rows(&formed, VICTIM, |_| true).remove(0).to_signed();
+    let [plus, minus] = Side::BOTH.map(|side| {
+        let words = Vec::from_iter(row[side.words(row.len() / 2)].iter().map(|&word| word as f64));
+        mean_square(&words).sqrt() / f64::from(liar.play.privacy().noise_steps)
+    });
+    assert!(plus < 1.5 && minus > 100.0, "{plus}, {minus}");
+}
+
+/// The sides whose mask the liar can take off the victim's upload.
+fn open_sides(liar: &Coordinator, formed: &Formed) -> Vec<Side> {
+    Side::BOTH
+        .into_iter()
+        .filter(|&side| liar.knows(formed, VICTIM, Secret::of_updates(Some(side))))
+        .collect()
 }
 
 /// Plays a round until every site has uploaded, and the honest holders have their shares.

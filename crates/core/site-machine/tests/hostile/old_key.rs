@@ -115,7 +115,7 @@ fn count_impostor(liar: &mut Coordinator, old: &Kit, shown: &Formed) {
         hash: Default::default(),
     };
     uploads[liar.play.ring_index_of(shown, VICTIM)] = Some(old.key.sign(forged));
-    let seal = Seal { uploads };
+    let seal = Seal { uploads, side: None };
     liar.seal(HONEST_HOLDERS, &seal);
     liar.endorse(HONEST_HOLDERS, &liar.endorsement(&seal));
 }

@@ -56,7 +56,7 @@ fn noise_that_was_masked_is_never_pledged_or_masked_again() {
             assert!(liar.place([VICTIM], &formed).is_empty());
             liar.play.prove(VICTIM);
             assert!(liar.play.trailer(&formed, VICTIM).verify().is_ok());
-            noises.push(first_values(&liar.play.unmasked_rows(&formed, VICTIM, |_| true), NOISED_PARAMETERS));
+            noises.push(plus_side(&liar.play.unmasked_rows(&formed, VICTIM, |_| true)));
         }
         play = liar.play;
     }

@@ -36,7 +36,8 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites_and_it_opens_their_co
     let sum = add_up(counted.iter().map(|&site| play.rows(&format, site)));
     assert!(!context.ring.is_complete());
     let threshold = play.committee().threshold(COLLUDERS);
-    let unmasker = Unmasker { context: *context.digest().as_bytes(), ring: context.ring, threshold };
+    let unmasker =
+        Unmasker { context: *context.digest().as_bytes(), ring: context.ring, threshold, side: None };
     let open = |pass| unmasker.unmask(pass, &dealers(&play, &formed, &absent, pass)).unwrap();
     let unmasked = |opened: &Opened, row: usize| {
         let mut words = sum[row].clone();
@@ -189,7 +190,7 @@ fn dealers(play: &Play, formed: &Formed, absent: &[RingIndex], pass: Pass) -> By
     let dealer = |(ring_index, member): (RingIndex, &wardround_protocol::Member)| {
         let counted = !absent.contains(&ring_index);
         let releases =
-            play.sent.releases.iter().filter(|((_, secret), _)| Some(*secret) == pass.secret(counted));
+            play.sent.releases.iter().filter(|((_, secret), _)| Some(*secret) == pass.secret(counted, None));
         let shares = releases.map(|(&(holder, _), release)| {
             (holder_index_of(holder), release.body.shares[ring_index].clone().unwrap())
         });

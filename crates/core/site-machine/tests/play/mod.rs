@@ -22,7 +22,7 @@ use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex, Secret
 use wardround_site_machine::{Effect, Identity, Input, Memory, NoiseJob, Outgoing, Site};
 
 #[allow(unused_imports, reason = "each test binary uses a part")]
-pub use self::words::{add_up, first_values};
+pub use self::words::{add_up, first_values, plus_side};
 
 /// Enough for a ring that is not the complete graph.
 pub const SITES: usize = 40;
@@ -422,6 +422,7 @@ impl Play {
             uploads: ring_indices
                 .map(|ring_index| (!absent.contains(&ring_index)).then(|| upload(ring_index)))
                 .collect(),
+            side: formed.context.rotation.map(|_| wardround_secagg::Side::Plus),
         }
     }
 

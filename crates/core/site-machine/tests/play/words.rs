@@ -49,7 +49,7 @@ impl Play {
 
     /// What the unmasked rows of a noised round stand for, in clips and before the rotation.
     pub fn in_clips(&self, formed: &Formed, rows: &[Words]) -> Vec<f64> {
-        let steps = first_values(rows, usize::MAX).into_iter();
+        let steps = plus_side(rows).into_iter();
         let mut values = Vec::from_iter(steps.map(|steps| steps as f64 / self.privacy().scale()));
         let Encoder::Noised(_, rotation) = self.format(formed).encoder().clone() else {
             panic!("it has no noise")
@@ -82,6 +82,11 @@ pub fn add_up(uploads: impl IntoIterator<Item = Vec<Words>>) -> Vec<Words> {
         sum
     };
     uploads.into_iter().reduce(add).unwrap()
+}
+
+/// The plus side of the rows of a noised upload.
+pub fn plus_side(rows: &[Words]) -> Vec<i64> {
+    rows.iter().flat_map(|row| row.to_signed().into_iter().take(row.len() / 2)).collect()
 }
 
 /// The first so many words of these rows.

@@ -39,9 +39,9 @@ impl Sizes {
 
 /// The length of every upload in a study with this differential privacy.
 pub fn noised_upload(privacy: &Privacy) -> Result<f64> {
-    Ok(committed_bytes(
-        noised_encoding(privacy, &Terms::uniform([privacy.values as usize], 1.0))?.statement(),
-    ))
+    let encoding = noised_encoding(privacy, &Terms::uniform([privacy.values as usize], 1.0))?;
+    // The rows have two sides, which share one trailer.
+    Ok(2.0 * committed_bytes(encoding.statement()) - trailer_bytes(encoding.statement()) as f64)
 }
 
 fn terms(args: &Args) -> Terms {

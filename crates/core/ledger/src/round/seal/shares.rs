@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Signed};
-use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Release, WrongSecret, WrongShare};
+use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Release, Seal, WrongSecret, WrongShare};
 use wardround_secagg::{ByRingIndex, Dealer, HolderIndex, Pass, RingIndex, Secret, Share};
 
 use super::Sealed;
@@ -30,9 +30,10 @@ pub(crate) struct Opening {
 }
 
 impl Shares {
-    pub fn new(dealt: &Dealt, counted: &ByRingIndex<bool>) -> Self {
+    pub fn new(dealt: &Dealt, seal: &Seal) -> Self {
+        let counted = seal.counted();
         let opening = |secret: Secret| {
-            let ring_indices = counted.indices_where(|&counted| secret.may_open(counted));
+            let ring_indices = counted.indices_where(|&counted| secret.may_open(counted, seal.side));
             Opening {
                 released: BTreeSet::new(),
                 by_ring_index: ring_indices.map(|ring_index| (ring_index, Vec::new())).collect(),
@@ -68,7 +69,7 @@ impl Sealed {
 
     /// Whether this holder has released all that the pass asks of it.
     pub fn has_answered(&self, holder_index: HolderIndex, pass: Pass) -> bool {
-        let mut openings = pass.secrets().map(|secret| self.shares.of(secret));
+        let mut openings = pass.secrets(self.seal.side).map(|secret| self.shares.of(secret));
         openings.all(|opening| opening.by_ring_index.is_empty() || opening.released.contains(&holder_index))
     }
 
@@ -121,7 +122,7 @@ impl Sealed {
             binding: *self.shares.bindings[ring_index].as_bytes(),
             counted,
             shares: pass
-                .secret(counted)
+                .secret(counted, self.seal.side)
                 .map_or_else(Vec::new, |it| self.shares.of(it).by_ring_index[&ring_index].clone()),
         });
         dealers.collect()
@@ -135,7 +136,7 @@ impl Sealed {
         dealt_shares: &CohortShares,
     ) -> Option<WrongSecret> {
         let dealt = &self.intake.dealt;
-        let secret = pass.secret(self.seal.uploads[ring_index].is_some())?;
+        let secret = pass.secret(self.seal.uploads[ring_index].is_some(), self.seal.side)?;
         let traced = |(holder_index, share): (HolderIndex, Share)| {
             Some(DealtShare {
                 holder_index,

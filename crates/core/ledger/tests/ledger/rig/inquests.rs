@@ -49,7 +49,7 @@ impl Rig {
             let mut points =
                 Vec::from_iter(counted.map(|other| (other.member.end(other.ring_index), [0; 32])));
             points.sort_by_key(|(end, _)| end.ring_index);
-            let question = Question { study, round, context: context.digest(), layout, row };
+            let question = Question { study, round, context: context.digest(), layout, row, side: None };
             let edges = key(site).sign(Edges { question, own: own.member.end(own.ring_index), points });
             let finding = Finding::Answered(edges);
             assert_eq!(self.apply(Command::Examined { study, round, finding }), Outcome::Done);

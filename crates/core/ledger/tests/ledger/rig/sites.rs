@@ -145,7 +145,7 @@ impl Rig {
                     secret,
                 )
                 .ok()
-                .filter(|_| secret.may_open(counted))
+                .filter(|_| secret.may_open(counted, None))
         });
         let mut release = Release {
             study: self.study(),

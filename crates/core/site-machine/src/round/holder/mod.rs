@@ -58,18 +58,19 @@ impl CheckedCohort {
     }
 
     /// The shares of the counted sites' report seeds. These are the only ones that need no endorsement.
+    /// With noise those seeds mask an update, so there are none.
     pub fn report_seeds(&self, seal: &CheckedSeal) -> Release {
-        self.release(seal, Secret::ReportSeed)
+        self.release(seal, Secret::ReportSeed, |counted| counted && seal.side().is_none())
     }
 
     /// The shares of `secret` for the sites of which the endorsed seal opens it.
     pub fn shares_for(&self, endorsed: &Endorsed, secret: Secret) -> Release {
-        self.release(endorsed.seal(), secret)
+        self.release(endorsed.seal(), secret, |counted| secret.may_open(counted, endorsed.seal().side()))
     }
 
-    fn release(&self, seal: &CheckedSeal, secret: Secret) -> Release {
+    fn release(&self, seal: &CheckedSeal, secret: Secret, opens: impl Fn(bool) -> bool) -> Release {
         let pick = |(shares, &counted): (&Option<[Share; 3]>, _)| {
-            shares.as_ref().filter(|_| secret.may_open(counted)).map(|shares| shares[secret as usize].clone())
+            shares.as_ref().filter(|_| opens(counted)).map(|shares| shares[secret as usize].clone())
         };
         let Confirmation { study, round, context, .. } = *seal.confirmation();
         let shares = self.shares.iter().zip(seal.counted()).map(pick).collect();

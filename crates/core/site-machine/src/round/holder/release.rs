@@ -2,13 +2,14 @@
 //!
 //! Two such thresholds overlap in an honest holder, so no other set can ever be endorsed in this round. The coordinator
 //! asks first for the absent sites' mask keys, and for the counted sites' self seeds only if the size reports let it go on.
+//! With noise, the seeds are those of the side in the seal, so nothing that the coordinator says later can change it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wardround_identity::Signed;
 use wardround_protocol::{Endorsement, SiteMessage};
-use wardround_secagg::Secret;
+use wardround_secagg::{Pass, Secret};
 
 use super::seal::CheckedSeal;
 use crate::Misbehaviour;
@@ -24,7 +25,7 @@ impl Round {
         &mut self,
         turn: &mut Turn,
         endorsement: Arc<Endorsement>,
-        secret: Secret,
+        pass: Pass,
     ) -> Result<(), SitOut> {
         let (Some(cohort), Some(seal)) = (&self.cohort, &self.seal) else {
             return Err(Misbehaviour::OutOfOrder.into());
@@ -33,12 +34,16 @@ impl Round {
             Some(checked) if *checked == endorsement => Endorsed(seal),
             _ => Endorsed::check(seal, &endorsement, self.checked_committee()?)?,
         };
-        if secret == Secret::SelfSeed {
+        if pass == Pass::Updates {
             let counted = cohort.members().iter().zip(seal.counted()).filter(|(_, counted)| **counted);
             let weights = counted.map(|(member, _)| member.dealing.body.weight);
             let needed_cap = self.invited.charter().needed_cap(cohort.context().weight_cap, weights);
             require(needed_cap.is_none(), Misbehaviour::LopsidedSum)?;
         }
+        let secret = match pass {
+            Pass::Reports => Secret::MaskKey,
+            Pass::Updates => Secret::of_updates(seal.side()),
+        };
         turn.send(SiteMessage::Release(turn.me.key.sign(cohort.shares_for(&endorsed, secret))));
         self.endorsement = Some(endorsement);
         Ok(())

@@ -4,7 +4,7 @@
 
 use wardround_identity::Signed;
 use wardround_protocol::{Confirm, Confirmation, Member, Seal, SiteMessage, Upload};
-use wardround_secagg::ByRingIndex;
+use wardround_secagg::{ByRingIndex, Side};
 
 use super::CheckedCohort;
 use crate::Misbehaviour;
@@ -16,6 +16,7 @@ use crate::round::{Round, Turn};
 pub(crate) struct CheckedSeal {
     confirmation: Confirmation,
     counted: ByRingIndex<bool>,
+    side: Option<Side>,
 }
 
 impl Round {
@@ -28,10 +29,12 @@ impl Round {
             seal: seal.digest(),
         };
         require(only(&mut turn.write_ahead.confirmation, &confirmation), Misbehaviour::SecondSeal)?;
+        require(seal.side.is_some() == self.invited.charter().privacy.is_some(), Misbehaviour::SealSide)?;
         let counted = seal.counted();
         check_set(&counted, cohort, self.invited.charter().colluders)?;
         check_uploads(seal, cohort, &confirmation)?;
-        let seal = self.seal.insert(CheckedSeal { confirmation: confirmation.clone(), counted });
+        let seal =
+            self.seal.insert(CheckedSeal { confirmation: confirmation.clone(), counted, side: seal.side });
         let (confirmation, report_seeds) =
             (turn.me.key.sign(confirmation), turn.me.key.sign(cohort.report_seeds(seal)));
         turn.send(SiteMessage::Confirm(Confirm { confirmation, report_seeds }));
@@ -42,6 +45,11 @@ impl Round {
 impl CheckedSeal {
     pub fn confirmation(&self) -> &Confirmation {
         &self.confirmation
+    }
+
+    /// With noise, the only side whose seeds this holder releases.
+    pub fn side(&self) -> Option<Side> {
+        self.side
     }
 
     /// Whether each site is counted, by ring index.
