@@ -780,6 +780,15 @@ components:
         weight_cap:
           description: Set if the study has lowered the charter's cap on weights.
           $ref: "#/components/schemas/MaybeCount"
+        site_wait:
+          description: Set if the round under way cannot go on, or the next cannot start, until offline sites return. Only operators and auditors are told the sites.
+          oneOf:
+            - type: object
+              properties:
+                needed: {$ref: "#/components/schemas/Count"}
+                sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                max_wait_s: {$ref: "#/components/schemas/Count"}
+            - {type: "null"}
         cap_wait:
           description: Set if the online sites' weights call for a lower cap, which the study may not take. Only operators and auditors are told the sites and the needed cap.
           oneOf:

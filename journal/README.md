@@ -58,6 +58,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Storing the batches before the seal](storing-before-the-seal.md)
 - [Deadlines live in the leader's memory](deadlines.md)
 - [When a round is given up](giving-up.md)
+- [Outages, required sites and busy disks](missing-sites.md)
 - [Taking out each of the leader's heuristics](heuristics.md)
 - [What a frozen node costs](frozen-nodes.md)
 - [A node that half works steps aside](sick-nodes.md)

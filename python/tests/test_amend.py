@@ -18,6 +18,8 @@ CHANGES = [
     ("amendable", {"settings.training_s": [0, 6]}),
     ("max_rounds", 6),
     ("least_training_s", 0),
+    ("max_wait_s", 60),
+    ("max_deadline_boxes", 2),
     ("colluders", 2),
     ("trainable", ["w"]),
     ("max_samples", 7),

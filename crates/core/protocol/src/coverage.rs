@@ -20,6 +20,17 @@ pub struct Coverage {
     pub never_counted: Vec<Name>,
 }
 
+/// The study cannot go on until sites come online.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteWait {
+    /// How many more must come.
+    pub needed: u32,
+    /// The offline sites that would help. Only operators and auditors are told.
+    pub sites: Vec<Name>,
+    /// How long a round is kept open for them.
+    pub max_wait_s: u64,
+}
+
 /// One site's report on one round, in percent of the time box. The nodes could time its training from its requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrainingKept {
@@ -39,15 +50,31 @@ impl Coverage {
 
     /// Which sites keep being left out, and what to change.
     pub fn warning(&self) -> Option<String> {
-        let mut names = Vec::from_iter(self.left_out.iter().take(MOST_NAMES).map(Name::as_str)).join(", ");
-        if self.left_out.len() > MOST_NAMES {
-            names += &format!(" and {} more", self.left_out.len() - MOST_NAMES);
-        }
+        let names = first_names(&self.left_out);
         (!names.is_empty()).then(|| {
             format!(
                 "Online, but too late for {LEFT_OUT_IN_A_ROW} or more versions in a row: {names}. Have trainers stop \
                  at task.should_stop, or raise expected_training_s or inclusion."
             )
         })
+    }
+}
+
+impl SiteWait {
+    /// Whom the study waits for, as the object of a sentence.
+    pub fn whom(&self) -> String {
+        match self.sites.len() {
+            0 => format!("{} more site(s)", self.needed),
+            all if all == self.needed as usize => first_names(&self.sites),
+            _ => format!("{} of {}", self.needed, first_names(&self.sites)),
+        }
+    }
+}
+
+fn first_names(sites: &[Name]) -> String {
+    let names = Vec::from_iter(sites.iter().take(MOST_NAMES).map(Name::as_str)).join(", ");
+    match sites.len().saturating_sub(MOST_NAMES) {
+        0 => names,
+        more => format!("{names} and {more} more"),
     }
 }

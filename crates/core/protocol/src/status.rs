@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Membership, Name, Signature, Time};
 use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
-use crate::{Aborts, CapWait, Coverage, EncodingStatus, RetryWait, Spoiled, Stage, Standing};
+use crate::{Aborts, CapWait, Coverage, EncodingStatus, RetryWait, SiteWait, Spoiled, Stage, Standing};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub struct Status {
     pub weight_cap: Option<u32>,
     /// Set if the online sites' weights call for a lower cap, which the study may not take.
     pub cap_wait: Option<CapWait>,
+    /// Set if the round under way cannot go on, or the next cannot start, until offline sites return.
+    pub site_wait: Option<SiteWait>,
     /// Set if the newest version has an update for which its sender was convicted.
     pub spoiled: Option<Spoiled>,
     /// The version whose figures met the study's target. The study pauses there.

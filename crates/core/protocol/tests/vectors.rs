@@ -49,6 +49,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         colluders: 1,
         max_weight: 1_000,
         least_weight_cap: Some(1),
+        round_limits: Some(Default::default()),
         limits: UpdateLimits::uniform(1.0),
         precision: 0.001,
         max_rounds: 100,

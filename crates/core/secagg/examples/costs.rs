@@ -10,7 +10,7 @@ use rand::prelude::*;
 use rayon::prelude::*;
 use wardround_proofs::{Layout, Run};
 use wardround_secagg::{
-    ByHolderIndex, ByRingIndex, DealTerms, Dealer, Delivery, EncryptedShares, HolderIndex, MAX_HOLDERS,
+    ByHolderIndex, ByRingIndex, DealTerms, Dealer, Delivery, EncryptedShares, HolderIndex, LEAST_HOLDERS,
     Opened, Pass, Ring, RingIndex, Secret, Secrets, Unmasker, default_colluders, retry, shares_tree,
     threshold,
 };
@@ -63,9 +63,9 @@ fn update() -> (Layout, Vec<Words>) {
 
 fn steps() {
     let report = |what: &str, seconds: f64| println!("{:8.2} ms  {what}", seconds * 1e3);
-    let committee: Vec<_> = (0..MAX_HOLDERS).map(|holder_index| site(holder_index).share_key()).collect();
+    let committee: Vec<_> = (0..LEAST_HOLDERS).map(|holder_index| site(holder_index).share_key()).collect();
     let deal =
-        || site(0).deal(&BINDING, &committee, threshold(MAX_HOLDERS, 15)).expect("the keys are honest");
+        || site(0).deal(&BINDING, &committee, threshold(LEAST_HOLDERS, 15)).expect("the keys are honest");
     let (terms, encrypted_shares) = deal();
     let bytes = postcard::to_stdvec(&encrypted_shares).expect("encrypted shares serialize");
     report("deal to 128 holders", best_s(deal));
@@ -139,7 +139,7 @@ struct Cohort {
 
 impl Cohort {
     fn new(size: u32) -> Self {
-        let holders = size.min(MAX_HOLDERS);
+        let holders = size.min(LEAST_HOLDERS);
         let threshold = threshold(holders, default_colluders(size));
         let committee: Vec<_> = (0..holders).map(|holder_index| site(holder_index).share_key()).collect();
         let deal =

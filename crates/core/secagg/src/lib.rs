@@ -27,7 +27,9 @@ mod terms;
 mod tests;
 mod unmask;
 
-pub use committee::{MAX_HOLDERS, default_colluders, threshold};
+pub use committee::{
+    LEAST_HOLDERS, MAX_HOLDERS, chance_of_too_few_holders, committee_size, default_colluders, threshold,
+};
 pub use deal::DealError;
 pub use encrypted_shares::{EncryptedShares, OpenError};
 pub use index::{ByHolderIndex, ByRingIndex, HolderIndex, Indexed, ListIndex, RingIndex};

@@ -11,8 +11,8 @@ use crate::{Disclosure, EncryptedShares, HolderIndex, KeyProof, Secret, ShareKey
 /// The small public part of a deal, which the dealer signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DealTerms {
-    holders: u8,
-    threshold: u8,
+    holders: u16,
+    threshold: u16,
     self_seed_commitment: [u8; 32],
     report_seed_commitment: [u8; 32],
     /// The root of [`shares_tree`].
@@ -88,8 +88,8 @@ impl DealTerms {
     ) -> Self {
         let commit = |which: Secret| seed_commitment(binding, which, secrets[which as usize]);
         Self {
-            holders: encrypted_shares.size() as u8,
-            threshold: threshold as u8,
+            holders: encrypted_shares.size() as u16,
+            threshold: threshold as u16,
             self_seed_commitment: commit(Secret::SelfSeed),
             report_seed_commitment: commit(Secret::ReportSeed),
             shares_root: encrypted_shares.root(),

@@ -68,6 +68,15 @@ pub enum BadScenario {
 }
 
 impl Scenario {
+    /// Whether some sites go silent until their attempt ends, however long that takes.
+    pub fn has_open_ended_silence(&self) -> bool {
+        let is_open_ended =
+            |event: &SiteEvent| event.action == SiteAction::Offline && event.when.duration.is_none();
+        self.dropouts.duration_s.is_none()
+            && self.dropouts.fractions.iter().any(|&(_, fraction)| fraction > 0.0)
+            || self.site_events.iter().any(is_open_ended)
+    }
+
     pub fn parse(text: &str) -> Result<Self, BadScenario> {
         let table = text.parse().map_err(|error: toml::de::Error| BadScenario::Syntax(error.to_string()))?;
         let mut file = Fields::new(String::new(), table);

@@ -70,6 +70,11 @@ impl LogView {
         }
     }
 
+    /// The number of the first entry that this node has logged and not applied, if there is one.
+    pub fn next_unapplied_entry(&self) -> Option<u64> {
+        Some(self.replica.applied_entries()).filter(|&applied| applied < self.replica.logged_entries())
+    }
+
     pub fn in_touch(&self) -> bool {
         self.raft_status().borrow().in_touch
     }

@@ -43,6 +43,7 @@ impl Monitor {
                     sites.clear();
                 }
             }
+            status.site_wait.iter_mut().for_each(|wait| wait.sites.clear());
             status.spoiled.iter_mut().for_each(|spoiled| spoiled.sites.clear());
         }
         for study in self.log.ledger().studies().of_member(member) {
@@ -97,6 +98,7 @@ impl Monitor {
             weight_cap: study.and_then(Study::weight_cap),
             cap_wait: study
                 .and_then(|study| study.cap_wait(ledger.roster(), self.log.now(), is_online, &weights)),
+            site_wait: study.and_then(|study| study.site_wait(ledger.roster(), self.log.now(), is_online)),
             spoiled: study.and_then(Study::spoiled),
             target_reached_by: study.and_then(|study| study.target_reached_by),
             metrics: study.and_then(|study| study.metrics.clone()),

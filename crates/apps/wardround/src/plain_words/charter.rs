@@ -6,7 +6,7 @@ use std::time::Duration;
 use wardround_identity::{Digest, Name};
 use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
 use wardround_plan::ClipNorm;
-use wardround_protocol::{Charter, Hyperparameters, Members, Risk, Series};
+use wardround_protocol::{Charter, Hyperparameters, Members, Risk, RoundLimits, Series};
 
 use super::privacy;
 
@@ -29,6 +29,7 @@ pub fn describe(charter: &Charter) -> String {
         precision,
         max_rounds,
         least_training_ms,
+        round_limits,
         hyperparameters: Hyperparameters { optimizer, trainer_settings, amendable },
         members,
         series,
@@ -44,6 +45,7 @@ pub fn describe(charter: &Charter) -> String {
     let (members, series) =
         (describe_members(members), series.as_ref().map(describe_series).unwrap_or_default());
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
+    let round_limits = round_limits.map(describe_round_limits).unwrap_or_default();
     let lowering =
         if charter.forbids_lopsided_sums() { describe_lowering(*least_weight_cap) } else { String::new() };
     let clipping = describe_clipping(*clip_norm, *colluders);
@@ -128,12 +130,20 @@ pub fn describe(charter: &Charter) -> String {
          - The average update is applied with {optimizer} ({hyperparameters}).\n\
          - Rounding for transport changes each tensor's step by at most {precision} times its size (the precision).\n\
          - {changes}\n\
-         - A trainer is given at least {least_training} in each round.\n\
+         - A trainer is given at least {least_training} in each round.{round_limits}\n\
          \n\
          How far one hospital may move the model\n\
          {movement}",
         digest = charter.digest(),
         tensors = describe_tensors(tensors, *fixed_part),
+    )
+}
+
+fn describe_round_limits(RoundLimits { max_wait_s, max_deadline_boxes }: RoundLimits) -> String {
+    let wait = humantime::format_duration(Duration::from_secs(max_wait_s.into()));
+    format!(
+        "\n- If a round has to wait for slow links, trainers may use that time, up to {max_deadline_boxes} times the expected training time.\n\
+         - If the study cannot go on without a missing hospital, the round stays open for it for up to {wait}."
     )
 }
 

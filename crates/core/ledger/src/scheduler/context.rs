@@ -13,6 +13,7 @@ use super::waits::{Wait, Waits};
 use crate::{BootId, Roster, Round, Study};
 
 /// What the leader knows beside the ledger. It may be stale or wrong.
+#[derive(Clone)]
 pub struct Liveness<'a> {
     /// The time since any fixed moment, by a clock that never goes back.
     pub now: Duration,
@@ -28,6 +29,9 @@ pub struct Liveness<'a> {
     pub work: &'a dyn Fn(u32) -> Work,
     /// The time since that round's invitation, under this leader and earlier ones.
     pub round_age: Duration,
+    /// Whether the log has an entry that it has been unable to apply for longer than a healthy node takes. No site's
+    /// answer can arrive meanwhile.
+    pub is_log_stalled: bool,
     /// The latest that any leader has said of this study's waits.
     pub handover: Option<Handover>,
     /// The nodes that answer, this one included.

@@ -71,7 +71,7 @@ impl SchedulerContext<'_> {
     }
 
     /// Whether other online sites, which have let no round on this version down, could make a new round.
-    fn could_go_on_without(&self, late: &[&Name]) -> bool {
+    pub(super) fn could_go_on_without(&self, late: &[&Name]) -> bool {
         let others =
             self.study.standings(self.roster, self.liveness.wall_clock).filter(|(name, site, standing)| {
                 *standing == Standing::Clear

@@ -2,7 +2,8 @@
 //!
 //! The ledger checks every decision against its safety rules, so a bad one costs time and never a right answer.
 //! Deadlines live here and not in the log. A new leader makes a new scheduler, which continues the waits from a
-//! [`Handover`]. None runs during an election, or runs out before the sites have had the time to find the new leader.
+//! [`Handover`]. None runs during an election or while the log is stalled, and none runs out before the sites have had
+//! the time to find the new leader.
 //!
 //! - `invite` chooses each round's sites.
 //! - `waits` is the table of how long to wait for what.
@@ -103,6 +104,8 @@ impl Scheduler {
         let gap = self.last_look.replace(liveness.now).map(|last| liveness.now.saturating_sub(last));
         // A gap far longer than any that was asked for means that the leader was frozen, which counts against nobody.
         let since_last_look = gap.filter(|&gap| gap <= 2 * self.timing.suspicion()).unwrap_or_default();
+        let stalled = if liveness.is_log_stalled { since_last_look } else { Duration::ZERO };
+        let since_last_look = since_last_look - stalled;
         let alarm = Alarm::new(self.timing.suspicion());
         self.clock += since_last_look;
         let (arrivals, needed) = study.round().map_or((study.inquests.findings, 0), Round::count);
@@ -112,6 +115,9 @@ impl Scheduler {
             liveness.handover.iter().for_each(|earlier| self.take_over(earlier, study, &waits));
             self.has_taken_over = true;
         }
+        self.pace.stalls += stalled;
+        let liveness =
+            &Liveness { round_age: liveness.round_age.saturating_sub(self.pace.stalls), ..liveness.clone() };
         let rule = study.retry_rule(roster);
         // Holders need their shares before the seal. The phases after it end by their own deadlines.
         if liveness.share_files == ShareFiles::AllHere || study.cursor().stage != Stage::Upload {
@@ -145,7 +151,11 @@ impl Scheduler {
             self.dropouts = (round.owing().cloned().collect(), round.number() + 1);
         }
         // A deadline that stands still just short of its end must not keep the leader busy.
-        let least = if is_standing_still { self.timing.retry_pause() } else { Duration::ZERO };
+        let least = if is_standing_still || liveness.is_log_stalled {
+            self.timing.retry_pause()
+        } else {
+            Duration::ZERO
+        };
         self.next_look_in = alarm.rings_in().max(least);
         let round = study.round().map_or(study.last_round + 1, Round::number);
         Some(Command::Decide { term: self.term, study: study.digest, round, decision: decision? })
@@ -170,7 +180,10 @@ impl SchedulerContext<'_> {
     }
 
     fn next_step(&mut self, round: &Round) -> Option<Decision> {
-        let give_up = |reason, timeout| self.has_been_quiet_for(timeout).then_some(Decision::Abort(reason));
+        let give_up = |reason, timeout| {
+            (self.has_been_quiet_for(timeout) && !self.awaits_busy_sites(round))
+                .then_some(Decision::Abort(reason))
+        };
         match &round.phase {
             _ if round.is_beyond_unmasking() => Some(Decision::Abort(AbortReason::BadShares)),
             Phase::Setup(setup) if setup.stage() == Stage::Keys => self.gather_keys(round),

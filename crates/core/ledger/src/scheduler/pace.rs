@@ -31,6 +31,8 @@ pub(super) struct Pace {
     stood_still: Duration,
     /// For how long they have stood still in this round.
     outages: Duration,
+    /// For how long the log has been stalled in this round. That time is no part of the round's age.
+    pub stalls: Duration,
     /// For how long earlier leaders have looked at this round.
     watched_before: Duration,
     /// What the last leader was waiting for and for how long, until this one finds the same.
@@ -55,6 +57,7 @@ pub struct Handover {
     held_up: Option<(Holdup, Duration)>,
     stood_still: Duration,
     outages: Duration,
+    stalls: Duration,
     quorum_at: Option<Duration>,
     watched_for: Duration,
     /// For how long no node has listed each of these batches.
@@ -97,6 +100,7 @@ impl Pace {
             held_up: held_up.into_iter().chain(self.held_up_before).max_by_key(|(_, span)| *span),
             stood_still: self.stood_still,
             outages: self.outages,
+            stalls: self.stalls,
             quorum_at: self.quorum_at,
             watched_for: self.watched_for(),
             unseen_batches,
@@ -108,6 +112,7 @@ impl Pace {
     pub fn take_over(&mut self, earlier: &Handover, longest_outage: Duration) {
         if earlier.cursor.round == self.cursor.round {
             self.outages += earlier.outages.min(START);
+            self.stalls += earlier.stalls.min(START);
             self.watched_before = earlier.watched_for.min(START);
             self.quorum_at = self.quorum_at.into_iter().chain(earlier.quorum_at).min();
         }
@@ -130,7 +135,7 @@ impl Pace {
         self.now = now;
         if cursor.round != self.cursor.round {
             (self.round_began, self.quorum_at, self.quickest_phase) = (now, None, None);
-            (self.outages, self.watched_before) = (Duration::ZERO, Duration::ZERO);
+            (self.outages, self.stalls, self.watched_before) = Default::default();
         }
         if cursor != self.cursor {
             (self.phase_began, self.held_up, self.most_online) = (now, None, (0, now));

@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Work};
-use wardround_secagg::MAX_HOLDERS;
 
 use super::context::SchedulerContext;
 use crate::{Decision, Round};
@@ -40,7 +39,7 @@ impl SchedulerContext<'_> {
         }
         // Each further holder lets the round survive more dropouts. Once the committee is full, later keys only spread
         // it over more regions. A site that misses the committee can still deal.
-        let waits = if answers.done >= MAX_HOLDERS as usize {
+        let waits = if answers.done >= round.wanted_holders {
             answers.unheard > 0 && !self.is_round_as_old_as(self.waits.spread_of_holders)
         } else {
             self.awaits_unheard(round, &answers, self.waits.keys) || self.awaits_dropouts(round)
@@ -92,7 +91,8 @@ impl SchedulerContext<'_> {
 
     fn give_up(&self, round: &Round, answers: &Answers, reason: AbortReason) -> Option<Decision> {
         let possible = answers.done + answers.under_way + answers.unheard + answers.offline;
-        (possible < round.quorum() || self.has_timed_out()).then_some(Decision::Abort(reason))
+        (possible < round.quorum() || self.has_timed_out() && !self.awaits_busy_sites(round))
+            .then_some(Decision::Abort(reason))
     }
 
     fn answers(&self, round: &Round, is_done: impl Fn(&Name) -> bool) -> Answers {

@@ -71,10 +71,12 @@ pub(super) struct Waits {
     pub uploads: Duration,
     /// The wait for sites without which the round fails: time for a link to return or a server to reboot.
     pub abort_timeout: Duration,
+    /// The same for sites that are online. A site writes to its disk before each answer, and that write can queue behind a
+    /// whole upload.
+    pub busy_sites: Duration,
     /// The wait for holders' shares once the sum counts as opened. An abort would then constrain every retry.
     pub opened_sum: Duration,
-    /// The longest that the other waits stand still in an outage. There is a limit because the sites that are gone may
-    /// never return, and a lower quorum takes effect only between rounds.
+    /// The longest that the other waits stand still in an outage. The charter limits it.
     pub outage: Duration,
     /// The wait for a batch whose storing nodes have all come back without it: time for a node that copied it from them to say so. A
     /// file of shares that no node has gets the same.
@@ -85,6 +87,8 @@ pub(super) struct Waits {
 
 /// The rate at which a model is fetched and sent back over a link of 1 Mbit/s.
 const THIN_LINK_BYTES_PER_S: u64 = 62_500;
+/// What a site gets of a disk of 150 MB/s that 300 others write to.
+const BUSY_DISK_BYTES_PER_S: u64 = 500_000;
 /// The slowest honest site of a few hundred trains about this many times as long as the median site.
 const TAIL: u32 = 30;
 /// The least wait for trainers, however badly a study has understated its training time.
@@ -126,9 +130,9 @@ impl Waits {
             trainers: Wait::after_silence(slowest_site(study, training, LEAST_TRAINER_WAIT)),
             uploads: slowest_site(study, training, LEAST_UPLOAD_WAIT),
             abort_timeout,
+            busy_sites: abort_timeout + seconds((study.newest().bytes / BUSY_DISK_BYTES_PER_S).min(300)),
             opened_sum: 3 * abort_timeout,
-            // The least is time for a router or a server to restart.
-            outage: training.saturating_mul(6).max(seconds(90)),
+            outage: study.charter.body.longest_wait(training),
             lost_batch: timing.failover(),
             unlisted_batch: 10 * timing.failover(),
         }

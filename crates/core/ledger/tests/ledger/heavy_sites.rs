@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
-use wardround_ledger::{Command, Decision, Outcome, Rejection};
+use wardround_ledger::{Decision, Outcome, Rejection};
 use wardround_protocol::{
     AbortReason, CapObstacle, CapPermit, Charter, Event, RetryWait, Risk, Settings, SiteMessage, Stage,
     Steering,
@@ -285,14 +285,7 @@ fn a_repeated_step_waits_for_the_site_that_makes_a_balanced_set_possible() {
 }
 
 fn under(change: impl FnOnce(&mut Charter)) -> Rig {
-    let mut rig = Rig::without_study(INVITED, QUORUM);
-    let mut start = rig.start_study(&[0, 1]);
-    if let Command::StartStudy { charter, .. } = &mut start {
-        change(&mut charter.body);
-        *charter = root().sign(charter.body.clone());
-    }
-    assert_eq!(rig.apply(start), Outcome::Done);
-    rig
+    Rig::signed(INVITED, QUORUM, change)
 }
 
 fn cap(rig: &Rig) -> Option<u32> {

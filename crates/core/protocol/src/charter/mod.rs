@@ -4,6 +4,7 @@
 
 mod encoding;
 mod old;
+mod round_limits;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use wardround_plan::Terms;
 use wardround_privacy::{BadPrivacy, Privacy};
 
 pub use self::old::OldCharter;
+pub use self::round_limits::RoundLimits;
 use crate::{FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};
 
 /// The terms of a study, signed by the offline root. The ledger, the sites and `audit verify` all enforce them.
@@ -56,6 +58,8 @@ pub struct Charter {
     /// The least training time. No trainer is asked to stop before it has had this long. Otherwise a coordinator could
     /// silence all sites but one.
     pub least_training_ms: u64,
+    /// It is `None` in a charter of an earlier release. Its rounds wait for six time boxes, and their deadline is the box.
+    pub round_limits: Option<RoundLimits>,
     pub hyperparameters: Hyperparameters,
     /// Set if the sites add noise for differential privacy.
     pub privacy: Option<Privacy>,

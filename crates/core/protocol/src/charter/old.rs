@@ -77,6 +77,7 @@ impl OldCharter {
             disclosure: Disclosure { least_cell: 5 },
             least_weight_cap: None,
             precision: 0.001,
+            round_limits: None,
         }
     }
 

@@ -5,7 +5,7 @@
 use wardround_identity::{Digest, PublicKey, Signed};
 use wardround_proofs::NoisePledge;
 use wardround_protocol::{Committee, Deal, Dealing, Holder, SiteMessage, Stage, binding};
-use wardround_secagg::{ByHolderIndex, HolderIndex, MAX_HOLDERS};
+use wardround_secagg::{ByHolderIndex, HolderIndex, LEAST_HOLDERS, MAX_HOLDERS};
 
 use crate::Misbehaviour;
 use crate::invitation::Invited;
@@ -109,7 +109,7 @@ fn check(
     peers: &mut Peers,
 ) -> Result<ByHolderIndex<PublicKey>, Misbehaviour> {
     let holders = committee.holders.as_slice();
-    let (size, least, most) = (holders.len(), invited.invitation().quorum.min(MAX_HOLDERS), MAX_HOLDERS);
+    let (size, least, most) = (holders.len(), invited.invitation().quorum.min(LEAST_HOLDERS), MAX_HOLDERS);
     require(
         (least as usize..=most as usize).contains(&size),
         Misbehaviour::CommitteeSize { size, least, most },

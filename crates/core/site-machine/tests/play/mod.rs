@@ -97,6 +97,7 @@ impl Play {
             colluders: COLLUDERS,
             max_weight: 100,
             least_weight_cap: Some(1),
+            round_limits: Some(Default::default()),
             limits: UpdateLimits::uniform(1.0),
             precision: 0.001,
             max_rounds: 100,

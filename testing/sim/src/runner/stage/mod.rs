@@ -193,6 +193,10 @@ fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyho
     };
     // A study always withstands one colluder, which covers a world with none.
     file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.max(1).into())));
+    // A site that stays silent until its attempt ends would be awaited for a day.
+    if world.scenario.has_open_ended_silence() {
+        file.extend(toml::toml! { max_wait_s = ((6.0 * declared.median_training_s).max(90.0) as i64) });
+    }
     if declared.precision != PROMISED_ERROR {
         file.extend(toml::toml! { precision = (declared.precision) });
     }

@@ -8,8 +8,8 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 use wardround_ledger::{AtWork, ClosingRule, Tally};
-use wardround_protocol::{Timing, Work};
-use wardround_secagg::{MAX_HOLDERS, Ring, threshold};
+use wardround_protocol::{Timing, Work, wanted_holders};
+use wardround_secagg::{Ring, chance_of_too_few_holders, threshold};
 
 use super::Args;
 use super::sites::{Site, transfer_s};
@@ -43,6 +43,8 @@ pub struct Forecast {
     /// An aborted round counts as taking as long as one that saves.
     pub versions_per_hour: f64,
     pub abort_chance: f64,
+    /// The chance that too few holders are left if a third of the sites vanish, on top of the dropouts.
+    pub outage_loss_chance: f64,
     pub site_first_up_mb: f64,
     /// From the third version on, if the steps keep their size.
     pub site_up_mb: f64,
@@ -86,6 +88,12 @@ impl Forecast {
             training_kept: mean(|round| round.training_kept),
             versions_per_hour: if saved.is_empty() { 0.0 } else { 3600.0 * (1.0 - abort_chance) / round_s },
             abort_chance,
+            outage_loss_chance: chance_of_too_few_holders(
+                args.invite,
+                model.holders,
+                args.colluders(),
+                args.dropouts,
+            ),
             site_first_up_mb: sizes.first_upload / 1e6,
             site_up_mb: model.up_bytes / 1e6,
             site_down_mb: model.down_bytes / 1e6,
@@ -97,7 +105,7 @@ impl Forecast {
 
 impl<'a> Model<'a> {
     fn new(args: &'a Args, sizes: &Sizes) -> Self {
-        let (colluders, holders) = (args.colluders(), args.invite.min(MAX_HOLDERS));
+        let (colluders, holders) = (args.colluders(), wanted_holders(args.invite, args.colluders()));
         let model_bytes = args.model_bytes() as f64;
         let ring = Ring::for_cohort(args.invite, args.quorum, colluders);
         Self {
@@ -211,7 +219,8 @@ mod tests {
     #[test]
     fn the_long_tail_sets_the_round_unless_training_is_boxed() {
         let plain = forecast("");
-        assert_eq!((plain.colluders, plain.neighbours, plain.holders, plain.threshold), (15, 48, 128, 72));
+        assert_eq!((plain.colluders, plain.neighbours, plain.holders, plain.threshold), (15, 48, 232, 124));
+        assert!((1e-4..1e-3).contains(&plain.outage_loss_chance));
         assert!((22.0..24.5).contains(&(plain.round_s / 60.0)), "{}", plain.round_s);
         let boxed = forecast("--time-boxed");
         assert!(boxed.round_s < 700.0 && boxed.counted > 265.0, "{} {}", boxed.round_s, boxed.counted);

@@ -218,6 +218,11 @@ fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
         0.0 => format!("none in {} trials", forecast::TRIALS),
         chance => format!("{:.1}% of rounds", 100.0 * chance),
     };
+    let outage_loss = match forecast.outage_loss_chance {
+        ..1e-6 => "under 1 such round in a million".into(),
+        chance @ ..0.1 => format!("1 such round in {:.0}", 1.0 / chance),
+        chance => format!("{:.0}% of such rounds", 100.0 * chance),
+    };
     let share =
         heaviest.as_ref().map_or("unknown; give --max-samples".into(), HeaviestSite::describe_with_cap);
     format!(
@@ -230,6 +235,7 @@ fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
          training     {training:.0}% of what those sites could do within the time box is kept\n\
          versions     {versions_per_hour:.1} an hour\n\
          aborts       {aborts}\n\
+         an outage    of a third of the sites, beside the dropouts, leaves too few holders in {outage_loss}\n\
          a site       {site_up_mb:.1} MB up and {site_down_mb:.1} MB down for each round\n\
          uploads      {site_first_up_mb:.1} MB in the first round; steps that swing in size add about a tenth to later ones\n\
          coordinator  {coordinator_in_gb:.2} GB in and {coordinator_out_gb:.2} GB out for each round\n\

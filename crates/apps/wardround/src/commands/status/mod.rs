@@ -202,6 +202,17 @@ pub fn activity(status: &Status) -> String {
     let debtors = sites_that_are(Standing::Suspect, status) + sites_that_are(Standing::Suspended, status);
     match status.stage {
         _ if let Some(standstill) = standstill(status) => standstill,
+        stage
+            if stage != Stage::Ended
+                && let Some(wait) = &status.site_wait =>
+        {
+            let limit = humantime::format_duration(std::time::Duration::from_secs(wait.max_wait_s));
+            let outlook = match status.sites_online < *quorum {
+                true => format!("It stays open for up to {limit}, so that no training is lost"),
+                false => "If that takes long, a new round invites other sites".into(),
+            };
+            format!("round {round}: waiting for {} to come back online. {outlook}", wait.whom())
+        }
         Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
         Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
         Stage::Confirm | Stage::Reports | Stage::Unmask => status
@@ -238,7 +249,8 @@ pub fn standstill(status: &Status) -> Option<String> {
              names them"
         ),
         Stage::Ended if status.sites_online < quorum => {
-            format!("between rounds; the next needs {quorum} sites online")
+            let whom = status.site_wait.as_ref().map(|wait| format!(", and waits for {}", wait.whom()));
+            format!("between rounds; the next needs {quorum} sites online{}", whom.unwrap_or_default())
         }
         _ => return None,
     })

@@ -18,6 +18,7 @@ pub struct Leader {
     /// What every site says that it is doing.
     pub work: Work,
     pub sites_have_reconnected: bool,
+    pub is_log_stalled: bool,
     /// How old the round was when this leader took over.
     pub took_over_at: Duration,
     pub alive: BTreeSet<BootId>,
@@ -47,6 +48,7 @@ impl Leader {
             weights: Vec::new(),
             work: Work::Training,
             sites_have_reconnected: true,
+            is_log_stalled: false,
             took_over_at: Duration::ZERO,
             alive,
             node_failed_at: None,
@@ -79,6 +81,7 @@ impl Leader {
             sites_have_reconnected: self.sites_have_reconnected,
             work: &|_| self.work,
             round_age: self.took_over_at + self.now,
+            is_log_stalled: self.is_log_stalled,
             handover: self.handover.clone(),
             alive: &self.alive,
             since_node_failure: self

@@ -1,0 +1,40 @@
+//! The signed limits on how long a round lasts.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Charter;
+
+/// How far a round may outlast its time box.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RoundLimits {
+    /// How long a round stays open for missing sites, if no round could start without them.
+    pub max_wait_s: u32,
+    /// The latest deadline that an invitation may name, in time boxes. No trainer is given longer.
+    pub max_deadline_boxes: f64,
+}
+
+impl RoundLimits {
+    /// No round that has its quorum waits beyond ten boxes, so a later deadline would not be kept.
+    pub const DEADLINE_BOXES: RangeInclusive<f64> = 1.0..=10.0;
+}
+
+impl Default for RoundLimits {
+    /// A day covers a site that fails in the evening, and one that works only at night.
+    fn default() -> Self {
+        Self { max_wait_s: 24 * 3600, max_deadline_boxes: 10.0 }
+    }
+}
+
+impl Charter {
+    /// How long a round with this time box stays open for missing sites, if no round could start without them.
+    pub fn longest_wait(&self, time_box: Duration) -> Duration {
+        match self.round_limits {
+            Some(limits) => Duration::from_secs(limits.max_wait_s.into()),
+            None => time_box.saturating_mul(6).max(Duration::from_secs(90)),
+        }
+    }
+}

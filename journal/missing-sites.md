@@ -1,0 +1,66 @@
+# Outages, required sites and busy disks
+
+Three faults cost all sites a round's training although no promise needed that. This entry follows [the one on giving up](giving-up.md).
+
+## A third of the sites vanish
+
+**The problem.** A round with its quorum of uploads is lost if fewer than `t = (h + c) / 2 + 1` of its `h` holders are left. When a third of the sites vanish and a tenth of the rest drop out, 60% are left, and 128 holders with 15 colluders need 56%.
+
+| Option | Verdict |
+|---|---|
+| A lower threshold | It is what keeps a lying coordinator from having two sets confirmed. No. |
+| A second committee in reserve | It could release what the first kept back. No. |
+| Wait for the holders | The round already does. It is no help if they stay away. |
+| **More holders** | Chosen. The colluders weigh less, and the draw varies less. Sites check the threshold against whatever size they are given, so privacy is unchanged. |
+
+These are exact chances, with the default colluders. A test holds the formula against drawn rounds, and a separate script with integer binomials gave the table.
+
+| Invited | Lost with at most 128 holders | Holders now | Lost now |
+|---|---|---|---|
+| 12 | 19% | 12 | 19% |
+| 30 | 4.3% | 30 | 4.3% |
+| 100 | 0.22% | 100 | 0.22% |
+| 128 | 0.07% | 128 | 0.07% |
+| 200 | 2.8% | 176 | 0.08% |
+| 300 | 12% | 232 | 0.08% |
+| 500 | 46% | 320 | 0.09% |
+| 1,000 | 69% | 416 | under 0.1% |
+| 3,000 | 69% | 128 | 69% |
+
+**What prevents it elsewhere.** Below 128 sites everybody is a holder already, and the threshold must be a majority. Such a study then mostly lacks a quorum for a new round too, so the round waits for its holders and is not lost.
+A round of 3,000 sites would need 464 holders, and so 223 MB of encrypted shares in every node's memory where it has 61 MB. We stop at 420,000 ciphertexts, which is about what `fanout.toml` has tested.
+
+**The cost.** At 300 sites the shares grow from 6.1 to 11.1 MB a round, and 124 holders must confirm and release where 72 did.
+
+**Seats by region.** Each region used to get the same number of seats. With regions of 200 and 100 sites, the smaller one's outage then took half the committee and always lost the round. Seats are now in proportion to sites, so no third of the sites has more than about a third of them.
+The price is that a region with over 40% of the sites is no longer held to fewer seats, so its outage can lose a round that the old rule saved. The table is for a random third.
+
+On real processes, `scenarios/third_vanishes.toml` saved 12 of 12 such rounds. That shows that the larger committee works, and is too few to measure the chance.
+
+## Every site is required
+
+**The problem.** While no new round could start, a round's waits already stood still, but only for six boxes. An abort after that gained nothing, because the study then waited for the same site between rounds, without naming it.
+The reason for the limit was that a lower quorum takes effect only between rounds. The leader now looks at the pending amendment, so the limit could become the signed `max_wait_s`, with a default of a day.
+With five required sites and a box of 2 s, one was offline for 150 s. The same round was saved 2 s after its return.
+
+**A site that restarts before its upload is on disk still costs the round.** It [may not mask with secrets from its disk](bug-restored-masks.md), so it withdraws when it returns, and the next round starts at once. We considered three ways to let it rejoin, and built none:
+
+- All sites deal again and mask the updates that they still hold. One update then goes under two seals, which is the reuse that we forbid.
+- The site replaces its dealing before the cohort is formed. That is safe, but helps only if the cohort stays open during training, and then the first site to finish cannot upload.
+- The site keeps its mask key, and deals a fresh self seed and report seed to the same committee. The seal names one dealing, so only one of two uploads could ever lose its self mask. We think that this is sound, but it changes the seal, the holders' checks and the evidence, and needs a review of its own.
+
+In each case the site must still train again, so the gain is the other sites' work and little of the round's time.
+
+## Busy disks
+
+**The problem.** In `larkspur_links.toml`, 300 sites and the nodes share a disk, and rounds were aborted as `too_few_keys` with all sites up. We found two causes by reading, and have tests of each against the scheduler.
+
+- Keys arrive through the log. A leader whose log waited for the disk was still in touch with its peers, so its 15 s for the keys ran on. Now its clocks, and the round's age, stand still once one entry has waited for a second.
+- A site syncs its secrets before it sends keys, and keeps polling meanwhile. It got the same 15 s as a site that is gone, although a new round would have asked the same sites. Online sites that nobody can replace now get the time to write a model at 0.5 MB/s as well, which is 160 s there.
+
+We first gave them the thin link's allowance for transfers. That let silent sites hold a round for 271 s where an existing test allows 48 s, and a disk is not a thin link.
+We also thought of not looking at all while the log is stalled. But a leader whose every commit takes over a second would then never decide anything.
+
+## Changed tests
+
+`the_long_tail_sets_the_round_unless_training_is_boxed` in `plan` expects 232 holders and a threshold of 124, in place of 128 and 72.
