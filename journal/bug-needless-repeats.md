@@ -92,3 +92,6 @@ The scenario takes 23.05 bits with its proof, and `consortium_bits` takes 22.98 
 | A headroom of 10.5 alone | 22.46, 22.98, 22.98 |
 
 So even a little less headroom does not give it, and the target stays missed by 0.05. Two widths within one tensor might, by using the 0.7 bits that the second tensor has over. We did not try that.
+It would save half a bit on average, but those spare bits are headroom today, and the measured share of repeats relies on them.
+
+We also weighed sizing the words for a tensor's ninth largest value, since the check repairs a few wraps. For 56M Laplace values that is about 0.17 bit less, which might just do. But the check repairs 16 rows in all, so the rule would hold only for a model of a few huge tensors, as this scenario is. We did not build it.

@@ -10,7 +10,7 @@
 | float64, with 20M values | 4 | 270 |
 
 So 300M float32 values take 14 GB in place of 1.2 GB, and the only limit is 2^32 words, which is 34 GB. An agent without that memory is killed. We worked the sizes out from real layouts, and did not run an agent out of memory.
-A lying coordinator can send that plan at any time. An honest one sends it after three coarse sums of one version, which [a hostile site can bring about](bug-repeats-on-purpose.md).
+A lying coordinator can send that plan at any time. An honest one sends it only after repeated coarse sums in a model that is largely idle, which [a hostile site can bring about](bug-repeats-on-purpose.md).
 
 **The cause.** An agent masks its whole upload into one buffer before it sends any of it.
 

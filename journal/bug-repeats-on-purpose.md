@@ -1,6 +1,6 @@
 # One hostile site can have rounds repeated, or make uploads far longer
 
-**This bug is open.** It has two forms.
+**This bug is open.** It has two forms, and the second is fixed unless much of the model is idle.
 
 ## Beside an honest outlier
 
@@ -23,26 +23,27 @@ We made the bound fall half as fast after each such repeat. That gave 3 repeats 
 
 ## With false move marks
 
-**How it shows.** A patched agent marks a tensor as moved that nobody moved, and picks another in each attempt. After three coarse sums, every tensor has its finest unit.
-Three idle tensors of ten values are enough. In the test, the upload grows from 21 to 255 bits for each value. [An earlier attack](attacking-the-proven-uploads.md) reached 319, which is 14 times the usual length.
+**How it shows.** A patched agent marks a tensor as moved that nobody moved, and picks another in each attempt. After three coarse sums, every tensor had its finest unit.
+Three idle tensors of ten values were enough. In the test, the upload grew from 21 to 255 bits for each value. [An earlier attack](attacking-the-proven-uploads.md) reached 319, which is 14 times the usual length.
 
-**The cause.** A sum of zeros with a mark could be an honest step that is too small for its unit, and a wrong step is worse than a long upload. Refining only the marked tensor would allow a repeat for each idle one, so all are refined.
+**The cause.** A sum of zeros with a mark could be an honest step that is too small for its unit, and a wrong step is worse than a long upload. Refining only the marked tensor would allow a repeat for each idle one, so all were refined.
 
-**No limit on sizes is passed.** The encoding drops digits until an upload has at most 2^32 integers, which is 32 GiB. `the_finest_plan_keeps_every_model_within_the_limits_of_an_upload` checks that for float32 and float64 models of up to 2^31 values, 250,000 tensors and 10,000 sites.
-The layout is valid, and a batch stays below the 64 GiB that a peer takes.
+**The fix.** Marks mislead only about tensors that no honest site moves. So a large tensor whose step showed in the sum is [spared](../docs/encoding.md#the-forecast), and only becomes up to 2^16 times finer. That rule alone would not do, for three reasons:
 
-**But memory can run out.** A node always has room for two uploads, and its batches may overdraw its budget of 1,080 MiB. Each is as long as an upload. We worked out these figures for 319 bits, and did not play them. More sites or float64 values [need more, and an agent can run out too](bug-plan-fills-memory.md).
+- A hostile site can inflate a tensor until its history forgets the honest size, and then stop. Such a sum is too coarse but still shows the step's size, so that tensor is spared too.
+- It can move an idle tensor so that it is spared, and then mark it. The forecast remembers that tensor as *doubted* for good, so each buys one repeat in the study.
+- A model with hundreds of idle tensors would allow hundreds of those. So nothing is spared once five large tensors with over 1/32 of the model are doubted.
 
-| Float32 values | A usual upload | A forced one | Two uploads and four batches |
+| Attack | Usual bits | Before | Now |
 |---|---|---|---|
-| 1M | 3 MB | 40 MB | 0.24 GB |
-| 20M | 58 MB | 0.8 GB | 4.8 GB |
-| 1,000M | 2.9 GB | 32 GB | 192 GB |
+| Marks on three idle tensors of ten values | 21 | 255 | 47 |
+| Marks and inflated steps for 60 versions, with four idle tensors of ten values | 21 | Not played | At most 52, with 11 repeats |
+| The same with three larger ones, which are 3% of the model | 21 | Not played | At most 60, with 11 repeats |
+| 64 of 128 equal tensors are idle, and the site moves all but the one that it marks | | Three repeats by the rule | Five repeats, and then the finest units |
 
-The plan is in the log, and stays until a version is saved. So a node that is killed for its memory would meet the same uploads after its restart. No saved version is lost. The operator must give the nodes more memory, or go on in a new study that declares the idle tensors frozen.
+**What is left.** A marked idle tensor itself must still go to its floor, which in float32 takes up to 319 bits a value if it holds a zero. A lower limit on the digits would save an honest tiny step wrongly, and say nothing.
+So uploads can still be over four times as long if more than 1/32 of the model is idle, and a float64 tensor's floor costs about seven times as much. Declaring idle tensors frozen prevents it. We know of no fix.
 
-**What we did not take.** A lower limit on the digits would save an honest tiny step wrongly, and say nothing.
+**No limit on sizes is passed.** The encoding drops digits until an upload has at most 2^32 integers, which is 32 GiB. `the_finest_plan_keeps_every_model_within_the_limits_of_an_upload` checks that. [Memory is another matter](bug-plan-fills-memory.md).
 
-**The planned fix.** Spare the tensors whose sums were well above their rounding, and refine them only in a further repeat. That is not enough by itself, since a hostile site can inflate such a tensor until its history forgets the honest size. Keeping uploads and batches on disk would end the danger to the nodes.
-
-**The test.** `false_marks_make_an_upload_at_most_four_times_as_long` in [`encoder/hostile.rs`](../crates/core/encoding/tests/encoder/hostile.rs).
+**The tests** are in [`encoder/hostile.rs`](../crates/core/encoding/tests/encoder/hostile.rs), from `false_marks_make_an_upload_at_most_four_times_as_long` on. `a_false_mark_on_a_large_idle_tensor_makes_an_upload_at_most_four_times_as_long` is the expected failure.

@@ -68,7 +68,7 @@ Headrooms of 16 would repeat the fewest rounds, but miss the 23 bits by one. The
 ## What remains
 
 - **A hostile site that waits for the level to fall can have one version in 17 repeated.** One that attacks whenever it can gets at most 8 wraps or 18 coarse sums in 200 versions in the tests, but keeps the words wide.
-- **The floor is costly for a tensor with a weight of zero.** In float32 it takes about four further digits of 64 bits each. A version's second coarse sum sends every tensor there.
+- **The floor is costly for a tensor with a weight of zero.** In float32 it takes about four further digits of 64 bits each. A version's second coarse sum sends every tensor there that is not [spared](bug-repeats-on-purpose.md#with-false-move-marks).
 - **Sites that all submit the same weights do not always get them back bit for bit.** Of 1,000 weights, 14 were off in float32, by at most 7e-9, and 247 in float64, by at most 2e-16. The difference from the old weights is rounded,
   and so is the weighting, and the format noise is up to half a step. Exact agreement probably needs a step of its own in the protocol.
 - Named sums have no noise, since whole numbers must be exact. If one site's value is far smaller than the others' and all are float32 numbers, the sum's last digits are that site's.

@@ -16,7 +16,7 @@ pub(crate) const DIGIT_BITS: i32 = 32;
 pub(crate) const LARGEST_NORM: f64 = 0.999 * power_of_two(62);
 
 /// The most values of a tensor that has 64 bits in any model. The norm of so few swings too widely to be forecast.
-const SMALL_TENSOR: usize = 1024;
+pub(crate) const SMALL_TENSOR: usize = 1024;
 
 /// The width of a major tensor that has no history, under a default limit below 2.
 const FIRST_BITS: i32 = 32;

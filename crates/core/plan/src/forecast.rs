@@ -42,6 +42,8 @@ pub struct Forecast {
     pub history: Vec<Vec<Span>>,
     /// For each tensor, how many sums in a row have been saved without moving it.
     pub idle_versions: Vec<u8>,
+    /// For each tensor, whether a sum has ever been too coarse for it in the way that a false move mark causes.
+    pub doubted: Vec<bool>,
     /// The size reports of the last saved sum in which a site moved.
     pub reported: Option<Reported>,
     pub misfits: Misfits,

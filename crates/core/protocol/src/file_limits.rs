@@ -5,7 +5,7 @@ use wardround_model::{Layout, Optimizer};
 use crate::MAX_MODEL_BYTES;
 
 const MAX_BYTES: u64 = MAX_MODEL_BYTES as u64;
-/// A version's entry in the log holds the forecast, which takes up to 57 bytes for each tensor.
+/// A version's entry in the log holds the forecast, which takes up to 58 bytes for each tensor.
 pub const MAX_AVERAGED_TENSORS: usize = 250_000;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

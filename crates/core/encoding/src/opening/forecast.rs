@@ -1,6 +1,7 @@
 //! Forecasts the next plan from the last saved sums, and backs off after plans that did not fit.
 //!
-//! Within one version a plan only becomes more cautious. So a version has at most one jump, one wrap and three coarse sums.
+//! Within one version a plan only becomes more cautious. So a version has at most one jump, one wrap and three coarse sums,
+//! apart from those that [sparing](super::sparing) allows.
 //! `journal/forecast.md` has the measurements behind the constants.
 
 use wardround_plan::{
@@ -8,6 +9,7 @@ use wardround_plan::{
 };
 
 use super::Opening;
+use super::verdict::Finding;
 use crate::budget;
 use crate::grid::{DIGIT_BITS, Grid, Grids, Role};
 
@@ -47,8 +49,11 @@ const FINEST: Span = Span { error: Size::ZERO, peak: Size::ZERO };
 const CLASS_WIDTH: f64 = std::f64::consts::SQRT_2;
 
 impl Opening<'_> {
-    /// `needed` is what each tensor that moved needed in this sum.
-    pub(super) fn after_saving(&self, needed: &[Option<Span>], base: &dyn Tensors) -> Forecast {
+    /// `findings` has one for each tensor that moved in this sum.
+    pub(super) fn after_saving(&self, findings: &[Option<Finding>], base: &dyn Tensors) -> Forecast {
+        let needed = &Vec::from_iter(findings.iter().map(|finding| finding.as_ref().map(|it| it.needed)));
+        let doubted = self.doubted(findings);
+        let spared = self.spared(findings, &doubted);
         let backoff = backoff_after(self.forecast.backoff, self.forecast.misfits);
         let mut history = self.forecast.history.clone();
         history.resize(needed.len(), Vec::new());
@@ -67,8 +72,8 @@ impl Opening<'_> {
             let fall = self.likely_fall * if past.len() == 1 { SECOND_ROUND_HEADROOM } else { 1.0 };
             let mut span = covering_both(expected(past), needed[tensor].map(|last| finer(last, fall)));
             if backoff.fine_versions > 0 {
-                let held = if backoff.holds_finest { Some(FINEST) } else { self.floor(tensor, base) };
-                span = covering_both(span, held);
+                let held = || if backoff.holds_finest { Some(FINEST) } else { self.floor(tensor, base) };
+                span = covering_both(span, spared[tensor].or_else(held));
             }
             span.map(|span| self.with_headroom(tensor, span, backoff.level))
         };
@@ -79,7 +84,7 @@ impl Opening<'_> {
             is_for_movers_only: false,
         };
         let reported = self.reported().or(self.forecast.reported);
-        Forecast { plan, history, idle_versions, reported, misfits: Misfits::default(), backoff }
+        Forecast { plan, history, idle_versions, doubted, reported, misfits: Misfits::default(), backoff }
     }
 
     /// Only sums that move a tensor push its history out. So one false mark or tiny step in a frozen tensor would keep
@@ -118,13 +123,17 @@ impl Opening<'_> {
     }
 
     /// The first time, each tensor gets what this sum needed. A hostile site could pick another tensor for each attempt, so
-    /// the second time all go to their floors. The third time they get the finest unit that a site accepts.
-    pub(super) fn after_coarse_sum(&self, needed: &[Option<Span>], base: &dyn Tensors) -> Forecast {
+    /// the second time all go to their floors. The third time they get the finest unit that a site accepts. Both leave out
+    /// the tensors that are [spared](super::sparing).
+    pub(super) fn after_coarse_sum(&self, findings: &[Option<Finding>], base: &dyn Tensors) -> Forecast {
         let mut next = self.forecast.clone();
-        next.plan.tensors.resize(needed.len(), None);
+        next.doubted = self.doubted(findings);
+        let spared = self.spared(findings, &next.doubted);
+        next.plan.tensors.resize(findings.len(), None);
         for (tensor, span) in next.plan.tensors.iter_mut().enumerate() {
             let needed = match next.misfits.coarse_sums {
-                0 => needed[tensor],
+                0 => findings[tensor].as_ref().map(|it| it.needed),
+                _ if spared[tensor].is_some() => spared[tensor],
                 1 => self.floor(tensor, base),
                 _ => Some(FINEST),
             };

@@ -3,6 +3,7 @@
 mod decode;
 mod forecast;
 mod histogram;
+mod sparing;
 mod verdict;
 
 pub use decode::{Array, Decoded};

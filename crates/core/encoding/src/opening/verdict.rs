@@ -18,11 +18,13 @@ pub struct Accepted {
 }
 
 /// What a sum shows of one tensor that moved.
-struct Finding {
-    is_too_coarse: bool,
+pub(super) struct Finding {
+    pub is_too_coarse: bool,
+    /// The sum shows how large the step is.
+    pub is_measured: bool,
     /// A high estimate of the mean's relative error.
     error: f64,
-    needed: Span,
+    pub needed: Span,
 }
 
 /// A tensor of which a sum shows nothing becomes this much finer, unless its floor comes first. In float32 it always does.
@@ -64,9 +66,11 @@ impl Opening<'_> {
             has_moved.then(|| self.examine(tensor, norm, peak, sensitivity, base))
         };
         let findings = Vec::from_iter(totals.into_iter().enumerate().map(examine));
-        let needed = Vec::from_iter(findings.iter().map(|finding| finding.as_ref().map(|it| it.needed)));
         if findings.iter().flatten().any(|finding| finding.is_too_coarse) {
-            return Err(Repeat { cause: RepeatCause::TooCoarse, next: self.after_coarse_sum(&needed, base) });
+            return Err(Repeat {
+                cause: RepeatCause::TooCoarse,
+                next: self.after_coarse_sum(&findings, base),
+            });
         }
         let left = |(tensor, finding): (usize, &Option<Finding>)| match finding {
             _ if !grids[tensor].role.is_forecast() => 0.0,
@@ -74,7 +78,7 @@ impl Opening<'_> {
             None => budget::left_for_download(terms, 0.0),
         };
         let download_errors = findings.iter().enumerate().map(left).collect();
-        Ok(Accepted { next: self.after_saving(&needed, base), download_errors })
+        Ok(Accepted { next: self.after_saving(&findings, base), download_errors })
     }
 
     /// A bound on the lifted norm of the rounding errors in a tensor's mean.
@@ -98,14 +102,15 @@ impl Opening<'_> {
             0.0
         };
         let is_too_coarse = error > tolerated_at(signal).max(floor) && !grid.is_deepest;
-        let likely_signal = match norm {
-            _ if signal > error => signal,
+        let measured = match norm {
+            _ if signal > error => Some(signal),
             // The sum is mostly rounding. A value rounds to 1 as often as it is a share of 1, so the squares show its size.
             norm if grid.role.is_forecast() && norm > 2.0 * most_in_one => {
-                norm * (norm / most_in_one) / root(grid.len)
+                Some(norm * (norm / most_in_one) / root(grid.len))
             }
-            _ => error * BLIND_REFINEMENT,
+            _ => None,
         };
+        let likely_signal = measured.unwrap_or(error * BLIND_REFINEMENT);
         let needed = Span {
             // The next verdict takes the whole tolerated error off the norm that it sees.
             error: Size::at_most(
@@ -114,7 +119,7 @@ impl Opening<'_> {
             // The next sum may count the whole cohort.
             peak: Size::at_least(peak + most_in_one),
         };
-        Finding { is_too_coarse, error: error / signal, needed }
+        Finding { is_too_coarse, is_measured: measured.is_some(), error: error / signal, needed }
     }
 }
 

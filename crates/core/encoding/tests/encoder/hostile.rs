@@ -83,9 +83,8 @@ fn false_marks_on_one_idle_tensor_after_another_buy_ever_fewer_repeats() {
     }
 }
 
-/// A node holds whole uploads in memory. The honest sites move only the first tensor, which is nearly all of the model.
+/// The honest sites move only the first tensor, which is nearly all of the model.
 #[test]
-#[should_panic(expected = "known issue: repeats-on-purpose")]
 fn false_marks_make_an_upload_at_most_four_times_as_long() {
     let mut alliance = Alliance::new(&[100; 10], &[20_000, 10, 10, 10], 1.0);
     let target = |task: crate::alliance::Task| 1 + task.attempt as usize % 3;
@@ -93,8 +92,51 @@ fn false_marks_make_an_upload_at_most_four_times_as_long() {
         .trainers(|task, tensor| 1e-3 * f64::from(tensor == 0 || task.site == 0 && tensor != target(task)));
     let usual = alliance.run(4, |_, _| 1e-3).bits_up;
     let forced = alliance.save_with(&trainers, |task, _, sent| sent.marks[target(task)] = 1).bits_up;
+    assert!(forced <= 4.0 * usual, "{forced} bits a value, against {usual}");
+}
+
+/// The site moves every idle tensor but the one that it marks. It also inflates the others until their history has forgotten the
+/// honest size, and stops that in some attempts.
+#[test]
+fn false_marks_and_inflated_steps_together_never_make_an_upload_four_times_as_long() {
+    for (idle, stops_at) in [(&[10; 4][..], 1), (&[10; 4], 2), (&[1100; 3], 0), (&[1100; 3], 1)] {
+        let mut alliance = Alliance::new(&[100; 4], &[&[55_000; 2], idle].concat(), 1.0);
+        let target = |task: crate::alliance::Task| 2 + (task.version + task.attempt) as usize % idle.len();
+        let usual = alliance.run(4, |_, _| 1e-4).bits_up;
+        let trainers = alliance.trainers(|task, tensor| match (task.site, tensor) {
+            (0, 0 | 1) if task.version % 10 > 0 || task.attempt < stops_at + tensor as u64 => 4e-3,
+            (_, 0 | 1) => 1e-4,
+            (site, _) => 1e-4 * f64::from(site == 0 && (task.version % 10 > 0 || tensor != target(task))),
+        });
+        let mark = |task, _: &Encoding, sent: &mut Sent| sent.marks[target(task)] = 1;
+        let most = (0..60).map(|_| alliance.save_with(&trainers, mark).bits_up).fold(0.0, f64::max);
+        assert!(alliance.repeats.len() > 3 && most <= 4.0 * usual, "{most} bits a value, against {usual}");
+        alliance.assert_accurate(18);
+    }
+}
+
+/// The honest sites leave half of the model as it is, and the study does not declare that half frozen.
+#[test]
+#[should_panic(expected = "known issue: repeats-on-purpose")]
+fn a_false_mark_on_a_large_idle_tensor_makes_an_upload_at_most_four_times_as_long() {
+    let mut alliance = Alliance::new(&[100; 4], &[5000; 2], 1.0);
+    let trainers = alliance.trainers(|_, tensor| [1e-3, 0.0][tensor]);
+    let usual = (0..3).map(|_| alliance.save(&trainers).bits_up).last().unwrap();
+    let forced = alliance.save_with(&trainers, |_, _, sent| sent.marks[1] = 1).bits_up;
     assert!(forced <= 320.0, "{forced} bits are more than the documents admit");
     assert!(forced <= 4.0 * usual, "known issue: repeats-on-purpose: {forced} bits a value, against {usual}");
+}
+
+/// Half of the model is idle, which the site hides by moving every tensor that it has not marked yet.
+#[test]
+fn a_site_cannot_buy_a_repeat_for_each_of_many_large_idle_tensors() {
+    let mut alliance = Alliance::new(&[100; 3], &[1100; 128], 1.0);
+    let target = |task: crate::alliance::Task| 127 - task.attempt as usize;
+    let trainers = alliance
+        .trainers(|task, tensor| 1e-3 * f64::from(tensor < 64 || task.site == 0 && tensor != target(task)));
+    alliance.run(3, |_, _| 1e-3);
+    alliance.save_with(&trainers, |task, _, sent| sent.marks[target(task)] = 1);
+    alliance.assert_accurate(128 / 32 + 1);
 }
 
 #[test]

@@ -262,6 +262,7 @@ fn the_forecast_of_every_study_that_may_start_fits_in_the_log() {
     let mut forecast = Forecast {
         history: vec![vec![span; 8]; most],
         idle_versions: vec![u8::MAX; most],
+        doubted: vec![true; most],
         ..Default::default()
     };
     forecast.plan.tensors = vec![Some(span); most];
