@@ -641,23 +641,32 @@ paths:
       requestBody: {description: "A `Part`.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: A `RangeOutcome`, which has those rows of the sum, or names one that fails its check.
+          description: Heartbeats, and then a frame with a `RangeOutcome`, which has the figures of those rows, or names one that fails its check.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
-  /peer/relay:
-    put:
-      summary: Hand the node a new model, to pass on to the nodes in `onward`
+  /peer/slices:
+    post:
+      summary: Get the step and the optimizer's state that follow from a part of a sum
       tags: [peer]
       x-roles: [node]
-      parameters:
-        - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
-        - {name: bytes, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-        - {name: onward, in: query, required: true, schema: {type: string}}
-      requestBody: {description: "Its bytes.", content: {application/octet-stream: {}}}
+      requestBody: {description: "A `WantedSlices`.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: Empty.
+          description: Two frames for each slice, with heartbeats between them.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/make_version:
+    post:
+      summary: Have the replica make the next version, and put it on its disk
+      tags: [peer]
+      x-roles: [node]
+      requestBody: {description: "An `Order` to make a version.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: Heartbeats, and then a frame with a `Made`, which has the hashes of the files.
+          content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
 

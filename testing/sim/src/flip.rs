@@ -39,6 +39,7 @@ pub fn on_sum(folder: &RunFolder, node: u64, draws: Draws) -> io::Result<OnSum> 
             SumPlace::HeldBatch => Sum::HeldBatch,
             SumPlace::Unmasked => Sum::Unmasked,
             SumPlace::Range => Sum::Checked,
+            SumPlace::Step => Sum::Step,
         };
         let is_for_this_sum = |order: &fs::DirEntry| {
             let wanted = fs::read(order.path()).ok().and_then(|it| serde_json::from_slice(&it).ok());

@@ -14,10 +14,9 @@ use crate::chunk_transfer::{ChunkSet, Received};
 use crate::milestone::Milestone;
 use crate::peers::vitals::Condition;
 use crate::peers::{
-    BatchLabel, FileLabel, FileList, Part, PartialSum, Relay, Report, StandbyLabel, Wanted, WantedBytes,
-    WantedSum,
+    BatchLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report, StandbyLabel,
+    Wanted, WantedBytes, WantedSlices, WantedSum,
 };
-use crate::unmask::RangeOutcome;
 
 const CRATES: &[&str] = &[
     "apps/coordinator",
@@ -126,6 +125,9 @@ fn peer_messages() -> Samples {
         .written("route", &routes(include_str!("peers/messages.rs")))
         .binary::<Condition>("Condition")
         .binary::<Report>("Report")
+        .binary::<Made>("Made")
+        .binary::<Order>("MakeVersion")
+        .binary::<WantedSlices>("WantedSlices")
         .binary::<Part>("Part")
         .binary::<RangeOutcome>("RangeOutcome")
         .binary::<BootId>("BootId")
@@ -140,8 +142,7 @@ fn peer_messages() -> Samples {
         .json::<WantedBytes>("WantedBytes")
         .json::<FileLabel>("FileLabel")
         .json::<BatchLabel>("BatchLabel")
-        .json::<StandbyLabel>("StandbyLabel")
-        .json::<Relay>("Relay");
+        .json::<StandbyLabel>("StandbyLabel");
     samples
 }
 

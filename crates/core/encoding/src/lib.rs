@@ -6,8 +6,8 @@
 //! - A site calls [`Encoding::encode`]. The [`Upload`] gives its true integers to the prover and to [`words_of`].
 //! - A node checks each site's proof against [`Encoding::statement`].
 //! - The leader calls [`Encoding::review`] on the sum of the size reports. If that gives an [`Opening`], the sum is unmasked
-//!   and checked against its commitments. If it may have wrapped, call [`Opening::wrapped`]. Otherwise each row goes to
-//!   [`Opening::decode`], and [`Opening::judge`] says whether the mean may be saved.
+//!   and checked against its commitments. If it may have wrapped, call [`Opening::wrapped`]. Otherwise
+//!   [`Encoding::mean`] decodes it, and [`Opening::judge`] says whether the mean may be saved.
 //! - [`compact`] rounds the optimizer's step for the download.
 //!
 //! A study with differential privacy has a [`NoisedEncoding`] in place of all that.
@@ -23,6 +23,7 @@ pub mod estimate;
 mod few_values;
 mod floats;
 mod grid;
+mod mean;
 pub mod noise;
 mod noised;
 mod opening;
@@ -37,6 +38,7 @@ pub use encoding::Encoding;
 pub use error::{EncodingError, UpdateError};
 pub use few_values::few_valued_tensors;
 pub use floats::peak;
+pub use mean::Mean;
 pub use noised::NoisedEncoding;
 pub use opening::{Accepted, Array, Decoded, Exposure, Opening, Repeat, Review};
 pub use placement::{bytes_of, width_of, words_of};

@@ -4,7 +4,9 @@
 //! the unit, every site has the same weight, and the width holds all the proven bounds, noise included.
 
 use wardround_plan::{Extent, NoiseScale, Tensors, Terms};
-use wardround_proofs::{Layout, Limits, Rotation, Rows, Run, Statement, Stopped, noise_limit};
+use wardround_proofs::{
+    Layout, Limits, Rotation, Rows, Run, Statement, Stopped, Unrotated, Values, noise_limit,
+};
 use wardround_words::Width;
 use zeroize::Zeroizing;
 
@@ -12,6 +14,7 @@ use crate::budget::left_for_download;
 use crate::error::EncodingError;
 use crate::floats::{nearest, squares};
 use crate::grid::roles;
+use crate::mean::Mean;
 use crate::room::Room;
 use crate::rounding::{offset_of, stream_of};
 use crate::scan::chunks;
@@ -101,27 +104,68 @@ impl NoisedEncoding {
         values.into_iter().map(|value| nearest(value).0).collect()
     }
 
-    /// The mean of so many sites' noised updates, tensor after tensor, from their checked sum. Each element is held within its
-    /// limit, and integer tensors stay as they are.
-    pub fn decode(&self, sum: &dyn Rows, sites: u32, rotation: &Rotation) -> Result<Vec<f64>, Stopped> {
-        let (mut mean, mut integers) = (Vec::with_capacity(self.layout().values() as usize), Vec::new());
-        for row in self.layout().rows() {
-            integers.resize(row.len, 0);
-            sum.read(&row, &mut integers)?;
-            mean.extend(integers.iter().map(|&integer| integer as f64));
-        }
-        rotation.undo(&mut mean);
+    /// The mean of so many sites' noised updates, from their checked sum after its rotation has been undone. It has a strip
+    /// for each row. Each element is held within its limit, and integer tensors stay as they are.
+    pub fn mean<'a>(&'a self, sites: u32, sum: &'a dyn Values) -> impl Mean + use<'a> {
         let unit = self.scale.clip / self.scale.update_units as f64 / f64::from(sites.max(1));
-        for (extent, values) in self.split(&mut mean) {
-            let limit = if extent.is_real() { extent.limit } else { 0.0 };
-            values.iter_mut().for_each(|value| *value = (*value * unit).clamp(-limit, limit));
+        move |strip: usize, take: &mut dyn FnMut(usize, usize, &[f64])| {
+            let row = self.layout().row(strip);
+            let (mut values, mut skipped) = (vec![0.0; row.len], row.first_value as usize);
+            sum.read(skipped, &mut values)?;
+            let mut rest = &mut values[..];
+            for (tensor, extent) in self.tensors.iter().enumerate() {
+                let (first, limit) =
+                    (skipped.min(extent.len), if extent.is_real() { extent.limit } else { 0.0 });
+                let run = rest.split_off_mut(..rest.len().min(extent.len - first)).unwrap_or_default();
+                run.iter_mut().for_each(|value| *value = (*value * unit).clamp(-limit, limit));
+                if !run.is_empty() {
+                    take(tensor, first, run);
+                }
+                skipped -= first;
+            }
+            Ok(Vec::new())
         }
-        Ok(mean)
+    }
+
+    /// Undoes the rotation of a checked sum. `keep` is given it in blocks, as [`Rotation::undo_in_blocks`] says.
+    pub fn unrotate<B: Values>(
+        &self,
+        sum: &dyn Rows,
+        rotation: &Rotation,
+        keep: &(dyn Fn(Vec<f64>) -> Result<B, Stopped> + Sync),
+    ) -> Result<Unrotated<B>, Stopped> {
+        rotation.undo_in_blocks(self.layout().values() as usize, &Flat(self.layout(), sum), keep)
+    }
+
+    /// The whole [mean](Self::mean) in memory, tensor after tensor.
+    pub fn decode(&self, sum: &dyn Rows, sites: u32, rotation: &Rotation) -> Result<Vec<f64>, Stopped> {
+        let (sum, mut whole) = (self.unrotate(sum, rotation, &Ok)?, Vec::new());
+        for strip in self.layout().value_rows() {
+            self.mean(sites, &sum).read(strip, &mut |_, _, values| whole.extend(values))?;
+        }
+        Ok(whole)
     }
 
     fn split<'a>(&self, mut values: &'a mut [f64]) -> impl Iterator<Item = (&Extent, &'a mut [f64])> {
         self.tensors
             .iter()
             .map(move |extent| (extent, values.split_off_mut(..extent.len).unwrap_or_default()))
+    }
+}
+
+/// The rows of a sum as one vector.
+struct Flat<'a>(&'a Layout, &'a dyn Rows);
+
+impl Values for Flat<'_> {
+    fn read(&self, first: usize, values: &mut [f64]) -> Result<(), Stopped> {
+        let (columns, mut done, mut integers) = (self.0.columns(), 0, Vec::new());
+        while done < values.len() {
+            let (row, skipped) = (self.0.row((first + done) / columns), (first + done) % columns);
+            integers.resize(row.len, 0);
+            self.1.read(&row, &mut integers)?;
+            values[done..].iter_mut().zip(&integers[skipped..]).for_each(|(value, &it)| *value = it as f64);
+            done += row.len - skipped;
+        }
+        Ok(())
     }
 }

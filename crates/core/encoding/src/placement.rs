@@ -116,6 +116,27 @@ impl Placement {
         })
     }
 
+    /// How many rows hold first digits. Those of the further digits follow them.
+    pub fn first_digit_rows(&self) -> usize {
+        let last_part = &self.layout.parts()[self.further_parts.len()];
+        if let Some(Part::Digits { .. }) = self.further_parts.last() {
+            last_part.start
+        } else {
+            last_part.end
+        }
+    }
+
+    /// The shortest range of rows that has all further digits of the values in these rows.
+    pub fn further_digit_rows(&self, rows: Range<usize>, grids: &[Grid]) -> Range<usize> {
+        let pieces = rows.flat_map(|row| self.pieces(&self.layout.row(row)));
+        let ranges =
+            pieces.filter(|piece| grids[piece.array].depth > 0).map(|Piece { array, integers, .. }| {
+                let row_of = |digit: usize| self.row_of_digit(self.first_digits[array] + digit as u64).index;
+                row_of(integers.start * grids[array].depth)..row_of(integers.end * grids[array].depth - 1) + 1
+            });
+        ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
+    }
+
     /// The row of the further digit that has this index in the upload.
     pub fn row_of_digit(&self, index: u64) -> Row {
         let first = self.layout.row(self.layout.parts()[self.further_parts.len()].start);

@@ -15,6 +15,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
 use wardround_encoding::compact::{self, Damaged};
 
 use crate::header::pieces;
@@ -31,7 +32,7 @@ pub struct StepReader {
 }
 
 /// How a compact step holds one tensor.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Form {
     Whole,
     Rounded {
@@ -117,18 +118,25 @@ impl Model {
     }
 }
 
-/// Each tensor's form, given the share of its norm by which its step may be rounded. It is `None` if a compact step would
-/// save too little to be worth the rounding.
-pub(crate) fn forms(layout: &Layout, errors: &[f64]) -> Option<Vec<Form>> {
-    let form = |(tensor, &error): (&Tensor, &f64)| {
+/// Each tensor's form, given the share of its norm by which its step may be rounded, and whether that makes a step worth
+/// downloading. If it would save too little, nothing is rounded.
+pub(crate) fn forms(layout: &Layout, errors: Option<&[f64]>) -> (Vec<Form>, bool) {
+    let form = |(index, tensor): (usize, &Tensor)| {
+        let error = errors.map_or(0.0, |errors| errors[index]);
         let may_round = tensor.is_trained() && !tensor.needs_exact_elements() && error > 0.0;
         let rounded = Form::Rounded { error };
         if may_round && rounded.likely_bytes(tensor) < tensor.byte_len() { rounded } else { Form::Whole }
     };
-    let mut forms = Vec::from_iter(layout.tensors().iter().zip(errors).map(form));
-    layout.ties().for_each(|(copy, _)| forms[copy] = Form::Tied);
-    let likely: usize = forms.iter().zip(layout.tensors()).map(|(form, it)| form.likely_bytes(it)).sum();
-    (4 * likely < 3 * layout.tensors().iter().map(Tensor::byte_len).sum::<usize>()).then_some(forms)
+    let mut all = Vec::from_iter(layout.tensors().iter().enumerate().map(form));
+    layout.ties().for_each(|(copy, _)| all[copy] = Form::Tied);
+    let likely: usize = all.iter().zip(layout.tensors()).map(|(form, it)| form.likely_bytes(it)).sum();
+    let is_worth_it = 4 * likely < 3 * layout.tensors().iter().map(Tensor::byte_len).sum::<usize>();
+    if errors.is_none() || is_worth_it { (all, errors.is_some()) } else { forms(layout, None) }
+}
+
+/// Whether a piece of so many elements is so short that it can hardly change any.
+pub(crate) fn is_unchanged(elements: usize, piece_len: usize) -> bool {
+    piece_len <= Head::LEN + elements.div_ceil(compact::BLOCK)
 }
 
 /// How many elements the pieces of a step cover.

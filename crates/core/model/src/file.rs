@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
 
 use bytes::Bytes;
 use safetensors::tensor::TensorView;
@@ -159,37 +158,12 @@ impl Model {
         (serde_json::from_slice(header).expect(PARSED), data)
     }
 
-    /// Gives each [tied](crate::ties) tensor in `file`, which is laid out as this one, the values of its source.
-    pub(crate) fn copy_tied_tensors(&self, file: &mut [u8]) {
-        for (copy, source) in self.header.layout.ties() {
-            file.copy_within(self.header.ranges[source].clone(), self.header.ranges[copy].start);
-        }
-    }
-
     pub(crate) fn tensor_bytes(&self, index: usize) -> &[u8] {
         &self.bytes[self.header.ranges[index].clone()]
     }
 
     pub(crate) fn into_parts(self) -> (Bytes, Header) {
         (self.bytes, self.header)
-    }
-
-    /// Copies the header and the tensors that are left out into `file`, which is as long as this one. Returns the room
-    /// for each other tensor's bytes, in layout order.
-    pub(crate) fn lay_out<'a>(&self, mut file: &'a mut [u8]) -> Vec<&'a mut [u8]> {
-        let mut file_order: Vec<usize> = (0..self.header.ranges.len()).collect();
-        file_order.sort_by_key(|&index| (self.header.ranges[index].start, self.header.ranges[index].end));
-        let mut rooms: Vec<&mut [u8]> = self.header.ranges.iter().map(|_| Default::default()).collect();
-        let mut done = 0;
-        for index in file_order {
-            let Range { start, end } = self.header.ranges[index];
-            let (unchanged, rest) = file.split_at_mut(start - done);
-            unchanged.copy_from_slice(&self.bytes[done..start]);
-            (rooms[index], file) = rest.split_at_mut(end - start);
-            done = end;
-        }
-        file.copy_from_slice(&self.bytes[done..]);
-        rooms
     }
 }
 

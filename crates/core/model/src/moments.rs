@@ -4,12 +4,14 @@
 //! FedAvgM, and the first and second moment for FedAdam and FedYogi. They are float64 for a float64 tensor, and float32 for
 //! any other. Releases up to 0.3.0 kept all in float32, which the state's length shows.
 
-use std::borrow::Cow;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
 
 use crate::{Adaptive, DType, Layout, Optimizer, Real, Tensor};
 
 /// The sums of squares from which a tensor's sensitivity follows.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Spread {
     /// Of the errors in the step, if those in every round's mean have a root mean square of 1.
     errors: f64,
@@ -17,41 +19,56 @@ pub(crate) struct Spread {
     steps: f64,
 }
 
+/// Where each tensor's moments begin in a state, and their type.
+pub(crate) struct StateLayout {
+    tensors: Vec<(usize, DType)>,
+    moments: usize,
+    len: usize,
+}
+
+impl StateLayout {
+    pub fn new(optimizer: &Optimizer, layout: &Layout) -> Self {
+        Self::with_types(optimizer, layout, moment_type)
+    }
+
+    /// That of a saved state, or `None` if its length fits no release.
+    pub fn of_saved(optimizer: &Optimizer, layout: &Layout, len: usize) -> Option<Self> {
+        let narrow = Self::with_types(optimizer, layout, |_| DType::F32);
+        [Self::new(optimizer, layout), narrow].into_iter().find(|it| it.len == len)
+    }
+
+    pub fn dtype(&self, tensor: usize) -> DType {
+        self.tensors[tensor].1
+    }
+
+    pub fn bytes_of(&self, tensor: usize, elements: Range<usize>) -> Range<usize> {
+        let (start, size) = (self.tensors[tensor].0, self.moments * self.dtype(tensor).size());
+        start + elements.start * size..start + elements.end * size
+    }
+
+    fn with_types(optimizer: &Optimizer, layout: &Layout, dtype: fn(&Tensor) -> DType) -> Self {
+        let mut state = Self { tensors: Vec::new(), moments: optimizer.moments(), len: 0 };
+        for tensor in layout.tensors() {
+            state.tensors.push((state.len, dtype(tensor)));
+            let bytes = tensor.elements().saturating_mul(state.moments * dtype(tensor).size());
+            state.len = state.len.saturating_add(bytes);
+        }
+        state
+    }
+}
+
 impl Optimizer {
     /// The bytes of state for the averaged tensors of a model.
     pub fn state_len(&self, layout: &Layout) -> usize {
-        let of_tensor = |tensor: &Tensor| tensor.elements().saturating_mul(self.state_size(tensor));
-        layout.tensors().iter().map(of_tensor).fold(0, usize::saturating_add)
+        StateLayout::new(self, layout).len
     }
 
-    /// The bytes of state for each element of this tensor.
-    pub(crate) fn state_size(&self, tensor: &Tensor) -> usize {
-        self.moments() * moment_type(tensor).size()
-    }
-
-    /// A saved state in today's form, or `None` if its length fits no release.
-    pub(crate) fn read_state<'a>(&self, layout: &Layout, mut saved: &'a [u8]) -> Option<Cow<'a, [u8]>> {
-        if saved.len() == self.state_len(layout) {
-            return Some(saved.into());
-        }
-        let mut state = Vec::new();
-        for tensor in layout.tensors() {
-            let narrow = saved.split_off(..tensor.elements() * self.moments() * DType::F32.size())?;
-            match moment_type(tensor) {
-                DType::F64 => state.extend(DType::F32.values(narrow).into_iter().flat_map(f64::to_le_bytes)),
-                _ => state.extend(narrow),
-            }
-        }
-        saved.is_empty().then_some(state.into())
-    }
-
-    /// The moments of a run of one tensor's elements, from their part of the state or else at rest.
-    pub(crate) fn load(&self, tensor: &Tensor, elements: usize, state: Option<&[u8]>) -> Vec<f64> {
-        match (state, self) {
-            (Some(state), _) => moment_type(tensor).values(state),
+    /// The moments of so many elements before the first step.
+    pub(crate) fn at_rest(&self, elements: usize) -> Vec<f64> {
+        match self {
             // Algorithm 2 of Reddi et al. (2021) starts the second moment at the square of tau.
-            (None, Self::FedAdam(it) | Self::FedYogi(it)) => [0.0, it.tau.0 * it.tau.0].repeat(elements),
-            (None, _) => vec![0.0; elements * self.moments()],
+            Self::FedAdam(it) | Self::FedYogi(it) => [0.0, it.tau.0 * it.tau.0].repeat(elements),
+            _ => vec![0.0; elements * self.moments()],
         }
     }
 
@@ -108,8 +125,11 @@ impl Optimizer {
     }
 }
 
-/// Writes the moments of a run of one tensor's elements, held within the finite range of their type.
-pub(crate) fn store(tensor: &Tensor, moments: &[f64], state: &mut [u8]) {
+/// Appends the moments of a run of one tensor's elements, held within the finite range of their type.
+pub(crate) fn store(tensor: &Tensor, moments: &[f64], state: &mut Vec<u8>) {
+    let start = state.len();
+    state.resize(start + moments.len() * moment_type(tensor).size(), 0);
+    let state = &mut state[start..];
     if moment_type(tensor) == DType::F64 {
         let stored = state.as_chunks_mut().0.iter_mut().zip(moments);
         stored.for_each(|(bytes, moment)| *bytes = moment.clamp(f64::MIN, f64::MAX).to_le_bytes());

@@ -6,11 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
+
+use crate::header::pieces;
 use crate::layout::{STATISTICS_KEY, Statistic};
-use crate::{Layout, Model, Tensor};
+use crate::{DType, Header, Layout, Model, ReadRange, Tensor};
 
 /// What keeps a run of one tensor's elements from going below zero.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Floor {
     /// Nothing may take an element below zero.
     Always,
@@ -70,19 +73,39 @@ impl Layout {
 
 impl Floor {
     /// `rounding` is the most by which the encoding can have moved an element of this tensor's mean.
-    pub fn of(tensor: &Tensor, old: &[u8], rounding: f64) -> Option<Self> {
-        if tensor.is_variance() {
-            return Some(Self::Always);
+    pub fn of<R: ReadRange>(
+        header: &Header,
+        index: usize,
+        file: &mut R,
+        rounding: f64,
+    ) -> Result<Option<Self>, R::Error> {
+        let tensor = &header.layout().tensors()[index];
+        if tensor.is_variance() || !tensor.needs_exact_elements() {
+            return Ok(tensor.is_variance().then_some(Self::Always));
         }
-        (tensor.noted == Some(Statistic::PossibleVariance)).then(|| {
-            // An update, its noise and the mean are each rounded to float32.
-            let largest = tensor.dtype.values(old).into_iter().fold(0.0, f64::max);
-            Self::BeyondRounding(rounding + 4.0 * f64::from(f32::EPSILON) * largest)
-        })
+        // Below its least normal number, float32 has steps that no longer shrink with the value.
+        let mut largest = if tensor.dtype == DType::F64 { 0.0 } else { f32::MIN_POSITIVE.into() };
+        for piece in pieces(header.bytes_of_tensor(index)) {
+            largest = tensor.dtype.values(&file.read(piece)?).into_iter().fold(largest, f64::max);
+        }
+        // An update and its noise are each rounded to float32.
+        Ok(Some(Self::BeyondRounding(rounding + 4.0 * f64::from(f32::EPSILON) * largest)))
     }
 
-    /// Whether an element must not take the optimizer's `change`, given the sites' `mean` update.
-    pub fn forbids(self, old: f64, mean: f64, change: f64) -> bool {
+    /// Gives each element that the optimizer's `change` must not move the sites' `mean` instead, or else takes it to zero.
+    /// It returns how many it took to zero.
+    pub fn hold(self, old: &[f64], mean: &[f64], change: &mut [f64]) -> u64 {
+        let mut zeroed = 0;
+        for ((change, &old), &mean) in change.iter_mut().zip(old).zip(mean) {
+            if self.forbids(old, mean, *change) {
+                *change = mean.max(-old);
+                zeroed += u64::from(mean < -old);
+            }
+        }
+        zeroed
+    }
+
+    fn forbids(self, old: f64, mean: f64, change: f64) -> bool {
         let crosses_zero = old >= 0.0 && old + change < 0.0;
         match self {
             Self::Always => crosses_zero,

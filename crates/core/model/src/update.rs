@@ -86,16 +86,6 @@ impl Change {
             Self::Float64(values) => wardround_encoding::peak(values),
         }
     }
-
-    /// Overwrites the values from the element `first` on.
-    pub(crate) fn write(&mut self, first: usize, values: &[f64]) {
-        match self {
-            Self::Float32(own) => {
-                own[first..].iter_mut().zip(values).for_each(|(own, &value)| *own = value as f32);
-            }
-            Self::Float64(own) => own[first..][..values.len()].copy_from_slice(values),
-        }
-    }
 }
 
 impl Tensors for Update {

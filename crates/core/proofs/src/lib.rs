@@ -29,7 +29,7 @@ pub use commit::ProveError;
 pub use layout::{Layout, LayoutError, Row, Run};
 pub use noise::{CommittedNoise, Noised, noise_limit};
 pub use prover::{Proven, Prover};
-pub use rotation::Rotation;
+pub use rotation::{Rotation, Unrotated, Values};
 pub use rows::{Rows, Stopped};
 pub use seeds::{Seed, Seeds};
 pub use side::Side;

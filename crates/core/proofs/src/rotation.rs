@@ -3,8 +3,11 @@
 //! Sites rotate their updates and leave their noise alone, and the nodes rotate the sum back. Gaussian noise looks the
 //! same from every side, but noise that was chosen to be poison ends up pointing in a random direction.
 
+mod in_blocks;
+
 use rayon::prelude::*;
 
+pub use self::in_blocks::{Unrotated, Values};
 use crate::hash::Label;
 
 /// An orthogonal map that keeps the number of values. It gives the same bits on every machine.
@@ -105,16 +108,21 @@ impl Stage {
     }
 
     fn fill(&self, stream: Stream, index: usize, bytes: &mut [u8]) {
-        Label::Rotation
-            .hasher(&[&self.seed, &[stream as u8], &(index as u64).to_le_bytes()])
-            .finalize_xof()
-            .fill(bytes);
+        self.stream(stream, index).fill(bytes);
+    }
+
+    fn stream(&self, stream: Stream, index: usize) -> blake3::OutputReader {
+        Label::Rotation.hasher(&[&self.seed, &[stream as u8], &(index as u64).to_le_bytes()]).finalize_xof()
     }
 }
 
 /// What the shuffle moves. In a long vector it moves up to 256 values together, since each move misses the cache.
 fn pieces(values: &mut [f64]) -> Vec<&mut [f64]> {
-    values.chunks_exact_mut((values.len() >> 16).clamp(1, 256)).collect()
+    values.chunks_exact_mut(piece_for(values.len())).collect()
+}
+
+fn piece_for(len: usize) -> usize {
+    (len >> 16).clamp(1, 256)
 }
 
 fn exchange(pieces: &mut [&mut [f64]], pair: [usize; 2]) {

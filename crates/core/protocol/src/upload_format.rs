@@ -163,6 +163,11 @@ impl UploadFormat {
         }
     }
 
+    /// The number of [strips](wardround_encoding::Mean) in the mean of these uploads.
+    pub fn strips(&self) -> usize {
+        self.planned().map_or(self.layout().value_rows().end, Encoding::strips)
+    }
+
     /// What a site that dealt this weight must prove. This applies the round's cap on weights.
     pub fn statement(&self, weight: u32) -> Statement {
         match &self.encoder {

@@ -120,6 +120,11 @@ impl Draft {
         Ok(root_of(&Vec::from_iter(self.slots()?.iter().map(|slot| slot.hash))))
     }
 
+    /// The hashes of the chunks, once all have arrived.
+    pub fn manifest(&self) -> Result<Manifest> {
+        Ok(Manifest::of(self.chunking, self.slots()?.iter().map(|slot| slot.hash).collect()))
+    }
+
     /// Makes the object durable, under the hash of its bytes. It replaces any stored copy, which may be damaged.
     pub fn finish(self) -> Result<Object> {
         let hash = self.hash()?;

@@ -37,6 +37,8 @@ pub enum Sum {
     Unmasked,
     /// The same, on their way from that check to the decoding.
     Checked,
+    /// A slice of the step, on its way to a replica that makes the version.
+    Step,
 }
 
 /// About 45 years, which keeps a clock that is behind after 1970.

@@ -17,13 +17,13 @@ use wardround_protocol::Version;
 use super::cluster::unreadable;
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
-use crate::files::{Files, MOST_SERVED_FROM_MEMORY};
+use crate::files::Files;
 use crate::log::LogView;
 use crate::study_queues::StudyQueues;
 use crate::throttle::Throttle;
 use crate::upkeep::archive::Archive;
 
-/// Sends models from memory, from disk or from the archive.
+/// Sends models from the disk or from the archive.
 pub struct Downloads {
     pub log: Arc<LogView>,
     pub files: Files,
@@ -51,11 +51,7 @@ impl Downloads {
             stream::empty().boxed()
         } else if is_archived {
             heartbeats.during(self.archive.stream(version.hash, offset)).await.map_err(unreadable)?
-        } else if is_newest && version.bytes <= MOST_SERVED_FROM_MEMORY {
-            // Only the model that sites train on earns a place in memory.
-            self.files.load(study, version.hash).await?;
-            self.files.stream(version.hash, offset).await?
-        } else if is_newest || self.log.keeps_versions() || self.files.cache().peek(version.hash).is_some() {
+        } else if is_newest || self.log.keeps_versions() || self.files.has(version.hash) {
             // Without heartbeats the caller soon asks another node, which may have the file already.
             self.files.stream(version.hash, offset).await?
         } else {
@@ -64,14 +60,13 @@ impl Downloads {
         Ok(respond(version.bytes - offset, self.throttled(study, pieces)))
     }
 
-    /// Steps live only in memory, so there may be none to be had. The site then fetches the whole model.
+    /// Steps are not durable, so there may be none to be had. The site then fetches the whole model.
     pub async fn send_compact_step(&self, study: Digest, version: Version, offset: u64) -> Reply<Response> {
         let none = || Failure::Rejected(format!("there is no compact step to version {}", version.number));
         let step = |study: &Study| study.compact_step.filter(|_| study.newest() == version);
         let hash = self.log.ledger().studies().get(study).and_then(step);
         let hash = hash.ok_or_else(none)?;
-        let len = self.files.load(study, hash).await.map_err(|_| none())?.len() as u64;
-        let pieces = self.files.stream_from_memory(hash, offset.min(len)..len);
+        let (len, pieces) = self.files.stream_step(hash, offset).await.map_err(|_| none())?;
         Ok(respond(len.saturating_sub(offset), self.throttled(study, pieces)))
     }
 

@@ -34,7 +34,7 @@ pub async fn model(
         let is_next = |open: &&Round| open.invitation().base.number + 1 == version;
         let open = call.log.ledger().open_rounds().find(is_next).map(Round::id);
         if let Some(draft) = open.and_then(|open| downloads.files.draft(open)) {
-            return Ok(Response::new(draft.into()));
+            return Ok(Response::new(axum::body::Body::from_stream(downloads.files.stream(draft, 0).await?)));
         }
     }
     let saved = find(&call, Some(version)).await?;

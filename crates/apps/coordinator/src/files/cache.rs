@@ -1,61 +1,41 @@
-//! The few files that are in use, whole and in memory. Each study has its own places, so a busy one cannot push out the
-//! model of a slow one.
+//! The chunks that were last sent to sites. Hundreds of them ask for the same step at once, and it is then read and checked
+//! only once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use wardround_identity::Digest;
 
-use crate::budget::{Budget, Claim};
+const MOST_BYTES: usize = 48 << 20;
+/// A study of thousands of tiny versions would otherwise fill the memory with chunks that nobody wants again.
+const MOST_CHUNKS: usize = 256;
 
-/// A base model and its successor, an optimizer's state and a compact step.
-const FILES_PER_STUDY: usize = 4;
+/// A file's hash, and the number of a chunk in it.
+type Key = (Digest, usize);
 
-pub struct Cache {
-    /// The cached files, with the most recently used last.
-    files: Mutex<VecDeque<Cached>>,
-    budget: Budget,
+#[derive(Default)]
+pub struct ChunkCache {
+    chunks: BTreeMap<Key, Bytes>,
+    oldest_first: VecDeque<Key>,
+    bytes: usize,
 }
 
-struct Cached {
-    study: Digest,
-    hash: Digest,
-    bytes: Bytes,
-    _claim: Claim,
-}
-
-impl Cache {
-    pub fn new(budget: Budget) -> Self {
-        Self { files: Mutex::default(), budget }
+impl ChunkCache {
+    pub fn get(&self, key: Key) -> Option<Bytes> {
+        self.chunks.get(&key).cloned()
     }
 
-    pub fn get(&self, hash: Digest) -> Option<Bytes> {
-        let mut files = self.files.lock();
-        let position = files.iter().position(|file| file.hash == hash)?;
-        let file = files.remove(position)?;
-        Some(files.push_back_mut(file).bytes.clone())
-    }
-
-    /// Returns a file without marking it as recently used, so that readers of old versions do not evict the newest.
-    pub fn peek(&self, hash: Digest) -> Option<Bytes> {
-        self.files.lock().iter().find(|file| file.hash == hash).map(|file| file.bytes.clone())
-    }
-
-    pub fn insert(&self, study: Digest, hash: Digest, bytes: Bytes) {
-        let mut files = self.files.lock();
-        files.retain(|file| (file.study, file.hash) != (study, hash));
-        files.push_back(Cached { study, hash, _claim: self.budget.claim(bytes.len()), bytes });
-        if files.iter().filter(|file| file.study == study).count() > FILES_PER_STUDY
-            && let Some(oldest) = files.iter().position(|file| file.study == study)
-        {
-            files.remove(oldest);
+    pub fn insert(&mut self, key: Key, bytes: Bytes) {
+        let len = bytes.len();
+        if self.chunks.insert(key, bytes).is_none() {
+            self.bytes += len;
+            self.oldest_first.push_back(key);
         }
-    }
-
-    /// `is_wanted` is given a file's study and its hash.
-    pub fn retain(&self, is_wanted: impl Fn(Digest, Digest) -> bool) {
-        self.files.lock().retain(|file| is_wanted(file.study, file.hash));
+        while (self.bytes > MOST_BYTES || self.chunks.len() > MOST_CHUNKS)
+            && let Some(oldest) = self.oldest_first.pop_front().and_then(|key| self.chunks.remove(&key))
+        {
+            self.bytes -= oldest.len();
+        }
     }
 }
 
@@ -64,15 +44,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_busy_study_pushes_out_only_its_own_files() {
-        let (cache, [slow, busy]) =
-            (Cache::new(Budget::default()), [b"slow", b"busy"].map(|id| Digest::of(id)));
-        let hash = |number: u8| Digest::of(&[number]);
-        cache.insert(slow, hash(0), Bytes::new());
-        (1..=20).for_each(|number| cache.insert(busy, hash(number), Bytes::new()));
-        assert_eq!(
-            Vec::from_iter((0..=20).filter(|&number| cache.peek(hash(number)).is_some())),
-            [0, 17, 18, 19, 20]
-        );
+    fn it_keeps_the_newest_chunks_within_its_limit() {
+        let (mut cache, chunk) = (ChunkCache::default(), Bytes::from(vec![0; MOST_BYTES / 10]));
+        (0..60).for_each(|number| cache.insert((Digest::default(), number / 2), chunk.clone()));
+        assert!((0..30).filter(|&number| cache.get((Digest::default(), number)).is_some()).eq(20..30));
     }
 }

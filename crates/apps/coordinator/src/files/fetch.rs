@@ -10,26 +10,31 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 use wardround_chunks::Manifest;
 use wardround_identity::Digest;
 use wardround_net::blocking;
+use wardround_protocol::Version;
 
 use super::arrival::Arrival;
-use super::{Content, Files, PARALLEL_RESTORES, Work};
+use super::{Files, PARALLEL_RESTORES, Work};
 use crate::chunk_transfer::{self, ChunkSet, Shipment};
 use crate::peers::Peer;
 
-/// Gives the length of the file with this hash, if that is the newest version of a study.
-pub type NewestLength = Box<dyn Fn(Digest) -> Option<u64> + Send + Sync>;
+/// Finds the study whose newest version has this hash as that of its model, its optimizer's state or its compact step.
+pub type FindNewest = Box<dyn Fn(Digest) -> Option<Newest> + Send + Sync>;
+
+pub struct Newest {
+    pub study: Digest,
+    pub version: Version,
+}
 
 /// An aggregator that is slower than this must give the next one its turn.
 const LEAST_BYTES_PER_S: u64 = 64 << 10;
 
 /// Where fetched chunks go.
-trait Destination: Sync {
+pub(super) trait Destination: Sync {
     /// The chunks that are still missing. It is called before any is put.
     fn missing(&self, manifest: &Manifest) -> impl Future<Output = io::Result<ChunkSet>> + Send;
     fn put(&self, chunk: usize, bytes: Bytes) -> impl Future<Output = io::Result<()>> + Send;
@@ -38,16 +43,6 @@ trait Destination: Sync {
 struct ToDisk<'a> {
     files: &'a Files,
     arrival: OnceCell<(Arc<Arrival>, Option<super::TurnGuard>)>,
-}
-
-struct ToMemory<'a> {
-    files: &'a Files,
-    buffer: OnceCell<Arc<Buffer>>,
-}
-
-struct Buffer {
-    manifest: Manifest,
-    bytes_and_missing: Mutex<(Vec<u8>, BTreeSet<usize>)>,
 }
 
 impl Files {
@@ -62,6 +57,7 @@ impl Files {
     /// Puts a file that is missing here, or was found damaged, back on disk. Callers that waited share a failure.
     pub(super) async fn restore(&self, hash: Digest) -> io::Result<()> {
         let asked_at = Instant::now();
+        self.until_made(hash).await;
         let mut failed_at = self.turn(hash, Work::Restore).await;
         // The file may be on its way to the disk already, and then needs no fetch.
         drop(self.turn(hash, Work::Disk).await);
@@ -71,25 +67,7 @@ impl Files {
             return Err(io::Error::other("no peer has sent the file"));
         }
         let _room = self.0.restoring.acquire().await.map_err(io::Error::other)?;
-        // Whoever loads the file, or has it relayed, is waited for.
-        drop(self.turn(hash, Work::Fetch).await);
-        let restored = match self.0.cache.get(hash) {
-            Some(bytes) => self.write(Content::of(bytes).await?).await,
-            None => self.fetch_to_disk(hash).await,
-        };
-        restored.inspect_err(|_| *failed_at = Some(Instant::now()))
-    }
-
-    /// The file goes to the disk only if it comes from the archive. So a round does not wait for a sync, and a compact
-    /// step is never stored.
-    pub(super) async fn fetch_into_memory(&self, hash: Digest) -> io::Result<Bytes> {
-        let destination = ToMemory { files: self, buffer: OnceCell::new() };
-        if let Err(error) = self.fetch_from_peers(hash, &destination).await {
-            let from_archive = async { self.fetch_from_archive(hash).await.ok().and(self.read(hash).await) };
-            return from_archive.await.ok_or(error);
-        }
-        let buffer = destination.buffer.get().expect("a fetch has asked what is missing");
-        Ok(std::mem::take(&mut buffer.bytes_and_missing.lock().0).into())
+        self.fetch_to_disk(hash).await.inspect_err(|_| *failed_at = Some(Instant::now()))
     }
 
     async fn fetch_to_disk(&self, hash: Digest) -> io::Result<()> {
@@ -113,7 +91,8 @@ impl Files {
 
     async fn fetch_from_peers(&self, hash: Digest, destination: &impl Destination) -> io::Result<()> {
         let Err(error) = self.fetch_from_replicas(hash, destination).await else { return Ok(()) };
-        let Some(len) = (self.0.newest_length)(hash) else { return Err(error) };
+        let newest = (self.0.find_newest)(hash).map(|it| it.version).filter(|it| it.hash == hash);
+        let Some(Version { bytes: len, .. }) = newest else { return Err(error) };
         let peers = &self.0.peers;
         let from_aggregators = async {
             let limit = 2 * peers.timing().silence() + Duration::from_secs(len / LEAST_BYTES_PER_S);
@@ -146,7 +125,11 @@ impl Files {
 
     /// Each replica is asked once, for what the others have not sent. So copies that are damaged in different chunks
     /// make a whole one.
-    async fn fetch_from_replicas(&self, hash: Digest, destination: &impl Destination) -> io::Result<()> {
+    pub(super) async fn fetch_from_replicas(
+        &self,
+        hash: Digest,
+        destination: &impl Destination,
+    ) -> io::Result<()> {
         let (mut asked, mut failure) = (BTreeSet::new(), None);
         loop {
             let (peer, opening) = match self.0.peers.opening(hash, &asked).await {
@@ -198,47 +181,5 @@ impl Destination for ToDisk<'_> {
 
     async fn put(&self, chunk: usize, bytes: Bytes) -> io::Result<()> {
         self.files.put(&self.arrival.get().expect("it has begun").0, chunk, bytes).await
-    }
-}
-
-impl Destination for ToMemory<'_> {
-    async fn missing(&self, manifest: &Manifest) -> io::Result<ChunkSet> {
-        let begin = async || {
-            let (chunking, store) = (manifest.chunking(), self.files.0.store.clone());
-            let bytes_and_missing =
-                (vec![0; chunking.object_bytes() as usize], (0..chunking.chunks()).collect());
-            let buffer =
-                Arc::new(Buffer { manifest: manifest.clone(), bytes_and_missing: bytes_and_missing.into() });
-            if chunk_transfer::is_small(chunking) {
-                return buffer;
-            }
-            blocking(move || {
-                // A damaged copy has most of the chunks, and an earlier version the frozen ones.
-                let own = store.get(buffer.manifest.hash()).ok().flatten();
-                if let Some(stored) = own.or_else(|| Some(store.base_for(&buffer.manifest)?.1)) {
-                    for chunk in buffer.manifest.shared_with(stored.manifest()) {
-                        _ = stored.chunk(chunk).map(|bytes| buffer.put_checked(chunk, &bytes));
-                    }
-                }
-                buffer
-            })
-            .await
-        };
-        Ok(self.buffer.get_or_init(begin).await.bytes_and_missing.lock().1.iter().copied().collect())
-    }
-
-    async fn put(&self, chunk: usize, bytes: Bytes) -> io::Result<()> {
-        let buffer = self.buffer.get().expect("it has begun").clone();
-        Ok(blocking(move || buffer.manifest.check(chunk, &bytes).map(|()| buffer.put_checked(chunk, &bytes)))
-            .await?)
-    }
-}
-
-impl Buffer {
-    fn put_checked(&self, chunk: usize, bytes: &[u8]) {
-        let (whole, missing) = &mut *self.bytes_and_missing.lock();
-        if missing.remove(&chunk) {
-            whole[self.manifest.chunking().range_of(chunk)].copy_from_slice(bytes);
-        }
     }
 }

@@ -1,4 +1,4 @@
-//! Models and optimizer states in the chunk store, named by their hashes.
+//! Models, optimizer states and compact steps in the chunk store, named by their hashes.
 //!
 //! The store knows nothing of versions. Clients reach a file only through the ledger, so one that is not saved is
 //! never seen. No chunk leaves the disk without being checked against the file's name.
@@ -10,7 +10,7 @@ pub mod majority;
 mod model_file;
 mod new_file;
 mod reading;
-pub mod relay;
+mod steps;
 #[cfg(test)]
 mod tests;
 
@@ -34,12 +34,13 @@ use wardround_net::blocking;
 use wardround_protocol::RoundId;
 
 use self::arrival::Arrival;
-use self::cache::Cache;
-use self::fetch::NewestLength;
+use self::cache::ChunkCache;
+use self::fetch::FindNewest;
+pub use self::fetch::Newest;
 pub use self::model_file::{ModelFile, Unusable};
-pub use self::new_file::NewFile;
-pub use self::reading::{Content, MOST_SERVED_FROM_MEMORY};
-use crate::budget::Budget;
+pub use self::new_file::{Fill, NewFile};
+pub use self::reading::Content;
+use self::steps::Step;
 use crate::chunk_transfer::Pieces;
 use crate::peers::{FileLabel, FileList, Peers};
 
@@ -62,10 +63,10 @@ struct Shared {
     /// Every call to it blocks.
     store: ChunkStore,
     peers: Peers,
-    newest_length: NewestLength,
+    find_newest: FindNewest,
     from_archive: FromArchive,
     index: Mutex<Index>,
-    cache: Cache,
+    cache: Mutex<ChunkCache>,
     restoring: Semaphore,
     /// A lock for each file and kind of work. With it, 300 sites that ask at once cause one read, and a file is never
     /// removed while it is being written.
@@ -88,6 +89,7 @@ struct Index {
     /// The files that were read last, with the newest at the end. A slow reader holds none open by itself.
     open: VecDeque<Arc<Object>>,
     arrivals: BTreeMap<Digest, Arc<Arrival>>,
+    steps: BTreeMap<Digest, Step>,
     /// Files that the log may yet name, each with a round that made it.
     promised: BTreeSet<(Digest, RoundId)>,
 }
@@ -95,7 +97,7 @@ struct Index {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Work {
     Disk,
-    Fetch,
+    Make,
     Restore,
 }
 
@@ -103,20 +105,19 @@ impl Files {
     pub fn open(
         disk: Disk,
         peers: Peers,
-        newest_length: NewestLength,
+        find_newest: FindNewest,
         from_archive: FromArchive,
-        budget: Budget,
     ) -> io::Result<Self> {
         let store = ChunkStore::open(disk.clone())?;
         let index = Mutex::new(Index { on_disk: store.objects().into_iter().collect(), ..Index::default() });
         let new_files = new_file::next_number(&store).into();
         let (turns, failure, changes) = Default::default();
-        let (cache, restoring) = (Cache::new(budget), Semaphore::new(PARALLEL_RESTORES));
+        let (cache, restoring) = (Mutex::default(), Semaphore::new(PARALLEL_RESTORES));
         Ok(Self(Arc::new(Shared {
             disk,
             store,
             peers,
-            newest_length,
+            find_newest,
             from_archive,
             index,
             cache,
@@ -142,14 +143,14 @@ impl Files {
         self.0.changes.subscribe()
     }
 
-    pub fn cache(&self) -> &Cache {
-        &self.0.cache
+    /// A file that this round has made. Only the planted bug `ModelServedBeforeSaved` uses it.
+    pub fn draft(&self, round: RoundId) -> Option<Digest> {
+        self.0.index.lock().promised.iter().find(|(_, made_in)| *made_in == round).map(|(hash, _)| *hash)
     }
 
-    /// A file that this round has made. Only the planted bug `ModelServedBeforeSaved` uses it.
-    pub fn draft(&self, round: RoundId) -> Option<Bytes> {
-        let hash = self.0.index.lock().promised.iter().find(|(_, made_in)| *made_in == round)?.0;
-        self.0.cache.get(hash)
+    /// Says that this node is making this version of a study. Until the guard is dropped, none of its files is fetched.
+    pub async fn making(&self, study: Digest, version: u64) -> TurnGuard {
+        self.turn(Digest::of_value("wardround version in the making", &(study, version)), Work::Make).await
     }
 
     /// Whether a file of this length would leave the disk room for the logs. It would otherwise stop the node.
@@ -171,25 +172,7 @@ impl Files {
     /// Returns once the file is durable. It stays until its round is over, and then if the log names it.
     pub async fn keep(&self, label: FileLabel, content: Content) -> io::Result<()> {
         self.promise(label);
-        match &content {
-            Content::InMemory(_, bytes) => self.0.cache.insert(label.study, label.hash, bytes.clone()),
-            Content::OnDisk(..) if self.has(label.hash) => return Ok(()),
-            Content::OnDisk(..) => {}
-        }
-        self.write(content).await
-    }
-
-    /// Takes a file into memory alone. Whoever wants it meanwhile waits for it, and does not fetch it too.
-    pub async fn expect(
-        &self,
-        study: Digest,
-        hash: Digest,
-        arrival: impl Future<Output = io::Result<Vec<u8>>>,
-    ) -> io::Result<()> {
-        let _turn = self.turn(hash, Work::Fetch).await;
-        let bytes = arrival.await?;
-        self.0.cache.insert(study, hash, blocking(move || checked(hash, bytes)).await?);
-        Ok(())
+        if self.has(label.hash) { Ok(()) } else { self.write(content).await }
     }
 
     /// All files but `wanted` and those of rounds that have not ended.
@@ -225,7 +208,13 @@ impl Files {
         self.remove(hash).await
     }
 
-    fn has(&self, hash: Digest) -> bool {
+    async fn until_made(&self, hash: Digest) {
+        if let Some(Newest { study, version }) = (self.0.find_newest)(hash) {
+            drop(self.making(study, version.number).await);
+        }
+    }
+
+    pub fn has(&self, hash: Digest) -> bool {
         self.0.index.lock().on_disk.contains(&hash)
     }
 

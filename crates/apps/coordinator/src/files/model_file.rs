@@ -2,21 +2,23 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use wardround_chunks::{Chunking, Error};
 use wardround_identity::Digest;
-use wardround_model::{Header, Layout, Model, ModelError, ReadRange};
+use wardround_model::{Header, ModelError, ReadRange};
 use wardround_net::blocking;
-use wardround_protocol::Version;
 
-use super::{Files, MOST_SERVED_FROM_MEMORY};
+use super::Files;
 
-/// Every call blocks.
+/// Every call blocks. Clones are cheap, and can read side by side.
+#[derive(Clone)]
 pub struct ModelFile {
     chunking: Chunking,
-    read_chunk: Box<dyn Fn(usize) -> Result<Vec<u8>, Error> + Send>,
+    read_chunk: Arc<dyn Fn(usize) -> Result<Vec<u8>, Error> + Send + Sync>,
     /// The chunk that was read last, which may hold many small tensors.
-    last: Option<(usize, Vec<u8>)>,
+    last: Option<(usize, Bytes)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -28,34 +30,49 @@ pub enum Unusable {
 }
 
 impl Files {
-    /// The layout of a study's newest version. A long model is not loaded for that.
-    pub async fn layout(&self, study: Digest, newest: Version) -> io::Result<Layout> {
-        if newest.bytes <= MOST_SERVED_FROM_MEMORY {
-            let model = Model::parse(self.load(study, newest.hash).await?).map_err(io::Error::other)?;
-            return Ok(model.layout().clone());
+    /// A file on this node's disk, where it is put first if it is missing. If a chunk turns out to be damaged, the next call
+    /// restores it.
+    pub async fn reader(&self, hash: Digest) -> io::Result<ModelFile> {
+        let (object, files) = (self.open_or_restore(hash).await?, self.clone());
+        Ok(ModelFile::new(object.chunking(), move |chunk| {
+            let read = object.chunk(chunk).map_err(io::Error::from);
+            read.inspect_err(|error| files.strike(hash, error)).map_err(Error::Source)
+        }))
+    }
+
+    /// Like [`Self::reader`], with the model's header.
+    pub async fn model(&self, hash: Digest) -> io::Result<(ModelFile, Header)> {
+        let open = async || {
+            let mut file = self.reader(hash).await?;
+            io::Result::Ok(blocking(move || file.header().map(|header| (file, header))).await)
+        };
+        match open().await? {
+            Err(Unusable::Unreadable(_)) => open().await?.map_err(io::Error::other),
+            opened => opened.map_err(io::Error::other),
         }
-        let mut file = self.model_file(newest.hash).await?;
-        blocking(move || Ok(file.header().map_err(io::Error::other)?.layout().clone())).await
     }
 
     /// A model on this node's disk. It is checked first, and restored if it is missing or damaged.
     pub async fn model_file(&self, hash: Digest) -> io::Result<ModelFile> {
         self.is_sound(hash).await;
-        let object = self.open_or_restore(hash).await?;
-        Ok(ModelFile::new(object.chunking(), move |chunk| object.chunk(chunk)))
+        self.reader(hash).await
     }
 }
 
 impl ModelFile {
+    pub fn len(&self) -> usize {
+        self.chunking.object_bytes() as usize
+    }
+
     pub fn header(&mut self) -> Result<Header, Unusable> {
-        Header::read(self, self.chunking.object_bytes() as usize)
+        Header::read(self, self.len())
     }
 
     pub(super) fn new(
         chunking: Chunking,
-        read: impl Fn(usize) -> Result<Vec<u8>, Error> + Send + 'static,
+        read: impl Fn(usize) -> Result<Vec<u8>, Error> + Send + Sync + 'static,
     ) -> Self {
-        Self { chunking, read_chunk: Box::new(read), last: None }
+        Self { chunking, read_chunk: Arc::new(read), last: None }
     }
 }
 
@@ -68,7 +85,7 @@ impl ReadRange for ModelFile {
             let (at, size) = (range.start + bytes.len(), self.chunking.chunk_bytes() as usize);
             let chunk = match self.last.take() {
                 Some((number, chunk)) if number == at / size => chunk,
-                _ => (self.read_chunk)(at / size)?,
+                _ => (self.read_chunk)(at / size)?.into(),
             };
             bytes.extend_from_slice(&chunk[at % size..size.min(at % size + range.end - at)]);
             self.last = Some((at / size, chunk));

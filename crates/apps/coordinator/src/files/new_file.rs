@@ -1,27 +1,34 @@
 //! A file that is made on this node a chunk at a time, and whose hash may be known only at its end.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use wardround_chunks::{ChunkStore, Chunking, Draft};
+use wardround_chunks::{ChunkStore, Chunking, Draft, Error};
 use wardround_identity::Digest;
 use wardround_net::blocking;
 
 use super::{Content, Files, ModelFile, mismatch};
-use crate::chunk_transfer::{self, CHUNKS_IN_FLIGHT, Pieces, Reader};
+use crate::chunk_transfer::{self, CHUNKS_IN_FLIGHT, ChunkSet, Pieces, Reader};
 use crate::peers::FileLabel;
 
-/// It stores only the chunks in which it differs from the newest file of its length. If it is dropped, it is soon erased.
+/// If it is dropped, it is soon erased.
 pub struct NewFile {
     files: Files,
     /// It is taken when the file is finished.
     draft: Option<Arc<Draft>>,
 }
 
+/// Gives any range of a new file's bytes. It may block.
+pub type Fill = Arc<dyn Fn(Range<usize>) -> io::Result<Vec<u8>> + Send + Sync>;
+
 const PREFIX: &str = "new-";
+/// How many chunks one thread makes and writes at a time, and how many threads do that for one file.
+const CHUNKS_PER_FILL: usize = 8;
+const FILLS_AT_ONCE: usize = 8;
 
 /// A number that no draft of a new file has in this store.
 pub(super) fn next_number(store: &ChunkStore) -> u64 {
@@ -31,17 +38,31 @@ pub(super) fn next_number(store: &ChunkStore) -> u64 {
 }
 
 impl Files {
-    pub async fn create(&self, len: u64) -> io::Result<NewFile> {
+    /// `like` picks a stored file. The new one stores only the chunks in which it differs from that.
+    pub(super) async fn create(
+        &self,
+        len: u64,
+        like: impl FnOnce(&ChunkStore, Chunking) -> Option<Digest> + Send + 'static,
+    ) -> io::Result<NewFile> {
         let chunking = chunk_transfer::chunking(len)?;
         let name = format!("{PREFIX}{}", self.0.new_files.fetch_add(1, Relaxed));
-        let draft =
-            self.change(move |store| store.draft(&name, chunking, store.newest_like(chunking))).await?;
+        let draft = self.change(move |store| store.draft(&name, chunking, like(store, chunking))).await?;
         Ok(NewFile { files: self.clone(), draft: Some(draft.into()) })
     }
 
-    /// Like [`Self::create`], with all the bytes from a stream. It fails unless they have this hash.
+    /// A new file with these bytes, which shares the chunks that the stored file `like` has too.
+    pub async fn create_with(&self, len: usize, like: Option<Digest>, fill: Fill) -> io::Result<NewFile> {
+        let file = self.create(len as u64, move |_, _| like).await?;
+        let firsts = (0..file.chunking().chunks()).step_by(CHUNKS_PER_FILL);
+        let filling = stream::iter(firsts).map(|first| file.fill(first, fill.clone()));
+        filling.buffer_unordered(FILLS_AT_ONCE).boxed().try_collect::<()>().await?;
+        Ok(file)
+    }
+
+    /// A new file with all the bytes from a stream, which shares chunks with the newest file of its length.
+    /// It fails unless they have this hash.
     pub async fn create_from(&self, hash: Digest, len: u64, pieces: Pieces) -> io::Result<NewFile> {
-        let file = self.create(len).await?;
+        let file = self.create(len, ChunkStore::newest_like).await?;
         let chunking = file.chunking();
         let chunks = stream::try_unfold((Reader::new(pieces), 0), move |(mut rest, chunk)| async move {
             if chunk < chunking.chunks() {
@@ -67,6 +88,26 @@ impl NewFile {
     pub async fn put(&self, chunk: usize, bytes: Bytes) -> io::Result<()> {
         let draft = self.draft();
         self.files.change(move |_| draft.put(chunk, &bytes)).await
+    }
+
+    pub(super) fn missing(&self) -> ChunkSet {
+        self.draft().missing().into_iter().collect()
+    }
+
+    /// The whole file, without making it durable. It is erased some time after the last clone has been dropped.
+    pub(super) fn unfinished(self) -> io::Result<Content> {
+        Ok(Content::Unfinished(self.draft().manifest()?.into(), self.draft()))
+    }
+
+    async fn fill(&self, first: usize, fill: Fill) -> io::Result<()> {
+        let (draft, chunking) = (self.draft(), self.chunking());
+        let write = move |_: &ChunkStore| {
+            let range = chunking.range_of(first).start..chunking.range_of(first + CHUNKS_PER_FILL).start;
+            let bytes = fill(range).map_err(Error::Source)?;
+            let mut chunks = (first..).zip(bytes.chunks(chunking.chunk_bytes() as usize));
+            chunks.try_for_each(|(chunk, bytes)| draft.put(chunk, bytes))
+        };
+        self.files.change(write).await
     }
 
     /// It fails while a chunk is missing.

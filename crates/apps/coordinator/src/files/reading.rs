@@ -1,19 +1,17 @@
-//! Reading a file, whole or a chunk at a time. Every chunk from the disk is checked, and a damaged file is struck off, so
+//! Reading a file, a chunk at a time. Every chunk from the disk is checked, and a damaged file is struck off, so
 //! that it is restored.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::Instant;
+use futures::{StreamExt, stream};
 use tracing::{info, warn};
-use wardround_chunks::{Error, Manifest, Object};
+use wardround_chunks::{Draft, Error, Manifest, Object};
 use wardround_identity::Digest;
 use wardround_net::blocking;
 
-use super::{Files, Work, is_shortage};
+use super::{Files, is_shortage};
 use crate::chunk_transfer::{self, CHUNKS_IN_FLIGHT, Pieces, Source};
 
 /// The bytes of one file, wherever this node has them.
@@ -22,11 +20,9 @@ pub enum Content {
     InMemory(Arc<Manifest>, Bytes),
     /// It can still be read after the file's removal.
     OnDisk(Files, Arc<Object>),
+    /// It is whole, but not durable.
+    Unfinished(Arc<Manifest>, Arc<Draft>),
 }
-
-/// A longer model is not put in memory just to be served.
-pub const MOST_SERVED_FROM_MEMORY: u64 = 128 << 20;
-const PIECE_BYTES: usize = 256 << 10;
 
 impl Content {
     pub async fn of(bytes: Bytes) -> io::Result<Self> {
@@ -49,7 +45,7 @@ impl Content {
 impl Source for Content {
     fn manifest(&self) -> &Manifest {
         match self {
-            Self::InMemory(manifest, _) => manifest,
+            Self::InMemory(manifest, _) | Self::Unfinished(manifest, _) => manifest,
             Self::OnDisk(_, object) => object.manifest(),
         }
     }
@@ -57,6 +53,7 @@ impl Source for Content {
     async fn chunk(self, chunk: usize) -> io::Result<Bytes> {
         match self {
             Self::InMemory(manifest, bytes) => Ok(bytes.slice(manifest.chunking().range_of(chunk))),
+            Self::Unfinished(_, draft) => Ok(blocking(move || draft.chunk(chunk)).await?.into()),
             Self::OnDisk(files, object) => {
                 let hash = object.hash();
                 let read = blocking(move || object.chunk(chunk)).await.map_err(io::Error::from);
@@ -67,25 +64,6 @@ impl Source for Content {
 }
 
 impl Files {
-    /// Loads a whole file from memory, from disk, or else from a peer.
-    ///
-    /// Callers that waited for a fetch share its failure. With a silent peer each fetch takes seconds to fail, and
-    /// hundreds of sites would otherwise wait for one each, in a row.
-    pub async fn load(&self, study: Digest, hash: Digest) -> io::Result<Bytes> {
-        if let Some(bytes) = self.0.cache.get(hash) {
-            return Ok(bytes);
-        }
-        let asked_at = Instant::now();
-        let mut failed_at = self.turn(hash, Work::Fetch).await;
-        let bytes = match self.load_local(hash).await {
-            Some(bytes) => bytes,
-            None if *failed_at > Some(asked_at) => return Err(io::Error::other("no peer has sent the file")),
-            None => self.fetch_into_memory(hash).await.inspect_err(|_| *failed_at = Some(Instant::now()))?,
-        };
-        self.0.cache.insert(study, hash, bytes.clone());
-        Ok(bytes)
-    }
-
     /// A file's bytes from `offset` on. A file that is missing or damaged is restored on the way.
     ///
     /// The first piece is read at once, so that a caller hears of most trouble before it begins to answer.
@@ -102,16 +80,6 @@ impl Files {
         Ok(stream::iter([Ok(first)]).chain(rest).boxed())
     }
 
-    /// A range of a file that has just been loaded, and is never stored. It breaks off if the file leaves the cache.
-    pub fn stream_from_memory(&self, hash: Digest, range: Range<u64>) -> Pieces {
-        let (files, end) = (self.clone(), range.end as usize);
-        let piece = move |start: u64| {
-            let bytes = files.0.cache.peek(hash).ok_or(io::ErrorKind::NotFound)?;
-            Ok(bytes.slice(start as usize..end.min(start as usize + PIECE_BYTES)))
-        };
-        stream::iter(range.step_by(PIECE_BYTES).map(piece)).boxed()
-    }
-
     /// The file on this node's disk, where it is put first if it is missing or known to be damaged.
     pub async fn content(&self, hash: Digest) -> io::Result<Content> {
         Ok(Content::OnDisk(self.clone(), self.open_or_restore(hash).await?))
@@ -126,11 +94,8 @@ impl Files {
     /// What this node can give a peer. That includes the good chunks of a damaged file, since the other copies may be
     /// damaged elsewhere.
     pub async fn content_for_peer(&self, hash: Digest) -> Option<Content> {
-        let in_memory = self.0.cache.peek(hash);
-        // The disk has the manifest ready, which a long file in memory would have to be hashed for.
-        let is_long = |bytes: &Bytes| bytes.len() as u64 > MOST_SERVED_FROM_MEMORY;
-        if let Some(bytes) = in_memory.filter(|bytes| !is_long(bytes) || !self.has(hash)) {
-            return Content::of(bytes).await.ok();
+        if let Some(step) = self.step(hash) {
+            return Some(step);
         }
         let object = match self.object(hash).await {
             Some(object) => object,
@@ -152,27 +117,28 @@ impl Files {
             .is_some()
     }
 
-    /// Some bytes from `offset` on, or none at the end. The cache is asked each time, so that a slow reader keeps no file
-    /// in memory or open.
+    /// Some bytes from `offset` on, or none at the end. The file is looked for each time, so that a slow reader keeps none open.
     async fn piece(&self, hash: Digest, offset: u64) -> io::Result<Bytes> {
-        if let Some(bytes) = self.0.cache.peek(hash) {
-            let start = bytes.len().min(offset as usize);
-            return Ok(bytes.slice(start..bytes.len().min(start + PIECE_BYTES)));
+        match self.piece_of(self.content(hash).await?, offset).await {
+            Err(_) => self.piece_of(self.content(hash).await?, offset).await,
+            read => read,
         }
-        let mut may_try_again = true;
-        loop {
-            let opened = self.open_or_restore(hash).await?;
-            if offset >= opened.chunking().object_bytes() {
-                return Ok(Bytes::new());
-            }
-            let chunk = (offset / opened.chunking().chunk_bytes()) as usize;
-            let Range { start, .. } = opened.chunking().bytes_of(chunk);
-            match Content::OnDisk(self.clone(), opened).chunk(chunk).await {
-                Ok(bytes) => return Ok(bytes.slice((offset - start) as usize..)),
-                Err(error) if !may_try_again => return Err(error),
-                Err(_) => may_try_again = false,
-            }
+    }
+
+    pub(super) async fn piece_of(&self, content: Content, offset: u64) -> io::Result<Bytes> {
+        if offset >= content.len() {
+            return Ok(Bytes::new());
         }
+        let size = content.manifest().chunking().chunk_bytes();
+        let key = (content.manifest().hash(), (offset / size) as usize);
+        let cached = self.0.cache.lock().get(key);
+        let chunk = match cached {
+            Some(chunk) => chunk,
+            None => {
+                content.chunk(key.1).await.inspect(|chunk| self.0.cache.lock().insert(key, chunk.clone()))?
+            }
+        };
+        Ok(chunk.slice((offset % size) as usize..))
     }
 
     pub(super) async fn open_or_restore(&self, hash: Digest) -> io::Result<Arc<Object>> {
@@ -181,23 +147,6 @@ impl Files {
         }
         self.restore(hash).await?;
         self.object(hash).await.ok_or_else(|| io::Error::other("the file cannot be read just now"))
-    }
-
-    async fn load_local(&self, hash: Digest) -> Option<Bytes> {
-        match self.0.cache.get(hash) {
-            Some(bytes) => Some(bytes),
-            None => self.read(hash).await,
-        }
-    }
-
-    pub(super) async fn read(&self, hash: Digest) -> Option<Bytes> {
-        let content = Content::OnDisk(self.clone(), self.object(hash).await?);
-        let whole = Vec::with_capacity(content.len() as usize);
-        let append = async |mut whole: Vec<u8>, piece: Bytes| {
-            whole.extend_from_slice(&piece);
-            Ok(whole)
-        };
-        content.pieces().try_fold(whole, append).await.ok().map(Bytes::from)
     }
 
     /// Opens a file that is not known to be damaged.

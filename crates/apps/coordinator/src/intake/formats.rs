@@ -53,7 +53,7 @@ impl Formats {
         if let Some(layout) = self.layouts.lock().get(&study) {
             return Ok(layout.clone());
         }
-        let layout = self.files.layout(study, newest).await?;
+        let layout = self.files.model(newest.hash).await?.1.layout().clone();
         self.layouts.lock().insert(study, layout.clone());
         Ok(layout)
     }

@@ -3,6 +3,7 @@
 //! None of it is state that a successor would miss. All that matters is in the log or in other nodes' batches.
 
 pub mod finish;
+mod majority;
 pub mod unmask;
 pub mod validate;
 pub mod watch;

@@ -4,40 +4,40 @@
 //! the rows of values. All of them add up their rows while the holders answer.
 //!
 //! A row that does not open its commitments may be a site's fault, a wrap, or a bit that flipped in the node that checked
-//! it. So such a finding goes to the log only when a second attempt, on another replica, has made it too. That attempt
-//! keeps the ranges that passed, so one faulty machine among the replicas cannot spoil every attempt.
+//! it. So such a finding goes to the log only when a second attempt, on another replica, has found the very same words.
+//! That attempt keeps the ranges that passed, so one faulty machine among the replicas cannot spoil every attempt.
 
+use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::{io, mem};
 
-use bytes::Bytes;
 use tokio::time::sleep;
-use tracing::{error, info};
-use wardround_ledger::{Command, Decision, Failure, Reviewed, Study, Sum, Unmasked};
-use wardround_model::Model;
+use tracing::info;
+use wardround_ledger::{Approved, Command, Decision, Failure, Reviewed, Study, Sum};
+use wardround_model::{Figures, Recipe};
 use wardround_net::blocking;
-use wardround_planted::{Bug, is_planted};
-use wardround_proofs::{CheckedRows, Row, Rows, Stopped, SumError};
+use wardround_proofs::{SumError, Total};
 use wardround_protocol::{RoundId, UploadFormat};
 use wardround_secagg::Pass;
 
-use crate::files::Files;
 use crate::log::Log;
+use crate::peers::{Order, RangeOutcome, Slices};
 use crate::pieces::place_of;
-use crate::unmask::{Done, Gathered, RangeOutcome, RangeUnmasker, SealedSum, Shares};
+use crate::unmask::{Base, Done, Gathered, Parts, SealedSum, Setback, Shares};
 
-/// Turns a sealed round's sum into the next model.
+/// Has a sealed round's sum opened, and judges it.
 pub struct Unmasker {
     pub log: Arc<Log>,
-    pub files: Files,
-    pub range_unmasker: RangeUnmasker,
+    pub parts: Arc<Parts>,
 }
 
-/// What a round's next version is made from, besides its sum.
-struct Base {
-    model: Model,
-    optimizer_state: Option<Bytes>,
+/// A sum that may be saved, and the order by which the replicas make its version.
+pub struct Opened {
+    pub approved: Approved,
+    pub order: Order,
+    /// About the most bytes that its slices have.
+    pub slice_bytes: u64,
 }
 
 /// How far the attempts at one sum have got.
@@ -57,63 +57,53 @@ struct LastRows {
 impl Unmasker {
     /// The inner error is the decision that ends the round without a version. It waits for as long as shares or batches
     /// are missing, so drop it when the round is over.
-    pub async fn run(&self, term: u64, round: RoundId) -> io::Result<Result<Unmasked, Decision>> {
-        let base = Arc::new(self.load_base(round).await?);
-        let mut sum = self.range_unmasker.sum_of(round).await?;
+    pub async fn run(&self, term: u64, round: RoundId) -> io::Result<Result<Opened, Decision>> {
+        let node = &self.parts.node;
+        let mut sum = node.sum_of(round).await?;
         let (mut attempts, mut findings) =
             (Attempts { made: 0, ranges: sum.ranges(), done: Vec::new() }, Vec::new());
         loop {
-            match self.open(term, round, &sum, &mut attempts, base.clone()).await {
-                Ok(unmasked) if findings.is_empty() => return Ok(Ok(unmasked)),
-                Ok(unmasked) => {
-                    self.note_own_fault(round, "a sum that failed its check has passed it on other replicas");
-                    return Ok(Ok(unmasked));
+            let failure = match self.open(term, round, &sum, &mut attempts).await {
+                Ok(opened) if findings.is_empty() => return Ok(Ok(opened)),
+                Ok(opened) => {
+                    node.note_own_fault(round, "a sum that failed its check has passed it on other replicas");
+                    return Ok(Ok(opened));
                 }
-                Err(Failure::End(decision)) => return Ok(Err(decision)),
-                Err(Failure::Suspect(decision)) if findings.contains(&decision) => return Ok(Err(decision)),
-                Err(Failure::Suspect(decision)) => {
+                Err(Setback::Sum(failure)) => failure,
+                Err(trouble) => return Err(io::Error::other(trouble)),
+            };
+            let bad_rows = Vec::from_iter(attempts.done.iter().filter_map(|it| match it.outcome {
+                RangeOutcome::BadRow { words, .. } => Some(words),
+                _ => None,
+            }));
+            match failure {
+                Failure::End(decision) => return Ok(Err(decision)),
+                Failure::Suspect(decision)
+                    if findings.iter().any(|(it, rows)| (it, rows) == (&decision, &bad_rows)) =>
+                {
+                    return Ok(Err(decision));
+                }
+                Failure::Suspect(decision) => {
                     info!(
                         "the sum of round {} does not open its commitments, so it is made again",
                         round.number
                     );
-                    findings.push(decision);
+                    findings.push((decision, bad_rows));
                 }
-                Err(Failure::Node(fault)) => self.note_own_fault(round, &fault),
+                Failure::Node(fault) => node.note_own_fault(round, &fault),
             }
             if attempts.made > 0 {
                 sleep(self.log.timing.suspicion()).await;
             }
             attempts.made += 1;
-            let (format, done) = (sum.format.clone(), mem::take(&mut attempts.done));
-            attempts.done = blocking(move || worth_keeping(&format, done)).await;
+            attempts.done.retain(|it| matches!(it.outcome, RangeOutcome::Checked(_)));
+            // If every part has passed, the fault is not known, and none is kept.
+            if attempts.done.len() == attempts.ranges.len() {
+                attempts.done.clear();
+            }
             // The fault may be in the masks that were rebuilt, so nothing else is kept.
-            sum = self.range_unmasker.sum_of(round).await?;
+            sum = node.sum_of(round).await?;
         }
-    }
-
-    fn note_own_fault(&self, round: RoundId, fault: &str) {
-        self.range_unmasker.intake.effort.own_faults.inc();
-        error!("a node has miscomputed the sum of round {}; check the nodes' memory: {fault}", round.number);
-    }
-
-    async fn load_base(&self, round: RoundId) -> io::Result<Base> {
-        let over = || io::Error::other("the round is over");
-        let files = self
-            .log
-            .ledger()
-            .studies()
-            .get(round.study)
-            .map(|study| (study.newest().hash, study.optimizer_state));
-        let (mut model, state) = files.ok_or_else(over)?;
-        if is_planted(Bug::StaleBase) {
-            model = self.log.ledger().studies().get(round.study).ok_or_else(over)?.charter.body.first_model;
-        }
-        let model = Model::parse(self.files.load(round.study, model).await?).map_err(io::Error::other)?;
-        let optimizer_state = match state {
-            Some(hash) => Some(self.files.load(round.study, hash).await?),
-            None => None,
-        };
-        Ok(Base { model, optimizer_state })
     }
 
     async fn open(
@@ -122,23 +112,40 @@ impl Unmasker {
         round: RoundId,
         sum: &SealedSum,
         attempts: &mut Attempts,
-        base: Arc<Base>,
-    ) -> Result<Unmasked, Failure> {
-        let values = sum.share_out(&attempts.ranges, &attempts.done, attempts.made);
-        let (last, values) = tokio::try_join!(self.open_last_rows(term, round, sum), values)?;
+    ) -> Result<Opened, Setback> {
+        // No sum is opened unless its base is at hand.
+        let base = self.parts.node.base_of(round).await?;
+        let values = sum.share_out(&self.parts, &attempts.ranges, &attempts.done, attempts.made);
+        let last = async { Ok(self.open_last_rows(term, round, sum, attempts.made).await?) };
+        let (last, values) = tokio::try_join!(last, values)?;
         attempts.done.clone_from(&values);
-        let format = sum.format.clone();
-        blocking(move || finish(&format, last, values, &base)).await
+        let (format, leader) = (sum.format.clone(), self.log.boot_id.node);
+        blocking(move || {
+            let optimizer = last.shares.unmasking.settings.optimizer;
+            let (approved, recipe) = judge(&format, last, &values, &base)?;
+            let slices = Slices::At(values.into_iter().map(|it| (it.part, it.node)).collect());
+            let (nonce, recipe, layout) = (rand::random(), recipe.into(), base.step.header().layout());
+            let order = Order { round, leader, nonce, base: base.version, optimizer, recipe, slices };
+            let weights: usize = layout.tensors().iter().map(|tensor| tensor.byte_len()).sum();
+            Ok(Opened { approved, order, slice_bytes: (weights + optimizer.state_len(layout)) as u64 })
+        })
+        .await
     }
 
     /// Reviews the size reports, and has the log begin the second pass.
-    async fn open_last_rows(&self, term: u64, round: RoundId, sum: &SealedSum) -> Result<LastRows, Failure> {
+    async fn open_last_rows(
+        &self,
+        term: u64,
+        round: RoundId,
+        sum: &SealedSum,
+        attempt: usize,
+    ) -> Result<LastRows, Failure> {
         let format = sum.format.clone();
         let rows = format.layout().value_rows().end..format.rows().end;
-        let (last, first_pass) =
-            tokio::try_join!(sum.gather(rows, 0), async { Ok(sum.shares(Pass::Reports).await?) })?;
-        let last = sum.take_off(&first_pass, last).await;
-        let (last, reviewed) = blocking(move || {
+        let (mut last, first_pass) =
+            tokio::try_join!(sum.gather(rows, attempt), async { Ok(sum.shares(Pass::Reports).await?) })?;
+        last.words = sum.take_off(&first_pass, last.rows.clone(), last.words).await;
+        let (mut last, reviewed) = blocking(move || {
             let words = format.integers(last.rows.clone(), &last.words);
             let reviewed = first_pass.unmasking.review(&format, &last.total, words, &mut rand::rng());
             reviewed.map(|reviewed| (last, reviewed))
@@ -151,57 +158,53 @@ impl Unmasker {
             self.log.insist(Command::Decide { term, study, round: round.number, decision }).await;
         }
         let shares = sum.shares(Pass::Updates).await?;
-        Ok(LastRows { sum: sum.take_off(&shares, last).await, reviewed, shares })
+        last.words = sum.take_off(&shares, last.rows.clone(), last.words).await;
+        Ok(LastRows { sum: last, reviewed, shares })
     }
 }
 
-/// The ranges of a failed attempt that passed their check, and have not changed since. If that is all of them, the fault
-/// is not known, and none is kept.
-fn worth_keeping(format: &UploadFormat, mut done: Vec<Done>) -> Vec<Done> {
-    let all = done.len();
-    done.retain(|(rows, outcome)| {
-        let RangeOutcome::Checked { record, words } = outcome else { return false };
-        let checked = CheckedRows::checked_elsewhere(record.clone(), format.integers(rows.clone(), words));
-        rows.clone()
-            .map(|row| format.layout().row(row))
-            .all(|row| checked.read(&row, &mut vec![0; row.len]).is_ok())
-    });
-    if done.len() < all { done } else { Vec::new() }
-}
-
-/// Makes the next version, if every range has opened its commitments.
-fn finish(
+/// Judges the sum, if every part has opened its commitments.
+fn judge(
     format: &UploadFormat,
     LastRows { sum: last, reviewed, shares }: LastRows,
-    values: Vec<Done>,
+    parts: &[Done],
     base: &Base,
-) -> Result<Unmasked, Failure> {
-    let (mut ranges, mut errors) = (Vec::new(), Vec::new());
-    for (rows, outcome) in &values {
-        match outcome {
-            RangeOutcome::Checked { record, words } => {
-                ranges.push(CheckedRows::checked_elsewhere(
-                    record.clone(),
-                    format.integers(rows.clone(), words),
-                ));
+) -> Result<(Approved, Recipe), Setback> {
+    let (mut ranges, mut errors) = (Vec::from_iter(reviewed.range()), Vec::new());
+    let (mut figures, mut repaired) = (Figures::default(), BTreeSet::<usize>::new());
+    for part in parts {
+        match &part.outcome {
+            RangeOutcome::Checked(measured) => {
+                ranges.extend(&measured.checked);
+                repaired.extend(&measured.repaired_rows);
+                figures.extend(&measured.figures);
             }
-            &RangeOutcome::Spoiled { row } => errors.push(SumError::Spoiled { row }),
-            &RangeOutcome::MayHaveWrapped { row } => errors.push(SumError::MayHaveWrapped { row }),
+            &RangeOutcome::BadRow { row, may_have_wrapped: false, .. } => {
+                errors.push(SumError::Spoiled { row })
+            }
+            &RangeOutcome::BadRow { row, .. } => errors.push(SumError::MayHaveWrapped { row }),
+            RangeOutcome::Miscomputed(fault) => {
+                return Err(Failure::Node(format!("on node {}, {fault}", part.node)).into());
+            }
         }
     }
+    // The limit is on the whole sum, so that the verdict does not depend on the number of parts.
+    errors.extend(
+        repaired.into_iter().nth(Total::MOST_REPAIRED_ROWS).map(|row| SumError::MayHaveWrapped { row }),
+    );
     // A cheat must not escape blame by also wrapping a row of an earlier range.
     if let Some(error) =
         errors.into_iter().min_by_key(|error| matches!(error, SumError::MayHaveWrapped { .. }))
     {
-        return Err(shares.unmasking.failure(format, &reviewed, error));
+        return Err(shares.unmasking.failure(format, &reviewed, error).into());
     }
-    let checked = last.total.checked_sum(ranges.iter().map(CheckedRows::range).chain(reviewed.range()));
+    let checked = last.total.checked_sum(ranges);
     let checked = checked.ok_or_else(|| Failure::Node("the replicas have checked other sums".into()))?;
-    let rows = |row: &Row, integers: &mut [i64]| {
-        ranges.iter().find(|it| it.range().rows().contains(&row.index)).ok_or(Stopped)?.read(row, integers)
-    };
     let [marks, metrics] = [format.marks_row(), format.metrics_row()]
         .map(|row| format.words(row, &last.words[place_of(format, last.rows.start, row..row + 1)]));
-    let sum = Sum { checked, rows: &rows, marks: &marks, metrics: &metrics };
-    shares.unmasking.finish(format, &reviewed, sum, &base.model, base.optimizer_state.as_deref())
+    let sum = Sum { checked, figures: &figures, marks: &marks, metrics: &metrics };
+    let approved = base.with_weights(|weights| shares.unmasking.judge(format, &reviewed, sum, weights))??;
+    let errors = shares.unmasking.settings.compact_steps.then_some(&approved.download_errors[..]);
+    let recipe = base.step.recipe(&approved.rounding, errors, &mut base.parent().model)?;
+    Ok((approved, recipe))
 }

@@ -30,7 +30,8 @@ pub mod route {
     pub const BATCH: &str = "/peer/batch";
     pub const STANDBY: &str = "/peer/standby";
     pub const UNMASK_RANGE: &str = "/peer/unmask_range";
-    pub const RELAY: &str = "/peer/relay";
+    pub const SLICES: &str = "/peer/slices";
+    pub const MAKE_VERSION: &str = "/peer/make_version";
     pub const ARCHIVED: &str = "/peer/archived";
     pub const AUDIT: &str = "/peer/audit";
 }
@@ -160,21 +161,4 @@ impl Report {
         self.sites.iter_mut().for_each(|(_, sites)| sites.retain(|&(site, _)| (site as usize) < enrolled));
         self.rounds.iter_mut().for_each(|(_, notes)| notes.keep_only_the_work_of(enrolled));
     }
-}
-
-/// Announces a model that is being passed down a chain of nodes.
-#[derive(Serialize, Deserialize)]
-pub struct Relay {
-    pub study: Digest,
-    pub hash: Digest,
-    pub bytes: usize,
-    /// The ids of the nodes after the receiver, with commas between.
-    pub onward: String,
-}
-
-/// Rows of a sealed round's sum, for one replica to add up, unmask and check. Its own ledger tells it the rest.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Part {
-    pub round: RoundId,
-    pub rows: Range<usize>,
 }

@@ -1,31 +1,44 @@
-//! Adds the sealed batches, removes their masks and checks the sum against the commitments, each replica a range of rows.
+//! The replicas' work from the sealed batches to the next version. The leader sees only its figures and hashes.
 //!
-//! Batches stay where they are, and each node fetches only its range of their words. So however many nodes there are, none
-//! moves much more than one batch's bytes. `journal/scale-out.md` compares this with a leader that works alone.
+//! 1. Each replica takes a [part](part) of the sum. It adds the batches, removes the masks, checks the rows against their
+//!    commitments and measures them. The rows stay there, in a [scratch space](scratch).
+//! 2. The leader judges the figures, and sends every replica the recipe for the step.
+//! 3. Each replica [collects](collect) the step of every part, and [makes](make) the version from its own copy of the base.
+//!
+//! `journal/stepping-in-ranges.md` has the design.
 
+mod base;
+mod collect;
 mod gather;
+mod make;
+mod part;
+mod parts;
+mod scratch;
 mod share_out;
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
+use tracing::error;
 use wardround_ledger::{Counted, Decision, Failure, Study, Unmasking};
+use wardround_model::StepError;
 use wardround_net::blocking;
-use wardround_proofs::{CheckRecord, SumError};
-use wardround_protocol::{RoundId, UploadFormat};
+use wardround_protocol::{AbortReason, RoundId, UploadFormat};
 use wardround_secagg::{Opened, Pass};
 
+pub use self::base::Base;
 pub use self::gather::Gathered;
+pub use self::make::Maker;
+pub use self::parts::Parts;
+pub use self::scratch::ScratchRoom;
 pub use self::share_out::Done;
+use crate::files::Files;
 use crate::intake::Intake;
 use crate::log::LogView;
 use crate::peers::gossip::Gossip;
 use crate::pieces::for_each_piece;
-use crate::sum_tap::SumPlace;
 
 /// Unmasks ranges of sums, for the leader or at its request.
 #[derive(Clone)]
@@ -33,6 +46,8 @@ pub struct RangeUnmasker {
     pub log: Arc<LogView>,
     pub gossip: Arc<Gossip>,
     pub intake: Arc<Intake>,
+    pub files: Files,
+    pub room: ScratchRoom,
 }
 
 /// One node's work on the sum of a sealed round. It waits for as long as shares or batches are missing, so drop it when
@@ -52,12 +67,14 @@ pub struct Shares {
     pub masks: Opened,
 }
 
-/// What came of checking a range of rows.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum RangeOutcome {
-    Checked { record: CheckRecord, words: Bytes },
-    Spoiled { row: usize },
-    MayHaveWrapped { row: usize },
+/// Why some work on a sum gave no result.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Setback {
+    #[error("{0:?}")]
+    Sum(Failure),
+    /// A file could not be read or written, or a peer did not answer. The work may be tried again.
+    #[error("{0}")]
+    Trouble(String),
 }
 
 impl RangeUnmasker {
@@ -66,6 +83,11 @@ impl RangeUnmasker {
         let counted = Arc::new(self.until(round, |study| study.round()?.counted()).await);
         let format = self.intake.formats.of_round(round).await?;
         Ok(SealedSum { format, node: self.clone(), round, counted, passes: Default::default() })
+    }
+
+    pub fn note_own_fault(&self, round: RoundId, fault: &str) {
+        self.intake.effort.own_faults.inc();
+        error!("a node has miscomputed the sum of round {}; check the nodes' memory: {fault}", round.number);
     }
 
     /// Waits until `look` finds something in the study while this round is under way.
@@ -94,44 +116,45 @@ impl SealedSum {
         self.passes[pass as usize].get_or_init(rebuild).await.clone()
     }
 
-    /// Unmasks and checks rows of values. All but the last pass's masks and the check is done while the holders answer.
-    pub async fn unmask(&self, rows: Range<usize>) -> Result<RangeOutcome, Failure> {
-        if rows.start > rows.end || rows.end > self.format.layout().value_rows().end {
-            return Err(Failure::Node(format!("the sum has no rows {rows:?}")));
-        }
-        let first_pass = async { Ok(self.shares(Pass::Reports).await?) };
-        let (gathered, first) = tokio::try_join!(self.gather(rows, 0), first_pass)?;
-        let (gathered, second) = tokio::join!(self.take_off(&first, gathered), self.shares(Pass::Updates));
-        let second = second?;
-        let Gathered { rows, mut words, total } = self.take_off(&second, gathered).await;
-        let (format, tap) = (self.format.clone(), self.node.intake.tap.clone());
-        blocking(move || {
-            tap.show(SumPlace::Unmasked, &mut words);
-            let seeds = first.masks.clone().and(second.masks.clone()).seeds();
-            let checked = total.check(rows.clone(), format.integers(rows, &words), &seeds, &mut rand::rng());
-            match checked.map(|checked| checked.into_record()) {
-                Ok(record) => {
-                    tap.show(SumPlace::Range, &mut words);
-                    Ok(RangeOutcome::Checked { record, words: words.into() })
-                }
-                Err(SumError::Spoiled { row }) => Ok(RangeOutcome::Spoiled { row }),
-                Err(SumError::MayHaveWrapped { row }) => Ok(RangeOutcome::MayHaveWrapped { row }),
-                Err(other) => Err(Failure::Node(other.to_string())),
-            }
-        })
-        .await
-    }
-
-    /// Removes one pass's masks, on all cores.
-    pub async fn take_off(&self, shares: &Arc<Shares>, mut sum: Gathered) -> Gathered {
+    /// Removes one pass's masks from the words of these rows, on all cores.
+    pub async fn take_off(&self, shares: &Arc<Shares>, rows: Range<usize>, mut words: Vec<u8>) -> Vec<u8> {
         let (format, shares) = (self.format.clone(), shares.clone());
         blocking(move || {
             let masker = shares.masks.masker(format.layout());
-            for_each_piece(&format, sum.rows.clone(), &mut sum.words, |rows, _, piece| {
-                format.mask(&masker, rows, piece);
-            });
-            sum
+            for_each_piece(&format, rows, &mut words, |rows, _, piece| format.mask(&masker, rows, piece));
+            words
         })
         .await
+    }
+}
+
+impl From<Failure> for Setback {
+    fn from(failure: Failure) -> Self {
+        Self::Sum(failure)
+    }
+}
+
+impl From<Decision> for Setback {
+    fn from(decision: Decision) -> Self {
+        Self::Sum(decision.into())
+    }
+}
+
+impl From<io::Error> for Setback {
+    fn from(error: io::Error) -> Self {
+        Self::Trouble(error.to_string())
+    }
+}
+
+impl From<StepError> for Setback {
+    fn from(error: StepError) -> Self {
+        match error {
+            StepError::Unreadable => Self::Trouble(error.to_string()),
+            StepError::Stopped(_) => Failure::Node("a row has changed since its check".into()).into(),
+            StepError::Misfit => Failure::Node(error.to_string()).into(),
+            StepError::UpdateLength { .. } | StepError::StateLength { .. } | StepError::NotFinite { .. } => {
+                Decision::Abort(AbortReason::Garbage).into()
+            }
+        }
     }
 }

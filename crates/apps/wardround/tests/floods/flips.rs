@@ -34,7 +34,7 @@ async fn a_range_that_changes_before_its_check_is_made_again_by_another_replica(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_range_that_changes_after_its_check_is_not_decoded() {
-    // The second flip is in the range that another replica sends to the leader.
+    // The second flip is in the range that another replica then checks.
     let (ward, lost) = run_with_flips(3, SumPlace::Range, 2).await;
     assert_eq!((lost, ward.metric(MISCOMPUTED).await), (Vec::new(), 2));
 }
@@ -45,6 +45,15 @@ async fn a_node_that_miscomputes_every_range_costs_no_round_whichever_node_leads
         let flip = |id| (id == faulty).then(|| flipping(SumPlace::Unmasked, &Arc::new(usize::MAX.into())));
         let ward = Ward::open_here(3, PARAMETERS, "expected_training_s = 1", flip).await;
         assert_eq!(finish(&ward).await, []);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_step_that_changes_on_its_way_to_a_replica_is_outvoted_or_made_again() {
+    for flips in [1, 3] {
+        let (ward, lost) = run_with_flips(3, SumPlace::Step, flips).await;
+        assert_eq!(lost, []);
+        assert!(flips == 1 || ward.metric(MISCOMPUTED).await > 0);
     }
 }
 
@@ -75,7 +84,8 @@ fn flipping(place: SumPlace, left: &Arc<AtomicUsize>) -> OnSum {
         if at == place
             && let Ok(left) = left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1))
         {
-            words[7] ^= 1 << (left % 7);
+            // A piece of a step has 21 bytes before its first value.
+            words[if place == SumPlace::Step { 23 } else { 7 }] ^= 1 << (left % 7);
         }
     })
 }

@@ -1,15 +1,17 @@
 //! Turns the rows of a checked sum into the weighted mean and the named sums.
 
 use std::fmt;
+use std::ops::Range;
 
 use multiversion::multiversion;
-use wardround_plan::{LIFT, PieceSize};
+use wardround_plan::{LIFT, PieceSize, Weights};
 use wardround_proofs::{Row, Rows, Stopped};
 
 use super::Opening;
 use crate::encoding::Encoding;
 use crate::floats::{greater, lesser, peak, squares};
 use crate::grid::place_of_digit;
+use crate::mean::Mean;
 use crate::placement::Piece;
 
 /// A tensor or a named sum, by its index in the terms.
@@ -57,16 +59,57 @@ impl Opening<'_> {
     }
 
     fn decoder(&self) -> Decoder<'_> {
-        Decoder { encoding: self.encoding, sites: Some(self.counted.sites), share: self.share() }
+        self.encoding.decoder(self.counted)
     }
 }
 
 impl Encoding {
+    /// The number of the [mean's strips](Mean). Each row of first digits is one, and the zeros of the fixed tensors follow.
+    pub fn strips(&self) -> usize {
+        self.placement.first_digit_rows() + self.fixed_runs().count()
+    }
+
+    /// The rows of a sum that these strips are decoded from: those of their first digits, and those of their further digits.
+    pub fn rows_of(&self, strips: Range<usize>) -> [Range<usize>; 2] {
+        let end = self.placement.first_digit_rows();
+        let rows = strips.start.min(end)..strips.end.min(end);
+        [rows.clone(), self.placement.further_digit_rows(rows, &self.grids.arrays)]
+    }
+
+    /// The weighted mean in a checked `sum` of the `counted` sites.
+    pub fn mean<'a>(&'a self, counted: Weights, sum: &'a dyn Rows) -> impl Mean + use<'a> {
+        let (decoder, rows) = (self.decoder(counted), self.placement.first_digit_rows());
+        move |strip: usize, take: &mut dyn FnMut(usize, usize, &[f64])| {
+            let Some(fixed) = strip.checked_sub(rows) else {
+                return decoder.decode(sum, &self.layout().row(strip), &mut |array, first, values| {
+                    if let Array::Tensor(tensor) = array {
+                        take(tensor, first, values);
+                    }
+                });
+            };
+            let (tensor, elements) = self.fixed_runs().nth(fixed).ok_or(Stopped)?;
+            take(tensor, elements.start, &vec![0.0; elements.len()]);
+            Ok(Vec::new())
+        }
+    }
+
     /// The update that one site's unmasked integers stand for, honest or not. This is for checking a simulation, since nobody
     /// else ever has such integers.
     pub fn site_update(&self, integers: &dyn Rows, weight: u32) -> Result<Decoded, Stopped> {
         Decoder { encoding: self, sites: None, share: self.cohort.share(weight.max(1).into()) }
             .decode_all(integers)
+    }
+
+    fn decoder(&self, counted: Weights) -> Decoder<'_> {
+        Decoder { encoding: self, sites: Some(counted.sites), share: self.cohort.share(counted.total.max(1)) }
+    }
+
+    fn fixed_runs(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
+        let fixed = self.terms.tensors.iter().enumerate().filter(|(_, extent)| extent.is_fixed());
+        fixed.flat_map(|(tensor, extent)| {
+            let (len, most) = (extent.len, wardround_proofs::Layout::MAX_COLUMNS);
+            (0..len).step_by(most).map(move |first| (tensor, first..len.min(first + most)))
+        })
     }
 }
 

@@ -212,7 +212,6 @@ fn no_version_is_made_from_the_check_of_another_sum() {
     let (round, rng) = (rig.ledger.unmasking_after(Pass::Updates).unwrap(), &mut StdRng::seed_from_u64(0));
     let total = round.counted.total(format, 0..format.marks_row(), |site| sum.commitments.get(site)).unwrap();
     format.mask(&round.opened(Pass::Updates).unwrap().masker(format.layout()), format.rows(), &mut sum.words);
-    let rows = &format.integers(format.rows(), &sum.words);
     let reviewed = round.review(format, &total, format.integers(format.rows(), &sum.words), rng).unwrap();
 
     let (layout, context) = (format.layout(), rig.ledger.round().unwrap().context().unwrap().digest());
@@ -221,13 +220,8 @@ fn no_version_is_made_from_the_check_of_another_sum() {
     let checked =
         of_nobody.checked_sum([of_nobody.check(0..layout.row_count(), zeros, &[], rng).unwrap().range()]);
     let (marks, metrics) = (&rig.encode(0).1, &rig.encode(0).1);
-    let made = round.finish(
-        format,
-        &reviewed,
-        Sum { checked: checked.unwrap(), rows, marks, metrics },
-        &rig.model,
-        None,
-    );
+    let sum = Sum { checked: checked.unwrap(), figures: &Default::default(), marks, metrics };
+    let made = round.judge(format, &reviewed, sum, &rig.model);
     assert!(matches!(made, Err(Failure::Node(_))));
     assert!(matches!(round.failure(format, &reviewed, SumError::Changed { row: 0 }), Failure::Node(_)));
 }

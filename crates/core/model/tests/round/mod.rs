@@ -1,10 +1,14 @@
 //! A study without masks or proofs: each site encodes its update, and the sum of the integers makes the next version.
 #![allow(dead_code, reason = "each test program uses a part")]
 
+use std::ops::Range;
+
 use wardround_encoding::{Contribution, Encoding, MARK_WIDTH, Repeat, Review, Trained};
-use wardround_model::{Model, Next, Optimizer, StepError, Stepper, Update, UpdateLimits};
+use wardround_model::{
+    Assembly, Model, Next, Optimizer, Parent, ServerStep, StepError, Stepper, Update, UpdateLimits,
+};
 use wardround_plan::{DEFAULT_PRECISION, Forecast, RepeatCause, Weights};
-use wardround_proofs::Rows;
+use wardround_proofs::{Row, Rows};
 use wardround_words::Words;
 
 pub const WEIGHTS: [u32; 3] = [1, 1, 2];
@@ -77,9 +81,42 @@ impl Study {
         };
         let (optimizer, state) = (self.optimizer, self.state.as_deref());
         let stepper = Stepper { optimizer, base: &self.model, state, compact_steps: true };
-        stepper.by_sum(&opening, &sum, &marks).map_err(|error| match error {
-            StepError::Repeat(repeat) => repeat,
-            other => panic!("{other}"),
-        })
+        let (mean, strips) = (encoding.mean(Weights::of(WEIGHTS), &sum), encoding.strips());
+        let figures = stepper.measure(&mean, strips).unwrap();
+        let sensitivities = figures.sensitivities(terms.tensors.len());
+        let accepted = opening.judge(&figures.sizes, &marks, &self.model, &sensitivities)?;
+        let (rounding, errors) = (opening.most_rounding(), accepted.download_errors);
+        let next = stepper.take(&mean, strips, &rounding, &errors).unwrap();
+        assert!(shared_out(stepper, &encoding, &sum, &rounding, &errors) == next);
+        Ok((next, accepted.next))
+    }
+}
+
+/// Takes the step as three replicas would, each from its own rows alone, and makes the files a range at a time.
+fn shared_out(from: Stepper, encoding: &Encoding, sum: &dyn Rows, rounding: &[f64], errors: &[f64]) -> Next {
+    let (header, len) = (from.base.header().clone(), from.base.bytes().len());
+    let step = ServerStep::new(from.optimizer, header.clone(), from.state.map(<[u8]>::len)).unwrap();
+    let parent = || Parent { model: &from.base.bytes()[..], state: from.state };
+    let recipe = step.recipe(rounding, Some(errors), &mut parent().model).unwrap();
+    let slices = [0, 1, 2].map(|replica| {
+        let strips = encoding.strips() * replica / 3..encoding.strips() * (replica + 1) / 3;
+        let own = encoding.rows_of(strips.clone());
+        let own_rows = |row: &Row, values: &mut [i64]| {
+            assert!(own.iter().any(|rows| rows.contains(&row.index)));
+            sum.read(row, values)
+        };
+        step.take(&recipe, &encoding.mean(Weights::of(WEIGHTS), &own_rows), strips, &mut parent()).unwrap()
+    });
+    let files =
+        Assembly::new(&from.optimizer, header, &recipe, slices.iter().map(|it| &it.contents)).unwrap();
+    let read = &|slice: usize, range: Range<usize>| Some(slices[slice].bytes.slice(range));
+    let whole = |len: usize, make: &dyn Fn(Range<usize>) -> Result<Vec<u8>, StepError>| {
+        Vec::from_iter((0..7).flat_map(|part| make(len * part / 7..len * (part + 1) / 7).unwrap()))
+    };
+    Next {
+        model: whole(len, &|range| files.model(range, &mut parent().model, read)),
+        state: files.state_len().map(|len| whole(len, &|range| files.state(range, read))),
+        compact_step: files.step_len(len).map(|len| whole(len, &|range| files.step(range, read))),
+        zeroed_variances: files.zeroed_variances(),
     }
 }

@@ -72,8 +72,8 @@ pub struct CheckedRows<R> {
     record: CheckRecord,
 }
 
-/// What a check found, without the words. It travels with them to the node that decodes them.
-#[derive(Clone, Serialize, Deserialize)]
+/// What a check found, without the words.
+#[derive(Clone)]
 pub struct CheckRecord {
     range: CheckedRange,
     /// The hash of each row's true integers, so it covers the repairs too.
@@ -96,6 +96,9 @@ pub struct CheckedSum {
 }
 
 impl Total {
+    /// Finding a row takes up to 17 tests, so a sum with more wrapped rows than this is given up.
+    pub const MOST_REPAIRED_ROWS: usize = 16;
+
     /// The total of no sites.
     pub fn new(layout: &Layout, context: [u8; 32]) -> Self {
         Self::of_rows(layout, context, 0..layout.row_count())
@@ -216,8 +219,8 @@ impl Total {
 }
 
 impl<R> CheckedRows<R> {
-    /// Takes another replica's word that it checked these rows. Reading stops at a row that has changed on the way.
-    pub fn checked_elsewhere(record: CheckRecord, words: R) -> Self {
+    /// Joins the record of a check to its words again. Reading stops at a row that has changed since.
+    pub fn of_record(record: CheckRecord, words: R) -> Self {
         Self { words, record }
     }
 

@@ -16,8 +16,6 @@ use crate::math::{Combination, Factor, dot};
 use crate::rows::{Rows, Stopped, in_ranges};
 use crate::seeds::Seeds;
 
-/// Finding a row takes up to 17 tests, so a sum with more wrapped rows than this is given up.
-const MOST_REPAIRED_ROWS: usize = 16;
 /// Rows that a thread reads together.
 const BLOCK: usize = 4;
 
@@ -72,7 +70,7 @@ pub(super) fn check(
         }
         let unwrapper = unwrapper.get_or_insert_with(|| Unwrapper::new(layout.columns()));
         let repair = unwrapper.repair(row, &values, error * Scalar::from(*factor).invert());
-        let repair = repair.filter(|_| repairs.len() < MOST_REPAIRED_ROWS);
+        let repair = repair.filter(|_| repairs.len() < Total::MOST_REPAIRED_ROWS);
         let repair = repair.ok_or(SumError::MayHaveWrapped { row: row.index })?;
         source::repair(&mut values, &repair)?;
         hashes.insert(row.index, source::hash_of(&values));

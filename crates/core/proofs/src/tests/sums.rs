@@ -138,7 +138,7 @@ fn a_replica_checks_its_rows_alone_and_no_bit_can_flip_on_their_way_to_the_leade
     let record = total.check(1..3, round.unmasked(), &round.all_opened(), &mut rng(1)).unwrap().into_record();
     let read = |words| {
         let mut values = [0; 128];
-        let checked = CheckedRows::checked_elsewhere(record.clone(), words);
+        let checked = CheckedRows::of_record(record.clone(), words);
         checked.read(&round.layout().row(1), &mut values).map(|()| values.to_vec())
     };
     assert_eq!(read(round.unmasked()).unwrap(), round.true_sum()[128..256]);

@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -55,17 +54,23 @@ impl Validator {
         tokio::join!(self.require(), retests);
     }
 
+    pub fn is_needed(&self) -> bool {
+        self.runner.is_some() || self.log.ledger().requires_validation()
+    }
+
     /// Waits for as long as this node cannot tell, so drop it when the round is over or the lead is lost.
-    pub async fn passes(&self, round: RoundId, version: u64, model: &Bytes) -> bool {
+    pub async fn passes(&self, round: RoundId, version: u64, model: Digest) -> bool {
         let study = round.study;
-        let Some(runner) = &self.runner else {
-            let is_required = self.log.ledger().requires_validation();
-            return if is_required { pending().await } else { true };
-        };
+        let Some(runner) = &self.runner else { return pending().await };
         let (name, _) = self.newest_of(study);
         loop {
             _ = self.broken.subscribe().wait_for(|broken| !broken.contains_key(&study)).await;
-            let reason = match runner.run(&name, version, model.clone()).await {
+            let run = async {
+                let model =
+                    self.files.content(model).await.map_err(|error| Trouble::NotRun(error.to_string()))?;
+                runner.run(&name, version, model).await
+            };
+            let reason = match run.await {
                 Ok(()) => return true,
                 Err(Trouble::NotRun(why)) => format!("its --validate command could not be run ({why})"),
                 Err(Trouble::Killed(why)) if self.note_first_kill_in(round) => {
@@ -159,7 +164,7 @@ impl Validator {
     /// Runs the command on the newest saved version, which a command that works must pass.
     async fn test_command(&self, runner: &Runner, study: Digest) -> Result<(), String> {
         let (name, Version { number, hash, .. }) = self.newest_of(study);
-        let model = self.files.load(study, hash).await;
+        let model = self.files.sound_content(hash).await;
         let model =
             model.map_err(|_| format!("it cannot read version {number} to test its --validate command"))?;
         runner.run(&name, number, model).await.map_err(

@@ -1,12 +1,13 @@
 //! Runs the `--validate` command on one model, and times it.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::process::Command;
 use tokio::time::{Instant, timeout};
@@ -15,6 +16,7 @@ use wardround_identity::Name;
 use wardround_net::blocking;
 use wardround_protocol::Timing;
 
+use crate::files::Content;
 use crate::peers::vitals::Lag;
 
 const TIME_LIMIT: Duration = Duration::from_secs(3600);
@@ -75,7 +77,7 @@ impl Runner {
         })
     }
 
-    pub(super) async fn run(&self, study: &Name, version: u64, model: Bytes) -> Result<(), Trouble> {
+    pub(super) async fn run(&self, study: &Name, version: u64, model: Content) -> Result<(), Trouble> {
         let stopwatch = Stopwatch::start(self, study);
         let Ok(status) = timeout(TIME_LIMIT, self.status(study, version, model)).await else {
             stopwatch.discard();
@@ -113,13 +115,17 @@ impl Runner {
         Some(Lag::new(times.under_way_since?.elapsed(), allowance))
     }
 
-    async fn status(&self, study: &Name, version: u64, model: Bytes) -> io::Result<ExitStatus> {
+    async fn status(&self, study: &Name, version: u64, model: Content) -> io::Result<ExitStatus> {
         let path = self.scratch.path().join(format!("{study}-{version}.safetensors"));
         let path = tempfile::TempPath::try_from_path(path)?;
         let scratch = self.scratch.clone();
-        let path =
-            blocking(move || scratch.timed(model.len(), || std::fs::write(&path, &model)).map(|()| path))
+        let create = move || scratch.timed(0, || File::create(&path)).map(|file| (file, path));
+        let ((mut file, path), mut pieces) = (blocking(create).await?, model.pieces());
+        while let Some(piece) = pieces.try_next().await? {
+            let scratch = self.scratch.clone();
+            file = blocking(move || scratch.timed(piece.len(), || file.write_all(&piece)).map(|()| file))
                 .await?;
+        }
         Command::new(&self.program)
             .args(&self.arguments)
             .arg(&path)

@@ -2,11 +2,9 @@
 
 use std::ops::Range;
 
-use wardround_fixtures::{CurrentStudy, MaskedSum, UnmaskAtOnce};
+use wardround_fixtures::{CurrentStudy, MaskedSum, UnmaskAtOnce, Unmasked};
 use wardround_identity::Digest;
-use wardround_ledger::{
-    Batch, BootId, Command, Decision, NewVersion, Outcome, ProvenUpload, Unmasked, Verdict,
-};
+use wardround_ledger::{Batch, BootId, Command, Decision, NewVersion, Outcome, ProvenUpload, Verdict};
 use wardround_plan::RepeatCause;
 use wardround_protocol::{SiteMessage, Stage, Version};
 use wardround_secagg::{Pass, Secret};

@@ -1,0 +1,65 @@
+//! What a round's next version is made from, besides its sum.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use wardround_model::{Header, Parent, ServerStep, StepError};
+use wardround_plan::Tensors;
+use wardround_planted::{Bug, is_planted};
+use wardround_protocol::{RoundId, Version};
+
+use super::{RangeUnmasker, Setback};
+use crate::files::ModelFile;
+
+/// The version that the sites trained on and its optimizer's state, open on this node's disk.
+pub struct Base {
+    pub version: Version,
+    pub step: ServerStep,
+    model: ModelFile,
+    state: Option<ModelFile>,
+}
+
+/// The base's weights. A reader that has failed is dropped.
+struct Weights<'a>(&'a Header, Mutex<Option<ModelFile>>);
+
+impl RangeUnmasker {
+    /// Waits until this round is under way. A file that this node lacks is fetched first.
+    pub async fn base_of(&self, round: RoundId) -> Result<Arc<Base>, Setback> {
+        let (mut version, state, optimizer, charter) = self
+            .until(round, |it| {
+                Some((it.newest(), it.optimizer_state, it.settings.optimizer, it.charter.body.clone()))
+            })
+            .await;
+        if is_planted(Bug::StaleBase) {
+            version.hash = charter.first_model;
+        }
+        let (model, header) = self.files.model(version.hash).await?;
+        let state = match state {
+            Some(hash) => Some(self.files.reader(hash).await?),
+            None => None,
+        };
+        let header = charter.tensors.averaged_header(header);
+        let step = ServerStep::new(optimizer, header, state.as_ref().map(ModelFile::len))?;
+        Ok(Arc::new(Base { version, step, model, state }))
+    }
+}
+
+impl Base {
+    pub fn parent(&self) -> Parent<ModelFile> {
+        Parent { model: self.model.clone(), state: self.state.clone() }
+    }
+
+    /// Lets `work` read the averaged tensors. It blocks, and fails if any read did.
+    pub fn with_weights<T>(&self, work: impl FnOnce(&dyn Tensors) -> T) -> io::Result<T> {
+        let weights = Weights(self.step.header(), Some(self.model.clone()).into());
+        let done = work(&weights);
+        weights.1.into_inner().map(|_| done).ok_or_else(|| io::Error::other(StepError::Unreadable))
+    }
+}
+
+impl Tensors for Weights<'_> {
+    fn read(&self, tensor: usize, first: usize, values: &mut [f64]) {
+        self.1.lock().take_if(|file| self.0.read_values(file, tensor, first, values).is_err());
+    }
+}

@@ -1,0 +1,110 @@
+//! The whole of a step in one call, for a model that is in memory.
+
+use std::fmt;
+use std::ops::Range;
+
+use wardround_encoding::Mean;
+use wardround_plan::Tensors;
+
+use super::{Assembly, Figures, Parent, ServerStep, StepError};
+use crate::compact::PIECE;
+use crate::{Model, Optimizer, Update};
+
+/// What a step starts from.
+#[derive(Clone, Copy)]
+pub struct Stepper<'a> {
+    pub optimizer: Optimizer,
+    /// The version that the sites trained on, in the view of its averaged tensors.
+    pub base: &'a Model,
+    /// The state that was saved with `base`, or `None` to start from rest.
+    pub state: Option<&'a [u8]>,
+    /// Whether to round the step, so that sites can fetch it in place of the file.
+    pub compact_steps: bool,
+}
+
+/// The next version's file, and what must be saved with it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Next {
+    pub model: Vec<u8>,
+    /// The optimizer's state. FedAvg has none.
+    pub state: Option<Vec<u8>>,
+    /// What [`Model::after_compact_step`] takes to make `model`. It is always shorter than `model`.
+    pub compact_step: Option<Vec<u8>>,
+    /// See [`Assembly::zeroed_variances`].
+    pub zeroed_variances: u64,
+}
+
+impl Optimizer {
+    /// Applies an exact mean to `base`, and rounds nothing. [`Stepper`] explains the arguments.
+    pub fn step_by(&self, base: &Model, state: Option<&[u8]>, mean: &Update) -> Result<Next, StepError> {
+        Stepper { optimizer: *self, base, state, compact_steps: false }.by_mean(mean, 0.0)
+    }
+
+    /// The same for a list of all the mean's values.
+    pub fn step(&self, base: &Model, state: Option<&[u8]>, mean: &[f32]) -> Result<Next, StepError> {
+        self.step_by(base, state, &Update::from_flat(base.layout(), mean))
+    }
+}
+
+impl Stepper<'_> {
+    /// Like [`ServerStep::measure`], for a mean of so many strips.
+    pub fn measure(&self, mean: &dyn Mean, strips: usize) -> Result<Figures, StepError> {
+        self.server_step()?.measure(mean, 0..strips, &mut self.parent())
+    }
+
+    /// Takes the step. [`ServerStep::recipe`] explains `rounding` and `errors`.
+    pub fn take(
+        &self,
+        mean: &dyn Mean,
+        strips: usize,
+        rounding: &[f64],
+        errors: &[f64],
+    ) -> Result<Next, StepError> {
+        let (step, mut parent, len) = (self.server_step()?, self.parent(), self.base.bytes().len());
+        let recipe = step.recipe(rounding, self.compact_steps.then_some(errors), &mut parent.model)?;
+        let slice = step.take(&recipe, mean, 0..strips, &mut parent)?;
+        let files = Assembly::new(&self.optimizer, step.header, &recipe, [&slice.contents].into_iter())?;
+        let read = &|_, range: Range<usize>| Some(slice.bytes.slice(range));
+        Ok(Next {
+            model: files.model(0..len, &mut parent.model, read)?,
+            state: files.state_len().map(|len| files.state(0..len, read)).transpose()?,
+            compact_step: files.step_len(len).map(|len| files.step(0..len, read)).transpose()?,
+            zeroed_variances: files.zeroed_variances(),
+        })
+    }
+
+    /// The same for an exact mean. A compact step may move each trained tensor's step by `error` times its norm.
+    pub fn by_mean(&self, mean: &Update, error: f64) -> Result<Next, StepError> {
+        let (layout, mut runs) = (self.base.layout(), Vec::new());
+        if !mean.fits(layout) {
+            let found = mean.changes().iter().map(|change| change.len()).sum();
+            return Err(StepError::UpdateLength { expected: layout.parameters(), found });
+        }
+        for (tensor, len) in layout.lengths().into_iter().enumerate() {
+            runs.extend((0..len).step_by(PIECE).map(|first| (tensor, first, PIECE.min(len - first))));
+        }
+        let in_strips = |strip: usize, take: &mut dyn FnMut(usize, usize, &[f64])| {
+            let (tensor, first, len) = runs[strip];
+            let mut values = vec![0.0; len];
+            Tensors::read(mean, tensor, first, &mut values);
+            take(tensor, first, &values);
+            Ok(Vec::new())
+        };
+        let tensors = layout.tensors().len();
+        self.take(&in_strips, runs.len(), &vec![0.0; tensors], &vec![error; tensors])
+    }
+
+    fn server_step(&self) -> Result<ServerStep, StepError> {
+        ServerStep::new(self.optimizer, self.base.header().clone(), self.state.map(<[u8]>::len))
+    }
+
+    fn parent(&self) -> Parent<&[u8]> {
+        Parent { model: self.base.bytes(), state: self.state }
+    }
+}
+
+impl fmt::Debug for Next {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Next").field("model_bytes", &self.model.len()).finish_non_exhaustive()
+    }
+}

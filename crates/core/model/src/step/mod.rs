@@ -1,0 +1,243 @@
+//! The server's step: from a version, its optimizer's state and the mean update to the next version and its state.
+//!
+//! It goes over the mean twice, in [strips](Mean) that any number of machines can share, and holds nothing whole.
+//!
+//! 1. [`ServerStep::measure`] gives the [`Figures`] by which the sum is judged. The verdict leads to a [`Recipe`].
+//! 2. [`ServerStep::take`] gives a [`Slice`] of the compact step and of the new state.
+//! 3. An [`Assembly`] of all slices gives any range of the new files.
+//!
+//! Each piece depends only on its own inputs, through operations that IEEE 754 rounds exactly. So the files have the same
+//! bytes however the strips were shared out.
+
+mod assembly;
+mod in_memory;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wardround_encoding::Mean;
+use wardround_plan::PieceSize;
+use wardround_proofs::Stopped;
+
+pub use self::assembly::{Assembly, ReadSlice};
+pub use self::in_memory::{Next, Stepper};
+use crate::compact::{Form, forms, write_rounded, write_whole};
+use crate::moments::{Spread, StateLayout, store};
+use crate::statistics::Floor;
+use crate::{Header, Optimizer, ReadRange};
+
+/// Steps one version. Tensors that are not [trained](crate::Tensor::is_trained) get the plain mean.
+pub struct ServerStep {
+    optimizer: Optimizer,
+    header: Header,
+    old_state: StateLayout,
+}
+
+/// Readers of the version that the sites trained on, and of the state that was saved with it. Without a state, the
+/// optimizer starts from rest.
+pub struct Parent<R> {
+    pub model: R,
+    pub state: Option<R>,
+}
+
+/// What some strips of a mean show of its size, and of how its errors would show in the step.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Figures {
+    pub sizes: Vec<PieceSize>,
+    spreads: Vec<(usize, Spread)>,
+}
+
+/// How each tensor's step is rounded, and kept from going below zero.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Recipe {
+    tensors: Vec<(Form, Option<Floor>)>,
+    /// Whether the step is meant for sites to download.
+    is_compact: bool,
+}
+
+/// What some strips add to the next version: their pieces of the compact step, and then their part of the new state.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Slice {
+    pub contents: Contents,
+    pub bytes: Bytes,
+}
+
+/// Says what lies where in a slice's bytes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Contents {
+    runs: Vec<Run>,
+    zeroed_variances: u64,
+}
+
+/// Consecutive elements of one tensor, with the length of their piece of the step.
+#[derive(Clone, Serialize, Deserialize)]
+struct Run {
+    tensor: usize,
+    elements: Range<usize>,
+    step_len: u32,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum StepError {
+    #[error("the update has {found} values but the model has {expected}; use the model that it came from")]
+    UpdateLength { expected: usize, found: usize },
+    #[error("the optimizer's state has {found} bytes, not {expected}; use the state saved with this version")]
+    StateLength { expected: usize, found: usize },
+    #[error("tensor `{name}` would hold NaN or infinity; check the first model and the optimizer's settings")]
+    NotFinite { name: String },
+    /// The mean could not be read.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+    /// The reader keeps the reason.
+    #[error("the base version, its optimizer's state or a slice of the step cannot be read")]
+    Unreadable,
+    #[error("the recipe or the slices are not those of this model")]
+    Misfit,
+}
+
+impl ServerStep {
+    /// `header` is the parent's, in the view of its averaged tensors. `state_len` is the length of its state, if it has one.
+    pub fn new(optimizer: Optimizer, header: Header, state_len: Option<usize>) -> Result<Self, StepError> {
+        let expected = optimizer.state_len(header.layout());
+        let found = state_len.unwrap_or(expected);
+        let old_state = StateLayout::of_saved(&optimizer, header.layout(), found);
+        Ok(Self {
+            optimizer,
+            header,
+            old_state: old_state.ok_or(StepError::StateLength { expected, found })?,
+        })
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn measure<R: ReadRange>(
+        &self,
+        mean: &dyn Mean,
+        strips: Range<usize>,
+        parent: &mut Parent<R>,
+    ) -> Result<Figures, StepError> {
+        let (mut spreads, has_state) = (Vec::new(), !matches!(self.optimizer, Optimizer::FedAvg { .. }));
+        let sizes = for_each_run(mean, strips, |tensor, first, mean| {
+            if has_state && self.header.layout().tensors()[tensor].is_trained() {
+                let mut moments = self.moments(tensor, first..first + mean.len(), parent)?;
+                self.optimizer.advance(&mut mean.to_vec(), &mut moments);
+                spreads.push((tensor, self.optimizer.spread(mean, &moments)));
+            }
+            Ok(())
+        })?;
+        Ok(Figures { sizes, spreads })
+    }
+
+    /// For each tensor, `rounding` has the largest error in one element of the mean. `errors` has the share of its norm by
+    /// which a compact step may move it, or is `None` if nothing may be rounded.
+    pub fn recipe<R: ReadRange>(
+        &self,
+        rounding: &[f64],
+        errors: Option<&[f64]>,
+        model: &mut R,
+    ) -> Result<Recipe, StepError> {
+        let (forms, is_compact) = forms(self.header.layout(), errors);
+        let with_floor = |(tensor, form)| {
+            let floor = Floor::of(&self.header, tensor, model, rounding[tensor]);
+            floor.map(|floor| (form, floor)).map_err(|_| StepError::Unreadable)
+        };
+        let tensors = forms.into_iter().enumerate().map(with_floor).collect::<Result<_, _>>()?;
+        Ok(Recipe { tensors, is_compact })
+    }
+
+    pub fn take<R: ReadRange>(
+        &self,
+        recipe: &Recipe,
+        mean: &dyn Mean,
+        strips: Range<usize>,
+        parent: &mut Parent<R>,
+    ) -> Result<Slice, StepError> {
+        let (mut contents, mut step, mut state, mut change) = (Contents::default(), vec![], vec![], vec![]);
+        for_each_run(mean, strips, |index, first, mean| {
+            let (tensor, elements) = (&self.header.layout().tensors()[index], first..first + mean.len());
+            let &(form, floor) = recipe.tensors.get(index).ok_or(StepError::Misfit)?;
+            let not_finite = || StepError::NotFinite { name: tensor.name.clone() };
+            let (mut moments, start) = (self.moments(index, elements.clone(), parent)?, step.len());
+            mean.clone_into(&mut change);
+            if tensor.is_trained() {
+                self.optimizer.advance(&mut change, &mut moments);
+            }
+            store(tensor, &moments, &mut state);
+            if !wardround_encoding::peak(&change).is_finite() {
+                return Err(not_finite());
+            }
+            match form {
+                Form::Rounded { error } => write_rounded(index, first, &mut change, error, &mut step),
+                Form::Whole => {
+                    let old = read(&mut parent.model, self.header.bytes_of(index, elements.clone()))?;
+                    if let Some(floor) = floor {
+                        contents.zeroed_variances +=
+                            floor.hold(&tensor.dtype.values(&old), mean, &mut change);
+                    }
+                    let mut new = vec![0; old.len()];
+                    tensor.dtype.add(&old, &change, &mut new);
+                    if !tensor.dtype.all_finite(&new) {
+                        return Err(not_finite());
+                    }
+                    write_whole(index, elements.clone(), &old, &new, &mut step);
+                }
+                Form::Tied => {}
+            }
+            contents.runs.push(Run { tensor: index, elements, step_len: (step.len() - start) as u32 });
+            Ok(())
+        })?;
+        Ok(Slice { contents, bytes: [step, state].concat().into() })
+    }
+
+    fn moments<R: ReadRange>(
+        &self,
+        tensor: usize,
+        elements: Range<usize>,
+        parent: &mut Parent<R>,
+    ) -> Result<Vec<f64>, StepError> {
+        let Some(state) = &mut parent.state else { return Ok(self.optimizer.at_rest(elements.len())) };
+        Ok(self.old_state.dtype(tensor).values(&read(state, self.old_state.bytes_of(tensor, elements))?))
+    }
+}
+
+impl Figures {
+    /// Adds the figures of the strips that follow.
+    pub fn extend(&mut self, later: &Self) {
+        self.sizes.extend_from_slice(&later.sizes);
+        self.spreads.extend_from_slice(&later.spreads);
+    }
+
+    /// What [`Opening::judge`](wardround_encoding::Opening::judge) must know of the step of so many tensors.
+    pub fn sensitivities(&self, tensors: usize) -> Vec<f64> {
+        let mut totals = vec![Spread::default(); tensors];
+        for &(tensor, spread) in self.spreads.iter().filter(|(tensor, _)| *tensor < tensors) {
+            totals[tensor] = [totals[tensor], spread].into_iter().sum();
+        }
+        totals.into_iter().map(Spread::sensitivity).collect()
+    }
+}
+
+fn for_each_run(
+    mean: &dyn Mean,
+    strips: Range<usize>,
+    mut work: impl FnMut(usize, usize, &[f64]) -> Result<(), StepError>,
+) -> Result<Vec<PieceSize>, StepError> {
+    let mut sizes = Vec::new();
+    for strip in strips {
+        let mut worked = Ok(());
+        sizes.extend(mean.read(strip, &mut |tensor, first, values| {
+            if worked.is_ok() && !values.is_empty() {
+                worked = work(tensor, first, values);
+            }
+        })?);
+        worked?;
+    }
+    Ok(sizes)
+}
+
+fn read(file: &mut impl ReadRange, range: Range<usize>) -> Result<Vec<u8>, StepError> {
+    file.read(range).map_err(|_| StepError::Unreadable)
+}
