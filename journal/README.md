@@ -313,6 +313,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A study whose newest version had no sound copy waited, and `status` did not say why](bug-lost-model-unexplained.md)
 - [A start with most volumes unmounted can give up saved versions](bug-unmounted-volumes.md)
 - [The time that a site took to mask showed how much of the model it left unmoved](bug-masking-time.md)
+- [The finest plan had an agent hold many times its model](bug-plan-fills-memory.md)
 
 ## Bugs that are open
 
@@ -322,7 +323,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
 - [A hung trainer holds a round for more than ten time boxes if those are very short](bug-more-than-ten-boxes.md)
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
-- [The finest plan has an agent hold many times its model](bug-plan-fills-memory.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)

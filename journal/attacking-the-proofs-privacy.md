@@ -19,7 +19,7 @@ We did not read how a node stores or erases an opened sum, and did not check the
 | Jobs of dead rounds stayed queued, each with an update. | Found by reading. | They now end with their round. No test shows it. |
 | **A plan could make the time of a proof depend on the update's zeros.** | Further digits are rounded in a scalar loop, which branched on zero. A value took 46 ns in a tensor of zeros, 51 ns in a dense one and 57 ns in a half-sparse one, and each is read four times. | Fixed: all take 52 ns. Those are the least of 60 runs of a release build, and no test holds them. Under a usual plan all took 1.65 ns even before. |
 | The time of masking shows unmoved tensors. | The search for the format stops early. | [Fixed](bug-masking-time.md) |
-| The finest plan takes eleven times a float32 model in memory. | The upload is one buffer. | [Open](bug-plan-fills-memory.md) |
+| The finest plan takes eleven times a float32 model in memory. | The upload is one buffer. | [Fixed](bug-plan-fills-memory.md) |
 
 A coordinator that answers every poll at once can also keep one core busy, and fill the agent's log with the lies that it catches. It could as well invite the site without end, so we left that.
 

@@ -64,7 +64,7 @@ struct Shell {
     /// Training waits for the site's place in the cohort, so that it holds up no dealing.
     training: Option<TrainJob>,
     noise: Option<NoiseJob>,
-    outgoing: Option<Outgoing>,
+    outgoing: Option<Outgoing<bytes::Bytes>>,
 }
 
 thread_local! {
@@ -145,7 +145,7 @@ impl Shell {
                     Effect::Prepare(job) => inputs.push_back(block_in_place(|| job.run(&mut rand::rng()))),
                     Effect::Mask(job) => inputs.push_back(block_in_place(|| job.run())),
                     Effect::Prove(job) => inputs.push_back(block_in_place(|| job.run(&mut rand::rng()))),
-                    Effect::Upload(outgoing) => self.outgoing = Some(outgoing),
+                    Effect::Upload(outgoing) => self.outgoing = Some(outgoing.in_memory()),
                     Effect::Trailer { bytes, .. } => {
                         self.outgoing.iter_mut().for_each(|it| it.trailer = Some(bytes.clone()))
                     }
@@ -219,7 +219,7 @@ impl Shell {
     }
 }
 
-async fn upload(node: Node, Outgoing { upload, words, trailer, .. }: Outgoing) {
+async fn upload(node: Node, Outgoing { upload, words, trailer, .. }: Outgoing<bytes::Bytes>) {
     let body = [words.unwrap_or_default(), trailer.unwrap_or_default()].concat();
     while let Some(offer @ (Offer::SendFrom(_) | Offer::Wait)) = insist(|| node.offer(&upload)).await {
         if let Offer::SendFrom(offset) = offer {

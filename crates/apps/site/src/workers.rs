@@ -48,11 +48,13 @@ impl Workers {
 }
 
 pub(crate) fn threads_for(values: u64) -> usize {
-    if is_simulated() { 1 } else { ((values / VALUES_PER_THREAD) as usize).clamp(1, *CORES) }
+    if is_simulated() { 1 } else { ((values / VALUES_PER_THREAD) as usize).clamp(1, CORES.min(MOST_THREADS)) }
 }
 
 /// Proving this many values takes one core about 50 ms.
 const VALUES_PER_THREAD: u64 = 1 << 18;
+/// Each thread of a proof takes several megabytes, and this many outrun any hospital's link.
+const MOST_THREADS: usize = 16;
 /// Such a thread gets about a tenth of a core that it shares with an ordinary one.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
@@ -119,8 +121,14 @@ mod tests {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let (usual, of_each) = (niceness(), move || rayon::broadcast(|_| niceness()));
         let lowered = if *CORES > 1 { (usual + NICENESS).min(19) } else { usual };
-        assert_eq!(Workers::default().encode(u64::MAX, of_each).await, vec![lowered; *CORES]);
-        assert_eq!(Workers { keep_priority: true }.encode(u64::MAX, of_each).await, vec![usual; *CORES]);
+        assert_eq!(
+            Workers::default().encode(u64::MAX, of_each).await,
+            vec![lowered; CORES.min(MOST_THREADS)]
+        );
+        assert_eq!(
+            Workers { keep_priority: true }.encode(u64::MAX, of_each).await,
+            vec![usual; CORES.min(MOST_THREADS)]
+        );
         assert_eq!(Workers::default().encode(100_000, of_each).await, [usual]);
         assert_eq!(blocking(niceness).await, usual);
     }

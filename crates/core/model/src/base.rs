@@ -151,6 +151,16 @@ impl Stored for Bytes {
     }
 }
 
+impl<T: Stored + ?Sized> Stored for Arc<T> {
+    fn size(&self) -> u64 {
+        T::size(self)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        T::read_at(self, offset, buffer)
+    }
+}
+
 impl ReadRange for &dyn Stored {
     type Error = BaseError;
 

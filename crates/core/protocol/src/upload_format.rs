@@ -201,6 +201,12 @@ impl UploadFormat {
         self.offsets[rows.start]..self.offsets[rows.end]
     }
 
+    /// The rows that hold these bytes of the words.
+    pub fn rows_with(&self, bytes: Range<u64>) -> Range<usize> {
+        let after_first = self.offsets.partition_point(|&offset| offset <= bytes.start);
+        after_first - 1..self.offsets.partition_point(|&offset| offset < bytes.end)
+    }
+
     /// The length of all rows, which is what [`Upload::hash`](crate::Upload::hash) covers.
     pub fn word_bytes(&self) -> u64 {
         self.bytes_of(self.rows()).end

@@ -258,3 +258,21 @@ fn as_slice(bytes: Bytes) -> Slice {
 fn indices(range: Range<u64>) -> Range<usize> {
     range.start as usize..range.end as usize
 }
+
+#[test]
+fn a_slice_is_the_one_that_the_library_cuts() {
+    use std::io::{Cursor, Read};
+
+    let edges = [0, 1, 1023, 1024, 1025, 2048, 3000, 4096, 7168, 300_000];
+    for len in edges {
+        let all = Vec::from_iter((0..len).map(|index| (index % 251) as u8));
+        let (tree, _) = bao::encode::outboard(&all);
+        for (start, len) in edges.into_iter().flat_map(|start| edges.map(|len| (start, len))) {
+            let (mut theirs, [bytes, tree]) = (Vec::new(), [&all, &tree].map(Cursor::new));
+            bao::encode::SliceExtractor::new_outboard(bytes, tree, start, len)
+                .read_to_end(&mut theirs)
+                .unwrap();
+            assert!(Slice::of(&all, start..start + len) == as_slice(theirs.into()), "{start}, {len}");
+        }
+    }
+}

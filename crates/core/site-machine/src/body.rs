@@ -1,5 +1,8 @@
 //! Packs rows of integers into an upload's words, and masks them.
 
+use std::convert::Infallible;
+use std::ops::Range;
+
 use bytes::Bytes;
 use rayon::prelude::*;
 use wardround_encoding::{width_of, words_of};
@@ -39,6 +42,22 @@ impl Body {
     /// # Panics
     /// If `integers` stops, or if the marks or the metrics do not fit the format.
     pub fn words(&self, integers: &dyn Rows, marks: &Words, metrics: &Words) -> Bytes {
+        self.whole(|rows, bytes| self.mask(integers, [marks, metrics], rows, bytes))
+    }
+
+    /// The same for a study with differential privacy.
+    pub fn noised_words(&self, noised: &Noised<impl Rows, impl Rows>) -> Bytes {
+        self.whole(|rows, bytes| self.mask_noised(noised, rows, bytes))
+    }
+
+    /// Fills `bytes` with these rows of [`Self::words`].
+    pub(crate) fn mask(
+        &self,
+        integers: &dyn Rows,
+        [marks, metrics]: [&Words; 2],
+        rows: Range<usize>,
+        bytes: &mut [u8],
+    ) {
         let (format, layout) = (&self.format, self.format.layout());
         let masker = self.masks.masker(layout);
         let masked_row = |index: usize| {
@@ -52,15 +71,20 @@ impl Body {
             }
             words
         };
-        self.pack(masked_row)
+        pack(rows.map(masked_row), bytes);
     }
 
     /// The same for a study with differential privacy. Each row has both sides, under different words of the pairwise
     /// masks and under different masks of the site's own.
-    pub fn noised_words(&self, noised: &Noised<impl Rows, impl Rows>) -> Bytes {
+    pub(crate) fn mask_noised(
+        &self,
+        noised: &Noised<impl Rows, impl Rows>,
+        rows: Range<usize>,
+        bytes: &mut [u8],
+    ) {
         let (format, layout) = (&self.format, self.format.layout());
         let sides = Side::BOTH.map(|side| (side, self.masks.clone().on(Some(side)).masker(layout)));
-        self.pack(|index| {
+        let masked_row = |index: usize| {
             if index >= layout.row_count() {
                 return Words::zeros(format.row(index).width, 0);
             }
@@ -73,25 +97,41 @@ impl Body {
                 masked.extend(words.to_signed());
             }
             Words::from_signed(width_of(&row), &masked)
-        })
+        };
+        pack(rows.map(masked_row), bytes);
     }
 
-    fn pack(&self, masked_row: impl Fn(usize) -> Words + Sync) -> Bytes {
-        let format = &self.format;
-        let mut bytes = vec![0; format.word_bytes() as usize];
-        let (mut rest, mut parts) = (&mut bytes[..], Vec::new());
-        for rows in format.split(format.rows(), PART_BYTES) {
-            let range = format.bytes_of(rows.clone());
-            let room = rest.split_off_mut(..(range.end - range.start) as usize);
-            parts.push((rows, room.expect("the rows fill the words")));
-        }
-        parts.into_par_iter().for_each(|(rows, mut room)| {
-            for words in rows.map(&masked_row) {
-                let room = room.split_off_mut(..words.as_bytes().len());
-                room.expect("the rows fill their part").copy_from_slice(words.as_bytes());
-            }
-        });
+    fn whole(&self, mask: impl Fn(Range<usize>, &mut [u8]) + Sync) -> Bytes {
+        let mut bytes = vec![0; self.format.word_bytes() as usize];
+        let Ok(()) =
+            in_parallel::<Infallible>(&self.format, self.format.rows(), &mut bytes, |rows, bytes| {
+                mask(rows, bytes);
+                Ok(())
+            });
         bytes.into()
+    }
+}
+
+/// Has `mask` fill the `bytes` of these rows, in parts.
+pub(crate) fn in_parallel<E: Send>(
+    format: &UploadFormat,
+    rows: Range<usize>,
+    mut bytes: &mut [u8],
+    mask: impl Fn(Range<usize>, &mut [u8]) -> Result<(), E> + Sync,
+) -> Result<(), E> {
+    let mut parts = Vec::new();
+    for rows in format.split(rows, PART_BYTES) {
+        let range = format.bytes_of(rows.clone());
+        let room = bytes.split_off_mut(..(range.end - range.start) as usize);
+        parts.push((rows, room.expect("the rows fill their bytes")));
+    }
+    parts.into_par_iter().try_for_each(|(rows, room)| mask(rows, room))
+}
+
+fn pack(rows: impl Iterator<Item = Words>, mut bytes: &mut [u8]) {
+    for words in rows {
+        let room = bytes.split_off_mut(..words.as_bytes().len());
+        room.expect("the rows fill their bytes").copy_from_slice(words.as_bytes());
     }
 }
 

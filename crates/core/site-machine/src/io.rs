@@ -10,8 +10,8 @@ use wardround_model::{Base, Trained, Update};
 use wardround_protocol::{KeepUp, Refusal, SiteEvents, SiteMessage, Upload, WithdrawalCause};
 
 use super::{
-    Committed, Drawn, MaskJob, Masked, Memory, Misbehaviour, NoiseJob, PrepareJob, Prepared, ProveJob,
-    Proven, ReplyJob, TrainJob,
+    Committed, Drawn, Keeping, MaskJob, Masked, MaskedWords, Memory, Misbehaviour, NoiseJob, PrepareJob,
+    Prepared, ProveJob, Proven, ReplyJob, TrainJob,
 };
 
 /// Something that happened. An input for a round that the site has left is ignored.
@@ -56,7 +56,7 @@ pub enum Effect {
     Prepare(PrepareJob),
     /// Run this job, which takes a while. If it has a [`Charge`](crate::Charge), record that on the disk first.
     Mask(MaskJob),
-    /// Offer this until it is accepted or refused, in place of any offer under way. Keep its words on disk first, for as long
+    /// Offer this until it is accepted or refused, in place of any offer under way. Keep the spool of its words for as long
     /// as [`Site::needs_upload`](crate::Site::needs_upload).
     Upload(Outgoing),
     /// Run this job, which takes a while, as the words are sent.
@@ -85,13 +85,13 @@ pub enum Effect {
 
 /// A signed upload and its masked bytes.
 #[derive(Clone)]
-pub struct Outgoing {
+pub struct Outgoing<Words = MaskedWords> {
     pub upload: Signed<Upload>,
     /// The bytes of the words and the trailer together.
     pub size: u64,
     /// `None` if a reboot has lost them or the trailer. If a node then asks for any bytes, report
     /// [`WithdrawalCause::UpdateLost`].
-    pub words: Option<Bytes>,
+    pub words: Option<Words>,
     /// `None` until the proof is made. It then comes as [`Effect::Trailer`].
     pub trailer: Option<Bytes>,
     /// Whether it was signed before the last boot, so that a node may have accepted it already.
@@ -118,8 +118,14 @@ impl PrepareJob {
 }
 
 impl MaskJob {
+    /// Runs without a spool.
     pub fn run(self) -> Input {
-        Input::Masked(self.mask())
+        self.run_with(Keeping::default())
+    }
+
+    /// Runs on the current `rayon` pool.
+    pub fn run_with(self, keeping: Keeping) -> Input {
+        Input::Masked(self.mask(keeping))
     }
 }
 
@@ -130,7 +136,16 @@ impl ProveJob {
     }
 }
 
-impl fmt::Debug for Outgoing {
+impl Outgoing {
+    /// The same with all its words at once, for a caller that knows them to be few.
+    pub fn in_memory(self) -> Outgoing<Bytes> {
+        let Self { upload, size, words, trailer, predates_boot } = self;
+        let words = words.and_then(|words| words.piece_at(0, size).ok());
+        Outgoing { upload, size, words, trailer, predates_boot }
+    }
+}
+
+impl<Words> fmt::Debug for Outgoing<Words> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Outgoing").field("upload", &self.upload).finish_non_exhaustive()
     }

@@ -1,20 +1,22 @@
 //! Encodes, masks and hashes an update, a row at a time.
 //!
-//! All words are masked before the first leaves, so the pace at which they are sent says nothing of their values.
+//! No step's work depends on the update's values, so neither the time of the offer nor the pace of the words tells on them.
 
-use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
-use bytes::Bytes;
 use wardround_encoding::{Clipped, Contribution, Encoding, Measured, UpdateError, Upload};
 use wardround_identity::{Digest, Name};
 use wardround_model::{Base, Reporter, Trained, Update};
 use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
 use wardround_protocol::privacy::{Noise, Privacy};
 use wardround_protocol::{Encoder, UploadFormat, WithdrawalCause, metric_row};
+use wardround_words::Words;
 use zeroize::Zeroizing;
 
-use crate::Body;
+use crate::{Body, Keeping, MaskedWords};
 
 /// An unmasked update with all that it takes to mask it, so that it can be run on any thread.
 pub struct MaskJob {
@@ -41,13 +43,22 @@ pub struct Charge {
 /// What [`MaskJob::run`] made. Its bytes are out of reach until the state machine has recorded them.
 pub struct Masked {
     round: u64,
-    result: Result<(MaskedWords, Clipped), UpdateError>,
+    result: Result<(Made, Clipped), MaskError>,
 }
 
-pub(super) struct MaskedWords {
+/// Why an update was not masked.
+#[derive(Debug, thiserror::Error)]
+pub enum MaskError {
+    #[error(transparent)]
+    Update(#[from] UpdateError),
+    #[error("the model that was trained on cannot be read: {0}")]
+    Unreadable(#[from] io::Error),
+}
+
+pub(super) struct Made {
     pub hash: Digest,
-    pub words: Bytes,
-    pub witness: Witness,
+    pub words: MaskedWords,
+    pub witness: Arc<Witness>,
 }
 
 /// The integers under an upload's masks, and those masks. The prover needs both.
@@ -63,8 +74,16 @@ pub(super) enum Work {
 }
 
 pub(super) enum Integers {
-    Planned(PlannedUpdate, Box<Measured>),
-    Noised(Noised<Noise, Rounded>),
+    Planned(Box<Planned>),
+    Noised(Box<Noised<Noise, Rounded>>),
+}
+
+/// An update that has been encoded under a plan, with the two rows that nothing commits to.
+pub(super) struct Planned {
+    update: PlannedUpdate,
+    measured: Arc<Measured>,
+    marks: Words,
+    metrics: Words,
 }
 
 /// An update whose integers are worked out whenever a row is read. They are the same each time.
@@ -82,6 +101,15 @@ impl MaskJob {
     /// How many integers it works on.
     pub fn values(&self) -> u64 {
         self.body.format.layout().values()
+    }
+
+    pub fn round(&self) -> u64 {
+        self.round
+    }
+
+    /// The length of the words that it will make.
+    pub fn word_bytes(&self) -> u64 {
+        self.body.format.word_bytes()
     }
 
     /// What the hospital's budget must record before this job is run, if its study has differential privacy.
@@ -106,30 +134,63 @@ impl MaskJob {
         Self { work, ..self }
     }
 
-    pub(crate) fn mask(self) -> Masked {
+    pub(crate) fn mask(self, keeping: Keeping) -> Masked {
         let Self { round, body, work, .. } = self.round_update();
-        let masked = match work {
-            Work::Planned { update, reporter, mark_key } => {
-                let metrics = metric_row(&reporter.words(update.trained.evaluation.as_ref()));
-                let (encoding, contribution) = update.under(&body.format);
-                let masked = encoding.encode(contribution).and_then(Upload::if_wanted).map(|upload| {
-                    let words = body.words(&upload, &upload.marks(&mark_key), &metrics);
-                    (words, upload.clipped(), upload.into_measured())
-                });
-                masked.map(|(words, clipped, measured)| {
-                    (words, clipped, Integers::Planned(update, measured.into()))
-                })
-            }
-            Work::Rounded(noised) => {
-                let words = body.noised_words(&noised);
-                Ok((words, Clipped { factor: 1.0, is_outlier: false }, Integers::Noised(noised)))
-            }
-            Work::Unrounded { .. } => unreachable!("only a noised format is given noise"),
-        };
-        let result = masked.map(|(words, clipped, integers)| {
-            (MaskedWords { hash: Digest::of(&words), words, witness: Witness { body, integers } }, clipped)
+        let result = work.encode(&body.format).and_then(|(integers, clipped)| {
+            let witness = Arc::new(Witness { body, integers });
+            let (words, hash) = MaskedWords::make(witness.clone(), keeping)?;
+            Ok((Made { hash, words, witness }, clipped))
         });
         Masked { round, result }
+    }
+}
+
+impl Work {
+    fn encode(self, format: &UploadFormat) -> Result<(Integers, Clipped), MaskError> {
+        match self {
+            Self::Planned { update, reporter, mark_key } => {
+                let metrics = metric_row(&reporter.words(update.trained.evaluation.as_ref()));
+                let (encoding, contribution) = update.under(format);
+                let upload = encoding.encode(contribution).and_then(Upload::if_wanted);
+                update.base.check_reads()?;
+                let upload = upload?;
+                let (marks, clipped, measured) =
+                    (upload.marks(&mark_key), upload.clipped(), upload.into_measured());
+                Ok((Integers::Planned(Planned { update, measured, marks, metrics }.into()), clipped))
+            }
+            Self::Rounded(noised) => {
+                Ok((Integers::Noised(noised.into()), Clipped { factor: 1.0, is_outlier: false }))
+            }
+            Self::Unrounded { .. } => unreachable!("only a noised format is given noise"),
+        }
+    }
+}
+
+impl Witness {
+    /// Fills `bytes` with the masked words of these rows.
+    pub fn mask(&self, rows: Range<usize>, bytes: &mut [u8]) -> io::Result<()> {
+        match &self.integers {
+            Integers::Planned(it) => {
+                self.body.mask(&it.upload(&self.body.format), [&it.marks, &it.metrics], rows, bytes);
+                return it.update.base.check_reads();
+            }
+            Integers::Noised(noised) => self.body.mask_noised(noised, rows, bytes),
+        }
+        Ok(())
+    }
+
+    /// One row's true integers. It stops if the update has noise, or if its model cannot be read.
+    pub fn read_planned(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
+        let Integers::Planned(planned) = &self.integers else { return Err(Stopped) };
+        planned.upload(&self.body.format).read(row, values)?;
+        planned.update.base.check_reads().map_err(|_| Stopped)
+    }
+}
+
+impl Planned {
+    pub fn upload<'a>(&'a self, format: &'a UploadFormat) -> Upload<'a> {
+        let (encoding, contribution) = self.update.under(format);
+        encoding.resume(contribution, self.measured.clone())
     }
 }
 
@@ -156,7 +217,7 @@ pub(super) fn rounding_seed(site: &Name, base_version: u64) -> u32 {
 
 impl Masked {
     /// How the update was clipped, or why it could not be encoded. For the site's own log only.
-    pub fn report(&self) -> Result<Clipped, &UpdateError> {
+    pub fn report(&self) -> Result<Clipped, &MaskError> {
         self.result.as_ref().map(|(_, clipped)| *clipped)
     }
 
@@ -164,15 +225,15 @@ impl Masked {
         self.round
     }
 
-    pub(super) fn into_result(self) -> Result<MaskedWords, WithdrawalCause> {
-        match self.result {
-            Ok((masked, _)) => Ok(masked),
-            Err(UpdateError::NotFinite { .. } | UpdateError::BeyondLimit { .. }) => {
-                Err(WithdrawalCause::OutOfRange)
+    pub(super) fn into_result(self) -> Result<Made, WithdrawalCause> {
+        self.result.map(|(made, _)| made).map_err(|error| match error {
+            MaskError::Update(UpdateError::NotFinite { .. } | UpdateError::BeyondLimit { .. }) => {
+                WithdrawalCause::OutOfRange
             }
-            Err(UpdateError::NoChange) => Err(WithdrawalCause::NoChange),
-            Err(_) => Err(WithdrawalCause::WrongShape),
-        }
+            MaskError::Update(UpdateError::NoChange) => WithdrawalCause::NoChange,
+            MaskError::Update(_) => WithdrawalCause::WrongShape,
+            MaskError::Unreadable(_) => WithdrawalCause::TrainerFailed,
+        })
     }
 }
 

@@ -4,10 +4,10 @@
 //! from it would reveal the update.
 
 use std::fmt;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use rand::CryptoRng;
-use wardround_proofs::{self as proofs, ProveError, Prover, Row, Rows, Statement, Stopped};
+use wardround_proofs::{self as proofs, ProveError, Prover, Row, Statement, Stopped};
 
 use crate::mask::{Integers, Witness};
 use crate::wraps::Wraps;
@@ -28,7 +28,7 @@ pub struct Prepared {
 pub struct ProveJob {
     pub(super) round: u64,
     pub(super) prover: Box<Prover>,
-    pub(super) witness: Witness,
+    pub(super) witness: Arc<Witness>,
     /// The round holds the other end for as long as it needs the proof.
     pub(super) wanted: Weak<()>,
 }
@@ -58,21 +58,22 @@ impl ProveJob {
     }
 
     pub(crate) fn prove(self, rng: &mut impl CryptoRng) -> Proven {
-        let Self { round, prover, witness: Witness { body, integers }, wanted } = self;
+        let Self { round, prover, witness, wanted } = self;
+        let Witness { body, integers } = &*witness;
         let (result, wraps) = match integers {
-            Integers::Planned(update, measured) => {
-                let (encoding, contribution) = update.under(&body.format);
-                let upload = encoding.resume(contribution, *measured);
+            Integers::Planned(planned) => {
                 let while_wanted = |row: &Row, values: &mut [i64]| match wanted.strong_count() {
                     0 => Err(Stopped),
-                    _ => upload.read(row, values),
+                    _ => witness.read_planned(row, values),
                 };
-                let result = prover.prove(&body.seeds(), Some(upload.class().into()), &while_wanted, rng);
-                let measured = upload.into_measured();
-                (result, Wraps::of_update(body.format, update, measured))
+                let class = planned.upload(&body.format).class();
+                (
+                    prover.prove(&body.seeds(), Some(class.into()), &while_wanted, rng),
+                    Wraps::of_update(witness.clone()),
+                )
             }
             // Noised words hold the proven bounds.
-            Integers::Noised(noised) => (prover.prove_noised(&body.seeds(), &noised, rng), Wraps::default()),
+            Integers::Noised(noised) => (prover.prove_noised(&body.seeds(), noised, rng), Wraps::default()),
         };
         Proven { round, result, wraps }
     }

@@ -79,7 +79,8 @@ impl ReplyJob {
         rng: &mut impl CryptoRng,
     ) -> Result<Reply, NoAnswer> {
         let (layout, hash) = (self.asked.statement.layout(), upload.trailer.signed.body.words);
-        let slice = Slice::of(&upload.words, self.asked.question().bytes_in(layout));
+        let slice = Slice::cut(&upload.words, self.asked.question().bytes_in(layout))
+            .map_err(|_| NoAnswer::OtherUpload)?;
         let words = self.asked.question().words_in(layout, &slice, &hash).ok_or(NoAnswer::OtherUpload)?;
         let mut answer = self.asked.answer_without_proof(words, upload.trailer.commitments.clone());
         let wraps = upload.wraps.of_row(question.row());

@@ -6,25 +6,23 @@
 
 use std::sync::{Arc, Mutex};
 
-use wardround_encoding::Measured;
-use wardround_proofs::{Row, Rows};
-use wardround_protocol::UploadFormat;
+use wardround_proofs::Row;
 use zeroize::Zeroizing;
 
-use crate::mask::PlannedUpdate;
+use crate::mask::Witness;
 
 /// The source of one row's [wraps](Row::wraps). All clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct Wraps(Arc<Mutex<Option<Source>>>);
 
 enum Source {
-    Update(Box<(UploadFormat, PlannedUpdate, Measured)>),
+    Update(Arc<Witness>),
     Row(usize, Zeroizing<Vec<i64>>),
 }
 
 impl Wraps {
-    pub fn of_update(format: UploadFormat, update: PlannedUpdate, measured: Measured) -> Self {
-        Self(Arc::new(Mutex::new(Some(Source::Update(Box::new((format, update, measured)))))))
+    pub fn of_update(witness: Arc<Witness>) -> Self {
+        Self(Arc::new(Mutex::new(Some(Source::Update(witness)))))
     }
 
     /// The first call lets the update go, so later ones must name the same row. The work is the same whether or not any value
@@ -33,11 +31,9 @@ impl Wraps {
         let mut source = self.0.lock().ok()?;
         let (index, wraps) = match source.take()? {
             Source::Row(index, wraps) => (index, wraps),
-            Source::Update(whole) => {
-                let (format, update, measured) = *whole;
-                let (encoding, contribution) = update.under(&format);
+            Source::Update(witness) => {
                 let mut values = Zeroizing::new(vec![0; row.len]);
-                encoding.resume(contribution, measured).read(row, &mut values).ok()?;
+                witness.read_planned(row, &mut values).ok()?;
                 values.iter_mut().for_each(|value| *value = row.wraps(*value));
                 (row.index, values)
             }

@@ -169,6 +169,7 @@ fn run(number: usize, charter: &Charter, story: Vec<Input>, trains_on: impl Fn(&
                 Effect::DrawNoise(job) => inputs.push_front(site.draw_noise(job)),
                 Effect::Mask(job) => inputs.push_front(job.run()),
                 Effect::Upload(outgoing) => {
+                    let outgoing = outgoing.in_memory();
                     let (upload, secrets) = (outgoing.upload.body, site.stored.secrets().unwrap());
                     let words = without_own_masks(
                         &outgoing.words.unwrap(),

@@ -202,6 +202,7 @@ impl Story {
                         message,
                     )),
                     Effect::Upload(outgoing) => {
+                        let outgoing = outgoing.in_memory();
                         let (upload, words) = (outgoing.upload, outgoing.words.unwrap());
                         self.uploads.push(Sent { upload, words, trailer: Bytes::new() });
                     }

@@ -281,8 +281,11 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.run_job(self.study_over.clone(), self.jobs.clone().draw_noise(job));
             }
             Effect::Prepare(job) => self.run_job(self.round.over.clone(), self.jobs.clone().prepare(job)),
-            Effect::Mask(job) => self.run_job(self.round.over.clone(), self.jobs.clone().mask(job)),
-            Effect::Upload(outgoing) => self.upload(outgoing).await,
+            Effect::Mask(job) => {
+                let keeping = self.kept_upload.begin(job.round(), job.word_bytes()).await;
+                self.run_job(self.round.over.clone(), self.jobs.clone().mask(job, keeping));
+            }
+            Effect::Upload(outgoing) => self.upload(outgoing),
             // A proof that outlasts its round stops by itself, and its time still counts towards the next time box.
             Effect::Prove(job) => self.run_job(self.study_over.clone(), self.jobs.clone().prove(job)),
             Effect::Trailer { round, bytes, record } => self.send_trailer(round, bytes, record).await,
@@ -413,10 +416,10 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         self.round.trailer.send_replace(Some(bytes));
     }
 
-    async fn upload(&mut self, outgoing: Outgoing) {
+    fn upload(&mut self, outgoing: Outgoing) {
         let round = outgoing.upload.body.round;
-        if let Some(words) = outgoing.words.clone() {
-            self.kept_upload.keep_words(round, words).await;
+        if let Some(syncing) = self.kept_upload.sync_ahead() {
+            self.spawn(syncing.map(|()| Ok(None)));
         }
         self.nodes.note_work(round, Work::Uploading);
         let stopwatch = self.jobs.uplink.time_upload(outgoing.size);

@@ -11,7 +11,7 @@ use super::spending::Spending;
 use super::stopped::Stopped;
 use super::training::uplink::Uplink;
 use super::update_log;
-use crate::machine::{Charge, Input, MaskJob, NoiseJob, PrepareJob, ProveJob};
+use crate::machine::{Charge, Input, Keeping, MaskJob, NoiseJob, PrepareJob, ProveJob};
 use crate::workers::Workers;
 
 /// Each method gives the state machine's next input.
@@ -33,7 +33,7 @@ impl Jobs {
         Ok(self.workers.prove(job.values(), || job.run(&mut rand::rng())).await)
     }
 
-    pub async fn mask(self, mut job: MaskJob) -> Result<Input, Stopped> {
+    pub async fn mask(self, mut job: MaskJob, keeping: Keeping) -> Result<Input, Stopped> {
         let Self { workers, spending, .. } = self;
         if let Some(charge @ Charge { round, .. }) = job.charge()
             && blocking(move || spending.charge(&charge)).await?.is_err()
@@ -44,7 +44,7 @@ impl Jobs {
         if let Some(delay) = job.fixed_delay() {
             (_, job) = tokio::join!(sleep(delay), workers.encode(job.values(), || job.round_update()));
         }
-        let masked = workers.encode(job.values(), || job.run()).await;
+        let masked = workers.encode(job.values(), || job.run_with(keeping)).await;
         update_log::report(&masked);
         Ok(masked)
     }

@@ -1,4 +1,4 @@
-//! The site's masked upload on its disk, so that a reboot costs no training.
+//! The site's masked upload on its disk, from where a large one is sent, and with which a reboot costs no training.
 //!
 //! The file holds only the masked words and the trailer that the site sends. It has no checksum of its own, because the
 //! state machine takes them back only if they have the hashes that it signed. The site can do without the file, so a
@@ -6,119 +6,125 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tracing::warn;
-use wardround_disk::{Disk, File};
+use wardround_model::Stored;
 use wardround_net::blocking;
 
-/// Clones share the file.
-#[derive(Clone)]
-pub(super) struct KeptUpload(Arc<Shared>);
+use super::space::{Scratch, Space};
+use crate::machine::{Keeping, Spool};
 
-struct Shared {
-    disk: Disk,
-    /// What the file should hold. Writes run on other threads in any order, so each of them writes what is wanted by then.
-    wanted: Mutex<Option<Wanted>>,
-    /// The file, with the round whose upload it holds and how many of that upload's parts.
-    written: Mutex<(File, Option<(u64, usize)>)>,
+/// The file of the newest upload.
+pub(super) struct KeptUpload {
+    shared: Arc<Shared>,
+    /// The round whose upload it holds, with the length of that upload's words.
+    holds: Option<(u64, u64)>,
 }
 
-#[derive(Clone)]
-struct Wanted {
-    round: u64,
-    /// The words, and then the record of the trailer.
-    parts: Vec<Bytes>,
+struct Shared {
+    space: Space,
+    file: Mutex<Arc<Scratch>>,
+    /// Counts the uploads, so that a late order to erase one leaves the next alone.
+    uploads: AtomicU64,
 }
 
 pub(super) const FILE: &str = "masked-upload";
 
-/// An upload is kept only if it leaves this much of the disk free, or [`SPARE_UPLOADS`] times its own size if that is
-/// less. A full disk would stop the site, and whatever else the hospital runs on it.
-const SPARE_BYTES: u64 = 4 << 30;
+/// An upload is kept only if it leaves this many times its own size free, or a few gigabytes.
 const SPARE_UPLOADS: u64 = 50;
 
 impl KeptUpload {
-    /// Opens the file, and gives its bytes to `take_back`, which says to which round they belong, if any.
-    pub fn open(disk: &Disk, take_back: impl FnOnce(Bytes) -> Option<u64>) -> io::Result<Self> {
-        let file = disk.open_or_create(FILE)?;
-        disk.sync_dir()?;
-        let bytes = disk.read(FILE).inspect_err(|error| warn!("the last upload cannot be read: {error}"));
-        let bytes = Bytes::from(bytes.unwrap_or_default());
-        let round = take_back(bytes.clone());
-        if round.is_none() && !bytes.is_empty() {
-            file.set_len(0)?;
+    /// Opens the file, and gives it to `take_back`, which says to which round it belongs, if any.
+    pub fn open(space: Space, take_back: impl FnOnce(Arc<dyn Stored>) -> Option<u64>) -> io::Result<Self> {
+        let file = space.disk.open_or_create(FILE)?;
+        space.disk.sync_dir()?;
+        let len = file.len()?;
+        let file = Arc::new(Scratch::File(file, len.into()));
+        let holds = take_back(file.clone()).map(|round| (round, len));
+        let shared = Shared { space, file: file.into(), uploads: 0.into() };
+        if holds.is_none() && len > 0 {
+            shared.empty(&mut shared.file.lock())?;
         }
-        let wanted = Mutex::new(round.map(|round| Wanted { round, parts: vec![bytes] }));
-        let written = Mutex::new((file, round.map(|round| (round, 1))));
-        Ok(Self(Arc::new(Shared { disk: disk.clone(), wanted, written })))
+        Ok(Self { shared: shared.into(), holds })
     }
 
-    /// Replaces the kept upload with this round's words, unless it has them. The future ends when they are on disk.
-    pub fn keep_words(&self, round: u64, words: Bytes) -> impl Future<Output = ()> + use<> {
-        let mut wanted = self.0.wanted.lock();
-        if wanted.as_ref().is_none_or(|wanted| wanted.round != round) {
-            *wanted = Some(Wanted { round, parts: vec![words] });
-        }
-        self.write()
+    /// Makes room for this round's words, in place of any earlier upload.
+    pub async fn begin(&mut self, round: u64, word_bytes: u64) -> Keeping {
+        let (shared, storage) = (self.shared.clone(), self.shared.space.storage);
+        let make_room = move || {
+            let mut file = shared.file.lock();
+            shared.uploads.fetch_add(1, SeqCst);
+            shared.empty(&mut file)?;
+            shared.space.check_room(word_bytes, SPARE_UPLOADS).map(|()| file.clone() as _)
+        };
+        let spool =
+            if storage.skips_writes { None } else { blocking(make_room).await.inspect_err(warn_of).ok() };
+        self.holds = spool.is_some().then_some((round, word_bytes));
+        Keeping { spool, most_in_memory: storage.most_in_memory }
     }
 
-    /// Adds the record of the trailer. The future ends when the whole upload would outlast a power cut.
-    pub fn keep_trailer(&self, round: u64, record: Bytes) -> impl Future<Output = ()> + use<> {
-        if let Some(wanted) = self.0.wanted.lock().as_mut().filter(|wanted| wanted.round == round) {
-            wanted.parts.push(record);
-        }
-        self.write()
+    /// Writes large words out while they are sent and proven, so that the trailer need not wait for that.
+    pub fn sync_ahead(&self) -> Option<impl Future<Output = ()> + use<>> {
+        self.holds.filter(|&(_, word_bytes)| word_bytes > self.shared.space.storage.most_in_memory)?;
+        Some(self.write(|shared| {
+            let file = shared.file.lock().clone();
+            file.sync()
+        }))
+    }
+
+    /// Adds the record of the trailer, and returns when the whole upload would outlast a power cut.
+    pub async fn keep_trailer(&self, round: u64, record: Bytes) {
+        let Some((_, word_bytes)) = self.holds.filter(|&(kept, _)| kept == round) else { return };
+        self.write(move |shared| match shared.file.lock() {
+            file if file.size() == word_bytes => Scratch::append(&file, &record).and_then(|()| file.sync()),
+            _ => Ok(()),
+        })
+        .await;
     }
 
     /// Empties the file, unless there is nothing to erase.
-    pub fn erase(&self) -> Option<impl Future<Output = ()> + use<>> {
-        self.0.wanted.lock().take().map(|_| self.write())
+    pub fn erase(&mut self) -> Option<impl Future<Output = ()> + use<>> {
+        let uploads = self.holds.take().map(|_| self.shared.uploads.load(SeqCst))?;
+        Some(self.write(move |shared| match shared.file.lock() {
+            mut file if shared.uploads.load(SeqCst) == uploads => shared.empty(&mut file),
+            _ => Ok(()),
+        }))
     }
 
-    fn write(&self) -> impl Future<Output = ()> + use<> {
-        let shared = self.0.clone();
-        async move {
-            if let Err(error) = blocking(move || shared.write_wanted()).await {
-                warn!(
-                    "the upload cannot be kept on disk, so a reboot would lose this round's training, and leave \
-                     the site unable to answer an inquest: {error}"
-                );
-            }
-        }
+    fn write<W>(&self, work: W) -> impl Future<Output = ()> + use<W>
+    where
+        W: FnOnce(&Shared) -> io::Result<()> + Send + 'static,
+    {
+        let shared = self.shared.clone();
+        async move { _ = blocking(move || work(&shared)).await.inspect_err(warn_of) }
     }
 }
 
 impl Shared {
-    fn write_wanted(&self) -> io::Result<()> {
-        let (file, written) = &mut *self.written.lock();
-        let wanted = self.wanted.lock().clone();
-        let Some(Wanted { round, parts }) = wanted else {
-            *written = None;
-            return file.set_len(0);
-        };
-        let whole = written.take().filter(|&(kept, _)| kept == round).map_or(0, |(_, parts)| parts);
-        if whole == 0 {
-            file.set_len(0)?;
-            let words = parts[0].len() as u64;
-            let needed = words + SPARE_BYTES.min(SPARE_UPLOADS * words);
-            if self.disk.free_bytes()? < needed {
-                return Err(io::Error::other(format!(
-                    "the state folder needs {} MB free",
-                    needed / 1_000_000
-                )));
-            }
+    /// An answer to an inquest or the work of an earlier round may still be using the file, and then keeps the old one.
+    fn empty(&self, file: &mut Arc<Scratch>) -> io::Result<()> {
+        if let Some(Scratch::File(own, len)) = Arc::get_mut(file) {
+            return own.set_len(0).map(|()| *len = 0.into());
         }
-        if whole < parts.len() {
-            let mut offset = parts[..whole].iter().map(|part| part.len() as u64).sum();
-            for part in &parts[whole..] {
-                file.write_at(offset, part)?;
-                offset += part.len() as u64;
-            }
-            file.sync()?;
-        }
-        *written = Some((round, parts.len()));
-        Ok(())
+        let disk = &self.space.disk;
+        disk.remove(FILE)?;
+        *file = Scratch::File(disk.open_or_create(FILE)?, 0.into()).into();
+        disk.sync_dir()
     }
+}
+
+impl Spool for Scratch {
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        Scratch::append(self, bytes).inspect_err(warn_of)
+    }
+}
+
+fn warn_of(error: &io::Error) {
+    warn!(
+        "the upload cannot be kept on disk, so a reboot would lose this round's training, and leave the site unable to \
+         answer an inquest: {error}"
+    );
 }

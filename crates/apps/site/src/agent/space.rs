@@ -11,6 +11,8 @@ use tracing::warn;
 use wardround_disk::{Disk, File};
 use wardround_model::Stored;
 
+use crate::machine::Keeping;
+
 /// What an agent keeps on its disk. Only tests and simulators need anything but the default.
 #[derive(Clone, Copy, Debug)]
 pub struct Storage {
@@ -41,7 +43,7 @@ const MOST_SPARE_BYTES: u64 = 4 << 30;
 
 impl Default for Storage {
     fn default() -> Self {
-        Self { most_in_memory: 8 << 20, piece_bytes: 1 << 20, skips_writes: false }
+        Self { most_in_memory: Keeping::default().most_in_memory, piece_bytes: 1 << 20, skips_writes: false }
     }
 }
 
@@ -108,6 +110,10 @@ impl Scratch {
             }
         }
         Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file().map_or(Ok(()), File::sync)
     }
 
     pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -3,29 +3,35 @@
 //! The site proves while its words go out. If the trailer is not ready soon after them, the request ends there, and a later
 //! one brings the trailer. So no connection stays silent for a proxy to cut.
 
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 use wardround_client::failover::{Activity, Link, Nodes, Outcome, Route, UploadPieces};
+use wardround_model::Stored;
 use wardround_protocol::{OFFER_HOLD, Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
+use wardround_threads::spawn_blocking;
 
 use super::receipts::Receipts;
 use super::stopped::Stopped;
 use super::training::uplink::Stopwatch;
-use crate::machine::{Input, Outgoing};
+use crate::machine::{Input, MaskedWords, Outgoing};
 
 pub(super) struct Uploader<L> {
     nodes: Arc<Nodes<L>>,
     receipts: Receipts,
     outgoing: Outgoing,
+    /// `None` once they cannot be read.
+    words: Arc<Mutex<Option<MaskedWords>>>,
     trailer: Trailer,
     /// Whether some node may have every byte, and so may have accepted them.
     all_sent: Arc<AtomicBool>,
@@ -42,14 +48,17 @@ enum Ending {
 
 /// The size of the pieces in which an upload is sent. They are small enough to show progress on a thin link.
 const PIECE_BYTES: usize = 64 * 1024;
+/// The words are read this many bytes at a time, while those before them are sent.
+const READ_BYTES: u64 = 1 << 20;
 
 impl<L: Link> Uploader<L> {
-    pub fn new(nodes: Arc<Nodes<L>>, receipts: Receipts, outgoing: Outgoing, trailer: Trailer) -> Self {
+    pub fn new(nodes: Arc<Nodes<L>>, receipts: Receipts, mut outgoing: Outgoing, trailer: Trailer) -> Self {
         let all_sent = Arc::new(outgoing.predates_boot.into());
         if outgoing.predates_boot {
             trailer.send_replace(outgoing.trailer.clone());
         }
-        Self { nodes, receipts, outgoing, trailer, all_sent }
+        let words = Arc::new(outgoing.words.take().into());
+        Self { nodes, receipts, outgoing, words, trailer, all_sent }
     }
 
     /// Sends the upload, and keeps its receipt. Once `closed`, it sends no more bytes. It still waits a while for the
@@ -91,6 +100,10 @@ impl<L: Link> Uploader<L> {
                     why @ (Refusal::TooSlow | Refusal::HashMismatch | Refusal::WrongSize),
                 )) => {
                     warn!(round, "the upload will be sent again: {why}");
+                    if why == Refusal::HashMismatch {
+                        let mut words = self.words.lock();
+                        *words = words.take().map(MaskedWords::without_spool);
+                    }
                 }
                 Some(Ending::Refused(why)) => {
                     info!(round, "the update was refused: {why}");
@@ -98,10 +111,7 @@ impl<L: Link> Uploader<L> {
                 }
                 Some(Ending::BytesLost) if closed.is_cancelled() => return Ok(None),
                 Some(Ending::BytesLost) => {
-                    warn!(
-                        round,
-                        "withdrawing from the round: it rebooted, and the state folder does not have its upload"
-                    );
+                    warn!(round, "withdrawing from the round: the state folder does not have its upload");
                     return Ok(Some(Input::Failed { round, cause: WithdrawalCause::UpdateLost }));
                 }
             }
@@ -114,7 +124,7 @@ impl<L: Link> Uploader<L> {
         route: &mut Route<'_, L>,
         closed: &CancellationToken,
     ) -> Result<Option<Ending>, Stopped> {
-        let Outgoing { upload, size, words, .. } = &self.outgoing;
+        let Outgoing { upload, size, .. } = &self.outgoing;
         let next_offer = Instant::now() + OFFER_HOLD / 10;
         let offset = match route.attempt(|link, _| link.offer(upload)).await? {
             Outcome::Answered(Offer::Accepted(receipt)) => return Ok(Some(Ending::Accepted(receipt))),
@@ -130,22 +140,24 @@ impl<L: Link> Uploader<L> {
             Outcome::Refused(reason) => return Ok(Some(Ending::Refused(reason))),
         };
         let is_whole = offset >= *size;
-        let words =
-            if is_whole { Some(Bytes::new()) } else { words.clone().filter(|_| !closed.is_cancelled()) };
-        let Some(words) = words else { return Ok(Some(Ending::BytesLost)) };
+        let words = self.words.lock().clone().filter(|_| !is_whole && !closed.is_cancelled());
+        if words.is_none() && !is_whole {
+            return Ok(Some(Ending::BytesLost));
+        }
+        let word_bytes = words.as_ref().map_or(0, MaskedWords::size);
         route.activity().reached(offset);
         // Offering again now and then finds a node that has failed meanwhile, so that another gets the words in time.
-        if !is_whole && offset >= words.len() as u64 && self.trailer.borrow().is_none() {
+        if !is_whole && offset >= word_bytes && self.trailer.borrow().is_none() {
             _ = trailer_within(&self.trailer, self.nodes.timing.silence()).await;
             return Ok(None);
         }
         let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
         let pieces =
-            |activity| if is_whole { self.no_pieces() } else { self.pieces(&words, offset, activity) };
+            |activity| words.map_or_else(|| self.no_pieces(), |words| self.pieces(words, offset, activity));
         Ok(match route.attempt(|link, activity| link.upload(query, pieces(activity))).await? {
             Outcome::Answered(Offer::Accepted(receipt)) => Some(Ending::Accepted(receipt)),
             Outcome::Answered(Offer::SendFrom(next))
-                if next == words.len() as u64 && !self.all_sent.load(Relaxed) =>
+                if next == word_bytes && !self.all_sent.load(Relaxed) =>
             {
                 route.activity().reached(next);
                 _ = trailer_within(&self.trailer, self.nodes.timing.silence()).await;
@@ -159,22 +171,27 @@ impl<L: Link> Uploader<L> {
     }
 
     /// The words from `offset` on, and then the trailer if it is ready in time.
-    fn pieces(&self, words: &Bytes, offset: u64, activity: Activity) -> UploadPieces {
-        let skipped = words.len().min(offset as usize);
+    fn pieces(&self, words: MaskedWords, offset: u64, activity: Activity) -> UploadPieces {
+        let skipped = words.size().min(offset) as usize;
         let (trailer, pause) = (self.trailer.clone(), self.nodes.timing.suspicion());
         let rest_of_trailer = async move {
             let trailer = trailer_within(&trailer, pause).await.unwrap_or_default();
-            trailer.slice(trailer.len().min(offset as usize - skipped)..)
+            Ok(trailer.slice(trailer.len().min(offset as usize - skipped)..))
         };
         let (all_sent, mut left) = (self.all_sent.clone(), self.outgoing.size - offset);
         let note = move |piece: Bytes| {
             left = left.saturating_sub(piece.len() as u64);
             all_sent.fetch_or(left == 0, Relaxed);
             activity.sent();
-            Ok(piece)
+            piece
         };
-        let parts = stream::iter([words.slice(skipped..)]).chain(stream::once(rest_of_trailer));
-        parts.flat_map(|part| stream::iter(in_pieces(part))).map(note).boxed()
+        let readable = self.words.clone();
+        let words = read_ahead(words, offset).inspect_err(move |error| {
+            warn!("the upload cannot be read: {error}");
+            *readable.lock() = None;
+        });
+        let parts = words.chain(stream::once(rest_of_trailer));
+        parts.map_ok(|part| stream::iter(in_pieces(part).map(Ok))).try_flatten().map_ok(note).boxed()
     }
 
     /// The body of a request that only waits for the verdict on bytes that the node has.
@@ -182,6 +199,21 @@ impl<L: Link> Uploader<L> {
         self.all_sent.store(true, Relaxed);
         stream::empty().boxed()
     }
+}
+
+fn read_ahead(words: MaskedWords, offset: u64) -> impl Stream<Item = io::Result<Bytes>> {
+    let begin = move |offset: u64| {
+        let words = words.clone();
+        (offset < words.size()).then(|| (offset, spawn_blocking(move || words.piece_at(offset, READ_BYTES))))
+    };
+    stream::try_unfold(begin(offset), move |reading| {
+        let begin = begin.clone();
+        async move {
+            let Some((offset, reading)) = reading else { return Ok(None) };
+            let part = reading.await??;
+            Ok(Some((part.clone(), begin(offset + part.len() as u64))))
+        }
+    })
 }
 
 async fn trailer_within(trailer: &Trailer, limit: Duration) -> Option<Bytes> {

@@ -35,6 +35,8 @@ pub struct State {
     /// Served to whoever asks for a compact step.
     pub step: Option<Bytes>,
     pub audit: Vec<String>,
+    /// Otherwise words that do not have the signed hash fail the test.
+    pub refuses_other_words: bool,
     pub offered: Option<Signed<Upload>>,
     /// The lengths of the round's words, and of the agent's whole body.
     pub word_bytes: usize,
@@ -243,7 +245,11 @@ impl Link for FakeNode {
         let (offered, time) = {
             let state = &mut *self.cluster.state();
             let (offered, node) = (state.offered.clone().unwrap(), &mut state.nodes[self.id]);
-            assert_eq!(Digest::of(&node.staged[..state.word_bytes]), offered.body.hash);
+            if Digest::of(&node.staged[..state.word_bytes]) != offered.body.hash {
+                assert!(state.refuses_other_words, "the words are not those that the site signed");
+                node.staged.clear();
+                return Err(Error::Refused { reason: wardround_protocol::Refusal::HashMismatch, seq: None });
+            }
             if node.ignores_trailers || node.staged.len() == state.word_bytes {
                 node.staged.truncate(state.word_bytes);
                 return Ok(Offer::SendFrom(state.word_bytes as u64));

@@ -1,4 +1,4 @@
-//! A model that is too large for memory lives in the state folder, which the site must not trust.
+//! A model or an upload that is too large for memory lives in the state folder, which the site must not trust.
 
 use std::fs;
 
@@ -7,11 +7,14 @@ use wardround_site::Storage;
 
 use crate::fake::PIECE;
 use crate::keeping_up::save;
+use crate::play::Play;
 use crate::rig::*;
+
+const IN_FILES: Storage = Storage { most_in_memory: 0, piece_bytes: 1000, skips_writes: false };
 
 fn rig() -> Rig {
     let mut rig = Rig::new();
-    rig.storage = Storage { most_in_memory: 0, piece_bytes: 1000, skips_writes: false };
+    rig.storage = IN_FILES;
     rig.boot();
     rig
 }
@@ -104,4 +107,48 @@ async fn a_file_that_cannot_be_read_gives_way_to_memory() {
     save(&mut rig);
     downloaded(&mut rig).await;
     assert!(!file(&rig).exists());
+}
+
+/// The site has sent the first piece of an upload that is several reads long.
+async fn uploading(storage: Storage) -> Rig {
+    let mut rig = Rig::of(Play::with_parameters(1 << 20));
+    rig.storage = storage;
+    rig.boot();
+    let formed = rig.form_cohort().await;
+    rig.until(|_| rig.script.borrow().begun == 1).await;
+    rig.state().piece_time = SECOND / 10;
+    rig.open_uploads(&formed);
+    rig.until(|state| state.bytes_in >= PIECE).await;
+    rig
+}
+
+// The fake node gives a receipt only for bytes that have the signed hash.
+#[tokio::test(start_paused = true)]
+async fn an_upload_resumes_at_any_byte_with_a_spool_or_without() {
+    for skips_writes in [false, true] {
+        let rig = uploading(Storage { skips_writes, ..IN_FILES }).await;
+        assert_eq!(fs::read(rig.path("masked-upload")).unwrap().is_empty(), skips_writes);
+        rig.state().cut_at = Some(1_500_001);
+        rig.until(|_| rig.receipts().len() == 1).await;
+        assert_eq!(rig.state().bytes_in, rig.upload_bytes());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spooled_upload_outlasts_a_power_cut() {
+    let mut rig = uploading(IN_FILES).await;
+    rig.cut_power().await;
+    rig.boot();
+    rig.until(|_| rig.receipts().len() == 1).await;
+    assert_eq!((rig.script.borrow().begun, rig.state().bytes_in), (1, rig.upload_bytes()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spool_that_is_lost_or_spoiled_gives_way_to_masking_the_update_again() {
+    for len in [0, 8 << 20] {
+        let rig = uploading(IN_FILES).await;
+        rig.state().refuses_other_words = len > 0;
+        fs::write(rig.path("masked-upload"), vec![0; len]).unwrap();
+        rig.until(|_| rig.receipts().len() == 1).await;
+    }
 }

@@ -19,13 +19,13 @@ thread_local! {
     static JOBS_SINCE_SIGNING: Cell<u32> = const { Cell::new(0) };
 }
 
-/// Once the agent has recorded its upload, its first blocking job stores the words, and its second is the proof.
+/// Once the agent has recorded its upload, its first blocking job is the proof.
 fn only_the_first_proof_is_slow() -> Duration {
     let memory = STATE_FOLDER.with_borrow(|folder| stored_memory(folder));
     if memory.is_some_and(|memory| memory.secrets_for_inquest(ROUND).is_some()) {
         JOBS_SINCE_SIGNING.set(JOBS_SINCE_SIGNING.get() + 1);
     }
-    if JOBS_SINCE_SIGNING.get() == 2 { PROOF } else { Duration::ZERO }
+    if JOBS_SINCE_SIGNING.get() == 1 { PROOF } else { Duration::ZERO }
 }
 
 /// The agent's home node has all its words, and its proof has just begun.

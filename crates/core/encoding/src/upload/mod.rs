@@ -3,6 +3,7 @@
 mod rows;
 
 use std::fmt;
+use std::sync::Arc;
 
 use multiversion::multiversion;
 use wardround_plan::classes::Class;
@@ -39,7 +40,7 @@ pub struct Contribution<'a> {
 pub struct Upload<'a> {
     encoding: &'a Encoding,
     contribution: Contribution<'a>,
-    measured: Measured,
+    measured: Arc<Measured>,
 }
 
 /// All that [`Encoding::encode`] learned by reading an update. It borrows nothing, and is as secret as the update.
@@ -122,11 +123,12 @@ impl Encoding {
             Prepared { noise, scale, forced: (scale > 0.0 && is_below_unit).then_some(nearest) }
         };
         let tensors = noises.into_iter().enumerate().map(prepare).collect();
-        Ok(self.resume(contribution, Measured { tensors, noise_words, rounding_words, class, clipped }))
+        Ok(self
+            .resume(contribution, Measured { tensors, noise_words, rounding_words, class, clipped }.into()))
     }
 
     /// The upload that this encoding made of this very contribution before, without reading the update again.
-    pub fn resume<'a>(&'a self, contribution: Contribution<'a>, measured: Measured) -> Upload<'a> {
+    pub fn resume<'a>(&'a self, contribution: Contribution<'a>, measured: Arc<Measured>) -> Upload<'a> {
         Upload { encoding: self, contribution, measured }
     }
 
@@ -206,7 +208,7 @@ impl Upload<'_> {
     }
 
     /// What [`Encoding::resume`] needs.
-    pub fn into_measured(self) -> Measured {
+    pub fn into_measured(self) -> Arc<Measured> {
         self.measured
     }
 

@@ -18,7 +18,7 @@ use wardround_protocol::{
 
 use crate::case::Case;
 use crate::kept::Kept;
-use crate::mask::{Charge, MaskedWords, PlannedUpdate, Witness, Work, rounding_seed};
+use crate::mask::{Charge, Made, PlannedUpdate, Witness, Work, rounding_seed};
 use crate::memory::{Contribution, only};
 use crate::misbehaviour::{SitOut, require};
 use crate::placement::CheckedPlacement;
@@ -64,7 +64,7 @@ enum Proof {
     /// The words are not signed yet, or the trailer is.
     #[default]
     NotOwed,
-    AwaitingProver(Obligation, Witness),
+    AwaitingProver(Obligation, Arc<Witness>),
     /// Dropping the second field stops the prover.
     UnderWay(Obligation, #[expect(dead_code, reason = "held for its drop")] Arc<()>),
 }
@@ -125,7 +125,7 @@ impl Round {
     pub fn masked(&mut self, turn: &mut Turn, masked: Masked) -> Option<Case> {
         let (State::Masking, Some(context)) = (&self.update.state, &self.context) else { return None };
         let (context, threshold) = (context.digest(), self.committee.as_ref()?.threshold());
-        let MaskedWords { hash, words, witness } =
+        let Made { hash, words, witness } =
             masked.into_result().inspect_err(|&cause| self.withdraw(turn, cause)).ok()?;
         let (format, own) = (&witness.body.format, self.update.own.as_ref()?);
         let (round, site, dealing) = (self.number(), turn.me.name.clone(), &own.member.dealing.body);
@@ -135,7 +135,6 @@ impl Round {
         let obligation = format.obligation(&upload.body, own.ring_index, dealing);
 
         turn.write_ahead.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
-        // The proof comes first, so that it is under way while the words go to the disk.
         self.update.proof = Proof::AwaitingProver(obligation, witness);
         self.prove_if_ready(turn);
         self.update.state =
@@ -154,7 +153,7 @@ impl Round {
         };
         let kept = Kept {
             round,
-            words: outgoing.words.clone()?,
+            words: outgoing.words.clone()?.without_update(),
             trailer: obligation.sign(proven, &turn.me.key),
             wraps,
         };
@@ -169,9 +168,9 @@ impl Round {
             && matches!(self.update.state, State::Unstarted | State::Training | State::Trained(..))
     }
 
-    /// Whether the site has signed its words, and has yet to sign their trailer.
-    pub fn owes_trailer(&self) -> bool {
-        !matches!(self.update.proof, Proof::NotOwed)
+    /// Whether the site has begun its words, and has yet to sign their trailer.
+    pub fn is_making_upload(&self) -> bool {
+        matches!(self.update.state, State::Masking) || !matches!(self.update.proof, Proof::NotOwed)
     }
 
     /// A batch was lost. Only a node can tell whether this site's upload was in it.

@@ -47,7 +47,7 @@ fn a_site_whose_own_words_are_wrong_never_signs_the_answer_that_would_convict_it
     play.stored[VICTIM] = serde_json::from_value(stored).unwrap();
     play.reboot(VICTIM);
     let file = [&words[..], &record, &(record.len() as u64).to_le_bytes()].concat();
-    assert_eq!(play.sites[VICTIM].take_back_upload(file.into()), Some(ROUND));
+    assert_eq!(play.sites[VICTIM].take_back_upload(bytes::Bytes::from(file)), Some(ROUND));
     let Replied { reply, no_answer } = only_reply(&mut play, &asked);
     assert!(matches!((reply, no_answer), (Reply::Edges(_), Some(NoAnswer::WordsDiffer))));
 }

@@ -51,19 +51,6 @@ fn under_any_plan_a_site_sends_as_many_bytes_and_a_true_proof_whatever_the_size_
 }
 
 #[test]
-#[should_panic(expected = "known issue: plan-fills-memory")]
-fn no_plan_has_a_site_hold_words_of_more_than_three_times_its_model() {
-    let mut play = Play::with_parameters(PARAMETERS + 1);
-    play.invite_and_deal();
-    let mut formed = play.form();
-    formed.context.plan = lying_plans().remove(2);
-    play.tell(VICTIM, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, VICTIM))]);
-    play.train(VICTIM, 0.5);
-    let times = play.sent.uploads[&VICTIM].words.as_ref().unwrap().len() / play.model.bytes().len();
-    assert!(times < 3, "known issue: plan-fills-memory: it holds {times} times the model");
-}
-
-#[test]
 fn a_plan_beyond_the_public_limits_is_refused_by_every_site_whatever_its_update() {
     let mut liar = Coordinator::new(Play::dealt());
     let mut formed = liar.play.form();

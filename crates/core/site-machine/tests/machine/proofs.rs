@@ -73,13 +73,13 @@ fn a_site_that_has_kept_its_trailer_too_offers_the_same_bytes_unless_one_is_dama
     for at in (words - 1..file.len()).step_by(997).chain([0]).chain(file.len() - 9..file.len()) {
         let mut damaged = file.to_vec();
         damaged[at] ^= 1;
-        assert_eq!(play.sites[0].take_back_upload(damaged.into()), None, "byte {at} of {}", file.len());
+        assert_eq!(play.sites[0].take_back_upload(Bytes::from(damaged)), None, "byte {at} of {}", file.len());
         assert_eq!(play.sites[0].take_back_upload(file.slice(..at)), None);
     }
     assert_eq!(play.sites[1].take_back_upload(file.clone()), None);
     assert_eq!(play.sites[0].take_back_upload(file), Some(ROUND));
     assert_eq!(kinds(&play.tell(0, Stage::Upload, play.story(&formed, 0))), ["upload"]);
-    let parts = |it: &wardround_site_machine::Outgoing| -> [Option<Bytes>; 2] {
+    let parts = |it: &wardround_site_machine::Outgoing<Bytes>| -> [Option<Bytes>; 2] {
         [it.words.clone(), it.trailer.clone()]
     };
     assert_eq!(parts(&play.sent.uploads[&0]), parts(&before));

@@ -60,7 +60,7 @@ pub struct Sent {
     pub keys: BTreeMap<usize, Signed<Keys>>,
     pub deals: BTreeMap<usize, Deal>,
     /// Each has its trailer, once the site has proven it.
-    pub uploads: BTreeMap<usize, Outgoing>,
+    pub uploads: BTreeMap<usize, Outgoing<Bytes>>,
     /// What the site had kept after the words.
     pub records: BTreeMap<usize, Bytes>,
     pub confirmations: BTreeMap<usize, Signed<Confirmation>>,
@@ -255,7 +255,9 @@ impl Play {
                 Effect::Persist(memory) => self.stored[site] = memory.clone(),
                 Effect::Send(message) => self.sent.record(site, message.clone()),
                 &Effect::UploadedAgain { uploads, .. } => drop(self.sent.warnings.insert(site, uploads)),
-                Effect::Upload(outgoing) => drop(self.sent.uploads.insert(site, outgoing.clone())),
+                Effect::Upload(outgoing) => {
+                    drop(self.sent.uploads.insert(site, outgoing.clone().in_memory()))
+                }
                 Effect::Trailer { bytes, record, .. } => {
                     let earlier = self.sent.uploads.get_mut(&site).unwrap().trailer.replace(bytes.clone());
                     assert!(earlier.is_none(), "site {site} has signed two trailers for one upload");
