@@ -101,7 +101,9 @@ impl Applier {
                 let indexed = (entry.log_id.index * MAX_COMMANDS_PER_ENTRY as u64..).zip(commands.0);
                 let term = entry.log_id.leader_id.term;
                 let work = move || {
-                    indexed.map(|(index, command)| machine.apply(Place { term, index }, &command)).collect()
+                    let apply =
+                        |(index, command): (u64, Bytes)| machine.apply(Place { term, index }, &command);
+                    indexed.map(apply).collect::<io::Result<_>>().inspect(|_| machine.after_entry())
                 };
                 self.check(spawn_blocking(work).await)
             }

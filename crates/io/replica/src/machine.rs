@@ -48,6 +48,9 @@ pub trait Machine: Send + Sync + 'static {
     /// and is the same on every node.
     fn apply(&self, place: Place, command: Self::Command) -> io::Result<Self::Outcome>;
 
+    /// Called after the last command of each entry.
+    fn after_entry(&self) {}
+
     /// Encodes all that has been applied. It may block.
     fn snapshot(&self) -> io::Result<Vec<u8>>;
 
@@ -66,6 +69,7 @@ pub trait Machine: Send + Sync + 'static {
 pub(crate) trait ByteMachine: Send + Sync {
     fn may_start(&self, logs: &Logs) -> io::Result<bool>;
     fn apply(&self, place: Place, command: &[u8]) -> io::Result<Bytes>;
+    fn after_entry(&self);
     fn snapshot(&self) -> io::Result<Vec<u8>>;
     fn prepare_to_restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
@@ -85,6 +89,10 @@ impl<M: Machine> ByteMachine for M {
             ))
         })?;
         Ok(encode(&Machine::apply(self, place, command)?)?.into())
+    }
+
+    fn after_entry(&self) {
+        Machine::after_entry(self);
     }
 
     fn snapshot(&self) -> io::Result<Vec<u8>> {

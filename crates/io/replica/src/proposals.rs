@@ -20,38 +20,47 @@ const FULL_ENTRY_BYTES: usize = 1 << 20;
 /// proposals gather.
 const MAX_ENTRIES_IN_FLIGHT: usize = 8;
 
+/// Commands that must be in one entry.
 pub(crate) struct Proposal {
-    pub command: Bytes,
-    pub outcome: oneshot::Sender<Result<Bytes, Unavailable>>,
+    pub commands: Vec<Bytes>,
+    pub outcomes: oneshot::Sender<Result<Vec<Bytes>, Unavailable>>,
 }
 
 pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Proposal>) {
     let slots = Arc::new(Semaphore::new(MAX_ENTRIES_IN_FLIGHT));
+    let mut left_over = None;
     while let Ok(slot) = slots.clone().acquire_owned().await
-        && let Some(first) = queue.recv().await
+        && let Some(first) = if left_over.is_some() { left_over.take() } else { queue.recv().await }
     {
-        let (proposer, proposals) = (node.clone(), gather(first, &mut queue));
+        let (proposer, proposals) = (node.clone(), gather(first, &mut queue, &mut left_over));
         let committing = tokio::spawn(async move {
             proposer.commit(proposals).await;
             drop(slot);
         });
         // An entry costs every node far more than a command does. So the proposals that follow gather until this entry
         // is committed, as in Nagle's algorithm, but only briefly, and not if they fill an entry already.
-        if queue.len() < MAX_COMMANDS_PER_ENTRY {
+        if left_over.is_none() && queue.len() < MAX_COMMANDS_PER_ENTRY {
             _ = timeout(node.config.timers.gathering(), committing).await;
         }
     }
 }
 
-fn gather(first: Proposal, queue: &mut mpsc::Receiver<Proposal>) -> Vec<Proposal> {
-    let mut bytes = first.command.len();
-    let mut proposals = vec![first];
-    while proposals.len() < MAX_COMMANDS_PER_ENTRY
-        && bytes < FULL_ENTRY_BYTES
-        && let Ok(next) = queue.try_recv()
-    {
-        bytes += next.command.len();
-        proposals.push(next);
+/// The proposals for one entry. One that does not fit is `left_over`.
+fn gather(
+    first: Proposal,
+    queue: &mut mpsc::Receiver<Proposal>,
+    left_over: &mut Option<Proposal>,
+) -> Vec<Proposal> {
+    let (mut proposals, mut commands, mut bytes, mut next) = (Vec::new(), 0, 0, Some(first));
+    while let Some(proposal) = next {
+        commands += proposal.commands.len();
+        if commands > MAX_COMMANDS_PER_ENTRY || bytes >= FULL_ENTRY_BYTES {
+            *left_over = Some(proposal);
+            break;
+        }
+        bytes += proposal.commands.iter().map(Bytes::len).sum::<usize>();
+        proposals.push(proposal);
+        next = queue.try_recv().ok();
     }
     proposals
 }
@@ -62,14 +71,12 @@ impl Node {
     }
 
     async fn commit(&self, proposals: Vec<Proposal>) {
-        let (commands, waiters): (_, Vec<_>) = proposals.into_iter().map(|p| (p.command, p.outcome)).unzip();
-        let outcomes = match self.order(Request::Propose(Commands(commands))).await {
-            Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
-            Err(unavailable) => vec![Err(unavailable); waiters.len()],
-        };
-        for (waiter, outcome) in waiters.into_iter().zip(outcomes) {
+        let commands = proposals.iter().flat_map(|proposal| proposal.commands.clone()).collect();
+        let mut outcomes = self.order(Request::Propose(Commands(commands))).await.map(Vec::into_iter);
+        for proposal in proposals {
+            let own = outcomes.as_mut().map(|all| all.take(proposal.commands.len()).collect());
             // The proposer may have stopped waiting.
-            let _ = waiter.send(outcome);
+            let _ = proposal.outcomes.send(own.map_err(|unavailable| *unavailable));
         }
     }
 

@@ -339,6 +339,8 @@ impl StoreBuilder<Types, Store, Applier, (Writer, TempDir)> for Builder {
 struct Stateless;
 
 impl ByteMachine for Stateless {
+    fn after_entry(&self) {}
+
     fn may_start(&self, _: &crate::Logs) -> io::Result<bool> {
         Ok(true)
     }
