@@ -3,6 +3,7 @@
 use std::io;
 
 use wardround_ledger::BootId;
+use wardround_protocol::RoundId;
 
 use crate::log::LogView;
 use crate::peers::Peer;
@@ -28,4 +29,9 @@ where
     let mut storing_nodes = spread(gossip, &peers, copies, keep).await;
     storing_nodes.push(log.boot_id);
     storing_nodes
+}
+
+/// Whether what is small goes in the log, and is not copied beside it. All simulated rounds are small, so they take turns.
+pub fn uses_the_log(round: RoundId) -> bool {
+    !wardround_threads::is_simulated() || round.number.is_multiple_of(3)
 }

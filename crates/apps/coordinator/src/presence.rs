@@ -11,7 +11,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::watch;
 use wardround_identity::Digest;
 use wardround_ledger::BootId;
-use wardround_protocol::{AbsenceCause, Timing};
+use wardround_protocol::{AbsenceCause, NextKey, Timing};
 
 use crate::open_rounds::OpenRounds;
 use crate::training_reports::TrainingReports;
@@ -59,6 +59,8 @@ struct Seen {
     named_by: Option<BootId>,
     /// The last weight that it has announced.
     weight: Option<u32>,
+    /// What its last poll here offered, unless it has hung up since.
+    next_key: Option<NextKey>,
 }
 
 impl Presence {
@@ -80,7 +82,7 @@ impl Presence {
     pub fn resting(&self, study: PolledFor, site: u32) {
         let mut seen = self.seen(study, site);
         seen.here = seen.here.min(Some(Instant::now()));
-        seen.rested_here = Some(Instant::now());
+        (seen.rested_here, seen.next_key) = (Some(Instant::now()), None);
     }
 
     /// Why a site that is offline for this study is so, by its polls at this node, and the age of the last of them.
@@ -157,6 +159,12 @@ impl Presence {
         self.studies.lock().get(&study).into_iter().flatten().map(|seen| seen.weight).collect()
     }
 
+    /// The key that a site offers for the next round, if it is polling this node or has just had an answer.
+    pub fn next_key(&self, study: Digest, site: u32, round_trip: Duration) -> Option<NextKey> {
+        let seen = self.seen(Some(study), site);
+        seen.next_key.filter(|_| seen.open_polls > 0 || seen.time_left(round_trip, Instant::now()).is_some())
+    }
+
     /// Whether each site is online at any node, by enrolment number.
     pub fn online(&self, study: PolledFor) -> Vec<bool> {
         self.online_or_moving(study, self.linger).0
@@ -208,6 +216,10 @@ fn entry_of(sites: &mut Vec<Seen>, site: u32) -> &mut Seen {
 }
 
 impl Polling<'_> {
+    pub fn offer(&self, next_key: Option<NextKey>) {
+        self.presence.seen(self.study, self.site).next_key = next_key;
+    }
+
     /// Ends a poll with an answer, as opposed to one on which the site has hung up.
     ///
     /// The answer may be lost. The site would then wait until its hold is over, so the poll counts as open until then.
@@ -220,6 +232,7 @@ impl Drop for Polling<'_> {
     fn drop(&mut self) {
         let mut seen = self.presence.seen(self.study, self.site);
         seen.open_polls -= 1;
+        seen.next_key = seen.next_key.filter(|_| seen.open_polls > 0 || self.awaited_until.is_some());
         self.presence.polling_here.fetch_sub(u32::from(seen.open_polls == 0), Relaxed);
         seen.here = Some(Instant::now()).max(self.awaited_until.and_then(|until| seen.here.max(Some(until))));
     }

@@ -9,7 +9,8 @@ use wardround_identity::{NodeAddress, codec};
 use wardround_protocol::release::formats;
 use wardround_protocol::{Line, NodeChange, Operation, Packed, Steering};
 
-use crate::{Command, Decision, Entry, Rejection};
+use crate::small::MAX_LOGGED_SUM_BYTES;
+use crate::{Batch, Command, Decision, Entry, Rejection};
 
 /// Every node and site stores each address. This is four times the longest host name.
 const MAX_URL_BYTES: usize = 1024;
@@ -36,6 +37,9 @@ impl Command {
             Self::Found { format, .. } => check_format(*format),
             Self::StartStudy { settings, .. } => settings.check_ranges().map_err(|error| error.to_string()),
             Self::Operate { operation, .. } => check_operation(operation),
+            Self::Batch(Batch { sum: Some(sum), .. }) if sum.len() as u64 > MAX_LOGGED_SUM_BYTES => {
+                Err("the sum is too long for the log; store it beside the log".into())
+            }
             _ => Ok(()),
         }
     }

@@ -1,4 +1,4 @@
-//! The dealers' encrypted shares, which are kept beside the log and not in it.
+//! The dealers' encrypted shares, which are kept beside the log unless the round is small.
 //!
 //! They are most of a round's control traffic: 61 MB with 3,000 sites. So the node that receives some deals puts their
 //! shares in a [`ShareFile`], stores that on enough disks, and logs only each signed dealing with the file's hash.
@@ -9,9 +9,10 @@
 //! every conviction.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use wardround_identity::{Digest, Name, codec};
 use wardround_merkle::Tree;
 use wardround_protocol::{Committee, Deal, Dealing, Release, SiteEvent, SiteEvents, SiteMessage};
@@ -37,6 +38,8 @@ pub enum ShareCheck {
     Forged { ring_indices: Vec<RingIndex>, first: Delivery },
     /// For a complaint: what the accused dealer dealt to the holder.
     Delivered(Delivery),
+    /// For a deal in a small round: its shares are still in the message, and every replica checks and keeps them.
+    InLog,
 }
 
 /// Where one dealer's shares are: the hash of a [`ShareFile`], and their position in it.
@@ -48,6 +51,9 @@ pub struct SharePlace {
 
 /// The files of one round's shares, each with the nodes that had it on disk when the log first named it.
 pub type StoredShareFiles = BTreeMap<Digest, Vec<BootId>>;
+
+/// The shares that came in the log, as a file for each dealer. The dealer's binding stands in for the file's hash.
+pub type LoggedShareFiles = BTreeMap<Digest, Arc<ShareFile>>;
 
 /// One dealer's encrypted shares, with the Merkle tree that proves to each holder that they are the dealer's.
 pub struct ShareTable {
@@ -105,15 +111,12 @@ impl ShareFile {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let tables = Vec::from_iter(self.tables.iter().map(|table| (table.binding, &table.by_holder_index)));
-        codec::encode(&(&self.holders, tables))
+        codec::encode(self)
     }
 
     /// Reads a file's bytes. This builds every table's Merkle tree, which takes about 50 µs for each dealer.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (holders, tables): Stored = codec::decode(bytes).ok()?;
-        let table = |(binding, shares)| Arc::new(ShareTable::new(binding, shares, &holders));
-        Some(Self { tables: tables.into_iter().map(table).collect(), holders })
+        codec::decode(bytes).ok()
     }
 
     /// Whether the table at this position is what [`ShareTable::take_from`] would have taken from this dealer's deal.
@@ -130,6 +133,27 @@ impl ShareFile {
 
     pub(crate) fn table(&self, index: u32) -> Option<Arc<ShareTable>> {
         self.tables.get(index as usize).cloned()
+    }
+}
+
+impl Serialize for ShareFile {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let tables = Vec::from_iter(self.tables.iter().map(|table| (table.binding, &table.by_holder_index)));
+        (&self.holders, tables).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ShareFile {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (holders, tables) = Stored::deserialize(deserializer)?;
+        let table = |(binding, shares)| Arc::new(ShareTable::new(binding, shares, &holders));
+        Ok(Self { tables: tables.into_iter().map(table).collect(), holders })
+    }
+}
+
+impl fmt::Debug for ShareFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "ShareFile({} dealers)", self.tables.len())
     }
 }
 

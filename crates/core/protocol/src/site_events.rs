@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, codec};
-use wardround_secagg::{ByRingIndex, Delivery};
+use wardround_identity::{Digest, Name, Signature, Signed, codec};
+use wardround_secagg::{ByRingIndex, Delivery, ShareKey};
 
 use crate::{
-    Charter, Cohort, Committee, Context, Endorsement, Invitation, PendingQuestions, Placement, Seal,
+    Charter, Cohort, Committee, Context, Endorsement, Invitation, Keys, PendingQuestions, Placement, Seal,
     TrainingKept, Version,
 };
 
@@ -75,6 +75,23 @@ pub struct Poll {
     pub wants_charter: bool,
     /// The weight that the site will give in its next dealing. With it, nobody trains for a sum that could not be opened.
     pub weight: Option<u32>,
+    /// In a quick study, the site's key for the next round. The leader can then log the committee with the invitation.
+    pub next_key: Option<NextKey>,
+}
+
+/// A site's signed [`Keys`], without what its poll says already. It is only an offer, so a bad one is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NextKey {
+    pub round: u64,
+    pub share_key: ShareKey,
+    pub signature: Signature,
+}
+
+impl NextKey {
+    pub fn signed_by(self, site: Name, study: Digest) -> Signed<Keys> {
+        let Self { round, share_key, signature } = self;
+        Signed { body: Keys { study, round, site, share_key }, signature }
+    }
 }
 
 /// What a site has not heard yet. A later round, or [`Stage::Ended`], ends the round that it was in.
@@ -103,6 +120,8 @@ pub struct SiteEvents {
     pub other_studies: Vec<(Name, Digest)>,
     /// The encoded [`Charter`] if the poll wants it, and otherwise empty. It plays no part in a round.
     pub charter: Vec<u8>,
+    /// The node that leads, if the study's rounds are so quick that its sites should talk to it and send their keys ahead.
+    pub leader: Option<u64>,
 }
 
 impl SiteEvents {
@@ -124,6 +143,7 @@ impl SiteEvents {
             round_age_ms: None,
             other_studies: Vec::new(),
             charter: Vec::new(),
+            leader: None,
         }
     }
 }

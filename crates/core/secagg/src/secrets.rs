@@ -15,16 +15,23 @@ use crate::{
     MaskKey, Masks, OpenError, RingIndex, Secret, Share, ShareKey,
 };
 
-/// One site's secrets for one round. All follow from one seed, so a site that stores it survives a reboot.
+/// One site's secrets for one round. A site that stores them survives a reboot.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 pub struct Secrets {
     seed: [u8; 32],
+    /// The seed of the share key. It is the same, unless that key was sent before the round.
+    share_seed: [u8; 32],
 }
 
 impl Secrets {
     /// The seed must be uniformly random and serve one round only.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self { seed }
+        Self { seed, share_seed: seed }
+    }
+
+    /// Takes over the share key of `earlier`, which must serve for nothing else.
+    pub fn adopt_share_key(&mut self, earlier: Self) {
+        self.share_seed = earlier.share_seed;
     }
 
     /// The public key for pairwise masks.
@@ -140,7 +147,7 @@ impl Secrets {
     }
 
     fn share_secret(&self) -> Zeroizing<Scalar> {
-        Label::ShareSecret.scalar(&[&self.seed])
+        Label::ShareSecret.scalar(&[&self.share_seed])
     }
 
     fn self_seed(&self) -> Zeroizing<Scalar> {

@@ -32,8 +32,10 @@ pub struct Tap {
 
 impl Link for Tap {
     async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
-        let site_events = self.node.poll_with_heartbeats(poll, on_heartbeat).await?;
+        let mut site_events = self.node.poll_with_heartbeats(poll, on_heartbeat).await?;
         about(self.study, |env| {
+            // The sites of a large study stay with the followers, and every simulated study is small.
+            site_events.leader.take_if(|_| env.awaits_a_slow_batch() || env.plan.seed.is_multiple_of(3));
             site_events.events.iter().for_each(|event| env.history.heard(site_events.cursor.round, event));
             env.overhear(self.site, &site_events);
         });

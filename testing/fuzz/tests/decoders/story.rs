@@ -137,6 +137,7 @@ impl Story {
             parent: None,
             uploads,
             storing_nodes: vec![BOOT_ID],
+            sum: None,
         };
         let batches = vec![batch.id()];
         story.apply(Command::Batch(batch));

@@ -56,9 +56,12 @@ impl Link for Watched {
         if let SiteMessage::Keys(keys) = message {
             self.actor.state.send_modify(|state| state.newest.keys = Some(keys.body.clone()));
         }
+        // A site whose keys went ahead sends none after the invitation, so its deal is its first word in the round.
+        let has_sent_keys =
+            self.actor.state.borrow().newest.keys.as_ref().is_some_and(|it| it.round == message.round());
         let (before, after) = match message {
             SiteMessage::Keys(_) => (Some(Point::BeforeKeys), None),
-            SiteMessage::Deal(_) => (None, Some(Point::Dealt)),
+            SiteMessage::Deal(_) => ((!has_sent_keys).then_some(Point::BeforeKeys), Some(Point::Dealt)),
             SiteMessage::Release(release) if release.body.secret == Secret::MaskKey => {
                 (Some(Point::BeforeMaskKeys), Some(Point::MaskKeysReleased))
             }

@@ -81,6 +81,7 @@ impl Batcher {
                 parent: parent.as_ref().map(|(id, _)| *id),
                 uploads: Vec::new(),
                 storing_nodes: Vec::new(),
+                sum: None,
             };
             // A site can spoil a batch by sending its upload to two nodes. That may cost others theirs once a round.
             let may_absorb = absorbed_in_vain != Some(round);

@@ -4,6 +4,7 @@
 
 pub mod finish;
 mod majority;
+mod next_round;
 pub mod unmask;
 pub mod validate;
 pub mod watch;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::info;
 use wardround_identity::Digest;
-use wardround_ledger::{Command, Liveness, Outcome, Scheduler, ShareFiles};
+use wardround_ledger::{Command, Ledger, Liveness, Outcome, Scheduler, ShareFiles};
 use wardround_protocol::{RoundId, Stage};
 
 use self::finish::Finisher;
@@ -63,13 +64,17 @@ impl Leader {
             info!("node {} leads in term {term}", self.log.boot_id.node);
             tokio::select! {
                 () = signals.for_each_study(|study| self.clone().schedule(study, term)) => {}
-                () = signals.for_each_study(|study| self.finisher.clone().run(study, term)) => {}
+                () = signals.for_each_study(|study| self.clone().finish_rounds(study, term)) => {}
                 () = self.reconfiguration.run(term) => {}
                 _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
             }
         }
         // The replica has stopped, and its error is the one to report.
         std::future::pending().await
+    }
+
+    async fn finish_rounds(self: Arc<Self>, signals: Arc<StudySignals>, term: u64) {
+        self.finisher.run(signals, term, &|command| self.sequel_of(command)).await;
     }
 
     /// Asks one study's scheduler for the next step whenever something has changed or a wait has ended, and proposes it.
@@ -89,7 +94,8 @@ impl Leader {
             sites.mark_unchanged();
             let looked = Instant::now();
             let inventories = self.gossip.inventories();
-            let next_look_in = match self.look(signals.study, &mut scheduler, began.elapsed()) {
+            let next = self.look(&self.log.ledger(), signals.study, &mut scheduler, began.elapsed());
+            let next_look_in = match next {
                 Next::Propose(command) => {
                     self.propose(*command).await;
                     continue;
@@ -132,10 +138,9 @@ impl Leader {
         }
     }
 
-    fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Next {
+    fn look(&self, ledger: &Ledger, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Next {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
-        let ledger = self.log.ledger();
         let study = ledger.studies().get(study).expect("no study is ever removed");
         let time_box = Duration::from_millis(study.settings.expected_training_ms);
         let time_to_move = self.log.timing.online_after_its_node(time_box, study.settings.quorum);

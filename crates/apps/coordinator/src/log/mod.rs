@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use tokio::time::{Instant, sleep, timeout_at};
 use wardround_identity::{Kit, Role};
-use wardround_ledger::{Command, Entry, Outcome};
+use wardround_ledger::{Command, Entry, Ledger, Outcome};
 use wardround_protocol::{Proof, Timing};
 use wardround_replica::{Timers, Unavailable};
 
@@ -40,15 +40,15 @@ impl Log {
     }
 
     /// Proposes an operator's act or a site's withdrawal, with its proof.
-    ///
-    /// Every command passes here, so this is where one that could stop the nodes is rejected.
     pub async fn propose_with(&self, proof: Option<Proof>, command: Command) -> Result<Outcome, Unavailable> {
-        self.machine.before_proposing(&command).await;
-        let entry = Entry { at: self.now(), command, proof };
-        if let Err(rejection) = entry.check_limits() {
-            return Ok(Outcome::Rejected(rejection));
-        }
-        self.through_election(|| self.replica.propose(Entry { at: self.now(), ..entry.clone() })).await
+        let mut outcomes = self.propose_entries(vec![Entry { at: self.now(), command, proof }]).await?;
+        outcomes.pop().ok_or(Unavailable::LeaderLost)
+    }
+
+    /// Commits several commands at once, in this order. Each has an outcome of its own.
+    pub async fn propose_all(&self, commands: Vec<Command>) -> Result<Vec<Outcome>, Unavailable> {
+        self.propose_entries(commands.into_iter().map(|command| Entry::new(self.now(), command)).collect())
+            .await
     }
 
     /// Proposes until there is an outcome, however long that takes.
@@ -61,6 +61,22 @@ impl Log {
         }
     }
 
+    /// The same, but the first try commits `sequel` with it.
+    pub async fn insist_with(&self, command: Command, sequel: Vec<Command>) -> Outcome {
+        let outcomes = self.propose_all([vec![command.clone()], sequel].concat()).await;
+        match outcomes.into_iter().flatten().next() {
+            Some(outcome) => outcome,
+            None => self.insist(command).await,
+        }
+    }
+
+    /// The ledger as it would be if this command came next. It is for choosing what to propose, and nobody may be told of it.
+    pub fn ledger_after(&self, command: Command) -> Ledger {
+        let mut ledger = self.ledger().clone();
+        ledger.apply(&self.machine.authority(), Entry::new(self.now(), command));
+        ledger
+    }
+
     /// Returns once this node's ledger has all that was committed before the call.
     pub async fn barrier(&self) -> Result<(), Unavailable> {
         self.through_election(|| self.replica.barrier()).await
@@ -69,6 +85,21 @@ impl Log {
     /// Like [`Self::barrier`], but fails at once during an election.
     pub async fn try_barrier(&self) -> Result<(), Unavailable> {
         self.replica.barrier().await
+    }
+
+    /// Every command passes here, so this is where one that could stop the nodes is rejected, and all that go with it.
+    async fn propose_entries(&self, entries: Vec<Entry>) -> Result<Vec<Outcome>, Unavailable> {
+        for entry in &entries {
+            self.machine.before_proposing(&entry.command).await;
+            if let Err(rejection) = entry.check_limits() {
+                return Ok(vec![Outcome::Rejected(rejection); entries.len()]);
+            }
+        }
+        self.through_election(|| async {
+            let dated = Vec::from_iter(entries.iter().map(|entry| Entry { at: self.now(), ..entry.clone() }));
+            self.replica.propose_all(&dated).await
+        })
+        .await
     }
 
     /// Repeats `attempt` for as long as an election takes, counted from its first failure.

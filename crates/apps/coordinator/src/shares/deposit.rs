@@ -12,12 +12,12 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tracing::warn;
 use wardround_identity::Digest;
-use wardround_ledger::{BootId, Holders, ShareCheck, ShareFile, SharePlace, ShareTable};
+use wardround_ledger::{BootId, Holders, Round, ShareCheck, ShareFile, SharePlace, ShareTable};
 use wardround_net::blocking;
 use wardround_protocol::{Deal, RoundId, Stage};
 
 use super::Shares;
-use crate::copies::copy_to_peers;
+use crate::copies::{copy_to_peers, uses_the_log};
 use crate::peers::FileLabel;
 
 /// The deals that wait for each round's next file. A round is listed for as long as a task is making its files.
@@ -27,8 +27,11 @@ pub struct Deposits(Mutex<BTreeMap<RoundId, Vec<Waiting>>>);
 type Waiting = (ShareTable, oneshot::Sender<ShareCheck>);
 
 impl Shares {
-    /// Takes the shares out of a deal, and returns once they are stored.
+    /// Takes the shares out of a deal, and returns once they are stored. A small round leaves them in it.
     pub(super) async fn deposit(self: &Arc<Self>, round: RoundId, deal: &mut Deal) -> io::Result<ShareCheck> {
+        if self.logs_shares(round) {
+            return Ok(ShareCheck::InLog);
+        }
         let holders = self.log.ledger().open_round(round).and_then(|round| round.holders().cloned());
         let Some(holders) = holders else {
             deal.encrypted_shares.clear();
@@ -44,6 +47,13 @@ impl Shares {
         };
         self.deposits.0.lock().entry(round).or_insert_with(begin).push((table, stored));
         check.await.map_err(|_| io::Error::other("the shares could not be stored"))
+    }
+
+    /// The leader checks an aggregator's deals in its files.
+    fn logs_shares(&self, round: RoundId) -> bool {
+        self.log.ledger().open_round(round).is_some_and(Round::is_small)
+            && !self.gossip.peers.is_aggregator(self.log.boot_id.node)
+            && uses_the_log(round)
     }
 
     async fn make_files(self: Arc<Self>, round: RoundId, holders: Holders) {

@@ -320,6 +320,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let allowed = self.charter.as_ref().filter(|charter| self.policy_filter.allows(charter));
         let poll = Poll {
             weight: allowed.and_then(|charter| site.weight_under(charter)),
+            next_key: site.poll().next_key.filter(|_| allowed.is_some() && self.policy_filter.has_no_hours()),
             wants_charter: self.charter.is_none(),
             resting: self.policy_filter.is_resting(site),
             ..site.poll()
@@ -333,7 +334,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         self.spawn(async move {
             let without_trainer = async {
                 sleep(pause).await;
-                nodes.site_events(Poll { resting, ..poll }, hold).await
+                nodes.site_events(Poll { resting, next_key: None, ..poll }, hold).await
             };
             let site_events = match trainer_ready.run_until_cancelled(without_trainer).await {
                 Some(site_events) => site_events?,

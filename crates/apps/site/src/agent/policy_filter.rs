@@ -47,6 +47,11 @@ impl PolicyFilter {
         self.policy.check(charter).is_ok()
     }
 
+    /// Whether the site can tell now that it will join the next round, and so may send its key ahead.
+    pub fn has_no_hours(&self) -> bool {
+        self.policy.hours_in_words().is_none()
+    }
+
     /// Ends the agent if the study is refused. Leaving while it owes an answer would make the site a suspect.
     pub fn check(&self, site: &Site) -> Result<(), Stopped> {
         self.refusal.clone().filter(|_| !site.may_owe_answers()).map_or(Ok(()), |refusal| Err(refusal.into()))

@@ -209,6 +209,7 @@ impl Link for FakeNode {
             round_age_ms: state.round_age_ms,
             other_studies: Vec::new(),
             charter: Vec::new(),
+            leader: None,
         })
     }
 

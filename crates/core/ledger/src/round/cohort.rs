@@ -15,7 +15,7 @@ use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex};
 use super::{Phase, Round, draws};
 use crate::audit::Audit;
 use crate::setup::{Holders, Setup};
-use crate::share_files::{SharePlace, StoredShareFiles};
+use crate::share_files::{LoggedShareFiles, SharePlace, StoredShareFiles};
 use crate::{Authority, BootId, CohortShares, Outcome, Roster, ShareFile};
 
 /// All that is fixed before anyone uploads.
@@ -27,6 +27,7 @@ pub(crate) struct Dealt {
     /// Where each member's encrypted shares are, by ring index.
     pub share_places: Vec<SharePlace>,
     pub share_files: StoredShareFiles,
+    logged_files: LoggedShareFiles,
     pub context: Context,
     pub context_digest: Digest,
     #[serde(skip)]
@@ -54,6 +55,7 @@ impl Round {
     /// The cohort's encrypted shares. It is `None` before the cohort is formed, or if one of its files is not `at_hand`.
     pub fn cohort_shares(&self, at_hand: impl Fn(&Digest) -> Option<Arc<ShareFile>>) -> Option<CohortShares> {
         let dealt = &self.intake()?.dealt;
+        let at_hand = |hash| dealt.logged_files.get(hash).cloned().or_else(|| at_hand(hash));
         let tables = dealt.share_places.iter().map(|place| at_hand(&place.file)?.table(place.index));
         Some(CohortShares {
             committee: dealt.holders.committee.clone(),
@@ -199,6 +201,7 @@ impl Dealt {
             ring_indices: sites().cloned().zip(RingIndex::all()).collect(),
             share_places: sites().filter_map(|site| setup.shares_of(site)).collect(),
             share_files: setup.files.clone(),
+            logged_files: setup.logged_files.clone(),
             context_digest: context.digest(),
             context,
             cohort: Arc::new(cohort),

@@ -7,7 +7,7 @@ use super::verified::body_of;
 use super::{Checks, Setup};
 use crate::audit::Audit;
 use crate::outcome::require;
-use crate::{Outcome, Roster, ShareCheck};
+use crate::{Outcome, Roster, ShareCheck, ShareFile, SharePlace, ShareTable};
 
 impl Setup {
     /// Whether a deal is worth an entry in the log. It is not if the log has it already.
@@ -20,13 +20,13 @@ impl Setup {
     pub fn take_deal(
         &mut self,
         sender: &Signed<Membership>,
-        deal: Deal,
+        mut deal: Deal,
         Checks { shares, is_verified }: Checks,
         charter: &Charter,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
-        let Self { holders: Some(holders), deals, mask_keys, files, .. } = self else {
+        let Self { holders: Some(holders), deals, mask_keys, files, logged_files, .. } = self else {
             return Ok(Outcome::NoOp);
         };
         let site = &sender.body.name;
@@ -34,6 +34,9 @@ impl Setup {
         if let Some((before, _)) = deals.get(site) {
             return require(before.dealing == deal.dealing, Refusal::Duplicate).map(|()| Outcome::Done);
         }
+        let logged = (shares == ShareCheck::InLog)
+            .then(|| ShareTable::take_from(&mut deal, &holders.committee, holders.threshold))
+            .flatten();
         let dealing = body_of(&deal.dealing, &sender.body.key, is_verified)?;
         require(dealing.is_by(&sender.body), Refusal::WrongSender)?;
         require(
@@ -44,7 +47,11 @@ impl Setup {
             && dealing.noise.is_some() == charter.privacy.is_some()
             && (is_verified || dealing.mask_key.is_valid());
         require(well_formed, Refusal::Malformed)?;
-        let ShareCheck::Stored { place, storing_nodes } = shares else { return Err(Refusal::Malformed) };
+        let (place, storing_nodes) = match shares {
+            ShareCheck::Stored { place, storing_nodes } => (place, storing_nodes),
+            _ if logged.is_some() => (SharePlace { file: dealing.binding(), index: 0 }, Vec::new()),
+            _ => return Err(Refusal::Malformed),
+        };
         // Sites refuse a cohort in which a key occurs twice, so a copied key would let one site stall the study.
         require(!mask_keys.contains(&dealing.mask_key), Refusal::Duplicate)?;
         if !(is_verified || dealing.owns_mask_key()) {
@@ -54,7 +61,12 @@ impl Setup {
         }
         mask_keys.insert(dealing.mask_key);
         deals.insert(site.clone(), (Member { membership: sender.clone(), dealing: deal.dealing }, place));
-        files.entry(place.file).or_insert(storing_nodes);
+        match logged {
+            Some(table) => {
+                _ = logged_files.insert(place.file, ShareFile::new(&holders.committee, [table]).into())
+            }
+            None => _ = files.entry(place.file).or_insert(storing_nodes),
+        }
         Ok(Outcome::Done)
     }
 }

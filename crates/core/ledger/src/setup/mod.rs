@@ -17,7 +17,7 @@ use wardround_secagg::{HolderIndex, MaskKey};
 
 pub(crate) use self::verified::Checks;
 pub use self::verified::verified_key;
-use crate::share_files::{SharePlace, StoredShareFiles};
+use crate::share_files::{LoggedShareFiles, SharePlace, StoredShareFiles};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Setup {
@@ -29,6 +29,7 @@ pub(crate) struct Setup {
     /// The mask keys of all those deals.
     mask_keys: BTreeSet<MaskKey>,
     pub files: StoredShareFiles,
+    pub logged_files: LoggedShareFiles,
 }
 
 /// The committee, with its digest and the number of shares that rebuild a secret.

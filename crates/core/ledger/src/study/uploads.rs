@@ -60,7 +60,10 @@ impl Study {
         let whole = verdicts.iter().all(|verdict| *verdict == Verdict::Again)
             && !sites.is_empty()
             && sites.len() == batch.uploads.len()
-            && shared.nodes.outlast_minority(&batch.storing_nodes);
+            && match batch.sum {
+                Some(_) => batch.parent.is_none(),
+                None => shared.nodes.outlast_minority(&batch.storing_nodes),
+            };
         let round = self.round.as_mut().filter(|round| round.number() == batch.round);
         let accepted =
             round.and_then(|round| round.take_batch(batch, whole, &mut self.participation, shared.audit));

@@ -169,7 +169,8 @@ fn a_late_update_never_enters_the_next_round() {
 #[test]
 fn secrets_are_erased_when_the_round_ends_and_never_used_again() {
     let (mut play, _) = Play::uploaded();
-    let (seed, keys) = (codec::encode(play.stored[0].secrets().unwrap()), play.sent.keys[&0].clone());
+    let (seed, keys) =
+        (codec::encode(play.stored[0].secrets().unwrap())[..32].to_vec(), play.sent.keys[&0].clone());
     assert_eq!(kinds(&play.tell(0, Stage::Ended, [])), ["persist", "over"]);
     assert!(!codec::encode(&play.stored[0]).windows(seed.len()).any(|window| window == seed));
     play.invitation.round += 1;

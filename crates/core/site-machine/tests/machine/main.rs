@@ -5,6 +5,7 @@ mod committee_lies;
 mod encrypted_shares;
 mod honest_round;
 mod invitation_lies;
+mod keys_ahead;
 #[path = "../play/mod.rs"]
 mod play;
 mod proofs;

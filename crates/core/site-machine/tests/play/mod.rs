@@ -478,6 +478,7 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
         pending_questions: Some(PendingQuestions::default()),
         cluster_config_revision: 0,
         round_age_ms: None,
+        leader: None,
     })
 }
 

@@ -180,5 +180,5 @@ fn evaluation() -> Evaluation {
 }
 
 fn reference(memory: &Memory) -> Reference {
-    Reference { seed: codec::encode(memory.secrets().unwrap()).try_into().unwrap() }
+    Reference { seed: codec::encode(memory.secrets().unwrap())[..32].try_into().unwrap() }
 }

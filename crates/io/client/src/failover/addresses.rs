@@ -59,6 +59,17 @@ impl<L: Link> Addresses<L> {
         self.book.lock().revision
     }
 
+    /// The index of each address that the node with this id has had.
+    pub fn indexes_of(&self, id: u64) -> Vec<usize> {
+        self.book
+            .lock()
+            .indexes
+            .iter()
+            .filter(|((node, _), _)| *node == id)
+            .map(|(_, &index)| index)
+            .collect()
+    }
+
     pub fn is_aggregator(&self, node: usize) -> bool {
         self.book.lock().aggregators.contains(&node)
     }

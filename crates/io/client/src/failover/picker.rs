@@ -9,12 +9,14 @@ use wardround_identity::{Digest, Name};
 pub struct Picker {
     ranking: Vec<usize>,
     current: usize,
+    /// The leader, while the nodes advise a site to talk to it.
+    advised: Option<usize>,
 }
 
 impl Picker {
     /// A picker that starts at the first node of `ranking`, or `None` if there are no nodes.
     pub fn new(ranking: Vec<usize>) -> Option<Self> {
-        Some(Self { current: *ranking.first()?, ranking })
+        Some(Self { current: *ranking.first()?, ranking, advised: None })
     }
 
     /// Puts `nodes` in an order that depends on the caller's name. Many callers then spread evenly over the nodes, and
@@ -38,7 +40,17 @@ impl Picker {
 
     /// The node that the caller would use if all were healthy.
     pub fn first_choice(&self) -> usize {
-        self.ranking[0]
+        self.advised().unwrap_or(self.ranking[0])
+    }
+
+    pub fn advised(&self) -> Option<usize> {
+        self.advised.filter(|node| self.ranking.contains(node))
+    }
+
+    /// Takes the first node of the cluster that `is_advised` as the first choice, and returns whether that is news.
+    pub fn advise(&mut self, is_advised: impl Fn(&usize) -> bool) -> bool {
+        let advised = self.ranking.iter().copied().find(is_advised);
+        std::mem::replace(&mut self.advised, advised) != advised
     }
 
     /// The node to try when `node` has failed. After the last node, or one that has left the cluster, comes the first.

@@ -30,6 +30,9 @@ impl<L: Link> Nodes<L> {
                     outage.end();
                     self.polls.cluster_config_revision.send_replace(site_events.cluster_config_revision);
                     self.note_answer();
+                    let leader =
+                        site_events.leader.map(|id| self.addresses.indexes_of(id)).unwrap_or_default();
+                    self.picker.send_if_modified(|picker| picker.advise(|node| leader.contains(node)));
                     self.polls.between_polls.send_replace(Some(probe_after(poll, &site_events)));
                     return Ok(site_events);
                 }

@@ -7,6 +7,7 @@ use tracing::debug;
 use super::backoff::jittered;
 use super::link::Link;
 use super::nodes::{Nodes, Setback, ShutOut};
+use super::picker::Picker;
 
 /// The time between two greetings, in longest holds: ten minutes by default. An idle connection is dropped after one
 /// such hold, so each greeting makes a new handshake.
@@ -42,13 +43,17 @@ async fn renew_at_half_life(nodes: &Nodes<impl Link>) -> ShutOut {
 }
 
 /// Returns to the site's first choice of node once that answers again. Otherwise each failure would leave the nodes'
-/// load more uneven.
+/// load more uneven. A leader that is newly advised is tried at once, and after that as rarely as any other.
 async fn fail_back(nodes: &Nodes<impl Link>) -> ! {
+    let mut tried = None;
     loop {
-        nodes.until(|picker| picker.current() != picker.first_choice()).await;
-        sleep(jittered(nodes.timing.outage())).await;
+        let is_newly_advised =
+            move |picker: &Picker| picker.advised().is_some_and(|node| Some(node) != tried);
+        nodes.until(|picker| picker.current() != picker.first_choice() || is_newly_advised(picker)).await;
+        _ = timeout(jittered(nodes.timing.outage()), nodes.until(is_newly_advised)).await;
+        tried = nodes.picker().advised().or(tried);
         let first_choice = nodes.picker().first_choice();
-        if nodes.is_alive(first_choice).await {
+        if first_choice != nodes.current() && nodes.is_alive(first_choice).await {
             nodes.fail_back_to(first_choice);
         }
     }

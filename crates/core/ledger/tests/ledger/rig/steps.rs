@@ -123,6 +123,7 @@ impl Rig {
             parent: None,
             uploads,
             storing_nodes,
+            sum: None,
         }
     }
 

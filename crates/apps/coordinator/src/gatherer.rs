@@ -1,0 +1,141 @@
+//! Commits the answers of one stage of a small round together.
+//!
+//! A stage ends only with its last answer, so the earlier ones lose nothing by waiting for it. The leader holds them until
+//! they can end the stage, but for no longer than one round trip. No site is answered before its command is committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+use wardround_identity::Name;
+use wardround_ledger::{Command, Ledger, MAX_SMALL_SITES, Outcome, Round};
+use wardround_protocol::{RoundId, SiteMessage, Stage};
+use wardround_replica::Unavailable;
+
+use crate::log::Log;
+use crate::presence::Presence;
+
+pub struct Gatherer {
+    log: Arc<Log>,
+    presence: Arc<Presence>,
+    /// The answers that wait, oldest first. A round is listed for as long as a task is committing them.
+    held: watch::Sender<BTreeMap<RoundId, Vec<Held>>>,
+}
+
+struct Held {
+    command: Command,
+    since: Instant,
+    outcome: oneshot::Sender<Result<Outcome, Unavailable>>,
+}
+
+impl Gatherer {
+    pub fn new(log: Arc<Log>, presence: Arc<Presence>) -> Self {
+        Self { log, presence, held: Default::default() }
+    }
+
+    /// Like [`Log::propose`]. Only the leader holds a command, and only if a small round is waiting for it.
+    pub async fn propose(self: &Arc<Self>, command: Command) -> Result<Outcome, Unavailable> {
+        let round = answer_in(&self.log.ledger(), &command).map(|(round, _)| round.id());
+        let Some(round) = round.filter(|_| self.log.raft_status().borrow().is_leader) else {
+            return self.log.propose(command).await;
+        };
+        let (outcome, committed) = oneshot::channel();
+        let begin = || {
+            tokio::spawn(self.clone().commit_answers(round));
+            Vec::new()
+        };
+        let answer = Held { command, since: Instant::now(), outcome };
+        self.held.send_modify(|held| held.entry(round).or_insert_with(begin).push(answer));
+        committed.await.unwrap_or(Err(Unavailable::Stopped))
+    }
+
+    /// Whether this node should go on holding these sites' answers to the present stage.
+    pub fn awaits_more_than(&self, round: RoundId, held: &BTreeSet<&Name>) -> bool {
+        let leads = self.log.raft_status().borrow().is_leader;
+        let (online, ledger) = (self.presence.online(Some(round.study)), self.log.ledger());
+        let is_online = |site: &Name| {
+            ledger.roster().get(site).is_some_and(|it| online.get(it.number as usize) == Some(&true))
+        };
+        leads
+            && ledger
+                .open_round(round)
+                .is_some_and(|it| it.is_small() && it.awaits_more_than(held, is_online))
+    }
+
+    pub fn longest_hold(&self) -> Duration {
+        self.log.timing.round_trip()
+    }
+
+    async fn commit_answers(self: Arc<Self>, round: RoundId) {
+        loop {
+            self.until_due(round).await;
+            let Some(answers) = self.take(round) else { return };
+            // More holders answer than a stage needs, and the last entry may have ended it.
+            let (late, wanted): (Vec<_>, Vec<_>) = answers.into_iter().partition(|held| {
+                matches!(&held.command, Command::Site { sender, message, .. }
+                    if self.log.ledger().screen(sender, message) == Ok(false))
+            });
+            late.into_iter().for_each(|held| _ = held.outcome.send(Ok(Outcome::NoOp)));
+            let (commands, callers): (Vec<_>, Vec<_>) =
+                wanted.into_iter().map(|held| (held.command, held.outcome)).unzip();
+            if commands.is_empty() {
+                continue;
+            }
+            match self.log.propose_all(commands).await {
+                Ok(outcomes) => {
+                    callers.into_iter().zip(outcomes).for_each(|(caller, it)| _ = caller.send(Ok(it)))
+                }
+                Err(trouble) => callers.into_iter().for_each(|caller| _ = caller.send(Err(trouble))),
+            }
+        }
+    }
+
+    async fn until_due(&self, round: RoundId) {
+        let (mut arrivals, mut entries) = (self.held.subscribe(), self.log.changes());
+        while let Some(deadline) = self.holds_until(round) {
+            tokio::select! {
+                _ = arrivals.changed() => {}
+                _ = entries.changed() => {}
+                () = sleep_until(deadline) => return,
+            }
+        }
+    }
+
+    /// `None` if the round's answers should go now.
+    fn holds_until(&self, round: RoundId) -> Option<Instant> {
+        let (sites, since) = {
+            let (ledger, held) = (self.log.ledger(), self.held.borrow());
+            let answers = held.get(&round)?;
+            let sites = answers.iter().map(|held| Some(answer_in(&ledger, &held.command)?.1.clone()));
+            (sites.collect::<Option<Vec<_>>>()?, answers.first()?.since)
+        };
+        self.awaits_more_than(round, &sites.iter().collect()).then_some(since + self.longest_hold())
+    }
+
+    /// The answers for the round's next entry. If there are none, the round is taken off the list.
+    fn take(&self, round: RoundId) -> Option<Vec<Held>> {
+        let mut taken = None;
+        self.held.send_if_modified(|held| {
+            taken = held.remove(&round).filter(|answers| !answers.is_empty());
+            held.extend(taken.as_mut().map(|all| (round, all.split_off(all.len().min(MAX_SMALL_SITES)))));
+            false
+        });
+        taken
+    }
+}
+
+/// The small round whose present stage waits for this kind of command, and the site that sent it.
+fn answer_in<'a>(ledger: &'a Ledger, command: &'a Command) -> Option<(&'a Round, &'a Name)> {
+    let Command::Site { sender, message, .. } = command else { return None };
+    let stages: &[Stage] = match message {
+        SiteMessage::Keys(_) => &[Stage::Keys],
+        SiteMessage::Deal(_) => &[Stage::Deal],
+        SiteMessage::Confirm(_) => &[Stage::Confirm],
+        SiteMessage::Release(_) => &[Stage::Reports, Stage::Unmask],
+        SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::Complain(_) => &[],
+    };
+    let round = ledger.open_round(message.round_id())?;
+    (round.is_small() && stages.contains(&round.stage())).then_some((round, sender))
+}

@@ -1,0 +1,51 @@
+//! Begins a quick study's next round in the entry that saves the last, with the keys that its sites have sent ahead.
+//!
+//! These are ordinary commands, which the ledger judges one by one. If the save fails, the round is still open, and they
+//! do nothing.
+
+use std::time::Duration;
+
+use wardround_identity::Name;
+use wardround_ledger::{Command, Decision, Ledger, Scheduler, ShareCheck, verified_key};
+use wardround_protocol::{RoundId, SiteMessage};
+
+use super::{Leader, Next};
+
+impl Leader {
+    /// What to commit together with a decision that ends a round.
+    pub(super) fn sequel_of(&self, command: &Command) -> Vec<Command> {
+        let &Command::Decide { term, study, decision: Decision::Save(_), .. } = command else {
+            return Vec::new();
+        };
+        if !self.log.ledger().studies().get(study).is_some_and(|study| study.is_quick(self.log.timing)) {
+            return Vec::new();
+        }
+        let ledger = self.log.ledger_after(command.clone());
+        let scheduler = &mut Scheduler::new(term, rand::random(), self.log.timing);
+        let Next::Propose(invitation) = self.look(&ledger, study, scheduler, Duration::ZERO) else {
+            return Vec::new();
+        };
+        let Command::Decide { round, decision: Decision::Invite(sites), .. } = &*invitation else {
+            return Vec::new();
+        };
+        let takes_keys = ledger.studies().get(study).is_some_and(|study| study.takes_keys_ahead(sites.len()));
+        let keys_of = |site| self.keys_sent_ahead(&ledger, RoundId { study, number: *round }, site);
+        let keys = sites.iter().filter(|_| takes_keys).filter_map(keys_of).collect();
+        [vec![*invitation], keys].concat()
+    }
+
+    fn keys_sent_ahead(&self, ledger: &Ledger, round: RoundId, site: &Name) -> Option<Command> {
+        let enrolment = ledger.roster().get(site)?;
+        let key = self.presence.next_key(round.study, enrolment.number, self.log.timing.round_trip());
+        let keys = key.filter(|key| key.round == round.number)?.signed_by(site.clone(), round.study);
+        let message = SiteMessage::Keys(keys);
+        let verified_key = Some(verified_key(&message, enrolment.membership.body.key)?);
+        Some(Command::Site {
+            id: rand::random(),
+            sender: site.clone(),
+            message,
+            shares: ShareCheck::Unchecked,
+            verified_key,
+        })
+    }
+}

@@ -1,0 +1,50 @@
+//! Which rounds are small. Their time goes on round trips and syncs, and not on bytes, so the nodes take shortcuts for them.
+//!
+//! The stages and the rules are the same for all rounds. `journal/few-commits.md` says what each shortcut gains.
+
+use std::time::Duration;
+
+use wardround_protocol::Timing;
+
+use crate::{Round, Study};
+
+/// The most sites of a small round. A command for each must fit in one entry of the log, with a few to spare.
+pub const MAX_SMALL_SITES: usize = 60;
+/// The most bytes of words and commitments that a batch may have in the log.
+pub(crate) const MAX_LOGGED_SUM_BYTES: u64 = 256 << 10;
+/// The most that all the batches of a round may have there. Every node holds them in memory, and Raft waits behind them.
+const MAX_LOGGED_BYTES_PER_ROUND: usize = 2 << 20;
+
+impl Round {
+    /// Whether the leader commits each stage's messages together, and the encrypted shares go in the log.
+    pub fn is_small(&self) -> bool {
+        self.invited() <= MAX_SMALL_SITES
+    }
+
+    /// Whether the round's next batch goes in the log too, if it has so many bytes.
+    pub fn logs_batch_of(&self, bytes: usize) -> bool {
+        let batches = self.intake().into_iter().flat_map(|intake| intake.batches.values());
+        let so_far: usize = batches.filter_map(|kept| Some(kept.sum.as_ref()?.len())).sum();
+        self.is_small()
+            && bytes as u64 <= MAX_LOGGED_SUM_BYTES
+            && so_far + bytes <= MAX_LOGGED_BYTES_PER_ROUND
+    }
+}
+
+impl Study {
+    /// Whether a committee of so many invited sites may be formed from keys that were sent before the invitation. Some of
+    /// those sites may have gone since, so any quorum must be enough holders.
+    pub fn takes_keys_ahead(&self, invited: usize) -> bool {
+        wardround_secagg::threshold(invited as u32, self.charter.body.colluders) <= self.settings.quorum
+    }
+
+    /// Whether the study's rounds are small, and so short that a few round trips matter. Its sites then talk to the
+    /// leader and send their keys ahead, and each save carries the next invitation.
+    pub fn is_quick(&self, timing: Timing) -> bool {
+        let (charter, [one, other]) = (&self.charter.body, self.recent_rounds_ms);
+        self.settings.invite as usize <= MAX_SMALL_SITES
+            && charter.model_bytes.saturating_sub(charter.tensors.fixed_bytes) <= MAX_LOGGED_SUM_BYTES
+            && self.newest().number > 0
+            && Duration::from_millis(one.min(other)) < timing.silence()
+    }
+}
