@@ -56,6 +56,17 @@ def test_no_node_or_command_holds_a_model_that_it_only_moves(mishaps: Mishaps):
         assert filecmp.cmp(mishaps.folder / copy, mishaps.folder / "first.safetensors", shallow=False)
 
 
+def test_a_first_model_is_signed_and_sent_without_being_held(mishaps: Mishaps):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.write_study(MODEL_MB * 250_000)
+    for line in (
+        "study sign study.toml --root root --out large.json",
+        "study start study.toml --charter large.json --kit operator --timeout 300s",
+    ):
+        assert peak_mb_of_command(mishaps, line) < MOST_MB, line
+
+
 def test_a_download_that_is_interrupted_leaves_no_file(mishaps: Mishaps):
     mishaps.begin()
     mishaps.advance(1)

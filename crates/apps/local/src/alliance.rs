@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Name, NodeAddress, Role, Root, Terms};
+use wardround_model::Base;
 use wardround_protocol::{Definition, NewStudy, Operation};
 use wardround_site::budget::Budget;
 
@@ -114,7 +115,7 @@ impl LocalAlliance {
     }
 
     /// Signs the study's charter, writes it to `charter_file`, and approves it in the kit of each of its sites.
-    pub fn approve_study(&self, definition: Definition, charter_file: &Path) -> Result<NewStudy> {
+    pub fn approve_study(&self, definition: Definition, charter_file: &Path) -> Result<NewStudy<Base>> {
         let Definition { charter, settings, first_model } = definition;
         let (digest, charter) = (charter.digest(), self.root.sign(charter));
         std::fs::write(charter_file, serde_json::to_vec_pretty(&charter)?)?;
@@ -126,6 +127,6 @@ impl LocalAlliance {
             }
             Approvals::in_kit(self.kit_dir(site)).add_unsynced(&charter.body.name, digest)?;
         }
-        Ok(NewStudy { charter, settings, first_model: first_model.bytes().clone() })
+        Ok(NewStudy { charter, settings, first_model })
     }
 }

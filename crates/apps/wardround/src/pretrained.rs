@@ -80,7 +80,7 @@ impl Original {
         Ok(names)
     }
 
-    /// Each library looks for a name of its own. One file does, since a model has at most 4 GiB.
+    /// Each library looks for a name of its own. They read one file of any size, so there are no shards.
     fn name_of_weights(&self) -> String {
         let original = weights_in_folder(&self.folder).ok();
         let name = original.as_deref().and_then(|path| path.file_name()?.to_str());

@@ -161,6 +161,17 @@ impl<T: Stored + ?Sized> Stored for Arc<T> {
     }
 }
 
+/// The whole file, whatever the view.
+impl Stored for Base {
+    fn size(&self) -> u64 {
+        self.file.size()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_at(offset, buffer)
+    }
+}
+
 impl ReadRange for &dyn Stored {
     type Error = BaseError;
 

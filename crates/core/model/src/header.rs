@@ -255,7 +255,8 @@ mod tests {
             header.hash_with_values_of(&mut file, &other, &mut other_file).unwrap()
         };
         let [earlier, later] = [1.0, 2.0].map(|last| model(PIECE_BYTES / 2, last));
-        let reordered = earlier.with_last(|tensor| tensor.name == "b");
+        let reordered = crate::Base::from(earlier.clone()).with_last(|tensor| tensor.name == "b");
+        let reordered = reordered.unwrap().in_memory().unwrap();
         assert!(reordered.bytes() != earlier.bytes());
         assert_eq!(hash(&later, &reordered), Some(blake3::hash(earlier.bytes())));
         assert_eq!(hash(&later, &model(2, 1.0)), None);

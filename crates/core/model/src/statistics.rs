@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use wardround_plan::Tensors;
 
+use crate::compact::PIECE;
 use crate::header::pieces;
 use crate::layout::{STATISTICS_KEY, Statistic};
-use crate::{DType, Header, Layout, Model, ReadRange, Tensor};
+use crate::{Base, BaseError, DType, Header, Layout, ReadRange, Tensor};
 
 /// What keeps a run of one tensor's elements from going below zero.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -21,45 +23,59 @@ pub(crate) enum Floor {
     BeyondRounding(f64),
 }
 
-impl Model {
-    /// Notes that of the vectors which may be running variances, just those with these `names` are. The error is a name
-    /// that no vector without negative values has.
-    pub fn with_variances(self, names: &[String]) -> Result<Self, &str> {
-        let mut notes = self.stated_or_found();
+impl Base {
+    /// Notes that of the vectors which may be running variances, just those with these `names` are. The inner error is a
+    /// name that no vector without negative values has.
+    pub fn with_variances(self, names: &[String]) -> Result<Result<Self, &str>, BaseError> {
+        let mut notes = self.stated_or_found()?;
         notes.retain(|_, note| *note != Statistic::PossibleVariance);
         for name in names {
-            let fits = |(it, bytes): &(&Tensor, &[u8])| {
-                is_vector(it) && it.dtype.values(bytes).iter().all(|&value| value >= 0.0)
-            };
-            let (variance, _) = self.tensor(name).filter(fits).ok_or(name.as_str())?;
+            let fits = |it: &&Tensor| is_vector(it) && self.all(it, |value| value >= 0.0);
+            let Some(variance) = self.tensor(name).filter(fits) else { return Ok(Err(name)) };
             // Frameworks list a layer's running mean just before its variance.
-            if let Some((mean, _)) = neighbour(&self, name, -1).filter(|(it, _)| it.shape == variance.shape) {
+            if let Some(mean) = neighbour(&self, name, -1).filter(|it| it.shape == variance.shape) {
                 notes.entry(mean.name.clone()).or_insert(Statistic::Mean);
             }
             notes.insert(name.clone(), Statistic::Variance);
         }
-        Ok(self.with_notes(&notes))
+        self.check_reads()?;
+        self.with_notes(&notes).map(Ok)
     }
 
     /// Notes in the header of a study's first model what the tensors' names do not say. `averaged` is the layout of the
     /// study's updates. If there is nothing to note, the file stays as it is.
-    pub(crate) fn with_statistics_noted(self, averaged: &Layout) -> Self {
-        let mut notes = self.stated_or_found();
+    pub(crate) fn with_statistics_noted(self, averaged: &Layout) -> Result<Self, BaseError> {
+        let mut notes = self.stated_or_found()?;
+        self.check_reads()?;
         let variances = large_tensors(averaged).filter(|tensor| tensor.is_variance());
         notes.extend(variances.map(|tensor| (tensor.name.clone(), Statistic::Variance)));
-        if notes == self.notes() { self } else { self.with_notes(&notes) }
+        if notes == self.notes() { Ok(self) } else { self.with_notes(&notes) }
     }
 
-    fn stated_or_found(&self) -> BTreeMap<String, Statistic> {
-        if self.has_metadata(STATISTICS_KEY) { self.notes() } else { find(self) }
+    fn stated_or_found(&self) -> Result<BTreeMap<String, Statistic>, BaseError> {
+        Ok(if self.has_metadata(STATISTICS_KEY)? { self.notes() } else { find(self) })
     }
 
     fn notes(&self) -> BTreeMap<String, Statistic> {
         self.layout().tensors().iter().filter_map(|it| Some((it.name.clone(), it.noted?))).collect()
     }
 
-    fn with_notes(&self, notes: &BTreeMap<String, Statistic>) -> Self {
+    fn with_notes(&self, notes: &BTreeMap<String, Statistic>) -> Result<Self, BaseError> {
         self.with_metadata(STATISTICS_KEY, serde_json::to_string(notes).expect("the keys are text"))
+    }
+
+    fn tensor(&self, name: &str) -> Option<&Tensor> {
+        Some(&self.layout().tensors()[self.layout().position(name)?])
+    }
+
+    /// Whether every value of one of this model's tensors passes the test.
+    fn all(&self, tensor: &Tensor, test: impl Fn(f64) -> bool) -> bool {
+        let index = self.layout().position(&tensor.name).expect("the tensor is this model's");
+        (0..tensor.elements()).step_by(PIECE).all(|first| {
+            let mut values = vec![0.0; PIECE.min(tensor.elements() - first)];
+            self.read(index, first, &mut values);
+            values.into_iter().all(&test)
+        })
     }
 }
 
@@ -129,7 +145,7 @@ fn large_tensors(layout: &Layout) -> impl Iterator<Item = &Tensor> {
 }
 
 /// The statistics that a first model's shapes and values show, among the tensors whose names say nothing.
-fn find(model: &Model) -> BTreeMap<String, Statistic> {
+fn find(model: &Base) -> BTreeMap<String, Statistic> {
     let mut vectors_by_shape = BTreeMap::<_, usize>::new();
     for tensor in model.layout().tensors().iter().filter(|tensor| is_vector(tensor)) {
         *vectors_by_shape.entry(&tensor.shape).or_default() += 1;
@@ -137,16 +153,16 @@ fn find(model: &Model) -> BTreeMap<String, Statistic> {
     let prefixes = model.layout().tensors().iter().map(|tensor| without_number(&tensor.name));
     let is_list = BTreeSet::from_iter(prefixes).len() == 1;
     let mut notes = BTreeMap::new();
-    for (tensor, bytes) in
-        model.tensors().filter(|(tensor, _)| is_vector(tensor) && !has_telling_name(tensor))
+    for tensor in
+        model.layout().tensors().iter().filter(|tensor| is_vector(tensor) && !has_telling_name(tensor))
     {
         // Every running variance has a running mean of the same shape. In a list, that comes just before it.
         let has_mean = if is_list {
-            neighbour(model, &tensor.name, -1).is_some_and(|(before, _)| before.shape == tensor.shape)
+            neighbour(model, &tensor.name, -1).is_some_and(|before| before.shape == tensor.shape)
         } else {
             vectors_by_shape[&tensor.shape] > 1
         };
-        if has_mean && could_be_variances(&tensor.dtype.values(bytes)) {
+        if has_mean && model.all(tensor, |value| value >= 0.0) && !model.all(tensor, |value| value == 0.0) {
             notes.insert(tensor.name.clone(), Statistic::PossibleVariance);
         }
     }
@@ -170,22 +186,20 @@ struct Layer<'a> {
 ///
 /// PyTorch and Keras list a layer's scale, shift, mean and variance in that order. PyTorch's counter of batches follows
 /// them. Without a counter, a layer is known only by its first values.
-fn numbered_layer<'a>(model: &'a Model, name: &str) -> Option<Layer<'a>> {
+fn numbered_layer<'a>(model: &'a Base, name: &str) -> Option<Layer<'a>> {
     let neighbour = |offset| neighbour(model, name, offset);
-    let (variance, _) = model.tensor(name)?;
-    let vector = |offset| neighbour(offset).filter(|(it, _)| is_vector(it) && it.shape == variance.shape);
-    let is_all = |offset, first: f64| {
-        vector(offset).is_some_and(|(it, bytes)| it.dtype.values(bytes).iter().all(|&value| value == first))
-    };
-    let has_counter = neighbour(1).is_some_and(|(it, _)| !it.dtype.is_float() && it.elements() == 1);
+    let variance = model.tensor(name)?;
+    let vector = |offset| neighbour(offset).filter(|it| is_vector(it) && it.shape == variance.shape);
+    let is_all = |offset, first: f64| vector(offset).is_some_and(|it| model.all(it, |value| value == first));
+    let has_counter = neighbour(1).is_some_and(|it| !it.dtype.is_float() && it.elements() == 1);
     let is_new = is_all(-3, 1.0) && is_all(-2, 0.0) && is_all(-1, 0.0) && is_all(0, 1.0);
-    let scale = vector(-2).and(vector(-3)).map(|(scale, _)| scale);
-    let (mean, _) = vector(-1)?;
+    let scale = vector(-2).and(vector(-3));
+    let mean = vector(-1)?;
     (has_counter || is_new).then_some(Layer { scale, mean, variance })
 }
 
 /// The tensor whose name is this one's, with `offset` added to the number at its end.
-fn neighbour<'a>(model: &'a Model, name: &str, offset: i64) -> Option<(&'a Tensor, &'a [u8])> {
+fn neighbour<'a>(model: &'a Base, name: &str, offset: i64) -> Option<&'a Tensor> {
     let prefix = without_number(name);
     let digits = &name[prefix.len()..];
     let (number, width) = (digits.parse::<u64>().ok()?.checked_add_signed(offset)?, digits.len());
@@ -205,8 +219,4 @@ fn has_telling_name(tensor: &Tensor) -> bool {
     const TRAINED: [&str; 6] = ["weight", "bias", "gamma", "beta", "scale", "kernel"];
     let name = tensor.name.trim_end_matches(":0");
     tensor.statistic().is_some() || TRAINED.iter().any(|ending| name.ends_with(ending))
-}
-
-fn could_be_variances(values: &[f64]) -> bool {
-    values.iter().all(|&value| value >= 0.0) && values.iter().any(|&value| value > 0.0)
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::file::file_type;
 use crate::limits::matches;
-use crate::{Base, Header, Layout, Model, ModelError, Tensor, Update};
+use crate::{Base, BaseError, Header, Layout, Model, ModelError, Tensor, Update};
 
 /// The signed choice of tensors, by patterns of names in which `*` matches any text. By default all are averaged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,16 +96,21 @@ impl TensorTerms {
     /// that has any version then needs only the end of any other. If all or none are averaged, the order stays as it is.
     ///
     /// It also notes in the header which tensors are running statistics, where their names are not enough.
-    pub fn arrange(&mut self, model: Model) -> Model {
+    pub fn arrange_file(&mut self, model: Base) -> Result<Base, BaseError> {
         let averaged = self.averaged_layout(model.layout());
-        let model = if averaged.parameters() > 0 { model.with_statistics_noted(&averaged) } else { model };
+        let model = if averaged.parameters() > 0 { model.with_statistics_noted(&averaged)? } else { model };
         if model.layout().tensors().iter().all(|tensor| self.is_averaged(tensor)) {
-            return model;
+            return Ok(model);
         }
         let changing: usize = averaged.tensors().iter().map(Tensor::byte_len).sum();
-        let model = if changing > 0 { model.with_last(|tensor| self.is_averaged(tensor)) } else { model };
-        self.fixed_bytes = (model.bytes().len() - changing) as u64;
-        model
+        let model = if changing > 0 { model.with_last(|tensor| self.is_averaged(tensor))? } else { model };
+        self.fixed_bytes = model.file().size() - changing as u64;
+        Ok(model)
+    }
+
+    /// The same for a model in memory.
+    pub fn arrange(&mut self, model: Model) -> Model {
+        self.arrange_file(model.into()).and_then(|file| file.in_memory()).expect("memory can be read")
     }
 
     pub fn is_averaged(&self, tensor: &Tensor) -> bool {

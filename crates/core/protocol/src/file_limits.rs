@@ -1,10 +1,12 @@
 //! The studies that are refused because the nodes could never save one of their files, or their forecast.
 
-use wardround_model::{Layout, Optimizer};
+use wardround_model::Layout;
 
 use crate::MAX_MODEL_BYTES;
 
 const MAX_BYTES: u64 = MAX_MODEL_BYTES as u64;
+/// The most values that an upload can prove. The optimizer's state for them is never larger than a model may be.
+const MAX_AVERAGED_PARAMETERS: u64 = wardround_proofs::Layout::MAX_VALUES;
 /// A version's entry in the log holds the forecast, which takes up to 58 bytes for each tensor.
 pub const MAX_AVERAGED_TENSORS: usize = 250_000;
 
@@ -17,11 +19,9 @@ pub enum TooLarge {
     )]
     Model { bytes: u64 },
     #[error(
-        "the state of {optimizer} for {parameters} averaged parameters is more than the {} GiB that the nodes can save; \
-         average at most {most} parameters and freeze the others, or use FedAvg, which has no state",
-        MAX_BYTES >> 30
+        "the study averages {0} parameters; average at most {MAX_AVERAGED_PARAMETERS} parameters, and freeze the others"
     )]
-    OptimizerState { optimizer: &'static str, parameters: u64, most: u64 },
+    Parameters(u64),
     #[error(
         "the study averages {0} tensors, and at most {MAX_AVERAGED_TENSORS} can be; join small ones, or freeze some"
     )]
@@ -32,16 +32,12 @@ pub fn check_model_size(bytes: u64) -> Result<(), TooLarge> {
     if bytes > MAX_BYTES { Err(TooLarge::Model { bytes }) } else { Ok(()) }
 }
 
-/// Checks both files that make a version. Only the `averaged` tensors have optimizer state.
-pub fn check_file_sizes(model_bytes: u64, averaged: &Layout, optimizer: &Optimizer) -> Result<(), TooLarge> {
+/// Checks a model, and those of its tensors that are `averaged`.
+pub fn check_file_sizes(model_bytes: u64, averaged: &Layout) -> Result<(), TooLarge> {
     check_model_size(model_bytes)?;
     if averaged.tensors().len() > MAX_AVERAGED_TENSORS {
         return Err(TooLarge::Tensors(averaged.tensors().len()));
     }
-    let (parameters, state_bytes) = (averaged.parameters() as u64, optimizer.state_len(averaged) as u64);
-    if state_bytes <= MAX_BYTES {
-        return Ok(());
-    }
-    let most = MAX_BYTES / state_bytes.div_ceil(parameters);
-    Err(TooLarge::OptimizerState { optimizer: optimizer.name(), parameters, most })
+    let parameters = averaged.parameters() as u64;
+    if parameters > MAX_AVERAGED_PARAMETERS { Err(TooLarge::Parameters(parameters)) } else { Ok(()) }
 }

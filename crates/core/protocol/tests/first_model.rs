@@ -19,7 +19,9 @@ fn first_model(folder: &Path, name: &str, more_keys: &str) -> Result<Model, Stri
     fs::write(folder.join("study.toml"), format!("name = 's'\nmodel = '{name}'\n{keys}\n{more_keys}"))
         .unwrap();
     let file = StudyFile::load(&folder.join("study.toml")).unwrap();
-    file.define(Time(0)).map(|study| study.first_model).map_err(|error| error.to_string())
+    file.define(Time(0))
+        .map(|study| study.first_model.in_memory().unwrap())
+        .map_err(|error| error.to_string())
 }
 
 fn model(names: &[&str]) -> Vec<u8> {

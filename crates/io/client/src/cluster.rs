@@ -11,6 +11,7 @@ use wardround_identity::{Digest, Kit, Name};
 
 use crate::failover::{Nodes, Route};
 use crate::{Error, Node};
+use wardround_model::Stored;
 use wardround_protocol::{
     ClusterStatus, ListedVersion, ModelQuery, NewStudy, Operation, SiteStatus, Status, Timing, Version,
 };
@@ -172,7 +173,7 @@ impl Client {
     /// `progress` is told how many bytes have gone out.
     pub async fn start_study(
         &self,
-        study: &NewStudy,
+        study: &NewStudy<impl Stored + Clone + 'static>,
         progress: impl Fn(u64) + Clone + Send + Sync + 'static,
     ) -> Result<(), Error> {
         self.retry(Duration::MAX, |node| node.start_study(study, progress.clone())).await

@@ -5,7 +5,6 @@
 
 mod patient;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, iter};
@@ -21,6 +20,7 @@ use wardround_merkle::Hash;
 use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
 
 use crate::Error;
+use wardround_model::Stored;
 use wardround_protocol::{
     Act, AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ListedVersion, MessageQuery,
     ModelQuery, NewStudy, Offer, Operation, Order, OrderQuery, PADDING_BYTES, PADDING_HEADER, Poll, Problem,
@@ -297,18 +297,19 @@ impl Node {
     /// See [`Client::start_study`](crate::Client::start_study). It is patient.
     pub async fn start_study(
         &self,
-        study: &NewStudy,
+        study: &NewStudy<impl Stored + Clone + 'static>,
         progress: impl Fn(u64) + Send + 'static,
     ) -> Result<(), Error> {
-        const PIECE_BYTES: usize = 256 << 10;
-        // This is the study's encoding, without a second copy of the model.
-        let bytes = study.first_model.clone();
-        let terms = codec::encode(&(&study.charter, &study.settings, bytes.len() as u64));
-        let pieces = (0..bytes.len()).step_by(PIECE_BYTES).map(move |sent| {
-            progress(sent as u64);
-            bytes.slice(sent..bytes.len().min(sent + PIECE_BYTES))
+        const PIECE_BYTES: u64 = 256 << 10;
+        // This is the study's encoding, with the model read as it goes out.
+        let model = study.first_model.clone();
+        let terms = codec::encode(&(&study.charter, &study.settings, model.size()));
+        let pieces = (0..model.size()).step_by(PIECE_BYTES as usize).map(move |sent| {
+            progress(sent);
+            let mut piece = vec![0; PIECE_BYTES.min(model.size() - sent) as usize];
+            model.read_at(sent, &mut piece).map(|()| piece)
         });
-        let pieces = iter::once(terms.into()).chain(pieces).map(Ok::<_, Infallible>);
+        let pieces = iter::once(Ok(terms)).chain(pieces);
         let act = Act::StartStudy { charter: study.charter.body.digest(), settings: study.settings.clone() };
         let request = self
             .ordering(route::STUDY, rand::random(), act)

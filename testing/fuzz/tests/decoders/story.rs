@@ -158,8 +158,11 @@ impl Story {
 
     fn new() -> Self {
         let Definition { charter, settings, first_model } = define(STUDY, &model(), NOW);
-        let study =
-            NewStudy { charter: root().sign(charter), settings, first_model: first_model.bytes().clone() };
+        let study = NewStudy {
+            charter: root().sign(charter),
+            settings,
+            first_model: first_model.in_memory().unwrap().bytes().clone(),
+        };
         let (entries, lines, site_events, uploads, inquest) = Default::default();
         Self {
             authority: authority(),

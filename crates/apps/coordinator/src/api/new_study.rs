@@ -35,12 +35,11 @@ pub async fn start(
     let (_, proof) =
         call.order(Act::StartStudy { charter: charter.body.digest(), settings: settings.clone() }).await?;
     let model = model?;
-    let (tensors, optimizer, mut file) = (charter.body.tensors.clone(), settings.optimizer, model.as_model());
+    let (tensors, mut file) = (charter.body.tensors.clone(), model.as_model());
     let check = move || {
         let header = file.header().map_err(unusable)?;
         tensors.check_types(header.layout()).map_err(|error| unusable(error.into()))?;
-        check_file_sizes(bytes, &tensors.averaged_layout(header.layout()), &optimizer)
-            .map_err(bad_first_model)?;
+        check_file_sizes(bytes, &tensors.averaged_layout(header.layout())).map_err(bad_first_model)?;
         header.check_finite(&mut file).map_err(unusable)
     };
     heartbeats.during(blocking(check)).await?;

@@ -9,6 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, Shared, pending};
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
+use tracing::debug;
 use wardround_identity::Digest;
 use wardround_ledger::Candidate;
 use wardround_model::{Assembly, ReadSlice, StepError};
@@ -89,6 +90,7 @@ async fn make(parts: &Arc<Parts>, order: &Order) -> Result<Candidate, Setback> {
     let tensors = node.log.ledger().studies().get(study).map(|it| it.charter.body.tensors.clone());
     let tensors = tensors.ok_or_else(|| io::Error::other("the study has not started here"))?;
     let slices = collect(parts, order).await?;
+    debug!("the step of round {number} is here");
     let contents = slices.iter().map(|(contents, _)| contents);
     let assembly = Assembly::new(&order.optimizer, tensors.averaged_header(header), &order.recipe, contents)?;
 

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use tracing::debug;
 use wardround_encoding::Mean;
 use wardround_identity::Digest;
 use wardround_ledger::Failure;
@@ -127,6 +128,7 @@ impl SealedSum {
             stream::iter(pieces).map(piece).buffer_unordered(PIECES_AT_ONCE).boxed().try_collect::<Vec<_>>();
         let (mut pieces, total) =
             tokio::try_join!(pieces, async { Ok(self.total(rows.clone(), attempt).await?) })?;
+        debug!("the rows {rows:?} of round {} are unmasked", self.round.number);
         pieces.sort_by_key(|(rows, _)| rows.start);
         let (first, second) = (self.shares(Pass::Reports).await?, self.shares(Pass::Updates).await?);
         let (mut words, tap) =

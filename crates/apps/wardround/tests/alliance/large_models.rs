@@ -6,7 +6,8 @@ use serde_json::json;
 
 use crate::office::Office;
 
-const LIMIT: u64 = 4 << 30;
+const LIMIT: u64 = 64 << 30;
+const MOST_AVERAGED: u64 = 1 << 32;
 const COMMANDS: [&str; 3] = [
     "study sign study.toml --root root --out other",
     "study start study.toml --charter charter --kit olga --timeout 0s",
@@ -19,19 +20,19 @@ async fn a_model_above_the_limit_is_refused_before_it_is_read() {
     for parameters in [LIMIT, 1 << 40] {
         write_sparse_model(&office, parameters - 1);
         for command in COMMANDS {
-            office.fails(command, "the nodes can save at most 4294967296").await;
+            office.fails(command, "the nodes can save at most 68719476736").await;
         }
     }
 }
 
 #[tokio::test]
-async fn optimizer_state_above_the_limit_is_refused_unless_enough_is_frozen() {
+async fn too_many_averaged_parameters_are_refused_unless_enough_is_frozen() {
     let office = office_with_a_charter().await;
-    write_sparse_model(&office, LIMIT / 8);
+    write_sparse_model(&office, MOST_AVERAGED);
     let study = office.read("study.toml") + "optimizer.name = 'FedAdam'\n";
     office.write("study.toml", &study);
     for command in COMMANDS {
-        office.fails(command, "average at most 536870912 parameters").await;
+        office.fails(command, "average at most 4294967296 parameters").await;
     }
     office.write("study.toml", study + "frozen = ['one']");
     office.run(COMMANDS[0]).await;
@@ -41,11 +42,11 @@ async fn optimizer_state_above_the_limit_is_refused_unless_enough_is_frozen() {
 async fn a_plan_has_the_same_limits() {
     let office = Office::new();
     for (options, most, saying) in [
-        ("", LIMIT / 4, "the model has"),
-        ("--parameter-bytes 2", LIMIT / 2, "the model has"),
-        ("--parameter-bytes 2 --optimizer FedAvgM", LIMIT / 4, "the state of FedAvgM"),
-        ("--optimizer FedAdam", LIMIT / 8, "the state of FedAdam"),
-        ("--optimizer fedyogi", LIMIT / 8, "the state of FedYogi"),
+        ("", MOST_AVERAGED, "the study averages"),
+        ("--parameter-bytes 2", MOST_AVERAGED, "the study averages"),
+        ("--parameter-bytes 2 --optimizer FedAvgM", MOST_AVERAGED, "the study averages"),
+        ("--parameter-bytes 8 --optimizer FedAdam", MOST_AVERAGED, "the study averages"),
+        ("--optimizer fedyogi", MOST_AVERAGED, "the study averages"),
     ] {
         let plan = |parameters| format!("plan --invite 4 --quorum 3 --parameters {parameters} {options}");
         office.run(&plan(most)).await;

@@ -253,7 +253,7 @@ fn an_inquest_into_the_largest_round_fits_in_the_log_although_no_audit_line_coul
 fn the_forecast_of_every_study_that_may_start_fits_in_the_log() {
     let check = |tensors: usize| {
         let tensors = (0..tensors).map(|index| Tensor::new(index.to_string(), [1], DType::F32));
-        check_file_sizes(1 << 20, &Layout::new(tensors.collect()), &Default::default())
+        check_file_sizes(1 << 20, &Layout::new(tensors.collect()))
     };
     let most = MAX_AVERAGED_TENSORS;
     assert_eq!([check(most), check(most + 1)], [Ok(()), Err(TooLarge::Tensors(most + 1))]);

@@ -78,7 +78,10 @@ impl StudyFile {
     fn has_other_model_than(&self, signed: Digest) -> Result<bool, StudyFileError> {
         match self.first_model() {
             Err(StudyFileError::Unreadable { error, .. }) if error.kind() == ErrorKind::NotFound => Ok(false),
-            model => Ok(Digest::of(self.tensor_terms(model?)?.1.bytes()) != signed),
+            model => {
+                let (tensors, model) = self.tensor_terms(model?)?;
+                Ok(self.hashes(&tensors, &model)?[1] != signed)
+            }
         }
     }
 

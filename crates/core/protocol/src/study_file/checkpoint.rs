@@ -5,7 +5,7 @@ use std::path::{Component, Path, PathBuf};
 use std::{fs, io};
 
 use serde::Deserialize;
-use wardround_model::Model;
+use wardround_model::Base;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BadCheckpoint {
@@ -82,7 +82,7 @@ impl ShardIndex {
     }
 
     /// Checks that each tensor is where the index says, and nowhere else.
-    pub fn check<'a>(&self, shards: impl Iterator<Item = (&'a str, &'a Model)>) -> Result<(), BadCheckpoint> {
+    pub fn check<'a>(&self, shards: impl Iterator<Item = (&'a str, &'a Base)>) -> Result<(), BadCheckpoint> {
         let mut found = BTreeMap::new();
         for (shard, model) in shards {
             for tensor in model.layout().tensors() {

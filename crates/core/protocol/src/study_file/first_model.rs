@@ -1,10 +1,12 @@
 //! Reads a study's first model, and says what a file is if it is not a whole model.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, BufReader};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
-use bytes::Bytes;
-use wardround_model::{Model, ModelError};
+use wardround_model::{Base, BaseError, Stored};
 
 use super::StudyFileError;
 use super::checkpoint::{BadCheckpoint, ShardIndex, indexes_in, weights_in_folder};
@@ -14,7 +16,7 @@ use crate::file_limits::check_model_size;
 #[derive(Debug, thiserror::Error)]
 pub enum BadFirstModel {
     #[error(transparent)]
-    Invalid(#[from] ModelError),
+    Invalid(#[from] BaseError),
     #[error(transparent)]
     Checkpoint(#[from] BadCheckpoint),
     #[error(
@@ -31,69 +33,81 @@ pub enum BadFirstModel {
     Zip,
 }
 
-/// Reads a safetensors file, an index of shards, or a folder that holds one of those.
-pub(super) fn read(path: &Path) -> Result<Model, StudyFileError> {
-    let path = &if path.is_dir() { weights_in_folder(path).map_err(at(path))? } else { path.into() };
-    // A file that is far too large may not even fit in memory.
-    check_model_size(size_of_file(path)?)?;
-    let bytes = contents(path)?;
-    let model = match serde_json::from_slice::<ShardIndex>(&bytes) {
-        Ok(index) => join_shards(path, &index)?,
-        Err(_) => whole_file(path, bytes).map_err(at(path))?,
-    };
-    model.check_finite().and_then(|()| model.check_ties()).map_err(at(path))?;
-    Ok(model)
+/// A file that stays open, so that it does not matter if another takes its name.
+struct OpenFile {
+    file: File,
+    len: u64,
 }
 
-fn whole_file(path: &Path, bytes: Bytes) -> Result<Model, BadFirstModel> {
-    let model = parse(bytes)?;
+/// Opens a safetensors file, an index of shards, or a folder that holds one of those. It reads only their headers.
+pub(super) fn open(path: &Path) -> Result<Base, StudyFileError> {
+    let path = &if path.is_dir() { weights_in_folder(path).map_err(at(path))? } else { path.into() };
+    let file = OpenFile::at(path)?;
+    check_model_size(file.len)?;
+    match serde_json::from_reader::<_, ShardIndex>(BufReader::new(&file.file)) {
+        Ok(index) => join_shards(path, &index),
+        Err(_) => whole_file(path, file).map_err(at(path)),
+    }
+}
+
+fn whole_file(path: &Path, file: OpenFile) -> Result<Base, BadFirstModel> {
+    let model = parse(file)?;
     if is_shard(path, &model) || fs::canonicalize(path).is_ok_and(|target| is_shard(&target, &model)) {
         return Err(BadFirstModel::Shard);
     }
     Ok(model)
 }
 
-fn join_shards(path: &Path, index: &ShardIndex) -> Result<Model, StudyFileError> {
+fn join_shards(path: &Path, index: &ShardIndex) -> Result<Base, StudyFileError> {
     let files = index.files(path).map_err(at(path))?;
-    let sizes = files.values().map(|file| size_of_file(file)).collect::<Result<Vec<_>, _>>()?;
-    check_model_size(sizes.into_iter().fold(0, u64::saturating_add))?;
-    let shards = files.values().map(|file| parse(contents(file)?).map_err(at(file)));
+    let shards = files.values().map(|file| parse(OpenFile::at(file)?).map_err(at(file)));
     let shards = shards.collect::<Result<Vec<_>, _>>()?;
+    check_model_size(shards.iter().map(Base::size).fold(0, u64::saturating_add))?;
     index.check(files.into_keys().zip(&shards)).map_err(at(path))?;
-    Model::join(&shards).map_err(at(path))
+    Base::join(&shards).map_err(at(path))
 }
 
-fn parse(bytes: Bytes) -> Result<Model, BadFirstModel> {
-    Model::parse(bytes.clone()).map_err(|error| {
-        if bytes.starts_with(b"version https://git-lfs") {
-            BadFirstModel::LfsPointer
-        } else if bytes.starts_with(b"PK\x03\x04") {
-            BadFirstModel::Zip
-        } else {
-            error.into()
-        }
-    })
+fn parse(file: OpenFile) -> Result<Base, BadFirstModel> {
+    let starts_with = |text: &[u8]| {
+        let mut start = vec![0; text.len()];
+        file.read_at(0, &mut start).is_ok() && start == text
+    };
+    let other_kind = if starts_with(b"version https://git-lfs") {
+        Some(BadFirstModel::LfsPointer)
+    } else {
+        starts_with(b"PK\x03\x04").then_some(BadFirstModel::Zip)
+    };
+    Base::open(Arc::new(file)).map_err(|error| other_kind.unwrap_or(error.into()))
 }
 
-fn size_of_file(path: &Path) -> Result<u64, StudyFileError> {
-    Ok(fs::metadata(path).map_err(|error| StudyFileError::Unreadable { path: path.into(), error })?.len())
+impl OpenFile {
+    fn at(path: &Path) -> Result<Self, StudyFileError> {
+        let opened = File::open(path).and_then(|file| Ok(Self { len: file.metadata()?.len(), file }));
+        opened.map_err(|error| StudyFileError::Unreadable { path: path.into(), error })
+    }
 }
 
-fn contents(path: &Path) -> Result<Bytes, StudyFileError> {
-    Ok(fs::read(path).map_err(|error| StudyFileError::Unreadable { path: path.into(), error })?.into())
+impl Stored for OpenFile {
+    fn size(&self) -> u64 {
+        self.len
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
 }
 
 /// Names the file that an error is about.
-fn at<E: Into<BadFirstModel>>(path: &Path) -> impl FnOnce(E) -> StudyFileError {
+pub(super) fn at<E: Into<BadFirstModel>>(path: &Path) -> impl FnOnce(E) -> StudyFileError {
     move |error| StudyFileError::Model { path: path.into(), error: error.into() }
 }
 
 /// A shard is a valid safetensors file, so only its name or an index beside it shows what it is.
-fn is_shard(path: &Path, model: &Model) -> bool {
+fn is_shard(path: &Path, model: &Base) -> bool {
     let Some(name) = path.file_name().and_then(|name| name.to_str()) else { return false };
     let is_part = |index: ShardIndex| {
         index.weight_map.values().any(|file| file == name)
-            && index.weight_map.keys().any(|tensor| model.tensor(tensor).is_none())
+            && index.weight_map.keys().any(|tensor| model.layout().position(tensor).is_none())
     };
     shards_by_name(name).is_some_and(|shards| shards > 1)
         || indexes_in(&path.with_file_name(".")).any(is_part)

@@ -24,10 +24,11 @@ impl StudyFile {
         let (hash, fixed_part) = (first.charter.first_model, first.charter.fixed_part);
         let mut first_models = vec![FirstModel { hash, fixed_part }];
         let model_use = first.charter.model_use();
-        let mut runs_by_values = BTreeMap::from([(first.first_model.hash_of_values(), 1)]);
+        let mut runs_by_values = BTreeMap::from([(self.reading(first.first_model.hash_of_values())?, 1)]);
         for run in 2..=runs {
             let definition = self.of_run(run)?.define_study(now)?;
-            if let Some(earlier) = runs_by_values.insert(definition.first_model.hash_of_values(), run)
+            if let Some(earlier) =
+                runs_by_values.insert(self.reading(definition.first_model.hash_of_values())?, run)
                 && !model_use.may_follow(model_use)
             {
                 return Err(StudyFileError::RunsShareAModel(earlier, run));

@@ -1,6 +1,6 @@
 //! The keys of `study.toml` that choose which tensors are averaged: `trainable`, `frozen` and `local`.
 
-use wardround_model::{Model, ModelError, TensorTerms};
+use wardround_model::{Base, BaseError, ModelError, TensorTerms};
 use wardround_privacy::Unit;
 
 use super::StudyFile;
@@ -31,11 +31,13 @@ pub enum BadTensors {
     NoVariance(String),
     #[error(transparent)]
     Type(#[from] ModelError),
+    #[error("cannot read the first model: {0}")]
+    Unreadable(#[from] BaseError),
 }
 
 impl StudyFile {
-    /// The file's choice of tensors, and the first model [arranged](TensorTerms::arrange) for it.
-    pub(super) fn tensor_terms(&self, model: Model) -> Result<(TensorTerms, Model), BadTensors> {
+    /// The file's choice of tensors, and the first model [arranged](TensorTerms::arrange_file) for it.
+    pub(super) fn tensor_terms(&self, model: Base) -> Result<(TensorTerms, Base), BadTensors> {
         let (trainable, frozen, local) = (self.trainable.clone(), self.frozen.clone(), self.local.clone());
         let mut terms = TensorTerms { trainable, frozen, local, fixed_bytes: 0 };
         if terms.patterns().count() > MAX_PATTERNS {
@@ -55,10 +57,12 @@ impl StudyFile {
             return Err(BadTensors::LocalWithPatientUnit);
         }
         let model = match &self.running_variances {
-            Some(names) => model.with_variances(names).map_err(|name| BadTensors::NoVariance(name.into()))?,
+            Some(names) => {
+                model.with_variances(names)?.map_err(|name| BadTensors::NoVariance(name.into()))?
+            }
             None => model,
         };
-        let model = terms.arrange(model);
+        let model = terms.arrange_file(model)?;
         Ok((terms, model))
     }
 }

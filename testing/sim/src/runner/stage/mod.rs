@@ -12,6 +12,7 @@ use anyhow::Context;
 use rayon::prelude::*;
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
+use wardround_model::Base;
 use wardround_model::Optimizer;
 use wardround_plan::ClipNorm;
 use wardround_protocol::{Definition, NewStudy, Operation, Steering, StudyFile};
@@ -36,7 +37,7 @@ pub struct Stage {
     /// It is not held to the nodes' rates, and never gives up.
     pub operator: Client,
     pub operator_name: Name,
-    pub study: NewStudy,
+    pub study: NewStudy<Base>,
 }
 
 /// Sites enrolled by one operation.
@@ -91,11 +92,7 @@ impl Stage {
                 operator: Client::new(&operator)
                     .with_timeout(Duration::from_secs(365 * 24 * 3600))
                     .about(&charter.name),
-                study: NewStudy {
-                    charter: root.sign(charter),
-                    settings,
-                    first_model: first_model.bytes().clone(),
-                },
+                study: NewStudy { charter: root.sign(charter), settings, first_model },
                 recorder,
                 world,
                 folder,

@@ -13,6 +13,7 @@ use tokio::time::{Instant, interval, timeout};
 use wardround_audit::Logged;
 use wardround_client::Client;
 use wardround_identity::Name;
+use wardround_model::Base;
 use wardround_program::output::Output;
 use wardround_protocol::{
     AbortReason, AuditQuery, Coverage, Event, NewStudy, Operation, Status, Steering, Timing,
@@ -57,7 +58,7 @@ const WIND_UP: Duration = Duration::from_secs(30);
 
 impl Trial {
     pub fn new(
-        study: &NewStudy,
+        study: &NewStudy<Base>,
         client: Client,
         sites: Sites,
         original: Option<Original>,

@@ -60,7 +60,7 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
         study: charter.name.to_string(),
         version: 0,
         round: 0,
-        model: charter.tensors.unfrozen(first_model.clone().into()),
+        model: charter.tensors.unfrozen(first_model.clone()),
         local: Vec::new(),
         needs_noted_ties: charter.needs_noted_ties(),
         settings_json: settings.trainer_settings.clone(),
@@ -75,10 +75,8 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
     let Definition { charter, settings, first_model } = study;
     let time_left = Some(Duration::from_millis(settings.expected_training_ms)).filter(|time| !time.is_zero());
     let (began, task) = (Instant::now(), first_task(study, time_left));
-    let (unfrozen, first_model) = (
-        task.model.layout().clone(),
-        wardround_model::Base::from(charter.tensors.averaged(first_model.clone())),
-    );
+    let (unfrozen, first_model) =
+        (task.model.layout().clone(), first_model.clone().only(|it| charter.tensors.is_averaged(it)));
     let mut update = match trainer.train(task).await {
         Ok(trained) => trained.update,
         Err(failure) => {

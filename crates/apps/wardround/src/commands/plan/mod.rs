@@ -171,7 +171,7 @@ impl Args {
         ensure!(PRECISIONS.contains(&self.precision), "--precision must be from 0.00001 to 0.3");
         ensure!(self.p99_over_median >= 1.0, "--p99-over-median must be at least 1");
         ensure!(self.nodes > 0 && self.node_cores > 0 && self.node_mbit > 0.0, "nodes need cores and a link");
-        check_file_sizes(self.model_bytes(), &self.layout(), &self.optimizer).with_context(|| {
+        check_file_sizes(self.model_bytes(), &self.layout()).with_context(|| {
             format!("such a study cannot be signed, with --parameter-bytes {}", self.parameter_bytes)
         })
     }
