@@ -431,6 +431,16 @@ paths:
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/echo:
+    get:
+      summary: Sends 16 MiB of zeros, by which a replica times its link
+      tags: [peer]
+      x-roles: [node]
+      responses:
+        "200":
+          description: The zeros.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
     post:
       summary: Sends up to 16 kB back, to show that new connections and full packets get through
       tags: [peer]

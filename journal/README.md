@@ -75,6 +75,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Two numbers that looked alike](index-types.md)
 - [One store of chunks](chunk-store.md)
 - [A returning replica votes before it has copied what it missed](returning-replica.md)
+- [A replica with a thin link steps aside](thin-link.md)
 
 ## The site
 
@@ -314,6 +315,8 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A start with most volumes unmounted can give up saved versions](bug-unmounted-volumes.md)
 - [The time that a site took to mask showed how much of the model it left unmoved](bug-masking-time.md)
 - [The finest plan had an agent hold many times its model](bug-plan-fills-memory.md)
+- [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
+- [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
 
 ## Bugs that are open
 
@@ -332,12 +335,10 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
-- [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
 - [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
 - [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
-- [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)

@@ -1,7 +1,8 @@
 //! Slows downloads when they delay the log's heartbeats.
 //!
-//! A node cannot see whether its link, a tunnel or its cores are what is full, but its peers' answers come late in each
-//! case. So downloads share a rate that falls while those are late, and rises while they are not, as in LEDBAT (RFC 6817).
+//! A node cannot see whether its link, a tunnel or its cores are what is full, but its pings, which travel as heartbeats do,
+//! are late in each case. So downloads share a rate that falls while those are late, and rises while they are not, as in
+//! LEDBAT (RFC 6817).
 //! A download asks for a piece only when its socket has room, so a slow one takes nothing from the others.
 
 use std::collections::BTreeMap;
@@ -21,8 +22,12 @@ use wardround_protocol::Timing;
 /// A route may become longer for good, so a peer's quickest answer is forgotten by this much with each answer.
 const FORGETTING: Duration = Duration::from_micros(200);
 const FIRST_BYTES_PER_S: f64 = 4e9;
-/// Peers can be late for reasons of their own, and rounds must go on even then.
-const LEAST_BYTES_PER_S: f64 = 32e6;
+/// Peers can be late for reasons of their own, and rounds must go on even then. So the rate falls below this only if an
+/// election is near, and only as far as half of what the link has been seen to carry.
+const AMPLE_BYTES_PER_S: f64 = 32e6;
+const LEAST_BYTES_PER_S: f64 = 50e3;
+/// What the link carries is averaged over this long, since buffers swallow the start of every download.
+const AVERAGING: Duration = Duration::from_secs(30);
 const RISE: f64 = 1.25;
 /// Near the rate at which answers were last late. The news of a full link is itself slow to come.
 const CAREFUL_RISE: f64 = 1.04;
@@ -43,11 +48,17 @@ pub struct Throttle {
     seen: Mutex<Seen>,
     quickest: Mutex<BTreeMap<NodeId, Duration>>,
     is_crowded: AtomicBool,
+    is_in_use: AtomicBool,
 }
 
 struct Rate {
     /// An answer is late if it takes this much longer than that peer's quickest.
     late: Duration,
+    /// With this delay, an election is near.
+    very_late: Duration,
+    /// The moving average of the bytes sent in a second, and its highest value.
+    average: f64,
+    carried: f64,
     bytes_per_s: f64,
     /// What was being sent when answers last began to be late.
     full_at: f64,
@@ -74,6 +85,7 @@ impl Throttle {
             seen: Mutex::default(),
             quickest: Mutex::default(),
             is_crowded: AtomicBool::new(false),
+            is_in_use: AtomicBool::new(false),
         }
     }
 
@@ -109,6 +121,11 @@ impl Throttle {
         self.is_crowded.load(Relaxed)
     }
 
+    /// Whether downloads have lately been long enough to fill a link.
+    pub fn is_in_use(&self) -> bool {
+        self.is_in_use.load(Relaxed)
+    }
+
     pub async fn run(self: Arc<Self>) {
         let mut rate = Rate::new(FIRST_BYTES_PER_S, self.timing);
         // It is long enough for each prompt peer to answer once.
@@ -122,6 +139,7 @@ impl Throttle {
             }
             let seen = mem::take(&mut *self.seen.lock());
             rate.revise(&seen, began.elapsed());
+            self.is_in_use.store(rate.average > LEAST_BYTES_PER_S / 2.0, Relaxed);
             if let Some(delay) = seen.delay {
                 self.is_crowded.store(delay > rate.late, Relaxed);
             }
@@ -145,6 +163,9 @@ impl Rate {
     fn new(bytes_per_s: f64, timing: Timing) -> Self {
         Self {
             late: timing.report_interval(),
+            very_late: timing.prompt_answer(),
+            average: 0.0,
+            carried: 0.0,
             bytes_per_s,
             full_at: f64::INFINITY,
             is_falling: false,
@@ -155,16 +176,22 @@ impl Rate {
     /// Revises the rate. If no peer has answered at all, the rate stays, since the peers may be gone or may be later
     /// than ever.
     fn revise(&mut self, seen: &Seen, span: Duration) {
-        let Some(delay) = seen.delay else { return };
         let (rate, sent) = (self.bytes_per_s, seen.sent_bytes as f64 / span.as_secs_f64());
+        self.average += (sent - self.average) * span.div_duration_f64(AVERAGING).min(1.0);
+        self.carried = self.carried.max(self.average);
+        let Some(delay) = seen.delay else { return };
+        let least = match delay > self.very_late {
+            true => (self.carried / 2.0).clamp(LEAST_BYTES_PER_S, AMPLE_BYTES_PER_S),
+            false => AMPLE_BYTES_PER_S,
+        };
         if let Some(before) = self.before_fall.take().filter(|_| delay < self.late / 4) {
             // A link's queue does not drain so fast. It was chance.
             ((self.bytes_per_s, self.full_at), self.is_falling) = (before, false);
-        } else if delay > self.late && sent > LEAST_BYTES_PER_S {
+        } else if delay > self.late && sent.min(rate) > least {
             if !mem::replace(&mut self.is_falling, true) {
                 self.before_fall = Some((rate, mem::replace(&mut self.full_at, sent.min(rate))));
             }
-            self.bytes_per_s = (FALL * sent.min(rate)).max(STEEPEST_FALL * rate).max(LEAST_BYTES_PER_S);
+            self.bytes_per_s = (FALL * sent.min(rate)).max(STEEPEST_FALL * rate).max(least);
         } else if delay < self.late / 2 {
             self.is_falling = false;
             if seen.throttled && sent > rate / 2.0 {
@@ -249,7 +276,6 @@ mod tests {
 
     /// No follower stands for election until it has heard nothing for 0.9 s.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: needless-elections")]
     async fn sixty_downloads_leave_a_link_of_five_megabits_prompt_enough_for_heartbeats() {
         let link = Link::open(5e6 / 8.0);
         (0..60).for_each(|_| drop(tokio::spawn(link.clone().download(usize::MAX, Duration::ZERO))));
@@ -257,7 +283,7 @@ mod tests {
         for _ in 0..300 {
             sleep(SECOND / 10).await;
             let delay = link.delay();
-            assert!(delay < SECOND * 9 / 10, "known issue: needless-elections: heartbeats wait {delay:?}");
+            assert!(delay < SECOND * 9 / 10, "heartbeats wait {delay:?}");
         }
     }
 

@@ -20,14 +20,18 @@ impl Timers {
         self.round_trip * 9..self.round_trip * 12
     }
 
-    /// How long a node counts as in touch after the leader last heard both it and a majority. A later answer to a
-    /// heartbeat is of no use.
+    /// How long a node counts as in touch after the leader last heard both it and a majority.
     pub fn contact(self) -> Duration {
         self.round_trip * 10
     }
 
     pub(crate) fn heartbeat_interval(self) -> Duration {
         self.round_trip
+    }
+
+    /// How long a heartbeat may go unanswered before it is also sent on another connection.
+    pub(crate) fn heartbeat_repeat(self) -> Duration {
+        self.round_trip * 3 / 2
     }
 
     /// How long a voter refuses other candidates after it has heard a leader.

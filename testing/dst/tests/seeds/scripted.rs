@@ -184,11 +184,10 @@ fn a_leader_that_too_few_can_call_hands_over_although_it_makes_its_followers_lat
 }
 
 #[test]
-#[should_panic(expected = "known issue: three-late-replicas")]
 fn a_study_goes_on_although_bad_links_make_three_replicas_of_five_late() {
     let summary = Runner { script: Some(Script::LonelyFollower), ..runner(None) }.sweep(0..SEEDS, threads());
     assert!(summary.failures.values().flatten().all(|it| it.promise == Promise::Progress), "{summary}");
-    assert!(summary.failures.is_empty(), "known issue: three-late-replicas: {summary}");
+    assert!(summary.failures.is_empty(), "{summary}");
     assert_eq!(summary.coverage.seeds_reaching("nodes: a follower could call only the leader"), SEEDS);
 }
 

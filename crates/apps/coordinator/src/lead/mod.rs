@@ -161,7 +161,7 @@ impl Leader {
             sites_have_reconnected: blind_for.is_none(),
             work: &|site| notes.work(site),
             round_age: notes.age,
-            is_log_stalled: self.watch.is_log_stalled(),
+            is_log_stalled: self.watch.is_log_stalled() || self.gossip.are_most_disks_stalled(),
             handover: self.presence.rounds.handover(study.digest),
             alive: &inventories.keys().copied().collect(),
             since_node_failure,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join;
+use futures::future::join3;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -67,6 +67,13 @@ impl Gossip {
 
     pub fn is_working(&self, peer: NodeId) -> bool {
         self.reports.borrow().get(&peer).is_some_and(|report| report.status.sickness.is_none())
+    }
+
+    /// Whether so many replicas wait for their disks that nothing can be stored on a majority.
+    pub fn are_most_disks_stalled(&self) -> bool {
+        let all = self.vitals.of_peers().into_iter().chain([self.vitals.own()]);
+        let stalled = all.filter(|it| it.is_disk_stalled && self.peers.is_replica(it.node)).count();
+        2 * stalled > self.peers.replicas().count()
     }
 
     /// Changes with each report, and whenever a peer fails to give one.
@@ -130,7 +137,7 @@ impl Gossip {
         self.reports.borrow().values().map(|report| (report.boot_id, report.batches.clone())).collect()
     }
 
-    /// Keeps asking each peer for its report. The throttle learns how long the answers take, and `presence` which sites
+    /// Keeps asking each peer for its report. The throttle learns how long pings take, and `presence` which sites
     /// the peers see. An aggregator's report first goes through `distrust`.
     pub async fn listen(
         self: Arc<Self>,
@@ -142,7 +149,11 @@ impl Gossip {
         let (mut known, mut listening) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
             listening.extend(self.peers.all().filter(|peer| known.insert(peer.id)).map(|peer| {
-                join(self.listen_to(peer, &throttle, &presence, &distrust), self.call_for_echoes(peer))
+                join3(
+                    self.listen_to(peer, &presence, &distrust),
+                    self.call_for_echoes(peer),
+                    self.ping(peer, &throttle),
+                )
             }));
             tokio::select! {
                 Some(_) = listening.next() => {}
@@ -171,13 +182,22 @@ impl Gossip {
         }
     }
 
-    async fn listen_to(
-        &self,
-        peer: &Peer,
-        throttle: &Throttle,
-        presence: &Presence,
-        distrust: impl Fn(&mut Report),
-    ) {
+    /// An idle node pings seldom, only to know how long that usually takes.
+    async fn ping(&self, peer: &Peer, throttle: &Throttle) {
+        let (timing, mut due) = (self.peers.timing(), Instant::now());
+        while peer.is_in_the_cluster() {
+            let began = Instant::now();
+            if throttle.is_in_use() || (began >= due && self.is_alive(peer.id)) {
+                due = began + timing.failover();
+                if peer.ping().await.is_ok() {
+                    throttle.note_answer(peer.id, began.elapsed());
+                }
+            }
+            sleep(timing.report_interval()).await;
+        }
+    }
+
+    async fn listen_to(&self, peer: &Peer, presence: &Presence, distrust: impl Fn(&mut Report)) {
         let (timing, mut has_warned) = (self.peers.timing(), false);
         while peer.is_in_the_cluster() {
             // A slow report is still awaited, so that a peer on a long or crowded link is not shut out for good.
@@ -214,7 +234,6 @@ impl Gossip {
                         None => self.failures.note_working(peer.id, report.boot_id),
                         Some(_) => self.failures.note_not_working(peer.id),
                     }
-                    throttle.note_answer(peer.id, began.elapsed());
                     presence.seen_elsewhere(report.boot_id, &report.sites);
                     presence.rounds.hear(&report.rounds);
                     if self.peers.is_replica(peer.id) {

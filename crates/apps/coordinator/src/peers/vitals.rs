@@ -31,10 +31,12 @@ pub struct Condition {
     pub sickness: Option<Sickness>,
     /// The ratio of its worst lag.
     pub lag: f32,
-    /// The ratio within which it hears a majority of the replicas to be working, if it hears so many.
-    pub majority_lag: Option<f32>,
     /// The lag of its calls to each peer.
     pub calls: BTreeMap<NodeId, Lag>,
+    /// The bytes a second at which it can download from each replica, where it has tested that.
+    pub speeds: BTreeMap<NodeId, u64>,
+    /// Whether its disk has kept an operation waiting for as long as a peer may be late.
+    pub is_disk_stalled: bool,
     pub applied_entries: u64,
     /// The studies whose models it could not judge now, each with the reason.
     pub cannot_validate: BTreeMap<Digest, String>,

@@ -38,7 +38,7 @@ impl Symptom {
     }
 
     /// The worst of the symptoms, where a wait of no more than `excused` counts as none.
-    pub fn worst_beyond<const N: usize>(excused: Duration, symptoms: [Self; N]) -> Self {
+    pub fn worst_beyond(excused: Duration, symptoms: impl IntoIterator<Item = Self>) -> Self {
         let excuse = |symptom: Self| match symptom.lag.waited <= excused {
             true => Self { lag: Lag::default(), ..symptom },
             false => symptom,
@@ -49,8 +49,13 @@ impl Symptom {
 }
 
 /// A node needs calls to work both ways with enough replicas to make a majority, and with the leader. One bad link to the
-/// leader is held against this node only if the leader gets on well with the others.
-pub fn of_links(log: &LogView, gossip: &Gossip, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Symptom {
+/// leader is held against this node only if the leader gets on well with the others. Returns both, in that order.
+pub fn of_links(
+    log: &LogView,
+    gossip: &Gossip,
+    replicas: &BTreeSet<NodeId>,
+    peers: &[Condition],
+) -> [Symptom; 2] {
     let (me, leader) = (log.boot_id.node, log.raft_status().borrow().leader);
     let link = |id: NodeId| {
         let theirs = peers.iter().find(|peer| peer.node == id).and_then(|peer| peer.calls.get(&me));
@@ -59,18 +64,15 @@ pub fn of_links(log: &LogView, gossip: &Gossip, replicas: &BTreeSet<NodeId>, pee
     };
     let mut links: Vec<_> = replicas.iter().copied().filter(|&id| id != me).map(link).collect();
     links.sort_by(|a, b| a.0.ratio.total_cmp(&b.0.ratio));
-    let mut needed =
-        (replicas.len() / 2).checked_sub(1).and_then(|last| links.get(last).copied()).unwrap_or_default();
-    if let Some(leader) = peers.iter().find(|peer| Some(peer.node) == leader) {
-        let with_leader = link(leader.node);
-        if with_leader.0 > needed.0 && with_leader.0.ratio > MARGIN * leader.lag {
-            needed = with_leader;
-        }
-    }
-    let (lag, id, is_incoming) = needed;
-    let what =
-        if is_incoming { format!("node {id}'s calls to it") } else { format!("its calls to node {id}") };
-    Symptom::new(lag, SicknessCause::Network, &what)
+    let with_majority = (replicas.len() / 2).checked_sub(1).and_then(|last| links.get(last).copied());
+    let leader = peers.iter().find(|peer| Some(peer.node) == leader);
+    let with_leader = leader.and_then(|it| Some(link(it.node)).filter(|link| link.0.ratio > MARGIN * it.lag));
+    [with_majority, with_leader].map(|link| {
+        let (lag, id, is_incoming) = link.unwrap_or_default();
+        let what =
+            if is_incoming { format!("node {id}'s calls to it") } else { format!("its calls to node {id}") };
+        Symptom::new(lag, SicknessCause::Network, &what)
+    })
 }
 
 /// A commit takes a write on each side of a round trip, so a write is allowed half of one.

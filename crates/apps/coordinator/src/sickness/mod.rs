@@ -3,12 +3,13 @@
 //! > A node steps aside when its work has been late for some seconds while a majority of the replicas were ten times
 //! > as prompt. It comes back when it has been prompt for a while, or at once if there is no majority without it.
 //!
-//! `lags` measures what the node's work waits for, `rule` decides, and the [`Watchdog`] acts. A node that has stepped aside
+//! `lags` and `thin_link` measure what the node's work waits for, `rule` decides, and the [`Watchdog`] acts. A node that has stepped aside
 //! does not lead, sends its clients elsewhere, is not ready, and is not waited for by its peers. It still votes, follows the
 //! log and keeps what it has, so a wrong verdict costs some time and never a majority. `journal/sick-nodes.md` has the options.
 
 mod lags;
 mod rule;
+mod thin_link;
 mod threads;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use wardround_replica::Replica;
 
 use self::lags::{Backlog, Symptom};
 use self::rule::{Comparison, Judge};
+use self::thin_link::LinkTests;
 use self::threads::ThreadProbe;
 use crate::lead::validate::Validator;
 use crate::lifecycle::Lifecycle;
@@ -43,11 +45,15 @@ pub struct Watchdog {
 
 impl Watchdog {
     pub async fn run(self) {
-        let threads = ThreadProbe::default();
-        tokio::join!(threads.run(self.log.timing), self.watch(&threads));
+        let (threads, link_tests) = (ThreadProbe::default(), LinkTests::default());
+        tokio::join!(
+            threads.run(self.log.timing),
+            link_tests.run(&self.log, &self.gossip),
+            self.watch(&threads, &link_tests)
+        );
     }
 
-    async fn watch(&self, threads: &ThreadProbe) {
+    async fn watch(&self, threads: &ThreadProbe, link_tests: &LinkTests) {
         let (timing, node) = (self.log.timing, self.log.boot_id.node);
         let (mut judge, mut backlog, mut looked_at) =
             (Judge::new(timing), Backlog::default(), Instant::now());
@@ -56,11 +62,14 @@ impl Watchdog {
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
             // An aggregator could otherwise have every replica step aside, by claiming to be far ahead of them.
             peers.retain(|peer| replicas.contains(&peer.node));
-            let links = lags::of_links(&self.log, &self.gossip, &replicas, &peers);
-            let lacks_links = links.lag.waited > timing.silence().max(self.queueing());
-            let symptoms = [
+            let [links, link_to_leader] = lags::of_links(&self.log, &self.gossip, &replicas, &peers);
+            let link_lag = if links.lag.waited > self.queueing() { links.lag.ratio } else { 0.0 };
+            let disk = lags::of_disk(&self.disk, timing);
+            let is_disk_stalled = disk.lag.waited > timing.suspicion();
+            let mut symptoms = vec![
                 links,
-                lags::of_disk(&self.disk, timing),
+                link_to_leader,
+                disk,
                 backlog.lag(&self.log, &self.replica, &peers),
                 threads.lag(timing),
                 Symptom::new(
@@ -69,9 +78,11 @@ impl Watchdog {
                     "a model for its --validate command",
                 ),
             ];
+            let (speeds, shares) = (link_tests.speeds(), thin_link::large_shares(&self.log));
+            symptoms.extend(thin_link::symptom((node, &speeds), &replicas, &peers, &shares));
             let lag = symptoms.iter().map(|symptom| symptom.lag.ratio).fold(0.0, f32::max);
             let worst = Symptom::worst_beyond(self.queueing(), symptoms);
-            let comparison = Comparison::of(worst.lag.ratio, &replicas, &peers);
+            let comparison = Comparison::of(worst.lag.ratio, link_lag, &replicas, &peers);
             if comparison == Comparison::Late {
                 debug!("this node is late: {}", worst.detail);
             }
@@ -84,12 +95,13 @@ impl Watchdog {
             let sickness = before.clone().filter(|_| comparison != Comparison::Late).unwrap_or(now);
             let sickness = is_sick.then_some(sickness);
 
-            let mut own = Condition {
+            let own = Condition {
                 node,
                 is_working: is_caught_up && !is_sick && !self.lifecycle.is_leaving(),
                 sickness: sickness.clone(),
                 lag,
-                majority_lag: None,
+                speeds,
+                is_disk_stalled,
                 calls: self
                     .gossip
                     .peers
@@ -100,9 +112,7 @@ impl Watchdog {
                 cannot_validate: self.validator.obstacles(),
                 hung_validations: self.validator.hung_runs(),
             };
-            own.majority_lag = rule::majority_lag(&replicas, peers.iter().chain([&own]));
-            let better_leaders =
-                if lacks_links { rule::prompt_peers(&peers) } else { rule::better_validators(&own, &peers) };
+            let better_leaders = rule::better_validators(&own, &peers);
             self.gossip.vitals.set_own(own);
             self.act(before, sickness).await;
             if !better_leaders.is_empty() {

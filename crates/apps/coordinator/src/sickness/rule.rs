@@ -32,19 +32,6 @@ pub struct Judge {
     is_sick: bool,
 }
 
-/// The lag within which a majority of the replicas are working, if so many are among `nodes`.
-///
-/// No majority can have ten times this lag, so nodes that are all equally slow all stay.
-pub fn majority_lag<'a>(
-    replicas: &BTreeSet<NodeId>,
-    nodes: impl Iterator<Item = &'a Condition>,
-) -> Option<f32> {
-    let working = nodes.filter(|node| node.is_working && replicas.contains(&node.node));
-    let mut lags: Vec<_> = working.map(|node| node.lag).collect();
-    lags.sort_by(f32::total_cmp);
-    lags.get(replicas.len() / 2).copied()
-}
-
 /// The peers that can validate more studies than this node, and so should lead in its place. Among equals, one whose
 /// command has not hung is better, because a command that has hung gets ten times as long in its next run.
 ///
@@ -56,21 +43,19 @@ pub fn better_validators(own: &Condition, peers: &[Condition]) -> BTreeSet<NodeI
     peers.iter().filter(is_better).map(|peer| peer.node).collect()
 }
 
-/// The peers that are late with nothing, and so have working links with a majority. A leader without such links hands
-/// over to one of them. It cannot wait to be found sick, since it makes the followers that it cannot call just as late.
-pub fn prompt_peers(peers: &[Condition]) -> BTreeSet<NodeId> {
-    peers.iter().filter(|peer| peer.is_working && peer.lag <= 1.0).map(|peer| peer.node).collect()
-}
-
 impl Comparison {
-    /// A node that does not hear every peer may be missing the prompt ones, so it also takes the word of those that it
-    /// hears. Otherwise two nodes with the same bad links would each find the other as late, and both stay.
-    pub fn of(own_lag: f32, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Self {
-        let seen = majority_lag(replicas, peers.iter());
-        let needs_hearsay = seen.is_none() || peers.len() + 1 < replicas.len();
-        let hearsay = peers.iter().filter_map(|peer| peer.majority_lag).filter(|_| needs_hearsay);
-        match hearsay.chain(seen).min_by(f32::total_cmp) {
-            Some(usual) if own_lag > 1.0 && own_lag > MARGIN * usual => Self::Late,
+    /// `own_lag` is the node's worst lag, and `link_lag` that of its links with a majority.
+    ///
+    /// A node without such links cannot hear a prompt majority, and a leader without them makes its followers late too. So
+    /// for these links one prompt peer is evidence enough, since that peer has links with a majority.
+    pub fn of(own_lag: f32, link_lag: f32, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Self {
+        let mut lags: Vec<_> = peers.iter().filter(|peer| peer.is_working).map(|peer| peer.lag).collect();
+        lags.sort_by(f32::total_cmp);
+        let (promptest, majority) = (lags.first(), lags.get(replicas.len() / 2));
+        let is_late =
+            |lag: f32, usual: Option<&f32>| usual.is_some_and(|usual| lag > 1.0 && lag > MARGIN * usual);
+        match majority {
+            _ if is_late(own_lag, majority) || is_late(link_lag, promptest) => Self::Late,
             Some(_) => Self::Prompt,
             None if peers.is_empty() => Self::Alone,
             None => Self::Needed,
@@ -111,14 +96,12 @@ mod tests {
     /// How each of these replicas compares, when all hear each other.
     fn compare<const N: usize>(lags: [f32; N]) -> [Comparison; N] {
         let replicas = BTreeSet::from_iter(0..N as u64);
-        let mut all: Vec<_> = (0..)
+        let all: Vec<_> = (0..)
             .zip(lags)
             .map(|(node, lag)| Condition { node, lag, is_working: true, ..Condition::default() })
             .collect();
-        let usual = majority_lag(&replicas, all.iter());
-        all.iter_mut().for_each(|node| node.majority_lag = usual);
         std::array::from_fn(|node| {
-            Comparison::of(lags[node], &replicas, &[&all[..node], &all[node + 1..]].concat())
+            Comparison::of(lags[node], 0.0, &replicas, &[&all[..node], &all[node + 1..]].concat())
         })
     }
 
@@ -140,31 +123,24 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_node_that_hears_only_the_leader_believes_what_that_says_of_the_majority() {
-        let replicas = BTreeSet::from_iter(1..=5);
-        let leader =
-            |majority_lag| [Condition { node: 1, is_working: true, majority_lag, ..Condition::default() }];
-        assert_eq!(Comparison::of(20.0, &replicas, &leader(Some(0.1))), Late);
-        assert_eq!(Comparison::of(20.0, &replicas, &leader(None)), Needed);
-        assert_eq!(Comparison::of(20.0, &replicas, &[]), Alone);
+    fn hearing<const N: usize>(lags: [f32; N]) -> [Condition; N] {
+        lags.map(|lag| Condition { lag, is_working: true, ..Condition::default() })
     }
 
     #[test]
-    fn two_late_nodes_of_five_that_miss_a_prompt_one_do_not_excuse_each_other() {
+    fn a_node_without_links_to_a_majority_is_late_if_the_one_peer_that_it_hears_has_them() {
         let replicas = BTreeSet::from_iter(1..=5);
-        let heard = |usual| {
-            [(2, 20.0, 20.0), (3, 0.1, usual), (4, 0.1, usual)].map(|(node, lag, usual)| Condition {
-                node,
-                lag,
-                is_working: true,
-                majority_lag: Some(usual),
-                ..Condition::default()
-            })
-        };
-        assert_eq!(Comparison::of(20.0, &replicas, &heard(0.1)), Late);
-        // If the fifth is dead or late too, nobody hears a prompt majority.
-        assert_eq!(Comparison::of(20.0, &replicas, &heard(20.0)), Prompt);
+        assert_eq!(Comparison::of(20.0, 20.0, &replicas, &hearing([0.1])), Late);
+        assert_eq!(Comparison::of(20.0, 20.0, &replicas, &hearing([20.0])), Needed);
+        assert_eq!(Comparison::of(20.0, 20.0, &replicas, &[]), Alone);
+    }
+
+    #[test]
+    fn two_nodes_of_five_without_links_to_a_majority_do_not_excuse_each_other() {
+        let (replicas, heard) = (BTreeSet::from_iter(1..=5), hearing([20.0, 0.1, 0.1]));
+        assert_eq!(Comparison::of(20.0, 20.0, &replicas, &heard), Late);
+        // If the fifth is dead and the two have slow disks, there is no prompt majority.
+        assert_eq!(Comparison::of(20.0, 0.1, &replicas, &heard), Prompt);
     }
 
     #[test]

@@ -5,6 +5,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -30,6 +32,7 @@ pub(crate) struct Transport {
     pub election_timer: Arc<Mutex<ElectionTimer>>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Peer {
     id: NodeId,
     transport: Transport,
@@ -53,21 +56,7 @@ impl RaftNetworkV2<Types> for Peer {
         append: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let Some(heard_ago) = self.standing(&append) else {
-            // The one way to make `openraft` step down.
-            return Ok(Err(AppendError::HigherVote(Vote::new(term_of(&append.vote) + 1, NOBODY))));
-        };
-        let timeout = if append.entries.is_empty() {
-            self.transport.timers.contact()
-        } else {
-            self.transport.timers.write_timeout()
-        };
-        match self.call(Request::Append { append, heard_ago }, timeout).await? {
-            Reply::Appended(last) => Ok(Ok(last)),
-            Reply::Conflict(log_id) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
-            Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
-            _ => Err(unreachable(mismatched()).into()),
-        }
+        if append.entries.is_empty() { self.heartbeat(append).await } else { self.append(append).await }
     }
 
     async fn vote(
@@ -122,6 +111,43 @@ impl RaftNetworkV2<Types> for Peer {
 }
 
 impl Peer {
+    /// Sends an empty append again and again, until any copy is answered.
+    ///
+    /// `openraft` has one heartbeat in flight at a time. On a full link, that one can wait in a queue or for a lost packet
+    /// for longer than a follower waits. Each copy takes another connection, and is left to end, so that its connection stays open.
+    async fn heartbeat(
+        &self,
+        append: AppendEntriesRequest<Types>,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let (Transport { link, timers, .. }, mut copies) = (&self.transport, FuturesUnordered::new());
+        loop {
+            let (peer, copy) = (self.clone(), append.clone());
+            copies.push(tokio::spawn(async move { peer.append(copy).await }));
+            let heard_at = link.tally(term_of(&append.vote), |tally| tally.heard_at(self.id)).flatten();
+            let is_alive = heard_at.is_some_and(|at| at.elapsed() < timers.quorum_timeout());
+            let pause = if is_alive { timers.heartbeat_repeat() } else { timers.contact() };
+            if let Ok(Some(ended)) = tokio::time::timeout(pause, copies.next()).await {
+                return ended.map_err(|stopped| unreachable(stopped.into()))?;
+            }
+        }
+    }
+
+    async fn append(
+        &self,
+        append: AppendEntriesRequest<Types>,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let Some(heard_ago) = self.standing(&append) else {
+            // The one way to make `openraft` step down.
+            return Ok(Err(AppendError::HigherVote(Vote::new(term_of(&append.vote) + 1, NOBODY))));
+        };
+        match self.call(Request::Append { append, heard_ago }, self.transport.timers.write_timeout()).await? {
+            Reply::Appended(last) => Ok(Ok(last)),
+            Reply::Conflict(log_id) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
+            Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
+            _ => Err(unreachable(mismatched()).into()),
+        }
+    }
+
     /// `None` if the term is given up. Otherwise, how long ago both this peer and a majority were heard, if ever.
     fn standing(&self, append: &AppendEntriesRequest<Types>) -> Option<Option<Duration>> {
         let now = Instant::now();

@@ -1,3 +1,4 @@
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -129,4 +130,31 @@ async fn slow_disks_cause_no_election_and_do_not_prevent_one() {
     assert_eq!(cluster.status(b).term, term);
     cluster.kill(leader).await;
     cluster.commit(b, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_that_stall_cause_no_election() {
+    let cluster = Cluster::running(3).await;
+    let [leader, ..] = cluster.roles::<3>().await;
+    let term = cluster.status(leader).term;
+    cluster.network.stalls_one_in.store(3, Relaxed);
+    for _ in 0..60 {
+        sleep(Duration::from_millis(100)).await;
+        let status = cluster.status(leader);
+        assert!(status.term == term && status.in_touch);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queues_that_grow_to_two_seconds_cause_no_election() {
+    let cluster = Cluster::running(3).await;
+    let [leader, b, _] = cluster.roles().await;
+    let term = cluster.status(leader).term;
+    for step in 1..=100 {
+        *cluster.network.one_way_delay.lock().unwrap() = Duration::from_millis(20 * step.min(50));
+        sleep(Duration::from_millis(100)).await;
+    }
+    *cluster.network.one_way_delay.lock().unwrap() = Duration::ZERO;
+    cluster.commit(b, 1).await;
+    assert_eq!([leader, b].map(|id| cluster.status(id).term), [term; 2]);
 }

@@ -21,6 +21,8 @@ pub struct Switch {
     pub one_way_delay: Mutex<Duration>,
     /// How many calls the nodes have made to each other.
     pub calls: AtomicUsize,
+    /// One call in so many stalls for seconds, as when TCP has lost a packet several times. Zero means none.
+    pub stalls_one_in: AtomicUsize,
     loses_messages: AtomicBool,
     cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
 }
@@ -50,7 +52,9 @@ impl Switch {
     }
 
     async fn carry(self: Arc<Self>, from: NodeId, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
-        self.calls.fetch_add(1, Relaxed);
+        if self.calls.fetch_add(1, Relaxed).checked_rem(self.stalls_one_in.load(Relaxed)) == Some(0) {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
         self.cross(from, to).await?;
         let replica = self.replicas.lock().unwrap().get(&to).cloned();
         let reply = replica.ok_or(io::ErrorKind::ConnectionRefused)?.handle(&body).await;
