@@ -16,6 +16,8 @@ x-node: &node
   command: [node, --kit, kit, --data, data]
   # It hands over and has its batches copied first.
   stop_grace_period: 30s
+  # Connections are idle between a round's stages, and must not start slowly each time.
+  sysctls: { net.ipv4.tcp_slow_start_after_idle: 0 }
   init: true
   restart: unless-stopped
 

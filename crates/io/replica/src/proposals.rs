@@ -37,9 +37,10 @@ pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Proposal>) {
             proposer.commit(proposals).await;
             drop(slot);
         });
-        // An entry costs every node far more than a command does. So the proposals that follow gather until this entry
-        // is committed, as in Nagle's algorithm, but only briefly, and not if they fill an entry already.
-        if left_over.is_none() && queue.len() < MAX_COMMANDS_PER_ENTRY {
+        // An entry costs every node far more than a command does. So once half the slots are taken, the proposals that follow
+        // gather until this entry is committed, but only briefly, and not if they fill an entry already.
+        let is_busy = slots.available_permits() <= MAX_ENTRIES_IN_FLIGHT / 2;
+        if is_busy && left_over.is_none() && queue.len() < MAX_COMMANDS_PER_ENTRY {
             _ = timeout(node.config.timers.gathering(), committing).await;
         }
     }

@@ -78,7 +78,7 @@ impl Timers {
         self.round_trip * 50
     }
 
-    /// The longest that a proposal waits for others to share its entry, while an earlier entry is being committed.
+    /// The longest that a proposal waits for others to share its entry, while several earlier entries are being committed.
     pub(crate) fn gathering(self) -> Duration {
         self.round_trip / 10
     }

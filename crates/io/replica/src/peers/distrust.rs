@@ -70,7 +70,7 @@ mod tests {
     fn heartbeat() -> Request {
         let (vote, prev_log_id) = (Vote::new_committed(7, 1), Some(LogId::new_term_index(7, 40)));
         let append = AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit: None };
-        Request::Append { append, heard_ago: None }
+        Request::Append { append, heard_ago: None, may_overtake: false }
     }
 
     #[test]

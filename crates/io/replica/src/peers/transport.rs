@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::future::BoxFuture;
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -14,6 +15,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::Semaphore;
 
 use super::distrust::plausible;
 use super::link::Link;
@@ -22,7 +24,14 @@ use crate::NodeId;
 use crate::elections::ElectionTimer;
 use crate::store::Store;
 use crate::timers::Timers;
-use crate::types::{NOBODY, Snapshot, Types, Vote, lock, term_of};
+use crate::types::{NOBODY, Snapshot, Types, Vote, lock, term_of, weight_bytes};
+
+/// The most bytes of entries that are on their way to one peer.
+const WINDOW_BYTES: usize = 4 << 20;
+/// The most appends that are. While all are out, entries gather for the next.
+const WINDOW_APPENDS: usize = 8;
+
+type Appended = Result<AppendResult<Types>, RPCError<Types>>;
 
 #[derive(Clone)]
 pub(crate) struct Transport {
@@ -51,12 +60,42 @@ impl RaftNetworkFactory<Types> for Transport {
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Bytes;
 
-    async fn append_entries(
-        &mut self,
-        append: AppendEntriesRequest<Types>,
+    async fn append_entries(&mut self, append: AppendEntriesRequest<Types>, _: RPCOption) -> Appended {
+        if append.entries.is_empty() {
+            self.heartbeat(append).await
+        } else {
+            self.append(append, false).await
+        }
+    }
+
+    /// Sends each append at once, without waiting for the answers to earlier ones, and yields the answers in order.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        appends: S,
         _: RPCOption,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        if append.entries.is_empty() { self.heartbeat(append).await } else { self.append(append).await }
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Appended>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let (peer, window) = (&*self, Arc::new(Semaphore::new(WINDOW_BYTES)));
+        let admitted = appends.then(move |append| {
+            let window = window.clone();
+            async move {
+                let bytes: usize = append.entries.iter().map(weight_bytes).sum();
+                let bytes = bytes.clamp(WINDOW_BYTES / WINDOW_APPENDS, WINDOW_BYTES);
+                let room = window.clone().acquire_many_owned(bytes as u32).await;
+                (append, window.available_permits() + bytes < WINDOW_BYTES, room)
+            }
+        });
+        let sent = admitted.map(move |(append, may_overtake, room)| async move {
+            let answer = match append.entries.is_empty() && !may_overtake {
+                true => peer.heartbeat(append).await,
+                false => peer.append(append, may_overtake).await,
+            };
+            drop(room);
+            answer
+        });
+        Box::pin(async move { Ok(sent.buffered(WINDOW_APPENDS).boxed()) })
     }
 
     async fn vote(
@@ -115,14 +154,11 @@ impl Peer {
     ///
     /// `openraft` has one heartbeat in flight at a time. On a full link, that one can wait in a queue or for a lost packet
     /// for longer than a follower waits. Each copy takes another connection, and is left to end, so that its connection stays open.
-    async fn heartbeat(
-        &self,
-        append: AppendEntriesRequest<Types>,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+    async fn heartbeat(&self, append: AppendEntriesRequest<Types>) -> Appended {
         let (Transport { link, timers, .. }, mut copies) = (&self.transport, FuturesUnordered::new());
         loop {
             let (peer, copy) = (self.clone(), append.clone());
-            copies.push(tokio::spawn(async move { peer.append(copy).await }));
+            copies.push(tokio::spawn(async move { peer.append(copy, false).await }));
             let heard_at = link.tally(term_of(&append.vote), |tally| tally.heard_at(self.id)).flatten();
             let is_alive = heard_at.is_some_and(|at| at.elapsed() < timers.quorum_timeout());
             let pause = if is_alive { timers.heartbeat_repeat() } else { timers.contact() };
@@ -132,15 +168,13 @@ impl Peer {
         }
     }
 
-    async fn append(
-        &self,
-        append: AppendEntriesRequest<Types>,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+    async fn append(&self, append: AppendEntriesRequest<Types>, may_overtake: bool) -> Appended {
         let Some(heard_ago) = self.standing(&append) else {
             // The one way to make `openraft` step down.
             return Ok(Err(AppendError::HigherVote(Vote::new(term_of(&append.vote) + 1, NOBODY))));
         };
-        match self.call(Request::Append { append, heard_ago }, self.transport.timers.write_timeout()).await? {
+        let request = Request::Append { append, heard_ago, may_overtake };
+        match self.call(request, self.transport.timers.write_timeout()).await? {
             Reply::Appended(last) => Ok(Ok(last)),
             Reply::Conflict(log_id) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
             Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),

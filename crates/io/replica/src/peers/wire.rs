@@ -28,6 +28,8 @@ pub(crate) enum Request {
         append: AppendEntriesRequest<Types>,
         /// How long ago the leader last heard both the receiver and a majority.
         heard_ago: Option<Duration>,
+        /// Whether an earlier append was still unanswered. Each takes its own connection, so this one may arrive first.
+        may_overtake: bool,
     },
     Snapshot {
         vote: Vote,

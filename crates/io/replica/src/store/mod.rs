@@ -58,6 +58,7 @@ pub(crate) struct Writer(Store, JoinHandle<()>);
 struct Shared {
     state: Mutex<State>,
     work: Notify,
+    appended: Notify,
     /// The damaged file, if the store began empty in its place.
     set_aside: Option<PathBuf>,
     witness: Witness,
@@ -125,7 +126,13 @@ impl Store {
             incarnations: files.on_disk.incarnations.clone(),
             ..State::default()
         });
-        let store = Self(Arc::new(Shared { state, work: Notify::new(), set_aside, witness }));
+        let store = Self(Arc::new(Shared {
+            state,
+            work: Notify::new(),
+            appended: Notify::new(),
+            set_aside,
+            witness,
+        }));
         let task = tokio::spawn(store.clone().write_until_closed(files, failure));
         Ok((store.clone(), Writer(store, task)))
     }
@@ -205,6 +212,18 @@ impl Store {
 
     pub fn append(&self, entries: impl IntoIterator<Item = Entry>) {
         self.state().image.append(entries);
+        self.0.appended.notify_waiters();
+    }
+
+    /// Resolves once the log in memory ends with this entry or a later one.
+    pub async fn until_it_reaches(&self, entry: Option<LogId>) {
+        loop {
+            let appended = self.0.appended.notified();
+            if self.state().image.last_log_id() >= entry {
+                return;
+            }
+            appended.await;
+        }
     }
 
     pub fn keep_snapshot(&self, snapshot: Snapshot) {

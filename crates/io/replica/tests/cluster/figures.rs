@@ -34,6 +34,33 @@ async fn proposals() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
+async fn commits_with_round_trips_of_100_ms_and_slow_syncs() {
+    let cluster = &Cluster::running(3).await;
+    let [leader, follower, _] = cluster.roles().await;
+    *cluster.network.one_way_delay.lock().unwrap() = Duration::from_millis(50);
+    for id in cluster.up() {
+        faulty::set_slow(cluster.folder(id), Duration::from_millis(30)).unwrap();
+    }
+    for (what, node) in [("in a row, on the leader", leader), ("in a row, on a follower", follower)] {
+        let mut times = Vec::new();
+        for id in 0..20 {
+            times.push(timed(cluster.commit(node, id)).await);
+        }
+        report(what, times);
+    }
+    let soon_after = async |id| {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        timed(cluster.commit(leader, id)).await
+    };
+    let mut times = Vec::new();
+    for id in 0..20 {
+        times.push(tokio::join!(cluster.commit(leader, id), soon_after(id)).1);
+    }
+    report("2 ms after another, on the leader", times);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
 async fn failover() {
     for (voters, one_way_ms, fsync_ms) in [(3, 0, 0), (5, 0, 0), (5, 40, 0), (5, 40, 400)] {
         let cluster = Cluster::running(voters).await;

@@ -5,6 +5,7 @@ mod figures;
 mod forced_starts;
 mod members;
 mod open_bugs;
+mod pipeline;
 mod proofs;
 mod proposals;
 mod random_faults;

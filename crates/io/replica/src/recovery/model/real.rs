@@ -194,7 +194,10 @@ impl Voter {
                     entries: Vec::new(),
                     leader_commit: None,
                 };
-                (Request::Append { append, heard_ago: None }, Reply::Appended(sent.log.last_id()))
+                (
+                    Request::Append { append, heard_ago: None, may_overtake: false },
+                    Reply::Appended(sent.log.last_id()),
+                )
             }
             Subject::Probe => unreachable!("answers to probes go to the survey"),
         };

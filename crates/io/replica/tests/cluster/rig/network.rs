@@ -19,6 +19,8 @@ pub struct Switch {
     pub replicas: Mutex<BTreeMap<NodeId, Replica<List>>>,
     pub reported_voters: Mutex<BTreeSet<NodeId>>,
     pub one_way_delay: Mutex<Duration>,
+    /// Each message takes up to this much longer, so that later ones overtake it.
+    pub jitter: Mutex<Duration>,
     /// How many calls the nodes have made to each other.
     pub calls: AtomicUsize,
     /// One call in so many stalls for seconds, as when TCP has lost a packet several times. Zero means none.
@@ -63,7 +65,7 @@ impl Switch {
     }
 
     async fn cross(&self, from: NodeId, to: NodeId) -> io::Result<()> {
-        let delay = *self.one_way_delay.lock().unwrap();
+        let delay = *self.one_way_delay.lock().unwrap() + self.jitter.lock().unwrap().mul_f64(rand::random());
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
