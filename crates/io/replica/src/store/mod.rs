@@ -48,8 +48,6 @@ use crate::{Config, Error, Members, NodeId};
 /// An election takes about this many writes in a row, across the candidate and a voter.
 const WRITES_PER_ELECTION: u32 = 4;
 const MAX_SLACK: Duration = Duration::from_secs(5);
-/// The longest that the second copy of the last record waits for another write to sync it.
-const COPY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(crate) struct Store(Arc<Shared>);
@@ -259,24 +257,7 @@ impl Store {
     }
 
     async fn write_until_closed(self, mut files: Files, failure: Failure) {
-        loop {
-            let waiters = tokio::select! {
-                biased;
-                waiters = self.next_waiters() => waiters,
-                () = tokio::time::sleep(COPY_DELAY), if files.log.has_unsynced_copy() => None,
-            };
-            let Some(waiters) = waiters else {
-                let synced;
-                (synced, files) = blocking(move || (files.log.sync_copy(), files)).await;
-                if let Err(error) = synced {
-                    failure.report(error);
-                    self.close();
-                }
-                if self.state().closed {
-                    return;
-                }
-                continue;
-            };
+        while let Some(waiters) = self.next_waiters().await {
             if std::mem::take(&mut self.state().is_refilled) {
                 let cleared;
                 (cleared, files) = blocking(move || (files.log.clear_note_of_loss(), files)).await;

@@ -1,9 +1,8 @@
 //! Reads a log from its two files, and makes up for damage to one from the other.
 //!
-//! A write is confirmed only once both files have it, and one is synced. After a crash the two may differ by the last
-//! write, even by a purge. If a power cut takes that write from one file and damage takes it from the other, the disk is
-//! merely old, and the recovery gate takes every disk for old after a power cut.
-//! A file is also whole if the disk has dropped its last writes, so the later of the two logs counts. If only
+//! A write is confirmed only once both files have it and their marks cover it. So a log that matches any one mark holds
+//! all that its node has promised. After a crash the two may differ by a write that was never confirmed, even by a purge.
+//! But a file is also whole if the disk has dropped its last writes, so the later of the two logs counts. If only
 //! the earlier one is whole, the log is damaged.
 
 use std::io::{self, ErrorKind};
@@ -66,7 +65,7 @@ impl Pair {
 
     /// Whether a file's mark shows a later log than the one with this mark, which may then lack confirmed writes.
     ///
-    /// A crash can leave either file's mark ahead by the one record that was being added. That does not count.
+    /// A crash can leave the first file's mark ahead by the one record that was being added. That does not count.
     pub fn has_gone_beyond(&self, mark: &Mark) -> bool {
         let progress = |it: &Mark| (it.term(), it.head.purged, it.entries.map(|run| run.last.index));
         let differs_by_a_purge = |it: &Mark| it.head.purged != mark.head.purged;
@@ -78,8 +77,8 @@ impl Pair {
             }
             it.end > mark.end && (progress(it) > progress(mark) || it.last() > mark.last())
         };
-        let mut later = self.marks().into_iter().flatten().filter(is_later);
-        later.any(|it| differs_by_a_purge(&it) || it.durable_end > mark.end)
+        let [first, second] = self.marks().map(|it| it.filter(is_later));
+        second.is_some() || first.is_some_and(|it| differs_by_a_purge(&it) || it.durable_end > mark.end)
     }
 
     /// Whether both files have all of `log`, with both its marks.

@@ -144,15 +144,9 @@ async fn a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_d
         let is_record_whole = !of_the_record(&written).iter().any(|number| pages.contains(number));
         let has_a_mark = !(pages.contains(&0) && pages.contains(written.last().unwrap()));
         for file in [&under_way, after] {
+            write(path, [&garbled(file, &pages), before]);
             let expected = if is_record_whole && has_a_mark { later } else { earlier };
-            // Either file may be the first to be written, and its copy of the record before was not synced either.
-            let torn = garbled(file, &pages);
-            for torn in [&garbled(&torn, &of_the_record(&changed(first, before))), &torn] {
-                for files in [[torn, before], [before, torn]] {
-                    write(path, files);
-                    assert_eq!(&reopened(path).await, expected, "{lost:b}");
-                }
-            }
+            assert_eq!(&reopened(path).await, expected, "{lost:b}");
         }
         // The second file is written only once the first has all.
         write(path, [after, &garbled(after, &pages)]);
