@@ -1,5 +1,6 @@
 """A large model takes a hospital little more memory than its update, beyond the trainer's own weights."""
 
+import re
 import sys
 from pathlib import Path
 
@@ -107,3 +108,31 @@ for task in wardround.connect(samples=1):
         agent.give(tmp_path / "model")
         assert np.array_equal(agent.update(), np.full(VALUES, 0.25, np.float32))
         agent.finish()
+
+
+def test_an_agent_holds_its_update_and_neither_the_model_nor_the_upload(scripted):
+    trained, frozen = VALUES // 2, VALUES
+    scripted.open()
+    scripted.write(
+        "train.py",
+        """
+import os, numpy as np, wardround
+for task in wardround.connect(samples=1):
+    assert task.weights["base"][-1] == 7
+    step = np.random.default_rng([task.version, int(os.environ["SITE"][1:])]).normal(1e-3, 1e-3, 1 << 16)
+    task.weights["w"].reshape(-1, 1 << 16)[:] += step.astype(np.float32)
+    task.submit({"w": task.weights["w"]})
+""",
+    )
+    first = {"base": np.full(frozen, 7, np.float32), "w": np.zeros(trained, np.float32)}
+    assert scripted.sign(first, frozen=["base"])
+    scripted.launch()
+
+    def peak_mib() -> float:
+        status = Path(f"/proc/{scripted.processes['s0'].pid}/status").read_text()
+        return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) / 1024
+
+    before = peak_mib()
+    scripted.advance(2)
+    assert scripted.step(2).mean() == pytest.approx(1e-3, rel=0.02)
+    assert peak_mib() - before < 4 * trained / MIB + 150

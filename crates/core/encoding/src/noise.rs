@@ -7,6 +7,7 @@
 
 use std::hint::select_unpredictable;
 
+use multiversion::multiversion;
 use wardround_plan::{Extent, Format};
 
 use crate::error::UpdateError;
@@ -147,21 +148,25 @@ impl Noise {
     }
 
     /// The sizes of some elements. Like a [`Survey`], it does the same work for each. `steps` is scratch space.
-    #[inline(always)]
     pub fn sizes(self, update: &[f64], old: &[f64], steps: &mut Vec<f64>) -> Sizes {
         // The noise of a float64 tensor is far too small to matter here, and subnormal numbers are slow.
-        let (spacing, mut endings_of_fractions) = (self.in_range_of_float32().spacing, 0);
-        steps.resize(update.len(), 0.0);
-        for ((&update, &old), step_if_moved) in update.iter().zip(old).zip(steps.iter_mut()) {
-            let (new, has_moved) = (old + update, update != 0.0);
-            let (step, is_fraction) =
-                (spacing.near(new), (new - new.round_ties_even()).abs() > own_rounding(update));
-            *step_if_moved = select_unpredictable(has_moved, step, 0.0);
-            endings_of_fractions |=
-                select_unpredictable(has_moved & is_fraction, odd_ending(in_steps(new, step).0), 0);
-        }
-        Sizes { update: squares(update, 1.0), noise: squares(steps, 1.0) / 12.0, endings_of_fractions }
+        sizes(self.in_range_of_float32().spacing, update, old, steps)
     }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn sizes(spacing: Spacing, update: &[f64], old: &[f64], steps: &mut Vec<f64>) -> Sizes {
+    let mut endings_of_fractions = 0;
+    steps.resize(update.len(), 0.0);
+    for ((&update, &old), step_if_moved) in update.iter().zip(old).zip(steps.iter_mut()) {
+        let (new, has_moved) = (old + update, update != 0.0);
+        let (step, is_fraction) =
+            (spacing.near(new), (new - new.round_ties_even()).abs() > own_rounding(update));
+        *step_if_moved = select_unpredictable(has_moved, step, 0.0);
+        endings_of_fractions |=
+            select_unpredictable(has_moved & is_fraction, odd_ending(in_steps(new, step).0), 0);
+    }
+    Sizes { update: squares(update, 1.0), noise: squares(steps, 1.0) / 12.0, endings_of_fractions }
 }
 
 impl Sizes {

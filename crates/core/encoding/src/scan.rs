@@ -9,7 +9,7 @@ use wardround_plan::Tensors;
 pub(crate) const CHUNK: usize = 4096;
 
 /// The fewest chunks that are worth waking another thread for.
-const CHUNKS_PER_THREAD: usize = 32;
+pub(crate) const CHUNKS_PER_THREAD: usize = 32;
 
 /// An update, and the model on which it was trained.
 #[derive(Clone, Copy)]

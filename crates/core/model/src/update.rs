@@ -56,6 +56,10 @@ impl Update {
         &self.0
     }
 
+    pub fn changes_mut(&mut self) -> &mut [Change] {
+        &mut self.0
+    }
+
     pub fn into_changes(self) -> Vec<Change> {
         self.0
     }

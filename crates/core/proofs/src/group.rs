@@ -77,8 +77,8 @@ pub(crate) fn secret_sum(values: &[Scalar]) -> Point {
 
 /// The sum of the products, in a time that depends on the scalars.
 pub(crate) fn public_sum(terms: &[(Scalar, &Point)]) -> Point {
-    /// Shorter sums take more time for each term.
-    const TERMS_PER_THREAD: usize = 1 << 14;
+    /// Shorter sums take more time for each term, and these take about 5% more than the longest.
+    const TERMS_PER_THREAD: usize = 1 << 12;
     let sum = |terms: &[(Scalar, &Point)]| {
         Point::vartime_multiscalar_mul(terms.iter().map(|term| term.0), terms.iter().map(|term| term.1))
     };

@@ -63,7 +63,7 @@ impl Prover {
     /// Commits to `values`, which are the site's true integers before any modulus or mask, and proves the statement.
     /// `class` is the one that the site's size report names, if the layout has one. `seeds` are all of the site's.
     ///
-    /// It reads the value rows three times, or four above 130 million values, on the current `rayon` pool. It verifies its
+    /// It reads the value rows three times, or four above 67 million values, on the current `rayon` pool. It verifies its
     /// own result, so a fault on the site's machine gives an error and not evidence against the site.
     pub fn prove(
         self,

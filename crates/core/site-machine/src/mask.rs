@@ -9,7 +9,7 @@ use std::{fmt, io};
 
 use wardround_encoding::{Clipped, Contribution, Encoding, Measured, UpdateError, Upload};
 use wardround_identity::{Digest, Name};
-use wardround_model::{Base, Reporter, Trained, Update};
+use wardround_model::{Base, Change, Reporter, Trained, Update};
 use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
 use wardround_protocol::privacy::{Noise, Privacy};
 use wardround_protocol::{Encoder, UploadFormat, WithdrawalCause, metric_row};
@@ -86,7 +86,8 @@ pub(super) struct Planned {
     metrics: Words,
 }
 
-/// An update whose integers are worked out whenever a row is read. They are the same each time.
+/// An update whose integers are worked out whenever a row is read, unless they have taken its place. They are the same
+/// each time.
 pub(super) struct PlannedUpdate {
     pub base: Base,
     pub trained: Trained,
@@ -148,14 +149,20 @@ impl MaskJob {
 impl Work {
     fn encode(self, format: &UploadFormat) -> Result<(Integers, Clipped), MaskError> {
         match self {
-            Self::Planned { update, reporter, mark_key } => {
+            Self::Planned { mut update, reporter, mark_key } => {
                 let metrics = metric_row(&reporter.words(update.trained.evaluation.as_ref()));
                 let (encoding, contribution) = update.under(format);
                 let upload = encoding.encode(contribution).and_then(Upload::if_wanted);
                 update.base.check_reads()?;
                 let upload = upload?;
-                let (marks, clipped, measured) =
+                let (marks, clipped, mut measured) =
                     (upload.marks(&mark_key), upload.clipped(), upload.into_measured());
+                let own = Arc::get_mut(&mut measured).expect("nothing shares it yet");
+                for (tensor, change) in update.trained.update.changes_mut().iter_mut().enumerate() {
+                    if let Change::Float32(values) = change {
+                        encoding.round_in_place(own, tensor, values, &update.base);
+                    }
+                }
                 Ok((Integers::Planned(Planned { update, measured, marks, metrics }.into()), clipped))
             }
             Self::Rounded(noised) => {
@@ -195,7 +202,7 @@ impl Planned {
 }
 
 impl PlannedUpdate {
-    pub fn under<'a>(&'a self, format: &'a UploadFormat) -> (&'a Encoding, Contribution<'a>) {
+    pub fn under<'a>(&self, format: &'a UploadFormat) -> (&'a Encoding, Contribution<'_>) {
         let encoding = format.planned().expect("an update without noise has a plan");
         let trained = wardround_encoding::Trained { update: &self.trained.update, base: &self.base };
         (encoding, Contribution { trained, sums: &[], weight: self.weight, seed: self.seed })

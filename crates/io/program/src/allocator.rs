@@ -21,6 +21,16 @@ pub fn keep_spares() {
     KEEPS_SPARES.store(true, Relaxed);
 }
 
+/// Asks for huge pages inside a block that is too small for a mapping of its own, before it is first written.
+pub fn prefer_huge_pages(block: &mut [u8]) {
+    let skipped = block.as_ptr().align_offset(HUGE_PAGE_BYTES).min(block.len());
+    let whole_pages = block[skipped..].as_chunks_mut::<HUGE_PAGE_BYTES>().0.as_flattened_mut();
+    if !whole_pages.is_empty() {
+        // SAFETY: the pages lie within the block, and the advice changes no contents.
+        _ = unsafe { madvise(whole_pages.as_mut_ptr().cast(), whole_pages.len(), Advice::LinuxHugepage) };
+    }
+}
+
 /// Limits the freed memory that glibc keeps. By itself glibc keeps freed blocks of up to 32 MiB, in eight heaps for
 /// each core, so a process with many threads grows to many times what it uses. Call it before any thread starts.
 pub(crate) fn limit_hoarding() {

@@ -7,6 +7,7 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::time::Duration;
 
+use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::net::{SocketAddrUnix, bind};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
@@ -37,6 +38,8 @@ impl Process {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         give_name(&ours)?;
+        // With the usual buffers, the two processes would take turns instead of working side by side.
+        [&ours, &theirs].into_iter().try_for_each(|end| set_socket_send_buffer_size(end, 2 << 20))?;
         let mut command = Command::new(program);
         command.envs(variables.iter().cloned());
         command.args(args).env("WARDROUND_TRAINER", PROTOCOL.to_string()).stdin(OwnedFd::from(theirs));

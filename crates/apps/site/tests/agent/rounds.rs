@@ -22,10 +22,10 @@ async fn confirm(rig: &mut Rig, formed: &Formed, absent: &[RingIndex]) {
     rig.ask(Stage::Confirm, sealed).await;
 }
 
-/// Flips a bit in one of the memory's two copies.
+/// Flips a bit in one of the memory's four copies.
 fn damage(rig: &Rig, copy: usize) {
     let mut memory = fs::read(rig.path("memory")).unwrap();
-    let start = copy * memory.len() / 2;
+    let start = copy * memory.len() / 4;
     memory[start + 165] ^= 1;
     fs::write(rig.path("memory"), memory).unwrap();
 }
@@ -165,7 +165,11 @@ async fn the_state_folder_never_holds_an_update_or_a_model_and_a_masked_upload_o
     let trailer: Trailer = codec::decode(trailer).unwrap();
     assert!([&kept[..words], &trailer.to_bytes()].concat() == rig.state().nodes[home].staged);
     let bytes = state_folder(&rig);
-    assert!(bytes.iter().filter(|&&byte| byte != 0).count() < 4096 && bytes.len() < 3 * 4096);
+    // The second half of the memory only repeats the first.
+    let memory = fs::read(rig.path("memory")).unwrap();
+    let (first, again) = memory.split_at(memory.len() / 2);
+    let used = |bytes: &[u8]| bytes.iter().filter(|&&byte| byte != 0).count();
+    assert!(first == again && used(&bytes) - used(again) < 4096 && bytes.len() - again.len() < 3 * 4096);
     for planted in [codec::encode(&PLANTED), rig.play.model.bytes()[1000..1008].to_vec()] {
         assert!(!bytes.windows(planted.len()).any(|window| window == planted));
     }
@@ -177,7 +181,7 @@ async fn the_state_folder_never_holds_an_update_or_a_model_and_a_masked_upload_o
 async fn damage_to_one_copy_of_the_memory_is_mended_and_undoes_no_write_ahead() {
     let (mut rig, _) = Rig::running().await;
     rig.invite().await;
-    for copy in 0..2 {
+    for copy in 0..4 {
         rig.cut_power().await;
         damage(&rig, copy);
         rig.boot();
@@ -185,7 +189,7 @@ async fn damage_to_one_copy_of_the_memory_is_mended_and_undoes_no_write_ahead() 
     }
     // Each boot sends the keys again, and then withdraws.
     let messages = rig.state().messages.clone();
-    assert!(messages[0] == messages[1] && messages[1..3] == messages[3..]);
+    assert!(messages[0] == messages[1] && messages[3..].chunks(2).all(|again| messages[1..3] == *again));
 }
 
 #[tokio::test(start_paused = true)]
@@ -198,7 +202,7 @@ async fn a_damaged_or_foreign_state_folder_stops_the_site() {
     assert!(matches!(rig.exit().await, Err(Stopped::ForeignState(_))));
 
     rig.play.kits.swap(0, 1);
-    (0..2).for_each(|copy| damage(&rig, copy));
+    (0..4).for_each(|copy| damage(&rig, copy));
     rig.boot();
     assert!(matches!(rig.exit().await, Err(Stopped::DamagedState(_))));
 }
@@ -208,7 +212,7 @@ async fn a_later_releases_state_folder_stops_the_site_and_is_not_taken_for_damag
     let (mut rig, _) = Rig::running().await;
     rig.cut_power().await;
     std::fs::write(rig.path("format-999"), []).unwrap();
-    (0..2).for_each(|copy| damage(&rig, copy));
+    (0..4).for_each(|copy| damage(&rig, copy));
     rig.boot();
     assert!(matches!(rig.exit().await, Err(Stopped::UnknownFormat(..))));
 }

@@ -1,5 +1,6 @@
 //! A site's side: check an update, choose its noise, clip it and report its size. Its rows are then made on demand.
 
+mod in_place;
 mod rows;
 
 use std::fmt;
@@ -46,6 +47,8 @@ pub struct Upload<'a> {
 /// All that [`Encoding::encode`] learned by reading an update. It borrows nothing, and is as secret as the update.
 pub struct Measured {
     tensors: Vec<Prepared>,
+    /// For each tensor, its integers if it has been [rounded in place](Encoding::round_in_place).
+    rounded: Vec<Option<Vec<i32>>>,
     /// The words of the format noise, with a row for each tensor.
     noise_words: Stream,
     /// The words of the rounding, with a row for each tensor and named sum.
@@ -123,8 +126,18 @@ impl Encoding {
             Prepared { noise, scale, forced: (scale > 0.0 && is_below_unit).then_some(nearest) }
         };
         let tensors = noises.into_iter().enumerate().map(prepare).collect();
-        Ok(self
-            .resume(contribution, Measured { tensors, noise_words, rounding_words, class, clipped }.into()))
+        Ok(self.resume(
+            contribution,
+            Measured {
+                tensors,
+                rounded: vec![None; extents.len()],
+                noise_words,
+                rounding_words,
+                class,
+                clipped,
+            }
+            .into(),
+        ))
     }
 
     /// The upload that this encoding made of this very contribution before, without reading the update again.

@@ -5,9 +5,10 @@ use std::ops::Range;
 use wardround_plan::LIFT;
 use wardround_proofs::{Row, Rows, Stopped};
 
-use super::Upload;
+use super::in_place::widen;
+use super::{Measured, Upload};
 use crate::placement::Piece;
-use crate::rounding::{Elements, Random, offset_of, random_words, round, round_to_digits};
+use crate::rounding::{Elements, offset_of, random_words, round, round_to_digits};
 use crate::scan::{Chunk, chunks};
 
 impl Rows for Upload<'_> {
@@ -30,7 +31,9 @@ impl Rows for Upload<'_> {
 impl Upload<'_> {
     fn write(&self, piece: Piece, chunk: &mut Chunk, integers: &mut [i64]) {
         let (depth, Range { start, end }) = (self.encoding.grids.arrays[piece.array].depth, piece.integers);
-        if depth == 0 {
+        if let Some(Some(rounded)) = self.measured.rounded.get(piece.array) {
+            return widen(&rounded[start..end], integers);
+        } else if depth == 0 {
             return self.write_digits(piece.array, start..end, chunk, integers);
         }
         let elements = if piece.is_further { start / depth..end.div_ceil(depth) } else { start..end };
@@ -43,28 +46,11 @@ impl Upload<'_> {
 
     /// Writes all the digits of the first of these elements, then all of the second, and so on.
     fn write_digits(&self, array: usize, elements: Range<usize>, chunk: &mut Chunk, digits: &mut [i64]) {
-        let Some(tensor) = self.measured.tensors.get(array) else {
+        if array >= self.measured.tensors.len() {
             return self.write_digits_of_sum(array, elements, &mut chunk.rooms[0], digits);
-        };
-        let forced = tensor.forced.filter(|it| elements.contains(it)).map(|it| it - elements.start);
+        }
         self.contribution.trained.load(array, elements, chunk);
-        let ((elements, random), depth) =
-            (self.with_random_words(array, chunk), self.encoding.grids.arrays[array].depth);
-        if depth == 0 {
-            round(elements, tensor.scale, random, digits);
-        } else {
-            let values = elements.scaled(tensor.scale * LIFT).zip(random.chunks(random_words(depth)));
-            for (digits, ((value, grain), random)) in digits.chunks_mut(1 + depth).zip(values) {
-                round_to_digits(value, grain, offset_of(random[0]), &random[1..], digits);
-            }
-        }
-        if let Some(index) = forced {
-            let Elements { update, old, random, noise } = elements;
-            let value = noise.add(update[index], old[index], u32::from_le_bytes(random[index]));
-            let digits = &mut digits[index * (1 + depth)..][..1 + depth];
-            digits.fill(0);
-            digits[depth] = value.signum() as i64;
-        }
+        self.measured.round(array, self.encoding.grids.arrays[array].depth, chunk, digits);
     }
 
     /// A named sum is rounded to the nearest, with no noise, so that what can be exact is.
@@ -92,13 +78,29 @@ impl Upload<'_> {
             round_to_digits(value * (LIFT / grid.unit), 0.0, 0.0, &random[1..], digits);
         }
     }
+}
 
-    /// A loaded chunk with the words of its noise, and those of its rounding.
-    fn with_random_words<'a>(&self, tensor: usize, chunk: &'a mut Chunk) -> (Elements<'a>, &'a [Random]) {
+impl Measured {
+    /// Writes the digits of a tensor's loaded chunk, of which each value has `depth` further ones.
+    pub(super) fn round(&self, array: usize, depth: usize, chunk: &mut Chunk, digits: &mut [i64]) {
         let Chunk { first, update, old, rooms: [for_noise, for_rounding], .. } = chunk;
-        let (len, words) = (update.len(), random_words(self.encoding.grids.arrays[tensor].depth));
-        let random = self.measured.noise_words.words(tensor, *first, len, for_noise);
-        let elements = Elements { update, old, random, noise: self.measured.tensors[tensor].noise };
-        (elements, self.measured.rounding_words.words(tensor, *first * words, len * words, for_rounding))
+        let (tensor, first, len, words) = (&self.tensors[array], *first, update.len(), random_words(depth));
+        let random = self.noise_words.words(array, first, len, for_noise);
+        let elements = Elements { update, old, random, noise: tensor.noise };
+        let offsets = self.rounding_words.words(array, first * words, len * words, for_rounding);
+        if depth == 0 {
+            round(elements, tensor.scale, offsets, digits);
+        } else {
+            let values = elements.scaled(tensor.scale * LIFT).zip(offsets.chunks(words));
+            for (digits, ((value, grain), random)) in digits.chunks_mut(1 + depth).zip(values) {
+                round_to_digits(value, grain, offset_of(random[0]), &random[1..], digits);
+            }
+        }
+        if let Some(index) = tensor.forced.and_then(|it| it.checked_sub(first)).filter(|&it| it < len) {
+            let value = tensor.noise.add(update[index], old[index], u32::from_le_bytes(random[index]));
+            let digits = &mut digits[index * (1 + depth)..][..1 + depth];
+            digits.fill(0);
+            digits[depth] = value.signum() as i64;
+        }
     }
 }

@@ -35,8 +35,8 @@ pub(crate) struct Shape {
     pub most_kept: usize,
 }
 
-/// That is 256 MiB.
-const MOST_KEPT: usize = 1 << 23;
+/// That is 128 MiB.
+const MOST_KEPT: usize = 1 << 22;
 /// From this many values, the first fold saves more by taking 16 rows than its 135 commitments cost.
 const LEAST_FOR_WIDE_FOLD: usize = 1 << 17;
 /// A later fold takes 16 rows if it starts from more scalars than this, so that a prover needs fewer passes.

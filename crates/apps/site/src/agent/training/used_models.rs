@@ -98,8 +98,11 @@ impl UsedModels {
     /// The line goes in one write, and begins with its own line break in case the last one is torn.
     fn append(&self, used: &UsedModel) -> io::Result<()> {
         let mut file = wardround_identity::open_in_kit(&self.kit.join(FILE), File::options().append(true))?;
+        let is_new = file.metadata()?.len() == 0;
+        if is_new {
+            File::open(&self.kit)?.sync_all()?;
+        }
         file.write_all(format!("\n{}", serde_json::to_string(used)?).as_bytes())?;
-        file.sync_all()?;
-        File::open(&self.kit)?.sync_all()
+        file.sync_data()
     }
 }
