@@ -81,6 +81,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 
 - [The site agent](site-agent.md)
 - [Proving at the site, while the words are sent](proving-at-the-site.md)
+- [A hospital's memory and processor time, with a large model](site-memory.md)
 - [One way to fail over, and which of the agent's heuristics are needed](failover.md)
 - [Cancelling a trainer that does not cooperate](trainer-process.md)
 - [Every rank runs the loop, and a trainer can answer through pipes](ranks-and-pipes.md)

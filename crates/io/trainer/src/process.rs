@@ -39,7 +39,7 @@ impl Process {
         ours.set_nonblocking(true)?;
         give_name(&ours)?;
         // With the usual buffers, the two processes would take turns instead of working side by side.
-        [&ours, &theirs].into_iter().try_for_each(|end| set_socket_send_buffer_size(end, 2 << 20))?;
+        [&ours, &theirs].into_iter().try_for_each(|end| set_socket_send_buffer_size(end, 1 << 20))?;
         let mut command = Command::new(program);
         command.envs(variables.iter().cloned());
         command.args(args).env("WARDROUND_TRAINER", PROTOCOL.to_string()).stdin(OwnedFd::from(theirs));

@@ -11,6 +11,7 @@ use tracing::{info, warn};
 
 use crate::Failure;
 use crate::job::{Inbox, Job, StudyOver};
+use crate::model_stream::ModelStream;
 use crate::process::Process;
 use crate::wire::{Answer, Reader, Writer};
 
@@ -218,6 +219,9 @@ impl Supervisor {
         let local = task.local.iter().filter_map(|name| layout.position(name));
         let local_bytes = local.map(|index| layout.tensors()[index].byte_len()).sum();
         let has_frozen = running.reader.has_frozen;
+        // A trainer cannot hear of a cancellation while its model or its update is on the way.
+        let bytes = ModelStream::new(&task.model, has_frozen).bytes() + 4 * layout.parameters() as u64;
+        let transfers = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_S);
         let answer = running.reader.answer(task.round, &layout, &metrics, local_bytes, unit);
         // An answer can come before the task is written. Ending then would cut the task off, and the trainer would read
         // the next one as the rest of this model.
@@ -237,7 +241,7 @@ impl Supervisor {
         };
         let answer = tokio::select! {
             answer = running.process.during(answer) => answer,
-            () = async { reply.closed().await; self.grace_period().await } => return Err(End::Unresponsive),
+            () = async { reply.closed().await; sleep(transfers).await; self.grace_period().await } => return Err(End::Unresponsive),
             never = instruct => never,
         };
         let (result, next) = match answer {
@@ -288,5 +292,8 @@ impl Supervisor {
 /// This is all that the agent sees of a script which trained alone, in a job that another daemon started.
 const NEVER_ASKED: &str = "exited with status 0 without asking for a task, so nothing that it trained has reached the \
     study. A launcher must wait for the script, and pass on its standard input, its output and WARDROUND_TRAINER";
+
+/// The slowest that a working trainer is taken to read its model and to write its update.
+const LEAST_BYTES_PER_S: f64 = 50e6;
 
 const MINUTE: Duration = Duration::from_secs(60);

@@ -250,6 +250,21 @@ async fn a_hung_trainer_is_replaced_with_all_that_it_started() {
     ended(&signalled(&dir, "busy").await).await;
 }
 
+/// If it were, a model that takes longer to arrive than a round lasts would never be trained on.
+#[tokio::test]
+async fn a_trainer_that_is_still_reading_a_large_model_is_not_replaced() {
+    let script = r#"
+        say '{"kind":"ready","samples":7}\n'; read -r line; bytes=${line##*:}; signal busy
+        sleep 1; head -c ${bytes%\}} > /dev/null; read -r line; signal told "$line"; sleep 1000"#;
+    let (mut trainer, dir) = start(script, HASTY);
+    let model = Model::from_tensors([(Tensor::new("w", [1 << 27], DType::U8), vec![0; 1 << 27])]).unwrap();
+    tokio::select! {
+        _ = trainer.train(Task { model: model.into(), ..task() }) => panic!("the script answers nothing"),
+        _ = signalled(&dir, "busy") => {}
+    }
+    assert!(signalled(&dir, "told").await.contains("cancel") && starts(&dir) == 1);
+}
+
 /// A restart could make it late for the next task, by a time that depends on the records.
 #[tokio::test]
 async fn with_differential_privacy_an_abort_restarts_no_trainer_within_its_least_time() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
-use wardround_model::Update;
+use wardround_model::{Change, Update};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use super::actor::Actor;
@@ -50,17 +50,18 @@ impl Trainer for Sleeper {
 fn update(actor: &Actor, part: &Part, version: u64, base: Option<&Network>) -> Update {
     let world = &actor.host.world;
     let update = actor.host.updates.of(world, actor.site, version).trained(world, base);
-    let mut update = update.changed(world, &part.changes).whole();
+    let mut update = update.changed(world, &part.changes).tensors();
+    let (len, mut values) = (world.scenario.parameters(), update.iter_mut().flatten());
     match part.garbage {
         // One is enough to spoil a sum, and is the hardest to notice.
         Some(GarbageKind::TrainerNan) => {
-            let element = world.draws.of("nan").site(actor.site).at(version).uniform() * update.len() as f64;
-            update[element as usize] = f32::NAN;
+            let element = world.draws.of("nan").site(actor.site).at(version).uniform() * len as f64;
+            *values.nth(element as usize).expect("the draw is below 1") = f32::NAN;
         }
-        Some(kind) => update.iter_mut().for_each(|value| *value *= kind.factor()),
+        Some(kind) => values.for_each(|value| *value *= kind.factor()),
         None => {}
     }
-    let update = Update::from_flat(&world.layout(), &update);
+    let update = Update::from_iter(update.into_iter().map(Change::Float32));
     if part.garbage.is_some_and(|kind| kind.is_forged() || kind == GarbageKind::TwoDifferentUpdates) {
         actor.state.send_modify(|state| state.newest.update = Some(Arc::new(update.clone())));
     }

@@ -138,6 +138,14 @@ impl Update<'_> {
         whole
     }
 
+    /// Each tensor's values.
+    pub fn tensors(&self) -> Vec<Vec<f32>> {
+        let mut tensors =
+            Vec::from_iter(self.tensors.iter().map(|values| vec![0.0; values.tensor.elements()]));
+        tensors.iter_mut().enumerate().for_each(|(index, out)| self.fill(index, 0, out));
+        tensors
+    }
+
     /// Writes the values of one tensor from element `start` on.
     pub fn fill(&self, tensor: usize, start: usize, out: &mut [f32]) {
         let Values { tensor, source, factor } = &self.tensors[tensor];
