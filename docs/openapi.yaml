@@ -601,47 +601,45 @@ paths:
         "403": {$ref: "#/components/responses/Refused"}
         "404": {$ref: "#/components/responses/Missing"}
         "503": {$ref: "#/components/responses/Unavailable"}
-    put:
-      summary: Have the node keep a batch on its disk
+  /peer/copy:
+    get:
+      summary: The chunks that the node has of a batch, or of an upload that is under way
       tags: [peer]
       x-roles: [node]
       parameters:
-        - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: key, in: query, required: true, description: "The batch's id, or the upload's key.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: first, in: query, required: true, description: "The number of the first chunk that is wanted.", schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: The length of the whole in 8 bytes, and then each chunk after its hash.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      summary: Have the node add chunks to its copy of a sum or an upload
+      description: It answers 404 if a chunk is damaged, if it had other bytes, or if it has no room for an upload.
+      tags: [peer]
+      x-roles: [node]
+      parameters:
         - {name: study, in: query, required: true, description: "The digest of its charter.", schema: {$ref: "#/components/schemas/Hash"}}
         - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-        - {name: parent, in: query, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: len, in: query, required: true, description: "The length of the whole.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: first, in: query, required: true, description: "The number of the first chunk that follows.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: end, in: query, required: true, description: "The number after the last.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: hash, in: query, description: "The hash of the whole, once the sender has all of it.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: is_for_a_batch, in: query, required: true, description: "Whether to sync the copy as it grows.", schema: {type: boolean}}
+        - {name: batch, in: query, description: "The batch as which to keep the copy once it is whole.", schema: {$ref: "#/components/schemas/Hash"}}
         - {name: maker_nonce, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - {name: serial, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-        - {name: bytes, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-      requestBody: {description: "Its bytes.", content: {application/octet-stream: {}}}
+      requestBody: {description: "Each chunk after its hash.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: The `BootId` that promises to.
+          description: A `Copied`, with the number of chunks that it has, and the `BootId` that promises to keep the batch.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
-        "503": {$ref: "#/components/responses/Unavailable"}
-  /peer/standby:
-    put:
-      summary: Have the node add to its standby copy of a slow upload
-      description: The first six parameters are the site's signed `Upload`. The node promises nothing.
-      tags: [peer]
-      x-roles: [node]
-      parameters:
-        - {name: study, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
-        - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-        - {name: site, in: query, required: true, schema: {type: string}}
-        - {name: context, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
-        - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
-        - {name: signature, in: query, required: true, schema: {type: string}}
-        - {name: word_bytes, in: query, required: true, description: "The length of its words.", schema: {$ref: "#/components/schemas/Count"}}
-        - {name: len, in: query, required: true, description: "The length of the whole upload, with its trailer.", schema: {$ref: "#/components/schemas/Count"}}
-        - {name: offset, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
-      requestBody: {description: "Some of the upload's bytes, from `offset` on.", content: {application/octet-stream: {}}}
-      responses:
-        "200":
-          description: The offset of the next bytes that it wants, or `len` if it wants none.
-          content: {application/octet-stream: {}}
-        "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Missing"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/unmask_range:
     post:

@@ -171,6 +171,13 @@ impl Reader {
         Ok(false)
     }
 
+    pub async fn skip_all(&mut self) -> io::Result<()> {
+        while !self.has_ended().await? {
+            self.unread.clear();
+        }
+        Ok(())
+    }
+
     /// Exactly the next `len` bytes.
     pub async fn take(&mut self, len: usize) -> io::Result<Bytes> {
         if self.unread.len() >= len {

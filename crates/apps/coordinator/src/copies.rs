@@ -12,8 +12,7 @@ use crate::peers::spread::spread;
 
 /// Has enough replicas `keep` something that this node keeps too, and returns their boot ids with its own.
 ///
-/// The copies go to the next replicas by id, so that each carries about as many as it makes. It never gives up, so
-/// drop it when the copies are no longer wanted.
+/// It never gives up, so drop it when the copies are no longer wanted.
 pub async fn copy_to_peers<'a, F>(
     log: &LogView,
     gossip: &'a Gossip,
@@ -22,8 +21,7 @@ pub async fn copy_to_peers<'a, F>(
 where
     F: Future<Output = io::Result<BootId>>,
 {
-    let mut peers: Vec<_> = gossip.peers.replicas().collect();
-    peers.sort_by_key(|peer| (peer.id < log.boot_id.node, peer.id));
+    let peers = next_replicas(log, gossip);
     let own_copy = usize::from(log.keeps_versions());
     let copies = log.ledger().cluster_config().copies() - own_copy;
     let mut storing_nodes = spread(gossip, &peers, copies, keep).await;
@@ -34,4 +32,11 @@ where
 /// Whether what is small goes in the log, and is not copied beside it. All simulated rounds are small, so they take turns.
 pub fn uses_the_log(round: RoundId) -> bool {
     !wardround_threads::is_simulated() || round.number.is_multiple_of(3)
+}
+
+/// The other replicas, from the next by id on. Copies go to the first of them, so each carries about as many as it makes.
+pub fn next_replicas<'a>(log: &LogView, gossip: &'a Gossip) -> Vec<&'a Peer> {
+    let mut peers: Vec<_> = gossip.peers.replicas().collect();
+    peers.sort_by_key(|peer| (peer.id < log.boot_id.node, peer.id));
+    peers
 }

@@ -14,8 +14,8 @@ use crate::chunk_transfer::{ChunkSet, Received};
 use crate::milestone::Milestone;
 use crate::peers::vitals::Condition;
 use crate::peers::{
-    BatchLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report, StandbyLabel,
-    Wanted, WantedBytes, WantedSlices, WantedSum,
+    Copied, CopyLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report, Wanted,
+    WantedBytes, WantedChunks, WantedSlices, WantedSum,
 };
 
 const CRATES: &[&str] = &[
@@ -141,8 +141,9 @@ fn peer_messages() -> Samples {
         .json::<Wanted>("Wanted")
         .json::<WantedBytes>("WantedBytes")
         .json::<FileLabel>("FileLabel")
-        .json::<BatchLabel>("BatchLabel")
-        .json::<StandbyLabel>("StandbyLabel");
+        .json::<CopyLabel>("CopyLabel")
+        .binary::<Copied>("Copied")
+        .json::<WantedChunks>("WantedChunks");
     samples
 }
 

@@ -49,9 +49,9 @@ impl Inspector {
         self.0.log.boot_id
     }
 
-    /// The batches that the node holds in memory.
+    /// The batches that the node has.
     pub fn batches(&self) -> BTreeSet<Digest> {
-        self.0.intake.batches.ids()
+        self.0.intake.store.ids()
     }
 
     /// How many things of each kind the node has in memory that it needs only during a round.
@@ -59,8 +59,8 @@ impl Inspector {
         let Services { intake, presence, .. } = &*self.0;
         [
             ("staged uploads", intake.staging.all().len()),
-            ("standby copies", intake.staging.copies.lengths().len()),
-            ("batches", intake.batches.ids().len()),
+            ("copies of uploads", intake.store.resumable().len()),
+            ("batches", intake.store.ids().len()),
             ("open polls", presence.sites_polling_here() as usize),
         ]
     }

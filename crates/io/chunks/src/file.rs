@@ -92,11 +92,16 @@ impl ChunkFile {
 
     /// Fails unless the bytes have this hash.
     pub fn read_chunk(&self, chunking: Chunking, chunk: usize, hash: &ChunkHash) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; chunking.len_of(chunk)];
-        self.file.read_at(chunking.bytes_of(chunk).start, &mut bytes)?;
+        let bytes = self.read_unchecked(chunking, chunk)?;
         if chunking.hash(chunk, &bytes)? != *hash {
             return Err(Error::DamagedChunk { path: self.path.clone(), chunk });
         }
+        Ok(bytes)
+    }
+
+    pub fn read_unchecked(&self, chunking: Chunking, chunk: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; chunking.len_of(chunk)];
+        self.file.read_at(chunking.bytes_of(chunk).start, &mut bytes)?;
         Ok(bytes)
     }
 

@@ -7,6 +7,8 @@
 //! process, so a transfer goes on from its last good chunk. A draft that has a *base*, such as the version before it,
 //! stores only the chunks that differ from a stored copy.
 //!
+//! An upload or a sum is needed only during its round, and is copied before its hash is known. It is a [`Spool`].
+//!
 //! Every call blocks. `journal/chunk-store.md` has the design.
 //!
 //! ```
@@ -38,6 +40,7 @@ mod error;
 mod file;
 mod manifest;
 mod object;
+mod spool;
 mod store;
 
 pub use chunking::Chunking;
@@ -45,4 +48,5 @@ pub use draft::Draft;
 pub use error::Error;
 pub use manifest::Manifest;
 pub use object::Object;
+pub use spool::{Chunk, Spool};
 pub use store::ChunkStore;

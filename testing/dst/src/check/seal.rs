@@ -41,7 +41,7 @@ impl Watch {
         self.on_disk.clear();
         for (id, _) in sealed.into_iter().flat_map(|round| round.batches()) {
             let (having, lacking): (Vec<_>, Vec<_>) =
-                env.nodes.iter().partition(|(_, node)| node.disk.durable_file(id).is_some());
+                env.nodes.iter().partition(|(_, node)| node.disk.has_durable_batch(id));
             let having: Vec<_> = having.into_iter().map(|(&id, node)| (id, node.losses)).collect();
             let excused = lacking.iter().filter(|(_, node)| node.is_damaged);
             ensure!(
@@ -65,7 +65,7 @@ fn accepted_batches_are_written(env: &Env) -> Finding {
         for boot_id in &kept.storing_nodes {
             let node = &env.nodes[&boot_id.node];
             ensure!(
-                node.boot_id() != Some(*boot_id) || node.disk.durable_file(id).is_some(),
+                node.boot_id() != Some(*boot_id) || node.disk.has_durable_batch(id),
                 "node {} promised batch {id:.8} and has not written it",
                 boot_id.node
             );

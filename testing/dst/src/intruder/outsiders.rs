@@ -49,7 +49,7 @@ const FOR_OPERATORS: [Route; 4] = [
     (Method::POST, route::ARCHIVE),
     (Method::POST, route::BACKUP),
 ];
-const FOR_NODES: [Route; 15] = [
+const FOR_NODES: [Route; 16] = [
     (Method::GET, peer_route::ADDRESSES),
     (Method::GET, peer_route::SHARES),
     (Method::PUT, peer_route::SHARES),
@@ -61,8 +61,9 @@ const FOR_NODES: [Route; 15] = [
     (Method::POST, peer_route::FILE),
     (Method::PUT, peer_route::FILE),
     (Method::GET, peer_route::BATCH),
-    (Method::PUT, peer_route::BATCH),
-    (Method::PUT, peer_route::STANDBY),
+    (Method::POST, peer_route::BATCH),
+    (Method::GET, peer_route::COPY),
+    (Method::PUT, peer_route::COPY),
     (Method::POST, peer_route::UNMASK_RANGE),
     (Method::GET, peer_route::AUDIT),
 ];

@@ -94,7 +94,10 @@ impl MemoryDisk {
     pub fn lose_file(&self, id: impl ToString) {
         let (Cached { current, durable }, id) = (&mut self.0.lock().names, id.to_string());
         for names in [current, durable] {
-            names.retain(|path, _| !path.to_string_lossy().contains(&id));
+            let labelled =
+                |path: &PathBuf| Some(PathBuf::from(path.to_str()?.strip_suffix(&format!("-{id}"))?));
+            let of_batch = Vec::from_iter(names.keys().filter_map(labelled));
+            names.retain(|path, _| !path.to_string_lossy().contains(&id) && !of_batch.contains(path));
         }
     }
 
@@ -104,6 +107,16 @@ impl MemoryDisk {
         let has_id = |path: &PathBuf| path.to_str().is_some_and(|path| path.contains(&id));
         let (_, &index) = contents.names.durable.iter().find(|(path, _)| has_id(path))?;
         Some(contents.files[index].durable.to_vec()).filter(|bytes| !bytes.is_empty())
+    }
+
+    /// Whether a power cut would leave this batch: its label, and every byte of the file that the label names.
+    pub fn has_durable_batch(&self, id: &Digest) -> bool {
+        let (contents, end) = (self.0.lock(), format!("-{id}"));
+        let labelled = contents.names.durable.keys().filter_map(|path| path.to_str()?.strip_suffix(&end));
+        let mut files = labelled
+            .filter_map(|path| contents.names.durable.get(Path::new(path)))
+            .map(|&it| &contents.files[it]);
+        files.any(|file| file.durable.to_vec() == file.current.to_vec())
     }
 
     /// Unfinished writes are left out, because the code for the real file system removes those at each start.

@@ -5,13 +5,20 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use bytes::Bytes;
+use futures::TryStreamExt;
+use wardround_chunks::Error;
 use wardround_identity::codec;
+use wardround_ledger::BootId;
 use wardround_net::{Pace, read_body};
+use wardround_planted::{Bug, is_planted};
+use wardround_protocol::RoundId;
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
-use crate::intake::Intake;
-use crate::peers::{WantedBytes, WantedSum};
+use super::peer::{discard, promise};
+use crate::chunk_transfer::{Reader, pieces_of};
+use crate::intake::{Intake, transfer};
+use crate::peers::{Copied, CopyLabel, WantedBytes, WantedChunks, WantedSum};
 use crate::pieces::place_of;
 
 /// A request for a sum names at most one batch for each site.
@@ -22,6 +29,9 @@ const MAX_ANSWER_BYTES: usize = 32 << 20;
 pub async fn read(State(intake): State<Arc<Intake>>, call: Call) -> Reply<Bytes> {
     call.replica().await?;
     let WantedBytes { id, start, end } = call.query().await?;
+    if end.saturating_sub(start) > MAX_ANSWER_BYTES {
+        return Err(Failure::Missing);
+    }
     intake.read_batch(id, start..end).await.ok_or(Failure::Missing)
 }
 
@@ -37,4 +47,66 @@ pub async fn add_up(State(intake): State<Arc<Intake>>, call: Call, body: Body) -
         return Err(Failure::Missing);
     }
     Ok(codec::encode(&intake.partial_sum(&format, &wanted).await.ok_or(Failure::Missing)?))
+}
+
+pub async fn send_copy(State(intake): State<Arc<Intake>>, call: Call) -> Reply<Body> {
+    call.replica().await?;
+    let WantedChunks { key, first } = call.query().await?;
+    let blob = intake.store.batch(&key).or_else(|| intake.store.loose(key)).ok_or(Failure::Missing)?;
+    // A node that went on listing a damaged batch would be asked for it again and again.
+    Ok(Body::from_stream(
+        transfer::answer(&blob, first).inspect_err(move |_| intake.store.drop_damaged(&blob)),
+    ))
+}
+
+pub async fn keep_copy(State(intake): State<Arc<Intake>>, call: Call, body: Body) -> Reply<Vec<u8>> {
+    call.replica().await?;
+    promise(&call)?;
+    if call.access.lifecycle.is_leaving() {
+        return Err(Failure::leaving());
+    }
+    let (store, label): (_, CopyLabel) = (&intake.store, call.query().await?);
+    let (round, key) = (RoundId { study: label.study, number: label.round }, label.key);
+    let blob = match label.batch {
+        _ if store.is_spoiled(key) => return Err(Failure::Missing),
+        Some(id) => store.batch(&id).map_or_else(|| store.begin(round, key, label.len, false), Ok)?,
+        None => store.begin_if_room(round, key, label.len).await?.ok_or(Failure::Missing)?,
+    };
+    blob.take_over().await.map_err(Failure::unavailable)?;
+    if label.is_for_a_batch {
+        blob.sync_as_it_grows();
+    }
+    let len = transfer::len_of(&blob, label.first..label.end.min(blob.spool.chunking().chunks()));
+    let mut received = Ok(());
+    if label.first > blob.spool.chunks() {
+        discard(body, len).await?;
+    } else {
+        let mut rest = Reader::new(pieces_of(call.body_of_length(body, len)));
+        received = transfer::receive(&blob, label.first, &mut rest).await;
+        // The sender hears the answer only once it has sent everything.
+        rest.skip_all().await?;
+    }
+    // The first chunks may have come from another node, or from the site.
+    let hash = label.hash.filter(|_| blob.spool.is_whole());
+    if hash.is_some() && hash != blob.spool.hash_of_start(label.len as u64).ok() {
+        received = Err(Error::WrongHash);
+    }
+    match received {
+        Ok(()) => {}
+        Err(Error::WrongChunk(_) | Error::WrongHash) => {
+            store.discard(&blob);
+            return Err(Failure::Missing);
+        }
+        Err(error) if label.batch.is_some() => return Err(store.failed_to_write(error).into()),
+        Err(error) => return Err(Failure::unavailable(error)),
+    }
+    let mut copied = Copied { chunks: blob.spool.chunks(), kept_by: None };
+    if let Some(id) = hash.and(label.batch) {
+        let maker = BootId { node: call.peer().await?.0, nonce: label.maker_nonce };
+        if !is_planted(Bug::BatchNotKept) {
+            store.keep(id, blob, Some((maker, label.serial))).await?;
+        }
+        copied.kept_by = Some(call.log.boot_id);
+    }
+    Ok(codec::encode(&copied))
 }

@@ -17,9 +17,9 @@ use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuer
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
-use crate::intake::Intake;
 use crate::intake::slot::{Ending, Interrupted, Size, Slot};
 use crate::intake::staging::Staging;
+use crate::intake::{Intake, copier, is_small, stores_uploads};
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::peers::gossip::Gossip;
@@ -126,19 +126,14 @@ async fn make_room(
     call: &Call,
     machine: &Machine,
     intake: &Intake,
-    gossip: &Gossip,
+    gossip: &Arc<Gossip>,
     upload: &Signed<Upload>,
 ) -> Reply<Offer> {
     // A site leaves a node that answers it only after an election's time, so any younger report knows of its upload.
     gossip.until_no_report_is_older_than(call.log.timing.election()).await;
     let staging = &intake.staging;
-    let is_new_here = staging.slot(&upload.body.site, upload.body.round_id()).is_none();
-    let elsewhere = gossip.longest_standby_copy(&upload.body.hash);
-    if is_new_here && staging.copies.refers(upload, elsewhere, call.log.timing.outage()) {
-        return Ok(Offer::Wait);
-    }
-    let size = size_of(call, intake, &upload.body).await?;
-    let Some(slot) = unless_cut_off(&call.log, staging.open(upload, size)).await?? else {
+    let (size, is_stored) = terms_of(call, intake, &upload.body).await?;
+    let Some(slot) = unless_cut_off(&call.log, staging.open(upload, size, is_stored)).await?? else {
         return Ok(Offer::Wait);
     };
     // The site has offered other bytes here. Another node may yet take these, so only the log can refuse them.
@@ -147,7 +142,10 @@ async fn make_room(
         return Ok(Offer::Wait);
     }
     match admit_once_settled(call, gossip, upload).await? {
-        Admission::Welcome => Ok(Offer::SendFrom(slot.resume().1 as u64)),
+        Admission::Welcome if copier::catch_up(intake, gossip, &slot).await => {
+            Ok(Offer::SendFrom(slot.resume().1 as u64))
+        }
+        Admission::Welcome => Ok(Offer::Wait),
         Admission::Accepted { seq } => {
             staging.close(&slot, Verdict::Again);
             Ok(Offer::Accepted(receipt(machine, seq).await?.into()))
@@ -155,12 +153,17 @@ async fn make_room(
     }
 }
 
-async fn size_of(call: &Call, intake: &Intake, upload: &Upload) -> Reply<Size> {
+/// The upload's size, and whether it is to be stored as it is.
+async fn terms_of(call: &Call, intake: &Intake, upload: &Upload) -> Reply<(Size, bool)> {
     let format = intake.formats.of_round(upload.round_id()).await?;
-    let weight =
-        call.log.ledger().open_round(upload.round_id()).and_then(|round| round.weight_of(&upload.site));
-    let weight = weight.ok_or_else(|| Failure::unavailable("that round is over"))?;
-    Ok(Size { words: format.word_bytes() as usize, body: format.body_bytes(weight) as usize })
+    let ledger = call.log.ledger();
+    let facts =
+        ledger.open_round(upload.round_id()).and_then(|it| Some((it.weight_of(&upload.site)?, it.invited())));
+    let (weight, sites) = facts.ok_or_else(|| Failure::unavailable("that round is over"))?;
+    let replicas = ledger.cluster_config().replicas.len();
+    drop(ledger);
+    let size = Size { words: format.word_bytes() as usize, body: format.body_bytes(weight) as usize };
+    Ok((size, stores_uploads(size.body, sites, replicas)))
 }
 
 /// Judges an offer once no other node is about to have the same upload accepted. Another node may have had it accepted,
@@ -195,6 +198,7 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
 }
 
 enum Filled {
+    /// The slot has all that it needs for a verdict.
     Whole,
     /// The words are all here, and the site will send its trailer once it has it.
     Words,
@@ -208,12 +212,18 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
         return Ok(Filled::Overtaken);
     }
     let mut body = call.body_of_length(body, slot.size.body - received);
+    let mut leaving = std::pin::pin!(call.access.lifecycle.until_leaving());
     let filled = loop {
-        match body.next().await {
+        let next = tokio::select! {
+            next = body.next() => next,
+            // The site goes on at another node, which fetches what has arrived here.
+            () = &mut leaving, if !is_small(slot.size.body) => return Err(Failure::leaving()),
+        };
+        match next {
             Ok(Some(piece)) => {
                 received += piece.len();
-                staging.note_received(slot, piece.len());
-                if let Err(interrupted) = slot.append(turn, &piece) {
+                staging.rooms.note_received(slot, piece.len());
+                if let Err(interrupted) = slot.append(turn, &piece).await {
                     break Err(interrupted);
                 }
             }
@@ -231,10 +241,10 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
         }
         Err(Interrupted::Superseded) => Ok(Filled::Overtaken),
         Err(Interrupted::HashMismatch) => {
-            staging.forget(slot);
-            Err(call.refuse(Refusal::HashMismatch).await)
+            staging.close(slot, Verdict::Refused(Refusal::HashMismatch));
+            Ok(Filled::Whole)
         }
-        Err(Interrupted::Scratch(error)) => Err(error.into()),
+        Err(Interrupted::Disk(error)) => Err(Failure::unavailable(error)),
     }
 }
 

@@ -1,36 +1,40 @@
-//! Adds proven uploads to this node's running sum, stores it on enough replicas, and has the log accept it.
+//! Makes batches of proven uploads, stores each on enough replicas, and has the log accept it.
 //!
-//! A study has one batch under way at a time, which takes all the uploads that were proven during the last. So batches grow
-//! with the load, and each supersedes the one before: what is kept grows with nodes, not with sites.
+//! An upload that was [copied as it arrived](super::copier) is a batch by itself. The others are added to this node's
+//! running sum. A study has one batch under way at a time, and a sum takes all the uploads that were proven during the last.
+//! So sums grow with the load, and each supersedes the one before: what is kept grows with nodes, not with sites.
 //!
-//! Each batch is a copy of the whole sum, which costs more than receiving an upload. So the node rests between batches:
+//! Copying a sum costs more than receiving an upload. So the node rests between sums:
 //! briefly under load, and for long while sites are still training, when the round could not close anyway.
-//! When offers queue for memory, it also [absorbs](super::draft) uploads, so that a batch takes more than memory holds.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, mem};
 
-use tokio::time::{Instant, sleep, timeout};
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 use wardround_identity::Digest;
-use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, ProvenUpload, Round, Verdict};
+use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Verdict};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{OFFER_HOLD, RoundId, Stage, Work};
 
-use super::Intake;
-use super::batch_bytes::BatchBytes;
-use super::draft::{Draft, Ready};
-use super::slot::Slot;
-use crate::copies::copy_to_peers;
+use super::blob::Blob;
+use super::slot::Proven;
+use super::sum::SumError;
+use super::{Intake, commitments_of, transfer};
+use crate::copies::next_replicas;
+use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
-use crate::peers::{BatchLabel, Peer};
+use crate::peers::spread::spread_patiently;
+use crate::peers::{CopyLabel, Peer, time_to_push};
 use crate::presence::Presence;
 use crate::signals::StudySignals;
 
-/// With this many uploads in a batch, its copy costs a twentieth of what receiving them does.
-const MOST_ABSORBED: usize = 16;
+/// An upload is a batch by itself if its copies lack no more than this part of it.
+const LEN_PER_UNCOPIED_BYTE: usize = 8;
 /// A batch that is quicker than this is mostly waiting for the log, so a rest after it would spare no link.
 const SHORTEST_REST: Duration = Duration::from_millis(20);
 /// While sites are still training, a rest is this many times as long as a batch takes.
@@ -45,13 +49,7 @@ pub struct Batcher {
     pub gossip: Arc<Gossip>,
     pub intake: Arc<Intake>,
     pub presence: Arc<Presence>,
-}
-
-/// The uploads of one batch.
-struct Uploads {
-    absorbed: Vec<(Arc<Slot>, ProvenUpload)>,
-    staged: Vec<Ready>,
-    may_absorb: bool,
+    pub lifecycle: Arc<Lifecycle>,
 }
 
 /// Copies share the link with uploads, so under load they are made half of the time at most.
@@ -66,102 +64,73 @@ impl Batcher {
     }
 
     async fn make_batches(self, signals: Arc<StudySignals>) {
-        let (mut last_accepted, mut rest_until) = (None, Instant::now());
-        let (mut rest, mut absorbed_in_vain) = (Rest::default(), None);
+        let (mut last_sum, mut rest, mut rest_until) = (None, Rest::default(), Instant::now());
         for serial in 0.. {
             self.log.gather(signals.study).await;
-            let staged = self.welcome_uploads(&signals, rest_until).await;
-            let round = staged[0].0.upload.body.round_id();
-            let parent = self.parent(round, last_accepted).await;
-            let mut batch = Batch {
+            let mut uploads = self.welcome_uploads(&signals, rest_until).await;
+            let (round, began) = (uploads[0].slot.blob.round, Instant::now());
+            let is_sum = !self.keep_one_that_is_copied(&mut uploads);
+            let parent = last_sum.filter(|_| is_sum).and_then(|id| Some((id, self.parent(round, &id)?)));
+            let batch = Batch {
                 study: round.study,
                 round: round.number,
                 maker: self.log.boot_id,
                 serial,
                 parent: parent.as_ref().map(|(id, _)| *id),
-                uploads: Vec::new(),
+                uploads: uploads.iter().map(|proven| proven.upload().clone()).collect(),
                 storing_nodes: Vec::new(),
                 sum: None,
             };
-            // A site can spoil a batch by sending its upload to two nodes. That may cost others theirs once a round.
-            let may_absorb = absorbed_in_vain != Some(round);
-            let (mut uploads, mut began) =
-                (Uploads { absorbed: Vec::new(), staged, may_absorb }, Instant::now());
+            let id = batch.id();
             let making = async {
-                let draft = self.draft(&signals, round, parent.map(|(_, sum)| sum), &mut uploads).await?;
-                let Some(draft) = draft else { return Ok(vec![Verdict::Again; uploads.slots().count()]) };
-                began = Instant::now();
-                batch.uploads = uploads.proven().cloned().collect();
-                self.commit(batch.clone(), draft, &uploads.staged).await
+                let storing_nodes = match is_sum {
+                    true => self.store_sum(&batch, parent.map(|(_, sum)| sum), &uploads).await?,
+                    false => self.store_upload(&batch, &uploads[0]).await?,
+                };
+                match self.log.insist(Command::Batch(Batch { storing_nodes, ..batch })).await {
+                    Outcome::Judged(verdicts) => Ok(verdicts),
+                    other => unreachable!("the ledger judges every batch, but answered {other:?}"),
+                }
             };
             let verdicts = tokio::select! {
                 verdicts = making => verdicts,
                 () = signals.past(round.number, Stage::Upload) => continue,
             };
-            let pause = rest.after(began.elapsed());
-            rest_until = Instant::now() + if pause < SHORTEST_REST { Duration::ZERO } else { pause };
-            let id = batch.id();
-            if self.sites_of(round, &id).is_some() {
-                last_accepted = Some(id);
-            } else if !uploads.absorbed.is_empty() {
-                absorbed_in_vain = Some(round);
+            if is_sum && self.parent(round, &id).is_some() {
+                last_sum = Some(id);
             }
             if is_planted(Bug::DuplicateCounted) && serial == 0 {
                 continue;
             }
+            let pause = if is_sum { rest.after(began.elapsed()) } else { Duration::ZERO };
+            rest_until = Instant::now() + if pause < SHORTEST_REST { Duration::ZERO } else { pause };
             self.settle(uploads, verdicts).await;
             self.rest_while_sites_train(round, pause * REST_PER_BATCH_WHILE_TRAINING).await;
         }
     }
 
-    /// Begins a batch, and absorbs uploads for as long as that pays. There is no draft if the log would turn it down.
-    async fn draft(
-        &self,
-        signals: &StudySignals,
-        round: RoundId,
-        parent: Option<(Arc<BatchBytes>, usize)>,
-        uploads: &mut Uploads,
-    ) -> io::Result<Option<Draft>> {
-        if self.log.ledger().open_round(round).is_none() {
-            return Ok(None);
+    /// Leaves just one upload, if finishing its copies is the cheaper way. A sum costs one upload's bytes, however many it has.
+    fn keep_one_that_is_copied(&self, uploads: &mut Vec<Proven>) -> bool {
+        let (len, is_alone) = (uploads[0].slot.size.body, self.log.ledger().cluster_config().copies() == 1);
+        let uncopied = |proven: &Proven| {
+            proven.slot.copied.lock().map(|copied| if is_alone { 0 } else { proven.slot.size.body - copied })
+        };
+        let stored =
+            uploads.iter().enumerate().filter_map(|(index, proven)| Some((uncopied(proven)?, index)));
+        let Some((least, index)) = stored.min() else { return false };
+        let all: usize = uploads.iter().map(|proven| uncopied(proven).unwrap_or(len)).sum();
+        let pays = least <= len / LEN_PER_UNCOPIED_BYTE || all <= len;
+        if pays {
+            *uploads = vec![uploads.swap_remove(index)];
         }
-        let mut draft =
-            Draft::new(self.intake.formats.of_round(round).await?, self.intake.pool.clone(), parent);
-        while self.should_absorb(round, uploads) {
-            uploads
-                .absorbed
-                .extend(uploads.staged.iter().map(|(slot, it)| (slot.clone(), it.upload.clone())));
-            draft = draft.absorb(mem::take(&mut uploads.staged)).await?;
-            let more = self.welcome_uploads(signals, Instant::now() + self.log.timing.suspicion());
-            uploads.staged = timeout(self.log.timing.delayed_answer(), more).await.unwrap_or_default();
-            uploads.staged.retain(|(slot, _)| slot.upload.body.round_id() == round);
-            if !uploads.absorbed.iter().all(|(slot, _)| slot.is_absorbed() && self.is_welcome(slot)) {
-                return Ok(None);
-            }
-        }
-        Ok(Some(draft))
-    }
-
-    /// Absorbing pays only while offers wait for memory. It puts off the receipts, so it stops well before the round
-    /// could close. It also risks that the uploads must be sent again, so it is only for a few that came quickly.
-    fn should_absorb(&self, round: RoundId, uploads: &Uploads) -> bool {
-        let (count, ledger) = (uploads.slots().count(), self.log.ledger());
-        let in_all_drafts = count * ledger.cluster_config().nodes().len();
-        let is_far_from_quorum =
-            |round: &Round| round.accepted() + 2 * in_all_drafts <= round.invitation().quorum as usize;
-        uploads.may_absorb
-            && self.intake.staging.has_queue(round.study)
-            && ledger.open_round(round).is_some_and(is_far_from_quorum)
-            && count <= MOST_ABSORBED
-            && !uploads.staged.is_empty()
-            && uploads.staged.iter().all(|(_, proven)| proven.is_in_memory())
-            && uploads.slots().all(|slot| slot.age() < self.log.timing.outage())
+        pays
     }
 
     /// Rests for up to `longest`, unless the round might close or the node needs the room that a batch would free.
     async fn rest_while_sites_train(&self, round: RoundId, longest: Duration) {
         let (timing, began) = (self.log.timing, Instant::now());
         while let Some(time_box) = self.time_box_while_sites_train(round)
+            && !self.lifecycle.is_leaving()
             && !self.intake.staging.has_lacked_room(round.study, began)
         {
             let rest = longest.min(time_box / BOX_PER_REST).min(timing.longest_wait_for_receipt());
@@ -186,7 +155,7 @@ impl Batcher {
     }
 
     /// Waits for uploads that the log would accept. Those of one call are all for one round.
-    async fn welcome_uploads(&self, signals: &StudySignals, rest_until: Instant) -> Vec<Ready> {
+    async fn welcome_uploads(&self, signals: &StudySignals, rest_until: Instant) -> Vec<Proven> {
         loop {
             let proven = self.intake.staging.proven_uploads(signals.study, rest_until).await;
             // A closed round takes no batch, but may open again, so the uploads stay staged until the seal.
@@ -197,101 +166,113 @@ impl Batcher {
             }
             let (ledger, now) = (self.log.ledger(), self.log.now());
             let is_welcome =
-                |(slot, _): &Ready| ledger.admit_again(&slot.upload.body, now) == Ok(Admission::Welcome);
+                |proven: &Proven| ledger.admit_again(&proven.slot.upload.body, now) == Ok(Admission::Welcome);
             let (welcome, others): (Vec<_>, Vec<_>) = proven.into_iter().partition(is_welcome);
-            others.iter().for_each(|(slot, _)| self.intake.staging.close(slot, Verdict::Again));
+            others.iter().for_each(|proven| self.intake.staging.close(&proven.slot, Verdict::Again));
             if !welcome.is_empty() {
                 return welcome;
             }
         }
     }
 
-    fn is_welcome(&self, slot: &Slot) -> bool {
-        self.log.ledger().admit_again(&slot.upload.body, self.log.now()) == Ok(Admission::Welcome)
-    }
-
-    /// How many sites the batch has, if the log still counts it.
-    fn sites_of(&self, round: RoundId, id: &Digest) -> Option<usize> {
+    /// A batch that the next can supersede, with the number of its sites, if the log still counts it.
+    fn parent(&self, round: RoundId, id: &Digest) -> Option<(Arc<Blob>, usize)> {
         let ledger = self.log.ledger();
-        ledger.open_round(round)?.batches().find(|(batch, _)| *batch == id).map(|(_, kept)| kept.sites.len())
+        let (_, kept) = ledger.open_round(round)?.batches().find(|(batch, _)| *batch == id)?;
+        Some((self.intake.store.batch(id)?, kept.sites.len()))
     }
 
-    /// The batch that the next can supersede. A damaged one would pass its fault on under a new hash.
-    async fn parent(&self, round: RoundId, id: Option<Digest>) -> Option<(Digest, (Arc<BatchBytes>, usize))> {
-        let (id, sites) = id.zip(self.sites_of(round, &id?))?;
-        Some((id, (self.intake.sound_batch(id).await?, sites)))
+    /// If this fails, the upload goes into a sum.
+    async fn store_upload(&self, batch: &Batch, Proven { slot, .. }: &Proven) -> io::Result<Vec<BootId>> {
+        self.store(batch, &slot.blob, async { Ok(()) }).await.inspect_err(|_| *slot.copied.lock() = None)
     }
 
-    async fn commit(&self, mut batch: Batch, draft: Draft, staged: &[Ready]) -> io::Result<Vec<Verdict>> {
-        let sum = Arc::new(draft.finish(staged, self.intake.tap.clone()).await?);
-        let Batch { study, round, parent, serial, .. } = batch;
-        let label = BatchLabel {
-            id: batch.id(),
-            study,
-            round,
-            parent,
-            maker_nonce: self.log.boot_id.nonce,
+    async fn store_sum(
+        &self,
+        batch: &Batch,
+        parent: Option<(Arc<Blob>, usize)>,
+        uploads: &[Proven],
+    ) -> io::Result<Vec<BootId>> {
+        let (round, store) = (uploads[0].slot.blob.round, &self.intake.store);
+        let format = self.intake.formats.of_round(round).await?;
+        let sites = parent.as_ref().map_or(0, |(_, sites)| *sites) + uploads.len();
+        let sum = store.begin(round, batch.id(), commitments_of(&format, 0..sites).end, false)?;
+        // No other batch will have this id, so nothing could go on with an unfinished sum.
+        store.discard(&sum);
+        sum.sync_as_it_grows();
+        let explain = |error| match error {
+            SumError::Write(error) => store.failed_to_write(error),
+            SumError::Damaged(blob) => {
+                store.drop_damaged(&blob);
+                let lost = uploads.iter().filter(|proven| Arc::ptr_eq(&proven.slot.blob, &blob));
+                lost.for_each(|proven| self.intake.staging.close(&proven.slot, Verdict::Again));
+                io::Error::other("one of its parts is damaged")
+            }
+        };
+        let making = async {
+            self.intake.adder.make_sum(&format, parent, uploads, sum.clone()).await.map_err(explain)
+        };
+        self.store(batch, &sum, making).await
+    }
+
+    /// Has this node and enough peers keep the blob as this batch. It is copied while `making` still fills it.
+    async fn store(
+        &self,
+        batch: &Batch,
+        blob: &Arc<Blob>,
+        making: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<Vec<BootId>> {
+        let (id, &Batch { maker, serial, .. }) = (batch.id(), batch);
+        let label = CopyLabel {
+            is_for_a_batch: true,
+            batch: Some(id),
+            maker_nonce: maker.nonce,
             serial,
-            bytes: sum.bytes().len(),
+            ..CopyLabel::of(blob)
         };
-        self.intake.batches.keep_proposed(&label, sum);
-        batch.storing_nodes = tokio::select! {
-            biased;
-            () = self.intake.batches.until_held(&label.id, false) => return Ok(vec![Verdict::Again; batch.uploads.len()]),
-            storing_nodes = self.keep(label) => storing_nodes,
-        };
-        match self.log.insist(Command::Batch(batch)).await {
-            Outcome::Judged(verdicts) => Ok(verdicts),
-            other => unreachable!("the ledger judges every batch, but answered {other:?}"),
-        }
-    }
-
-    async fn keep(&self, label: BatchLabel) -> Vec<BootId> {
+        let (is_sum, tried, refused) = (blob.key == id, Mutex::new(Vec::new()), SetOnce::new());
         let copy = async |peer: &Peer| {
-            let sum = self.intake.batches.get(&label.id).ok_or(io::ErrorKind::Interrupted)?;
-            let kept = peer.keep_batch(label, sum.share()).await;
-            // This is the peer's answer to a copy that is damaged, which may be because this node's own is.
-            if kept.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
-                self.intake.sound_batch(label.id).await;
+            let is_new_there = is_sum && !tried.lock().contains(&peer.id);
+            tried.lock().extend(is_new_there.then_some(peer.id));
+            let kept = transfer::push_all(peer, label, blob, is_new_there).await;
+            // This is the peer's answer to a chunk that is damaged, which may be because this node's own is.
+            if kept.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+                && !(is_sum && blob.is_sound().await)
+            {
+                _ = refused.set(());
             }
             kept
         };
-        let copying = copy_to_peers(&self.log, &self.gossip, copy);
-        tokio::join!(copying, self.intake.store.until_written(&label.id, &self.intake.batches)).0
+        let there = async {
+            let (peers, timing) = (next_replicas(&self.log, &self.gossip), self.log.timing);
+            let copies = self.log.ledger().cluster_config().copies();
+            let needed = copies - usize::from(self.log.keeps_versions());
+            let patience = timing.give_up().max(time_to_push(blob.len(), timing));
+            tokio::select! {
+                boots = spread_patiently(&self.gossip, &peers, needed, Some(patience), copy) => Ok(boots),
+                _ = refused.wait() => Err(io::Error::other("a peer has found other bytes in it")),
+            }
+        };
+        let here = async {
+            making.await?;
+            self.intake.store.keep(id, blob.clone(), Some((maker, serial))).await
+        };
+        let (mut storing_nodes, ()) = tokio::try_join!(there, here)?;
+        storing_nodes.push(maker);
+        Ok(storing_nodes)
     }
 
-    /// Uploads that got no verdict of their own stay staged for the next batch. Those that were absorbed are sent again.
-    async fn settle(&self, uploads: Uploads, verdicts: io::Result<Vec<Verdict>>) {
-        let (staging, slots) = (&self.intake.staging, Vec::from_iter(uploads.slots().cloned()));
-        drop(uploads);
-        match verdicts {
-            Ok(verdicts) => {
-                let is_in_vain = verdicts.iter().all(|verdict| *verdict == Verdict::Again);
-                for (slot, verdict) in slots.iter().zip(verdicts) {
-                    if verdict != Verdict::Again || slot.is_absorbed() {
-                        staging.close(slot, verdict);
-                    }
-                }
-                if is_in_vain {
-                    sleep(self.log.timing.retry_pause()).await;
-                }
-            }
-            Err(error) => {
-                warn!("cannot read staged uploads back, so their sites will send them again: {error}");
-                slots.iter().for_each(|slot| staging.close(slot, Verdict::Again));
-            }
+    /// Uploads that got no verdict of their own stay staged for the next batch.
+    async fn settle(&self, uploads: Vec<Proven>, verdicts: io::Result<Vec<Verdict>>) {
+        let verdicts =
+            verdicts.inspect_err(|error| warn!("a batch is made again: {error}")).unwrap_or_default();
+        let is_in_vain = verdicts.iter().all(|verdict| *verdict == Verdict::Again);
+        for (proven, verdict) in uploads.into_iter().zip(verdicts).filter(|(_, it)| *it != Verdict::Again) {
+            self.intake.staging.close(&proven.slot, verdict);
         }
-    }
-}
-
-impl Uploads {
-    /// In the order in which they are added to the batch.
-    fn slots(&self) -> impl Iterator<Item = &Arc<Slot>> {
-        self.absorbed.iter().map(|(slot, _)| slot).chain(self.staged.iter().map(|(slot, _)| slot))
-    }
-
-    fn proven(&self) -> impl Iterator<Item = &ProvenUpload> {
-        self.absorbed.iter().map(|(_, upload)| upload).chain(self.staged.iter().map(|(_, it)| &it.upload))
+        if is_in_vain {
+            sleep(self.log.timing.retry_pause()).await;
+        }
     }
 }
 

@@ -1,56 +1,58 @@
 //! Uploads, from their first byte to the batch that the log accepts: group commit for vectors.
 
 pub mod accumulate;
-pub mod batch_bytes;
-pub mod batches;
-pub mod buffers;
-pub mod draft;
+mod blob;
+pub mod copier;
 pub mod formats;
 pub mod replication;
-pub mod scratch;
+mod rooms;
 pub mod slot;
 pub mod staging;
-pub mod standby;
-pub mod standby_copier;
 pub mod store;
+mod sum;
+#[cfg(test)]
+mod tests;
+pub mod transfer;
+pub mod upkeep;
 pub mod verifier;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
-use tracing::error;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
-use wardround_net::blocking;
 use wardround_protocol::{Timing, UploadFormat};
+use wardround_threads::{blocking, is_simulated};
 
-use self::batch_bytes::BatchBytes;
-use self::batches::Batches;
-use self::buffers::Pool;
+use self::blob::Checks;
 use self::formats::Formats;
-use self::scratch::Scratch;
+use self::rooms::Rooms;
 use self::staging::Staging;
 use self::store::Store;
+use self::sum::Adder;
 use crate::budget::Budget;
 use crate::peers::{PartialSum, WantedSum};
-use crate::pieces::{for_each_piece, place_of};
-use crate::sum_tap::{SumPlace, SumTap};
+use crate::sum_tap::SumTap;
 use crate::throttle::Throttle;
+
+/// An upload of up to this length spends most of its time waiting for round trips, and not for its bytes.
+const SMALL_BYTES: usize = 4 << 20;
+/// The deterministic simulation's uploads are tiny, and should not all be small.
+const SIMULATED_SMALL_BYTES: usize = 8 << 10;
+/// Uploads are stored as they are in a round with up to this many sites for each replica. `journal/streamed-uploads.md` has
+/// the measurements.
+const FEW_SITES_PER_REPLICA: usize = 6;
 
 pub struct Intake {
     pub staging: Staging,
-    pub batches: Batches,
     pub store: Arc<Store>,
-    pub pool: Pool,
-    /// The folder for files that need not outlast the process.
-    pub scratch: Disk,
     pub formats: Formats,
     pub effort: Effort,
     pub tap: SumTap,
+    adder: Adder,
 }
 
 /// What this node's own checks have cost and found since it started.
@@ -68,6 +70,18 @@ pub fn commitments_of(format: &UploadFormat, sites: Range<usize>) -> Range<usize
     start + sites.start * each..start + sites.end * each
 }
 
+pub fn is_small(upload_bytes: usize) -> bool {
+    upload_bytes <= if is_simulated() { SIMULATED_SMALL_BYTES } else { SMALL_BYTES }
+}
+
+/// Whether a round's uploads are stored and copied as they arrive, and not only as sums. The simulation mixes both ways.
+pub fn stores_uploads(upload_bytes: usize, sites: usize, replicas: usize) -> bool {
+    if is_simulated() {
+        return rand::random_ratio(1, 3);
+    }
+    !is_small(upload_bytes) && sites <= FEW_SITES_PER_REPLICA * replicas
+}
+
 impl Intake {
     pub fn open(
         disk: &Disk,
@@ -77,62 +91,31 @@ impl Intake {
         timing: Timing,
         tap: SumTap,
     ) -> io::Result<Self> {
-        let (pool, batches, spills) = (Pool::new(budget), Batches::default(), disk.sub("scratch")?);
-        let store = Arc::new(Store::open(disk.sub("batches")?, &pool, &batches)?);
-        let scratch = spills.clone();
-        let staging = Staging::new(pool.clone(), Scratch::new(spills), throttle, timing);
-        Ok(Self { staging, batches, store, pool, scratch, formats, effort: Effort::default(), tap })
+        let effort = Effort::default();
+        let checks = Checks { own_faults: effort.own_faults.clone(), tap: tap.clone() };
+        let store = Arc::new(Store::open(disk.sub("batches")?, checks)?);
+        let staging = Staging::new(Rooms::new(budget, store.clone(), throttle, timing), store.clone());
+        Ok(Self { staging, store, formats, effort, adder: Adder::new(tap.clone()), tap })
     }
 
     /// Adds up those of the wanted batches of which this node has a sound copy, if there are any.
     pub async fn partial_sum(&self, format: &Arc<UploadFormat>, wanted: &WantedSum) -> Option<PartialSum> {
-        let (mut batches, mut sound) = (BTreeSet::new(), Vec::new());
-        for &id in &wanted.batches {
-            sound.extend(self.sound_batch(id).await.inspect(|_| _ = batches.insert(id)));
+        loop {
+            let held = wanted.batches.iter().filter_map(|id| Some((*id, self.store.batch(id)?)));
+            let (batches, blobs): (_, Vec<_>) = held.filter(|(_, blob)| blob.round == wanted.round).collect();
+            blobs.first()?;
+            let (format, rows) = (format.clone(), wanted.rows.clone());
+            match blocking(move || sum::add_up(&format, rows, &blobs)).await {
+                Ok(words) => return Some(PartialSum { batches, words: words.into() }),
+                Err(damaged) => self.store.drop_damaged(&damaged),
+            }
         }
-        sound.first()?;
-        let (format, rows) = (format.clone(), wanted.rows.clone());
-        blocking(move || {
-            let mut words = vec![0; place_of(&format, 0, rows.clone()).len()];
-            for_each_piece(&format, rows, &mut words, |rows, _, piece| {
-                let place = place_of(&format, 0, rows.clone());
-                sound.iter().for_each(|batch| format.add(rows.clone(), piece, &batch.bytes()[place.clone()]));
-            });
-            Some(PartialSum { batches, words: words.into() })
-        })
-        .await
     }
 
     /// Some bytes of a batch, if this node has a sound copy.
     pub async fn read_batch(&self, id: Digest, bytes: Range<usize>) -> Option<Bytes> {
-        let batch = self.sound_batch(id).await?.share();
-        batch.get(bytes).map(|bytes| batch.slice_ref(bytes))
-    }
-
-    /// A batch that this node has, checked against its hash just now. One that is damaged in memory is read back from
-    /// the disk. If it is damaged there too it is dropped, and peers have the other copies.
-    pub async fn sound_batch(&self, id: Digest) -> Option<Arc<BatchBytes>> {
-        let turn = self.batches.turn_to_check(&id).await?;
-        let mut held = self.batches.get(&id)?;
-        if self.tap.0.is_some() {
-            let show = |bytes: &mut [u8]| self.tap.show(SumPlace::HeldBatch, bytes);
-            held = Arc::new(held.changed_copy(self.pool.take(held.bytes().len()), show));
-            self.batches.replace(id, Some(held.clone()));
-        }
-        let (store, pool, batches) = (self.store.clone(), self.pool.clone(), self.batches.clone());
-        let own_faults = self.effort.own_faults.clone();
-        blocking(move || {
-            let _turn = turn;
-            if held.is_sound() {
-                return Some(held);
-            }
-            own_faults.inc();
-            let mended = store.read(id, &pool).map(Arc::new);
-            let remedy = if mended.is_some() { "read back from the disk" } else { "dropped" };
-            error!("batch {id} has changed in this node's memory, so it is {remedy}; check the memory");
-            batches.replace(id, mended.clone());
-            mended
-        })
-        .await
+        let (blob, store) =
+            (self.store.batch(&id).filter(|blob| bytes.end <= blob.len())?, self.store.clone());
+        blocking(move || blob.read(bytes).inspect_err(|_| store.drop_damaged(&blob)).ok()).await
     }
 }

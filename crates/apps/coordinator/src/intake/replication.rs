@@ -10,12 +10,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
 use wardround_identity::Digest;
 use wardround_ledger::{BootId, Kept, NodeId, Round};
-use wardround_net::blocking;
 use wardround_protocol::{RoundId, Stage};
 
-use super::batch_bytes::BatchBytes;
-use super::batches::Batches;
-use super::{Intake, store};
+use super::slot::Slot;
+use super::store::Store;
+use super::{Intake, transfer, upkeep};
 use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
 use crate::peers::gossip::Gossip;
@@ -34,7 +33,6 @@ pub struct BatchReplication {
 struct Lacking {
     id: Digest,
     round: RoundId,
-    sites: usize,
     source: NodeId,
 }
 
@@ -56,11 +54,11 @@ impl BatchReplication {
         let mut under_way = BTreeSet::new();
         let mut fetches = FuturesUnordered::new();
         let mut storing = Storing::default();
-        let (mut keeping, mut held) = (signals.keeping(), self.intake.batches.changes());
+        let (mut keeping, mut held) = (signals.keeping(), self.intake.store.changes());
         let mut reports = self.gossip.changes();
         loop {
-            self.intake.batches.sweep(&self.log.ledger());
-            let (deadline, now) = (storing.deadline(&self.log, study, &self.intake.batches), Instant::now());
+            self.intake.store.sweep_batches(&self.log.ledger());
+            let (deadline, now) = (storing.deadline(&self.log, study, &self.intake.store), Instant::now());
             let is_overdue = deadline.is_some_and(|deadline| deadline <= now);
             fetches.extend(
                 self.lacking(study, is_overdue)
@@ -83,7 +81,7 @@ impl BatchReplication {
     /// Whether each accepted batch has all its copies on nodes that are staying, or is on all of those.
     pub fn batches_are_safe(&self) -> bool {
         let mut inventories = self.gossip.inventories();
-        inventories.insert(self.log.boot_id, self.intake.batches.ids());
+        inventories.insert(self.log.boot_id, self.intake.store.ids());
         let leavers = self.leavers();
         let ledger = self.log.ledger();
         let staying = || inventories.iter().filter(|(boot_id, _)| !leavers.contains(&boot_id.node));
@@ -101,7 +99,7 @@ impl BatchReplication {
     /// batches, the peers' reports or the replica's status change.
     pub async fn until_safe_and(&self, also: impl Fn() -> bool) {
         let mut entries = self.log.changes();
-        let (mut held, mut reports) = (self.intake.batches.changes(), self.gossip.changes());
+        let (mut held, mut reports) = (self.intake.store.changes(), self.gossip.changes());
         let mut status = self.log.raft_status();
         while !(also() && self.batches_are_safe()) {
             tokio::select! {
@@ -111,6 +109,37 @@ impl BatchReplication {
                 _ = status.changed() => {}
             }
         }
+    }
+
+    /// Whether a site could go on at a peer with each upload that is under way here, or no peer is left to take it.
+    pub fn uploads_are_handed_on(&self) -> bool {
+        let leavers = self.leavers();
+        let is_staying = |node| self.gossip.is_alive(node) && !leavers.contains(&node);
+        self.uploads_only_here().is_empty() || !self.gossip.peers.replicas().any(|peer| is_staying(peer.id))
+    }
+
+    /// Stays until every peer has heard who has the copies. It moves the uploads that no peer has to the disk, so that their
+    /// sites can go on after this node's restart.
+    pub async fn leave_uploads(&self) {
+        if self.intake.store.resumable().iter().any(|blob| !self.gossip.copies_of(&blob.key).is_empty()) {
+            sleep(self.log.timing.suspicion()).await;
+        }
+        for slot in self.uploads_only_here() {
+            if let Err(error) = wardround_net::blocking(move || slot.blob.spool.move_to_disk()).await {
+                debug!("an upload will have to start over: {error}");
+            }
+        }
+    }
+
+    fn uploads_only_here(&self) -> Vec<Arc<Slot>> {
+        let mut slots = self.intake.staging.all();
+        slots.retain(|slot| {
+            let (spool, elsewhere) = (&slot.blob.spool, self.gossip.copies_of(&slot.blob.key).pop_last());
+            !slot.is_closed()
+                && spool.chunking().chunks() > 1
+                && spool.chunks() > elsewhere.map_or(0, |(chunks, _)| chunks)
+        });
+        slots
     }
 
     /// The nodes whose copies do not count. They will soon be gone, may never reach a disk, or are an aggregator's.
@@ -128,7 +157,7 @@ impl BatchReplication {
     }
 
     fn lacking(&self, study: Digest, storing_is_overdue: bool) -> Vec<Lacking> {
-        let (inventories, own) = (self.gossip.inventories(), self.intake.batches.ids());
+        let (inventories, own) = (self.gossip.inventories(), self.intake.store.ids());
         let leavers = self.leavers();
         let stays = |boot_id: &BootId| !leavers.contains(&boot_id.node);
         let ledger = self.log.ledger();
@@ -150,26 +179,19 @@ impl BatchReplication {
                 && !ledger.is_stored(kept);
             let sources = holders.iter().map(|(boot_id, _)| boot_id.node);
             let source = sources.max_by_key(|&node| (self.gossip.is_working(node), rand::random::<u32>()))?;
-            (is_short || must_step_in).then_some(Lacking {
-                id,
-                round: round.id(),
-                sites: kept.sites.len(),
-                source,
-            })
+            (is_short || must_step_in).then_some(Lacking { id, round: round.id(), source })
         };
         round.batches().filter(|(id, _)| !own.contains(*id)).filter_map(lacks).collect()
     }
 
-    async fn fetch(&self, Lacking { id, round, sites, source }: Lacking) -> Digest {
+    async fn fetch(&self, Lacking { id, round, source }: Lacking) -> Digest {
         let copy = async {
-            let format = self.intake.formats.of_round(round).await?;
-            let mut bytes = self.intake.pool.take(BatchBytes::len_for(&format, sites));
-            let peer = self.gossip.peers.get(source).ok_or(io::ErrorKind::NotFound)?;
-            let fetched = peer.batch(id, 0..bytes.len()).await?;
-            bytes.copy_from_slice(&fetched);
-            let batch = blocking(move || BatchBytes::checked(bytes)).await;
-            self.intake.batches.keep_accepted(id, round, Arc::new(batch.ok_or(io::ErrorKind::InvalidData)?));
-            io::Result::Ok(())
+            let (store, peer) =
+                (&self.intake.store, self.gossip.peers.get(source).ok_or(io::ErrorKind::NotFound)?);
+            let blob =
+                transfer::pull(peer, id, store.loose(id), |len| store.begin(round, id, len, false)).await;
+            let blob = blob.map_err(|error| store.failed_to_write(error))?;
+            store.keep(id, blob, None).await
         };
         // A peer that works is better than one that is sick, and that is better than one that is silent.
         let rank = |node| (self.gossip.is_working(node), self.gossip.is_alive(node));
@@ -193,8 +215,8 @@ impl Storing {
     /// peers and yet be cut off from the log, or have a disk that hangs.
     ///
     /// There is no such time while this node is still writing, since other disks are probably as slow as its own.
-    fn deadline(&mut self, log: &LogView, study: Digest, batches: &Batches) -> Option<Instant> {
-        let is_writing = !store::unstored(log, study, batches).is_empty();
+    fn deadline(&mut self, log: &LogView, study: Digest, store: &Store) -> Option<Instant> {
+        let is_writing = !upkeep::unstored(log, study, store).is_empty();
         let ledger = log.ledger();
         let waiting = ledger.round_of(study).filter(|round| round.awaits_seal() && !is_writing);
         let copies = waiting.map(|round| round.batches().map(|(_, kept)| kept.stored_by.len()).sum());

@@ -1,204 +1,330 @@
-//! The batches that this node has, on its disk.
+//! The uploads and batches that this node has, its own and other nodes'.
 //!
-//! A node writes each batch before it promises to keep it, and reads its batches back as it starts. So an upload with a
-//! receipt outlasts a power cut of all nodes. Once the round is closed, each node tells the log which batches it has on
-//! disk now, since some may have been copied or lost meanwhile. The log seals the round when all are on enough disks.
+//! Each [`Blob`] has a file, unless it is in memory. A blob becomes a batch when it is synced and gets a *label*, which is
+//! an empty file with the blob's name and then the batch's id. A blob without one is *loose*: nothing is promised about it,
+//! but a transfer goes on from where it ends, also after a restart. A file is removed once nothing refers to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::sync::watch;
-use tokio::time::sleep;
-use tracing::warn;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce, mpsc, watch};
+use tracing::{error, warn};
+use wardround_chunks::{Error, Spool};
 use wardround_disk::Disk;
 use wardround_identity::Digest;
-use wardround_ledger::Command;
+use wardround_ledger::{BootId, Ledger};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::RoundId;
+use wardround_protocol::{RoundId, Stage, Upload};
 
-use super::batch_bytes::BatchBytes;
-use super::batches::Batches;
-use super::buffers::Pool;
-use crate::files;
-use crate::log::{Log, LogView};
-use crate::signals::StudySignals;
+use super::blob::{Blob, Checks, FileName};
+use crate::chunk_transfer::chunking;
+use crate::files::is_shortage;
+
+/// What uploads leave free on the disk for the log, beside room for [`SPARE_UPLOADS`].
+const SPARE_BYTES: u64 = 256 << 20;
+/// The batches and the next version cannot wait for room, and each is about as long as an upload.
+const SPARE_UPLOADS: u64 = 6;
+/// The length of the part of an upload's key that names its round and its site.
+const OWNER_BYTES: usize = 16;
 
 pub struct Store {
     disk: Disk,
-    /// The names of the files that are durable, by batch.
-    names: watch::Sender<BTreeMap<Digest, String>>,
+    checks: Checks,
+    batches: watch::Sender<BTreeMap<Digest, Batch>>,
+    loose: Mutex<BTreeMap<Owner, Loose>>,
+    begun: Notify,
+    eraser: mpsc::UnboundedSender<String>,
+    unwanted: tokio::sync::Mutex<mpsc::UnboundedReceiver<String>>,
+    failure: SetOnce<String>,
 }
 
-/// Runs until the disk fails. The node must then stop, so that others take its batches over.
-pub async fn run(log: &Arc<Log>, store: &Arc<Store>, batches: &Batches) -> io::Error {
-    let tell = |signals| tell_the_log(signals, log.clone(), store.clone(), batches.clone());
-    tokio::select! {
-        error = follow_memory(log, store, batches) => error,
-        never = log.signals().for_each_study(tell) => never,
-    }
+pub struct Batch {
+    _label: FileName,
+    blob: Arc<Blob>,
+    /// Unknown for a batch that was fetched or that an earlier boot stored.
+    made: Option<Made>,
 }
 
-/// The batches of a closed round that this node has, and that the log does not know to be on this node's disk.
-pub fn unstored(log: &LogView, study: Digest, batches: &Batches) -> Vec<Digest> {
-    let ledger = log.ledger();
-    let Some(round) = ledger.round_of(study).filter(|round| round.is_closed()) else { return Vec::new() };
-    let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.boot_id));
-    untold.map(|(id, _)| *id).filter(|id| batches.get(id).is_some()).collect()
+/// A batch's maker and serial.
+pub type Made = (BootId, u64);
+
+/// The start of a key. A site has one loose upload in a round, however many it signs.
+type Owner = [u8; OWNER_BYTES];
+
+struct Loose {
+    round: RoundId,
+    blob: Option<Arc<Blob>>,
+    /// The key of an upload that did not match its signed hashes. Its copies at the peers are probably wrong alike.
+    spoiled: Option<Digest>,
 }
 
-/// Writes each batch that comes into memory, and removes the file of each that goes. No request does this itself, since
-/// its caller may hang up.
-async fn follow_memory(log: &LogView, store: &Arc<Store>, batches: &Batches) -> io::Error {
-    let (mut held, mut under_way, mut jobs) = (batches.changes(), BTreeSet::new(), FuturesUnordered::new());
-    loop {
-        let on_disk = BTreeSet::from_iter(store.names.borrow().keys().copied());
-        for &id in batches.ids().symmetric_difference(&on_disk).filter(|&&id| under_way.insert(id)) {
-            let (store, wanted) = (store.clone(), batches.with_round(&id));
-            jobs.push(async move {
-                let result = blocking(move || match wanted {
-                    Some((round, sum)) => store.write(round, id, &sum),
-                    None => {
-                        store.remove(id);
-                        Ok(())
-                    }
-                });
-                match result.await {
-                    Err(error) if files::is_shortage(&error) => sleep(log.timing.retry_pause()).await,
-                    other => other?,
-                }
-                Ok(id)
-            });
-        }
-        tokio::select! {
-            Some(ended) = jobs.next() => match ended {
-                Ok(id) => _ = under_way.remove(&id),
-                Err(error) => return error,
-            },
-            _ = held.changed() => {}
-        }
-    }
-}
-
-async fn tell_the_log(
-    signals: Arc<StudySignals>,
-    log: Arc<Log>,
-    store: Arc<Store>,
-    batches: Batches,
-) -> io::Error {
-    let (study, mut keeping, mut names) = (signals.study, signals.keeping(), store.names.subscribe());
-    let untold = || Vec::from_iter(unstored(&log, study, &batches).into_iter().filter(|id| store.has(id)));
-    loop {
-        let batches = untold();
-        if !batches.is_empty() {
-            // If this does not reach the log, the batches are still untold at the next look.
-            _ = log.propose(Command::Stored { study, storing_node: log.boot_id, batches }).await;
-        }
-        let must_retry = !untold().is_empty();
-        tokio::select! {
-            _ = keeping.changed() => {}
-            _ = names.changed() => {}
-            () = sleep(log.timing.retry_pause()), if must_retry => {}
-        }
-    }
+/// The name of an upload's bytes on every node.
+pub fn key_of(upload: &Upload) -> Digest {
+    let owner = Digest::of_value("wardround upload's owner v1", &(upload.round_id(), &upload.site));
+    let mut key = *upload.hash.as_bytes();
+    key[..OWNER_BYTES].copy_from_slice(&owner_of(owner));
+    key.into()
 }
 
 impl Store {
-    /// Puts what an earlier boot stored back among the `batches`.
-    pub fn open(disk: Disk, pool: &Pool, batches: &Batches) -> io::Result<Self> {
-        let mut names = BTreeMap::new();
-        for name in disk.list()? {
-            let Some((round, id)) = parse(&name) else { continue };
-            match read(&disk, &name, pool) {
-                Ok(batch) => batches.keep_accepted(id, round, Arc::new(batch)),
-                Err(error) if files::is_shortage(&error) => return Err(error),
-                Err(error) => {
-                    warn!("batch {id} is damaged on disk, so it is dropped: {error}");
-                    disk.remove(&name)?;
-                    continue;
+    /// Takes over what an earlier boot left. It reads no chunk.
+    pub fn open(disk: Disk, checks: Checks) -> io::Result<Self> {
+        let ((eraser, unwanted), (batches, loose, begun, failure)) =
+            (mpsc::unbounded_channel(), Default::default());
+        let store = Self { disk, checks, batches, loose, begun, eraser, unwanted: unwanted.into(), failure };
+        let mut labels = BTreeMap::<String, Vec<Digest>>::new();
+        for name in store.disk.list()? {
+            match name.rsplit_once('-').and_then(|(blob, id)| Some((blob, id.parse().ok()?))) {
+                Some((blob, id)) => labels.entry(blob.into()).or_default().push(id),
+                None => _ = labels.entry(name).or_default(),
+            }
+        }
+        labels.into_iter().try_for_each(|(name, ids)| store.inherit(name, ids))?;
+        // The earlier boot may have been killed before it made a label durable.
+        store.disk.sync_dir()?;
+        Ok(store)
+    }
+
+    /// The batches that are durable here.
+    pub fn ids(&self) -> BTreeSet<Digest> {
+        self.batches.borrow().keys().copied().collect()
+    }
+
+    pub fn batch(&self, id: &Digest) -> Option<Arc<Blob>> {
+        self.batches.borrow().get(id).map(|batch| batch.blob.clone())
+    }
+
+    /// Changes when a batch comes or goes.
+    pub fn changes(&self) -> watch::Receiver<BTreeMap<Digest, Batch>> {
+        self.batches.subscribe()
+    }
+
+    pub fn loose(&self, key: Digest) -> Option<Arc<Blob>> {
+        self.loose.lock().get(&owner_of(key))?.blob.clone().filter(|blob| blob.key == key)
+    }
+
+    /// The loose blobs that are worth going on with. One of a single chunk is sent again in a moment.
+    pub fn resumable(&self) -> Vec<Arc<Blob>> {
+        let is_worth_it = |blob: &&Arc<Blob>| blob.spool.chunking().chunks() > 1 && blob.spool.chunks() > 0;
+        self.loose.lock().values().flat_map(|loose| &loose.blob).filter(is_worth_it).cloned().collect()
+    }
+
+    /// The loose blob with this key, which is begun if need be. The caller pays for its memory if it is to be held there.
+    pub fn begin(
+        &self,
+        round: RoundId,
+        key: Digest,
+        len: usize,
+        is_in_memory: bool,
+    ) -> io::Result<Arc<Blob>> {
+        let (chunking, mut all) = (chunking(len as u64)?, self.loose.lock());
+        let loose = all.entry(owner_of(key)).or_insert(Loose { round, blob: None, spoiled: None });
+        loose.blob.take_if(|blob| (blob.round, blob.key, blob.len()) != (round, key, len));
+        self.begun.notify_one();
+        let new = || {
+            // A file of the same key may be about to be removed.
+            let name = format!("{}-{}-{key}-{}", round.study, round.number, rand::random::<u64>());
+            let spool = Spool::new(&self.disk, &name, chunking, is_in_memory || chunking.chunks() == 1);
+            Arc::new(Blob::new(round, key, spool, self.checks.clone(), self.file(name)))
+        };
+        Ok(loose.blob.get_or_insert_with(new).clone())
+    }
+
+    /// Like [`Self::begin`], for an upload on the disk. There is none if it would not leave the room that a round needs.
+    pub async fn begin_if_room(
+        &self,
+        round: RoundId,
+        key: Digest,
+        len: usize,
+    ) -> io::Result<Option<Arc<Blob>>> {
+        if let Some(blob) = self.loose(key).filter(|blob| blob.len() == len) {
+            return Ok(Some(blob));
+        }
+        self.has_room_for(len).await?.then(|| self.begin(round, key, len, false)).transpose()
+    }
+
+    /// Whether the disk can hold another upload of this length, beside the rest of those that are arriving.
+    pub async fn has_room_for(&self, len: usize) -> io::Result<bool> {
+        let disk = self.disk.clone();
+        let free = blocking(move || disk.free_bytes()).await?;
+        Ok(free.saturating_sub(self.unwritten_bytes() + SPARE_BYTES) / (1 + SPARE_UPLOADS) >= len as u64)
+    }
+
+    /// Forgets a loose blob. It stays for as long as it is a batch too.
+    pub fn discard(&self, blob: &Arc<Blob>) {
+        let (mut all, owner) = (self.loose.lock(), owner_of(blob.key));
+        if let Some(loose) = all.get_mut(&owner)
+            && loose.blob.take_if(|known| Arc::ptr_eq(known, blob)).is_some()
+            && loose.spoiled.is_none()
+        {
+            all.remove(&owner);
+        }
+    }
+
+    /// Notes that an upload did not match its signed hashes, so that only its site may send it again.
+    pub fn note_spoiled(&self, blob: &Blob) {
+        let fresh = Loose { round: blob.round, blob: None, spoiled: None };
+        self.loose.lock().entry(owner_of(blob.key)).or_insert(fresh).spoiled = Some(blob.key);
+        self.begun.notify_one();
+    }
+
+    pub fn is_spoiled(&self, key: Digest) -> bool {
+        self.loose.lock().get(&owner_of(key)).is_some_and(|loose| loose.spoiled == Some(key))
+    }
+
+    /// Forgets a blob that cannot be read, also as a batch. Peers have the other copies.
+    pub fn drop_damaged(&self, blob: &Arc<Blob>) {
+        error!("{} is damaged, so it is dropped", self.disk.path().join(&blob.file.name).display());
+        self.discard(blob);
+        self.batches.send_modify(|batches| batches.retain(|_, batch| !Arc::ptr_eq(&batch.blob, blob)));
+    }
+
+    /// Makes a whole blob durable as this batch. Once begun, that goes on even if the caller hangs up.
+    pub async fn keep(self: &Arc<Self>, id: Digest, blob: Arc<Blob>, made: Option<Made>) -> io::Result<()> {
+        let store = self.clone();
+        let keeping = blocking(move || {
+            let label = format!("{}-{id}", blob.file.name);
+            if !is_planted(Bug::BatchNotWritten) {
+                blob.spool.sync()?;
+                if !blob.spool.is_whole() {
+                    return Err(Error::Missing(blob.spool.chunks()));
+                }
+                store.disk.open_or_create(&label)?;
+                store.disk.sync_dir()?;
+            }
+            store.note_batch(id, &blob, made);
+            Ok(())
+        });
+        keeping.await.map_err(|error| self.failed_to_write(error))
+    }
+
+    /// Stops the node if the disk is why a batch was not written, so that others take its batches over.
+    pub fn failed_to_write(&self, error: Error) -> io::Error {
+        match &error {
+            Error::Disk(error) if is_shortage(error) => {}
+            Error::Disk(_) | Error::Unsynced(_) => _ = self.failure.set(error.to_string()),
+            _ => {}
+        }
+        error.into()
+    }
+
+    pub async fn failed(&self) -> io::Error {
+        io::Error::other(self.failure.wait().await.clone())
+    }
+
+    /// Reads the batches that an earlier boot stored, and drops those that are damaged.
+    pub async fn check_inherited(&self) {
+        for blob in self.ids().iter().filter_map(|id| self.batch(id)) {
+            if blob.take_over().await.is_err() || !blob.spool.is_whole() {
+                self.drop_damaged(&blob);
+            }
+            self.batches.send_modify(|_| {});
+        }
+    }
+
+    /// Drops the batches that the log has superseded, voided or turned down, and all of rounds that have ended.
+    pub fn sweep_batches(&self, ledger: &Ledger) {
+        let cursors = ledger.studies().cursors();
+        let is_useless = |id: &Digest, batch: &mut Batch| {
+            let round = ledger.open_round(batch.blob.round);
+            cursors.has_ended(batch.blob.round)
+                || round.is_some_and(|round| round.does_without(id, batch.made))
+        };
+        self.batches.send_if_modified(|batches| batches.extract_if(.., is_useless).count() > 0);
+    }
+
+    /// Drops the loose blobs that can no longer count, and the uploads that count already.
+    pub fn sweep_loose(&self, ledger: &Ledger) {
+        let cursors = ledger.studies().cursors();
+        let accepted =
+            BTreeSet::from_iter(ledger.open_rounds().flat_map(|round| round.uploads().map(key_of)));
+        self.loose.lock().retain(|_, Loose { round, blob, .. }| {
+            let (key, open) =
+                (blob.as_ref().map(|blob| blob.key).unwrap_or_default(), ledger.open_round(*round));
+            let is_useless = cursors.is_past(*round, Stage::Upload)
+                || accepted.contains(&key)
+                || open.is_some_and(|round| round.does_without(&key, None));
+            !is_useless || open.is_some_and(|round| round.batches().any(|(id, _)| *id == key))
+        });
+    }
+
+    pub async fn until_any_is_loose(&self) {
+        while self.loose.lock().is_empty() {
+            self.begun.notified().await;
+        }
+    }
+
+    /// Removes each file that nothing refers to any more. It never returns.
+    pub async fn erase(&self) {
+        let (mut unwanted, mut names) = (self.unwanted.lock().await, Vec::new());
+        while unwanted.recv_many(&mut names, usize::MAX).await > 0 {
+            let (disk, names) = (self.disk.clone(), std::mem::take(&mut names));
+            let errors =
+                blocking(move || Vec::from_iter(names.iter().filter_map(|name| disk.remove(name).err())));
+            for error in errors.await {
+                warn!("a file that is no longer needed stays on disk until the next start: {error}");
+            }
+        }
+    }
+
+    /// Any file that is not taken over is removed.
+    fn inherit(&self, name: String, ids: Vec<Digest>) -> io::Result<()> {
+        let Some((round, key)) = parse(&name) else { return Ok(()) };
+        let file = self.file(name.clone());
+        match Spool::open(&self.disk, &name) {
+            Ok(spool) if ids.is_empty() || spool.is_whole() => {
+                let mut blob = Blob::new(round, key, spool, self.checks.clone(), file);
+                blob.was_synced = !ids.is_empty();
+                let blob = Arc::new(blob);
+                self.loose
+                    .lock()
+                    .insert(owner_of(key), Loose { round, blob: Some(blob.clone()), spoiled: None });
+                ids.into_iter().for_each(|id| self.note_batch(id, &blob, None));
+            }
+            Err(Error::Disk(error)) if is_shortage(&error) => return Err(error),
+            _ => {
+                for id in ids {
+                    warn!("batch {id} is damaged on disk, so it is dropped");
+                    drop(self.file(format!("{name}-{id}")));
                 }
             }
-            names.insert(id, name);
         }
-        // The earlier boot may have been killed before it made a file's name durable.
-        disk.sync_dir()?;
-        Ok(Self { disk, names: watch::Sender::new(names) })
-    }
-
-    /// Waits until this batch is durable, or is no longer among the `batches` because the log has no use for it.
-    pub async fn until_written(&self, id: &Digest, batches: &Batches) {
-        let (mut names, mut held) = (self.names.subscribe(), batches.changes());
-        while !self.has(id) && batches.get(id).is_some() {
-            tokio::select! {
-                _ = names.changed() => {}
-                _ = held.changed() => {}
-            }
-        }
-    }
-
-    /// The copy on the disk, if there is a sound one. It blocks.
-    pub fn read(&self, id: Digest, pool: &Pool) -> Option<BatchBytes> {
-        let name = self.names.borrow().get(&id)?.clone();
-        read(&self.disk, &name, pool).ok()
-    }
-
-    fn has(&self, id: &Digest) -> bool {
-        self.names.borrow().contains_key(id)
-    }
-
-    /// Makes the batch durable.
-    fn write(&self, round: RoundId, id: Digest, batch: &BatchBytes) -> io::Result<()> {
-        let name = format!("{}-{}-{id}", round.study, round.number);
-        if !is_planted(Bug::BatchNotWritten) {
-            self.disk.write_atomically(&name, batch.bytes())?;
-        }
-        self.names.send_modify(|names| _ = names.insert(id, name));
         Ok(())
     }
 
-    fn remove(&self, id: Digest) {
-        let mut name = None;
-        self.names.send_modify(|names| name = names.remove(&id));
-        if let Some(Err(error)) = name.map(|name| self.disk.remove(&name)) {
-            warn!("a batch that is no longer needed stays on disk until the next start: {error}");
+    fn note_batch(&self, id: Digest, blob: &Arc<Blob>, made: Option<Made>) {
+        self.batches.send_modify(|batches| {
+            if batches.get(&id).is_none_or(|known| !Arc::ptr_eq(&known.blob, blob)) {
+                let label = self.file(format!("{}-{id}", blob.file.name));
+                batches.insert(id, Batch { _label: label, blob: blob.clone(), made });
+            }
+        });
+        // An upload stays loose too, since the log may turn its batch down.
+        if blob.key == id {
+            self.discard(blob);
         }
+    }
+
+    fn unwritten_bytes(&self) -> u64 {
+        let all = self.loose.lock();
+        let on_disk = all.values().flat_map(|loose| &loose.blob).filter(|blob| !blob.spool.is_in_memory());
+        on_disk.map(|blob| (blob.len() - blob.filled()) as u64).sum()
+    }
+
+    fn file(&self, name: String) -> FileName {
+        FileName { name, eraser: self.eraser.clone() }
     }
 }
 
-fn read(disk: &Disk, name: &str, pool: &Pool) -> io::Result<BatchBytes> {
-    let bytes = disk.read(name)?;
-    let mut buffer = pool.take(bytes.len());
-    buffer.copy_from_slice(&bytes);
-    BatchBytes::checked(buffer).ok_or_else(|| io::Error::other("it does not match its hash"))
+fn owner_of(key: Digest) -> Owner {
+    *key.as_bytes().first_chunk().expect("a digest is longer")
 }
 
-/// The round and the batch's id, from a file's name.
+/// The round and the key, from a blob's name.
 fn parse(name: &str) -> Option<(RoundId, Digest)> {
-    let [study, number, id] = name.split('-').collect::<Vec<_>>().try_into().ok()?;
-    Some((RoundId { study: study.parse().ok()?, number: number.parse().ok()? }, id.parse().ok()?))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_batch_that_was_damaged_on_disk_is_not_kept() {
-        let folder = tempfile::tempdir().unwrap();
-        let open = |batches| Store::open(Disk::open(folder.path()).unwrap(), &Pool::default(), batches);
-        let ([sound, damaged], [before, after]) = ([b"a", b"b"].map(|id| Digest::of(id)), Default::default());
-        let store = open(&before).unwrap();
-        let batch = BatchBytes::finish(Pool::default().take(40));
-        for id in [sound, damaged] {
-            store.write(RoundId { study: id, number: 1 }, id, &batch).unwrap();
-        }
-        let flipped = batch.changed_copy(Pool::default().take(40), |bytes| bytes[0] ^= 1);
-        std::fs::write(folder.path().join(&store.names.borrow()[&damaged]), flipped.bytes()).unwrap();
-        drop(store);
-        open(&after).unwrap();
-        assert_eq!(after.ids(), [sound].into());
-    }
+    let [study, number, key, _] = name.split('-').collect::<Vec<_>>().try_into().ok()?;
+    Some((RoundId { study: study.parse().ok()?, number: number.parse().ok()? }, key.parse().ok()?))
 }

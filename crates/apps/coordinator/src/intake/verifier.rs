@@ -1,22 +1,24 @@
-//! Verifies the proof of each upload that has arrived in full. Only then can it join a batch.
+//! Checks the hash and the proof of each upload that has arrived in full. Only then can it join a batch.
 //!
 //! No request does this itself, so hanging up or asking again repeats no work: a site has one slot in a round, and a slot
 //! is verified once. An upload that holds is then accepted, and one that does not has its site convicted.
 
-use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tracing::{error, warn};
+use wardround_chunks::Error;
 use wardround_ledger::{BadTrailer, Command, Outcome, ProofCheck, ProvenUpload, Verdict};
 use wardround_net::blocking;
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Refusal;
 
 use super::Intake;
-use super::slot::{Ending, Room, Slot};
+use super::slot::{Ending, Slot};
 use crate::log::Log;
 use crate::signals::StudySignals;
 use crate::study_queues::StudyQueues;
@@ -35,9 +37,6 @@ pub struct Verifier {
     jobs: Arc<Semaphore>,
     queues: StudyQueues,
 }
-
-/// An upload that has arrived in full, and its bytes.
-type Whole = (Arc<Slot>, Arc<Room>);
 
 impl Verifier {
     pub fn new(log: Arc<Log>, intake: Arc<Intake>) -> Self {
@@ -69,27 +68,27 @@ impl Verifier {
         }
     }
 
-    async fn judge(&self, uploads: Vec<Whole>, core: OwnedSemaphorePermit) {
+    async fn judge(&self, uploads: Vec<Arc<Slot>>, core: OwnedSemaphorePermit) {
         let mut checks = Vec::new();
-        for (slot, room) in uploads {
+        for slot in uploads {
             match self.check_of(&slot).await {
-                Some(check) => checks.push((slot, room, check)),
+                Some(check) => checks.push((slot, check)),
                 // Its request asks the ledger why.
                 None => self.intake.staging.close(&slot, Verdict::Again),
             }
         }
-        let (slots, began) = (Vec::from_iter(checks.iter().map(|(slot, ..)| slot.clone())), Instant::now());
-        let results = blocking(move || {
+        let (intake, began) = (self.intake.clone(), Instant::now());
+        let verifying = blocking(move || {
             let _core = core;
-            verify(checks)
+            let read = |(slot, check)| trailer_of(&intake, &slot).map(|trailer| (slot, check, trailer));
+            let (slots, checks, trailers): (Vec<_>, Vec<_>, Vec<_>) =
+                checks.into_iter().filter_map(read).collect();
+            (
+                slots,
+                ProofCheck::verify_all(checks.into_iter().zip(trailers.iter().map(|it| &it[..])).collect()),
+            )
         });
-        let results = match results.await {
-            Ok(results) => results,
-            Err(error) => {
-                warn!("cannot read staged uploads back, so their sites will send them again: {error}");
-                return slots.iter().for_each(|slot| self.intake.staging.close(slot, Verdict::Again));
-            }
-        };
+        let (slots, results) = verifying.await;
         let signed = results.iter().filter(|result| !matches!(result, Err(BadTrailer::Refused(_))));
         self.intake.effort.proofs.inc_by(signed.count() as u64);
         self.intake.effort.verifying_seconds.inc_by(began.elapsed().as_secs_f64());
@@ -109,9 +108,9 @@ impl Verifier {
             Ok(proven) => return self.intake.staging.note_proven(slot, proven),
             // The signature covers the trailer's hashes, so this is what a trailer that changed on its way looks like.
             Err(BadTrailer::Refused(Refusal::BadSignature)) => Verdict::Refused(Refusal::HashMismatch).into(),
-            // Its evidence is too long for the log, so nobody is convicted. The slot stays, to give the same answer again.
+            // Its evidence is too long for the log, so nobody is convicted.
             Err(BadTrailer::Refused(Refusal::FalseProof)) => {
-                return slot.close(Verdict::Refused(Refusal::FalseProof));
+                return self.intake.staging.refuse(slot, Refusal::FalseProof);
             }
             Err(BadTrailer::Refused(reason)) => Verdict::Refused(reason).into(),
             Err(BadTrailer::FalseProof(conviction)) => {
@@ -122,7 +121,7 @@ impl Verifier {
                         error!("this node found a proof false that the log finds true; check its memory");
                         Verdict::Again.into()
                     }
-                    _ => return slot.close(Verdict::Refused(Refusal::FalseProof)),
+                    _ => return self.intake.staging.refuse(slot, Refusal::FalseProof),
                 }
             }
         };
@@ -130,12 +129,19 @@ impl Verifier {
     }
 }
 
-fn verify(
-    checks: Vec<(Arc<Slot>, Arc<Room>, ProofCheck)>,
-) -> io::Result<Vec<Result<ProvenUpload, BadTrailer>>> {
-    let (uploads, checks): (Vec<Whole>, Vec<_>) =
-        checks.into_iter().map(|(slot, room, check)| ((slot, room), check)).unzip();
-    let trailers = uploads.iter().map(|(slot, room)| room.read(slot.size.words..slot.size.body));
-    let trailers = trailers.collect::<io::Result<Vec<_>>>()?;
-    Ok(ProofCheck::verify_all(checks.into_iter().zip(trailers.iter().map(|trailer| &trailer[..])).collect()))
+/// The trailer of an upload whose words match their signed hash. Any other upload is closed. It blocks.
+fn trailer_of(intake: &Intake, slot: &Arc<Slot>) -> Option<Bytes> {
+    let trailer = slot.blob.spool.hash_of_start(slot.size.words as u64).and_then(|hash| {
+        let matches = hash == slot.upload.body.hash || is_planted(Bug::UploadHashNotChecked);
+        if matches { slot.blob.read(slot.size.words..slot.size.body) } else { Err(Error::WrongHash) }
+    });
+    match &trailer {
+        Ok(_) => {}
+        Err(Error::WrongHash) => intake.staging.close(slot, Verdict::Refused(Refusal::HashMismatch)),
+        Err(error) => {
+            warn!("cannot read an upload back, so its site will send it again: {error}");
+            intake.staging.close(slot, Verdict::Again);
+        }
+    }
+    trailer.ok()
 }

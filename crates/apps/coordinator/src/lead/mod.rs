@@ -20,7 +20,7 @@ use wardround_protocol::{RoundId, Stage};
 
 use self::finish::Finisher;
 use self::watch::Watch;
-use crate::intake::batches::Batches;
+use crate::intake::store::Store;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
@@ -39,7 +39,7 @@ pub struct Leader {
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
     pub watch: Watch,
-    pub batches: Batches,
+    pub batches: Arc<Store>,
     pub shares: Arc<Shares>,
     pub finisher: Arc<Finisher>,
     pub reconfiguration: Reconfiguration,

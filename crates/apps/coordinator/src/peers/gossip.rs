@@ -113,11 +113,11 @@ impl Gossip {
         self.reports.borrow().values().any(|report| report.status.ready && report.uploads.contains(upload))
     }
 
-    /// The length of the longest standby copy of this upload at a peer that works, or 0.
-    pub fn longest_standby_copy(&self, upload: &Digest) -> usize {
+    /// The working peers that have a copy of this upload, each after its number of chunks.
+    pub fn copies_of(&self, key: &Digest) -> BTreeSet<(usize, NodeId)> {
         let reports = self.reports.borrow();
-        let working = reports.values().filter(|report| report.status.sickness.is_none());
-        working.filter_map(|report| report.standby_copies.get(upload).copied()).max().unwrap_or(0)
+        let working = reports.iter().filter(|(_, report)| report.status.sickness.is_none());
+        working.filter_map(|(&peer, report)| Some((*report.copies.get(key)?, peer))).collect()
     }
 
     pub fn may_vote(&self, peer: NodeId) -> bool {

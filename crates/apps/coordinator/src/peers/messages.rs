@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, RoundTrip, Signature, Signed, Time};
+use wardround_identity::{Digest, RoundTrip, Time};
 use wardround_ledger::{BootId, Handover, Ledger, NodeId};
-use wardround_protocol::{NodeStatus, RoundId, Upload};
+use wardround_protocol::{NodeStatus, RoundId};
 
 use super::vitals::Condition;
 use crate::open_rounds::RoundNotes;
@@ -28,7 +28,7 @@ pub mod route {
     pub const FILE: &str = "/peer/file";
     pub const SHARES: &str = "/peer/shares";
     pub const BATCH: &str = "/peer/batch";
-    pub const STANDBY: &str = "/peer/standby";
+    pub const COPY: &str = "/peer/copy";
     pub const UNMASK_RANGE: &str = "/peer/unmask_range";
     pub const SLICES: &str = "/peer/slices";
     pub const MAKE_VERSION: &str = "/peer/make_version";
@@ -84,43 +84,40 @@ pub struct FileLabel {
     pub round: u64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct BatchLabel {
-    pub id: Digest,
+/// Names the chunks of a batch or an upload, from the `first` on.
+#[derive(Serialize, Deserialize)]
+pub struct WantedChunks {
+    pub key: Digest,
+    pub first: usize,
+}
+
+/// Says which chunks of a sum or an upload follow. A query cannot nest, so the fields are all on one level.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct CopyLabel {
     pub study: Digest,
     pub round: u64,
-    pub parent: Option<Digest>,
+    pub key: Digest,
+    /// The length of the whole, in bytes.
+    pub len: usize,
+    pub first: usize,
+    pub end: usize,
+    /// The hash of the whole, once the sender has all of it.
+    pub hash: Option<Digest>,
+    /// Whether the copy is likely to become a batch, so that syncing it early is worth while.
+    pub is_for_a_batch: bool,
+    /// The batch as which the peer is to keep the copy once it is whole. Its maker is the sender.
+    pub batch: Option<Digest>,
     pub maker_nonce: u64,
     pub serial: u64,
-    pub bytes: usize,
 }
 
-/// Says which bytes of a slow upload follow, for the peer that keeps its standby copy. A query cannot nest, so it has the
-/// fields of the signed upload one by one.
+/// The answer to some chunks of a copy.
 #[derive(Serialize, Deserialize)]
-pub struct StandbyLabel {
-    study: Digest,
-    round: u64,
-    site: Name,
-    context: Digest,
-    hash: Digest,
-    signature: Signature,
-    pub word_bytes: usize,
-    /// The length of the whole upload, with its trailer.
-    pub len: usize,
-    pub offset: usize,
-}
-
-impl StandbyLabel {
-    pub fn new(upload: Signed<Upload>, (word_bytes, len): (usize, usize), offset: usize) -> Self {
-        let Signed { body: Upload { study, round, site, context, hash }, signature } = upload;
-        Self { study, round, site, context, hash, signature, word_bytes, len, offset }
-    }
-
-    pub fn upload(&self) -> Signed<Upload> {
-        let &Self { study, round, context, hash, signature, .. } = self;
-        Signed { body: Upload { study, round, site: self.site.clone(), context, hash }, signature }
-    }
+pub struct Copied {
+    /// How many chunks the node has now.
+    pub chunks: usize,
+    /// The boot that has the batch on its disk, and promises to keep it.
+    pub kept_by: Option<BootId>,
 }
 
 /// What a node tells its peers of itself, several times a second.
@@ -137,8 +134,8 @@ pub struct Report {
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.
     pub uploads: BTreeSet<Digest>,
-    /// The length so far of each standby copy that this node keeps, by its upload's hash.
-    pub standby_copies: BTreeMap<Digest, usize>,
+    /// How many chunks this node has of each upload that is under way, by its key.
+    pub copies: BTreeMap<Digest, usize>,
     pub status: NodeStatus,
     /// Whether it has recovered far enough since its start to stand for election. It need not have heard a leader.
     pub may_vote: bool,
@@ -154,7 +151,7 @@ impl Report {
     /// far they have got.
     pub fn keep_what_is_safe(&mut self, ledger: &Ledger) {
         // No node may wait for an upload or a batch that an aggregator claims to have, or fetch it there.
-        (self.batches, self.uploads, self.standby_copies) = Default::default();
+        (self.batches, self.uploads, self.copies) = Default::default();
         // Each study that is named gets a list, which is as long as the greatest number in it.
         let enrolled = ledger.roster().sites().count();
         self.sites.retain(|(study, _)| study.is_none_or(|study| ledger.studies().get(study).is_some()));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -27,18 +28,35 @@ pub async fn spread<'a, T, F>(
 where
     F: Future<Output = io::Result<T>>,
 {
+    spread_patiently(gossip, candidates, needed, Some(gossip.peers.timing().give_up()), send).await
+}
+
+/// Like [`spread`], for transfers that may take as long as `patience`, or any time without it.
+pub async fn spread_patiently<'a, T, F>(
+    gossip: &Gossip,
+    candidates: &[&'a Peer],
+    needed: usize,
+    patience: Option<Duration>,
+    send: impl Fn(&'a Peer) -> F,
+) -> Vec<T>
+where
+    F: Future<Output = io::Result<T>>,
+{
     let mut done = BTreeMap::<NodeId, T>::new();
     // For each transfer under way, the time until which it is counted on.
-    let mut sending = BTreeMap::<NodeId, Instant>::new();
+    let mut sending = BTreeMap::<NodeId, Option<Instant>>::new();
     let mut retry_at = BTreeMap::<NodeId, Instant>::new();
     let mut transfers = FuturesUnordered::new();
     let mut reports = gossip.changes();
     while done.len() < needed {
         let now = Instant::now();
-        let next_look = retry_at.values().chain(sending.values()).copied().filter(|at| *at > now).min();
+        let next_look =
+            retry_at.values().chain(sending.values().flatten()).copied().filter(|at| *at > now).min();
         let dependable = dependable(gossip, candidates, needed);
-        let promising =
-            sending.iter().filter(|&(peer, &until)| dependable.contains(peer) && now < until).count();
+        let promising = sending
+            .iter()
+            .filter(|&(peer, &until)| dependable.contains(peer) && until.is_none_or(|until| now < until))
+            .count();
         let mut idle: Vec<_> = (candidates.iter().copied())
             .filter(|peer| gossip.is_alive(peer.id) && !sending.contains_key(&peer.id))
             .filter(|peer| !done.contains_key(&peer.id))
@@ -46,7 +64,7 @@ where
             .collect();
         idle.sort_by_key(|peer| (retry_at.get(&peer.id).copied(), !dependable.contains(&peer.id)));
         for peer in idle.into_iter().take(needed.saturating_sub(done.len() + promising)) {
-            sending.insert(peer.id, now + gossip.peers.timing().give_up());
+            sending.insert(peer.id, patience.map(|patience| now + patience));
             let transfer = send(peer);
             transfers.push(async move { (peer.id, transfer.await) });
         }
@@ -86,7 +104,6 @@ mod tests {
     use std::cell::RefCell;
     use std::future::pending;
     use std::sync::Arc;
-    use std::time::Duration;
 
     use futures::future::join_all;
     use tokio::time::{sleep, timeout};

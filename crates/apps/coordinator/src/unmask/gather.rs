@@ -97,8 +97,7 @@ impl SealedSum {
 
     async fn piece(&self, rows: Range<usize>, attempt: usize) -> Vec<u8> {
         let all = BTreeSet::from_iter(self.counted.batches.iter().map(|(id, _)| *id));
-        let own =
-            if prefers_peers(attempt) { BTreeSet::new() } else { &all & &self.node.intake.batches.ids() };
+        let own = if prefers_peers(attempt) { BTreeSet::new() } else { &all & &self.node.intake.store.ids() };
         let (others, own) = tokio::join!(
             self.parts(&all - &own, rows.clone(), attempt),
             self.parts(own.clone(), rows.clone(), attempt)

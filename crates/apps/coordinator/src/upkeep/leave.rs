@@ -18,7 +18,7 @@ use crate::peers::gossip::Gossip;
 /// Below the 30 s that container platforms allow before they kill.
 const TIMEOUT: Duration = Duration::from_secs(25);
 
-/// Sends clients elsewhere, and returns once the others lead and have copied this node's batches. The log then stops.
+/// Sends clients elsewhere, and returns once the others lead and have copied this node's batches and uploads. The log then stops.
 pub async fn gracefully(
     log: &LogView,
     replica: &Replica<Machine>,
@@ -34,7 +34,7 @@ pub async fn gracefully(
         while status.borrow_and_update().in_touch {
             if !hand_over(log, replica, gossip).await {
                 tokio::select! {
-                    () = replication.until_safe_and(|| true) => return,
+                    () = replication.until_safe_and(|| replication.uploads_are_handed_on()) => return,
                     _ = status.changed() => {}
                 }
             }
@@ -43,6 +43,7 @@ pub async fn gracefully(
     if timeout(TIMEOUT, unburden).await.is_err() {
         warn!("the other nodes have not taken everything over in {TIMEOUT:?}; stopping all the same");
     }
+    _ = timeout(log.timing.delayed_answer(), replication.leave_uploads()).await;
     if let Err(error) = replica.shutdown_with_farewell().await {
         info!(
             "no replica has taken this node's farewell ({error}), so after a reboot it must hear more than a majority"

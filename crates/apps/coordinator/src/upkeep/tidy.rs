@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use wardround_ledger::{Cursors, Round};
-use wardround_protocol::Stage;
 use wardround_replica::Replica;
 
 use crate::intake::Intake;
@@ -20,12 +19,8 @@ pub async fn run(log: Arc<LogView>, replica: Replica<Machine>, intake: Arc<Intak
     while cursors.changed().await.is_ok() {
         let now = cursors.borrow_and_update().clone();
         let invited = log.ledger().open_rounds().map(Round::invited).sum();
-        _memory_for_sites = intake.pool.budget().claim_for_sites(invited);
+        _memory_for_sites = intake.staging.rooms.budget.claim_for_sites(invited);
         now.iter().for_each(|(study, cursor)| intake.staging.close_before(study, cursor));
-        if now.open_rounds().all(|(_, stage)| stage > Stage::Upload) {
-            // Unmasking needs several more buffers, which would otherwise come on top of staging's.
-            intake.pool.drain();
-        }
         forget_sums_and_steps(&log, &parts);
         // A whole round may have passed between two looks, so any other round or an end calls for compaction.
         let rounds = |cursors: &Cursors| Vec::from_iter(cursors.open_rounds().map(|(round, _)| round));

@@ -42,7 +42,7 @@ impl Dealt {
         loop {
             for event in node.poll(&poll).await.into_iter().flat_map(|site_events| site_events.events) {
                 if let SiteEvent::Placement(placement) = event {
-                    let format = placement.context.format(zeros(PARAMETERS).layout(), &charter).unwrap();
+                    let format = placement.context.format(zeros(ward.parameters).layout(), &charter).unwrap();
                     return Self { format, placement: Placement::clone(&placement), kit: kit.clone() };
                 }
             }

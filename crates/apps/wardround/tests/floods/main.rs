@@ -6,6 +6,7 @@ mod attacks;
 mod by_hand;
 mod duplicates;
 mod flips;
+mod resuming;
 mod trailers;
 mod ward;
 

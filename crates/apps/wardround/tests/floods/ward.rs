@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::process::Child;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
+use wardround_client::Node;
 use wardround_coordinator::{Config, OnSum};
 use wardround_disk::Disk;
 use wardround_fixtures::{Steady, define, zeros};
@@ -31,6 +32,7 @@ pub const STALL: Duration = Duration::from_secs(600);
 
 pub struct Ward {
     pub alliance: LocalAlliance,
+    pub parameters: usize,
     nodes: Vec<Child>,
     /// The nodes that run in this process instead, and their monitoring ports.
     here: JoinSet<()>,
@@ -41,9 +43,13 @@ pub struct Ward {
 impl Ward {
     /// The study needs every honest site in every round.
     pub async fn open(replicas: usize, parameters: usize, rounds: u64) -> Self {
-        let mut ward = Self::create(replicas);
+        Self::open_with(replicas, parameters, &format!("rounds = {rounds}\nexpected_training_s = 1")).await
+    }
+
+    pub async fn open_with(replicas: usize, parameters: usize, settings: &str) -> Self {
+        let mut ward = Self::create(replicas, parameters);
         ward.nodes = ward.alliance.replicas.iter().map(|replica| replica.spawn().unwrap()).collect();
-        ward.start_study(parameters, &format!("rounds = {rounds}\nexpected_training_s = 1")).await;
+        ward.start_study(settings).await;
         ward
     }
 
@@ -54,7 +60,7 @@ impl Ward {
         settings: &str,
         on_sum: impl Fn(u64) -> Option<OnSum>,
     ) -> Self {
-        let mut ward = Self::create(replicas);
+        let mut ward = Self::create(replicas, parameters);
         for (replica, port) in ward.alliance.replicas.iter().zip(free_ports(replicas).unwrap()) {
             let monitor = SocketAddr::from(([127, 0, 0, 1], port));
             let config = Config {
@@ -72,24 +78,54 @@ impl Ward {
             ward.here.spawn(wardround_coordinator::run(config, std::future::pending()).map(Result::unwrap));
             ward.monitors.push(monitor);
         }
-        ward.start_study(parameters, &format!("rounds = {HERE_ROUNDS}\n{settings}")).await;
+        ward.start_study(&format!("rounds = {HERE_ROUNDS}\n{settings}")).await;
         ward
     }
 
-    fn create(replicas: usize) -> Self {
+    fn create(replicas: usize, parameters: usize) -> Self {
         let (folder, program) = (TempDir::new().unwrap(), Path::new(env!("CARGO_BIN_EXE_wardround")));
         let alliance =
             LocalAlliance::create(folder.path(), program, &Plan::new(replicas, HONEST + HOSTILE)).unwrap();
-        Self { alliance, nodes: Vec::new(), here: JoinSet::new(), monitors: Vec::new(), _folder: folder }
+        Self {
+            alliance,
+            parameters,
+            nodes: Vec::new(),
+            here: JoinSet::new(),
+            monitors: Vec::new(),
+            _folder: folder,
+        }
     }
 
-    async fn start_study(&self, parameters: usize, settings: &str) {
+    async fn start_study(&self, settings: &str) {
         let study = format!(
             "name = 'flood'\nmodel = 'model'\ninvite = {}\nquorum = {HONEST}\n\
              max_abs_update = 1.0\nmax_samples = 20000\n{settings}",
             HONEST + HOSTILE
         );
-        self.alliance.start_study(define(&study, &zeros(parameters), Time::now())).await.unwrap();
+        self.alliance.start_study(define(&study, &zeros(self.parameters), Time::now())).await.unwrap();
+    }
+
+    /// Sends the node this signal, and waits until it has ended.
+    pub async fn stop(&mut self, node: usize, signal: &str) {
+        let process = self.nodes[node].id().unwrap().to_string();
+        assert!(std::process::Command::new("kill").args([signal, &process]).status().unwrap().success());
+        self.nodes[node].wait().await.unwrap();
+    }
+
+    /// Starts the node again, and waits until it is ready.
+    pub async fn restart(&mut self, node: usize) {
+        self.nodes[node] = self.alliance.replicas[node].spawn().unwrap();
+        let node = Node::all(&self.alliance.reader).remove(node);
+        let ready = async {
+            while !node
+                .cluster()
+                .await
+                .is_ok_and(|all| all.nodes.iter().any(|it| it.id == node.id() && it.ready))
+            {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(STALL, ready).await.expect("the node is not ready");
     }
 
     pub fn hostile_sites(&self) -> &[Kit] {

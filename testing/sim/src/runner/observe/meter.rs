@@ -54,7 +54,7 @@ async fn sample_scratch(cluster: Arc<Cluster>, peak: watch::Sender<f64>) {
     }
 }
 
-/// Scratch files have no names, so they are found among the files that the process holds open.
+/// The room that a node needs only during a round. It holds all those files open, and some have no names.
 fn scratch_mb(process: u32) -> f64 {
     use std::os::unix::fs::MetadataExt;
     let open = std::fs::read_dir(format!("/proc/{process}/fd"))
@@ -63,7 +63,9 @@ fn scratch_mb(process: u32) -> f64 {
         .flatten()
         .map(|file| file.path());
     let scratch = open.filter(|file| {
-        file.read_link().is_ok_and(|path| path.parent().is_some_and(|folder| folder.ends_with("scratch")))
+        file.read_link().is_ok_and(|path| {
+            path.parent().is_some_and(|folder| folder.ends_with("scratch") || folder.ends_with("batches"))
+        })
     });
     scratch.filter_map(|file| file.metadata().ok()).map(|file| file.blocks() as f64 * 512.0 / 1e6).sum()
 }

@@ -18,7 +18,7 @@ use wardround_client::Node;
 use wardround_identity::{Caller, Digest, Signed, codec};
 use wardround_ledger::{Outcome, ShareCheck, SharePlace};
 use wardround_net::reqwest::Method;
-use wardround_protocol::{Charter, Deal, RoundId, SiteEvent, SiteMessage, Status, Upload};
+use wardround_protocol::{Charter, Deal, RoundId, SiteEvent, SiteMessage, Status};
 
 use super::SITES;
 use super::rotation::serve_as;
@@ -55,22 +55,17 @@ async fn an_aggregator_cannot_have_honest_holders_convicted_with_a_false_file_of
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_aggregator_cannot_use_up_a_replicas_open_files_with_standby_copies() {
+async fn an_aggregator_cannot_use_up_a_replicas_open_files_with_copies_of_uploads() {
     let thief = Thief::in_first_round(Kind::Aggregator).await;
     let upload = thief.victims_upload().await;
-    let key = thief.cluster.office.kit(VICTIM).key;
     let before = thief.cluster.open_files_of(1);
-    // The site is an accomplice, so it signs as many uploads as the thief likes.
     for serial in 0..300u32 {
-        let Signed { body: Upload { study, site, context, hash, .. }, signature } =
-            key.sign(Upload { hash: Digest::of(&serial.to_le_bytes()), ..upload.clone() });
-        let signature = serde_json::to_value(signature).unwrap();
-        let signature = signature.as_str().unwrap();
-        for site in [site.to_string(), format!("nobody-{serial}")] {
-            let upload = format!("study={study}&round=1&site={site}&context={context}&hash={hash}");
-            let path = format!("standby?{upload}&signature={signature}&len=1&offset=0");
+        let key = Digest::of(&serial.to_le_bytes());
+        let label = format!("study={}&round=1&key={key}&len=1000000&first=0&end=0", upload.study);
+        for batch in [String::new(), format!("&batch={key}")] {
+            let path = format!("copy?{label}&is_for_a_batch=true&maker_nonce=0&serial=0{batch}");
             let answer = thief.stolen.ask(1, Method::PUT, &path, Vec::new()).await;
-            assert!(answer.is_err(), "{site}: {answer:?}");
+            assert!(answer.is_err(), "{answer:?}");
         }
     }
     let after = thief.cluster.open_files_of(1);

@@ -1,0 +1,183 @@
+//! Copies uploads to peers while they arrive, and fetches what a peer has of an upload whose site has come here.
+//!
+//! In a round of few sites, each upload is copied at once to the replicas that will store it, so that its receipt follows
+//! its last byte. In a round of many, peers get only sums. An upload is then copied only if starting over would cost its site
+//! much: when it is slow, or when this node is being stopped.
+//!
+//! Nothing is promised about a copy until it is a batch. The node that takes the rest of an upload checks all of it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tracing::debug;
+use wardround_ledger::NodeId;
+use wardround_protocol::OFFER_HOLD;
+
+use super::slot::Slot;
+use super::{Intake, transfer};
+use crate::copies::next_replicas;
+use crate::lifecycle::Lifecycle;
+use crate::log::LogView;
+use crate::peers::gossip::Gossip;
+use crate::peers::spread::spread_patiently;
+use crate::peers::{CopyLabel, Peer};
+
+/// The most chunks of a slow upload that are copied in one turn.
+const CHUNKS_PER_TURN: usize = 64;
+
+#[derive(Clone)]
+pub struct Copier {
+    log: Arc<LogView>,
+    gossip: Arc<Gossip>,
+    lifecycle: Arc<Lifecycle>,
+    intake: Arc<Intake>,
+    /// Slow uploads take turns on the link to each peer. On a full link their copies then get no more than one upload does.
+    turns: Arc<Mutex<BTreeMap<NodeId, Arc<tokio::sync::Mutex<()>>>>>,
+}
+
+/// Fetches the chunks that a peer has and the slot lacks. It returns false if that is still going on after [`OFFER_HOLD`].
+pub async fn catch_up(intake: &Intake, gossip: &Arc<Gossip>, slot: &Arc<Slot>) -> bool {
+    let fetching = async {
+        let copies = gossip.copies_of(&slot.blob.key).into_iter().rev();
+        for (chunks, source) in copies.filter(|_| !intake.store.is_spoiled(slot.blob.key)) {
+            let mut asked = slot.fetching.clone().lock_owned().await;
+            if chunks <= slot.blob.spool.chunks() || asked.insert(source, chunks) >= Some(chunks) {
+                continue;
+            }
+            let (gossip, slot) = (gossip.clone(), slot.clone());
+            let pull = async move {
+                let (Some(peer), _asked) = (gossip.peers.get(source), asked) else { return };
+                let pulling =
+                    transfer::pull(peer, slot.blob.key, Some(slot.blob.clone()), |_| Ok(slot.blob.clone()));
+                tokio::select! {
+                    pulled = pulling => pulled.map_or_else(|it| debug!("node {source} gave no upload: {it}"), drop),
+                    () = gossip.until(|| !gossip.is_working(source)) => {}
+                    _ = slot.ending() => {}
+                }
+            };
+            _ = tokio::spawn(pull).await;
+        }
+    };
+    timeout(OFFER_HOLD, fetching).await.is_ok()
+}
+
+impl Copier {
+    pub fn new(
+        log: Arc<LogView>,
+        gossip: Arc<Gossip>,
+        lifecycle: Arc<Lifecycle>,
+        intake: Arc<Intake>,
+    ) -> Self {
+        Self { log, gossip, lifecycle, intake, turns: Arc::default() }
+    }
+
+    pub async fn run(self) {
+        let mut tasks = JoinSet::new();
+        loop {
+            tokio::select! {
+                slots = self.intake.staging.newly_opened() => {
+                    slots.into_iter().for_each(|slot| _ = tasks.spawn(self.clone().look_after(slot)));
+                }
+                Some(ended) = tasks.join_next() => assert!(!ended.is_err_and(|it| it.is_panic()), "a copy panicked"),
+            }
+        }
+    }
+
+    async fn look_after(self, slot: Arc<Slot>) {
+        tokio::select! {
+            _ = slot.ending() => {}
+            _ = async { tokio::join!(self.copy(&slot), self.close_once_accepted(&slot)) } => {}
+        }
+    }
+
+    /// Frees the room of an upload whose site has gone on at another node.
+    async fn close_once_accepted(&self, slot: &Arc<Slot>) {
+        let upload = &slot.upload.body;
+        let is_accepted = || {
+            self.log.ledger().open_round(upload.round_id()).is_some_and(|it| it.has_accepted(&upload.site))
+        };
+        while !(slot.has_idled_for(self.log.timing.suspicion()) && is_accepted()) {
+            sleep(self.log.timing.suspicion()).await;
+        }
+        self.intake.staging.close(slot, wardround_ledger::Verdict::Again);
+    }
+
+    async fn copy(&self, slot: &Arc<Slot>) {
+        let is_stored = slot.copied.lock().is_some();
+        while !is_stored
+            && timeout(self.log.timing.suspicion(), self.lifecycle.until_leaving()).await.is_err()
+        {
+            if self.is_slow(slot) {
+                break;
+            }
+        }
+        let copies = self.log.ledger().cluster_config().copies() - 1;
+        let (needed, progress) = (if is_stored { copies } else { 1 }, Mutex::new(BTreeMap::new()));
+        let note = |peer: NodeId, chunks: usize| {
+            let mut progress = progress.lock();
+            progress.insert(peer, slot.blob.spool.chunking().range_of(chunks).start);
+            let mut bytes = Vec::from_iter(progress.values().copied());
+            bytes.sort_unstable();
+            if let Some(copied) = &mut *slot.copied.lock() {
+                *copied = bytes.into_iter().nth_back(needed - 1).unwrap_or(0);
+            }
+        };
+        let follow = async |peer: &Peer| match self
+            .follow(peer, slot, is_stored, |chunks| note(peer.id, chunks))
+            .await
+        {
+            // The peer has other bytes. A site could bring that about again and again, so its upload goes into a sum.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                *slot.copied.lock() = None;
+                Ok(())
+            }
+            other => other.inspect_err(|_| note(peer.id, 0)),
+        };
+        spread_patiently(&self.gossip, &next_replicas(&self.log, &self.gossip), needed, None, follow).await;
+    }
+
+    /// Sends the peer each chunk soon after it has arrived, until the upload is proven. Its batch sees to the rest.
+    async fn follow(
+        &self,
+        peer: &Peer,
+        slot: &Arc<Slot>,
+        is_stored: bool,
+        note: impl Fn(usize),
+    ) -> io::Result<()> {
+        let (blob, label) =
+            (&slot.blob, CopyLabel { is_for_a_batch: is_stored, ..CopyLabel::of(&slot.blob) });
+        blob.until_longer_than(0).await;
+        let mut has = transfer::push(peer, label, blob, 0..0).await?.chunks;
+        loop {
+            note(has);
+            blob.until_longer_than(has).await;
+            if has >= blob.spool.chunks() || slot.proven().is_some() {
+                return Ok(());
+            }
+            if is_stored || self.lifecycle.is_leaving() {
+                has = transfer::push(peer, label, blob, has..blob.spool.chunks().min(has + CHUNKS_PER_TURN))
+                    .await?
+                    .chunks;
+                continue;
+            }
+            let turn = self.turns.lock().entry(peer.id).or_default().clone();
+            let turn = turn.lock().await;
+            let chunks = has..blob.spool.chunks().min(has + CHUNKS_PER_TURN);
+            has = transfer::push(peer, label, blob, chunks).await?.chunks;
+            drop(turn);
+            _ = timeout(self.log.timing.suspicion(), self.lifecycle.until_leaving()).await;
+        }
+    }
+
+    fn is_slow(&self, slot: &Slot) -> bool {
+        let ledger = self.log.ledger();
+        let Some(study) = ledger.studies().get(slot.upload.body.study) else { return false };
+        let time_box = Duration::from_millis(study.settings.expected_training_ms);
+        slot.will_take_longer_than(self.log.timing.slow_upload(time_box))
+    }
+}

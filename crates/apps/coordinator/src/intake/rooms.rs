@@ -1,0 +1,201 @@
+//! Decides where a new upload goes: into memory, onto the disk, or nowhere yet.
+//!
+//! An upload that will be stored as it is goes straight to the disk, and so does one that is too long for memory. Any other
+//! is needed only until it is added to a sum, so writing it would be wasted. Fast ones therefore take turns in the node's
+//! memory [budget](crate::budget). Slow ones would keep it from the others, so they go to the disk too.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tokio::time::timeout;
+use wardround_identity::Signed;
+use wardround_ledger::Verdict;
+use wardround_net::blocking;
+use wardround_protocol::{OFFER_HOLD, Timing, Upload};
+
+use super::is_small;
+use super::slot::{Size, Slot};
+use super::staging::Staging;
+use super::store::{Store, key_of};
+use crate::budget::{Account, Budget, Claim};
+use crate::chunk_transfer::chunking;
+use crate::study_queues::StudyQueues;
+use crate::throttle::Throttle;
+
+/// An upload is held in memory only if this many fit. With fewer, their sums would cost more writes than the uploads.
+const LEAST_UPLOADS_IN_MEMORY: usize = 5;
+/// Full memory that takes in less than this is waiting for its sites' links, not for this node's cores or its own link.
+const BUSY_BYTES_PER_S: u64 = 100 << 20;
+/// About the rate at which a disk takes bytes. Beyond it, more files would not bring the uploads in any sooner.
+const DISK_BYTES_PER_S: u64 = 400 << 20;
+/// A busy node takes no more uploads at once than this. On a full link each further upload slows the others, which makes
+/// their links look slow too, so without a limit the node would go on until its disk was full.
+const MOST_UPLOADS_WHILE_BUSY: usize = 128;
+/// How many uploads one look at the links' speed can send to the disk at first.
+const FIRST_WAVE: usize = 8;
+
+pub struct Rooms {
+    pub budget: Budget,
+    store: Arc<Store>,
+    queues: StudyQueues,
+    /// The bytes that have gone to memory, and to the disk.
+    received: [AtomicU64; 2],
+    /// When the latest uploads were sent to the disk for want of memory.
+    wave: parking_lot::Mutex<Vec<tokio::time::Instant>>,
+    throttle: Arc<Throttle>,
+    timing: Timing,
+}
+
+impl Rooms {
+    pub fn new(budget: Budget, store: Arc<Store>, throttle: Arc<Throttle>, timing: Timing) -> Self {
+        let (queues, received, wave) = Default::default();
+        Self { budget, store, queues, received, wave, throttle, timing }
+    }
+
+    pub fn note_received(&self, slot: &Slot, bytes: usize) {
+        self.received[usize::from(!slot.is_in_memory())].fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// A slot for the upload, unless there is no room within [`OFFER_HOLD`].
+    pub async fn find(
+        &self,
+        staging: &Staging,
+        upload: &Signed<Upload>,
+        size: Size,
+        is_stored: bool,
+    ) -> io::Result<Option<Slot>> {
+        let (study, key) = (upload.body.study, key_of(&upload.body));
+        let is_long =
+            !is_small(size.body) && size.body > self.budget.limit(Account::Uploads) / LEAST_UPLOADS_IN_MEMORY;
+        let belongs_on_disk = is_stored
+            || self.store.loose(key).is_some()
+            || is_long && staging.of_study(study).len() < MOST_UPLOADS_WHILE_BUSY;
+        if belongs_on_disk && let Some(slot) = self.on_disk(staging, upload, size).await? {
+            return Ok(Some(slot));
+        }
+        let accounts = &[Account::Uploads, Account::SmallUploads][..if is_small(size.body) { 2 } else { 1 }];
+        let queue = self.queues.of(study);
+        let mut waiting = pin!(queue.then(self.budget.until_claimed(accounts, size.body)));
+        let before = self.received.each_ref().map(|bytes| bytes.load(Relaxed));
+        const LOOKS: u32 = 4;
+        for _ in 0..LOOKS {
+            if let Ok(memory) = timeout(OFFER_HOLD / LOOKS, &mut waiting).await {
+                let blob = self.store.begin(upload.body.round_id(), key, size.body, true)?;
+                blob.take_over().await?;
+                return Ok(Some(Slot::new(upload.clone(), size, blob, memory)));
+            }
+            self.evict_stalled(staging).await?;
+        }
+        let [to_memory, to_disk] =
+            [0, 1].map(|it| (self.received[it].load(Relaxed) - before[it]) / OFFER_HOLD.as_secs());
+        let slots = staging.of_study(study);
+        // If peers answer late too, it is this node's own link that is slow, and more uploads would only crowd it.
+        let has_use = are_mostly_filling(&slots)
+            && has_use_for_more(to_memory, to_disk, slots.len())
+            && !self.throttle.is_crowded();
+        // Other studies may have all the memory.
+        if (has_use || slots.is_empty())
+            && self.joins_the_wave(slots.iter().filter(|slot| !slot.is_in_memory()).count())
+        {
+            return self.on_disk(staging, upload, size).await;
+        }
+        Ok(None)
+    }
+
+    /// Uploads go to the disk in growing waves. Links can seem slow for a moment because the node is busy, and a whole crowd
+    /// of fast uploads would then be written.
+    fn joins_the_wave(&self, on_disk: usize) -> bool {
+        let mut wave = self.wave.lock();
+        wave.retain(|at| at.elapsed() < OFFER_HOLD);
+        let joins = wave.len() < FIRST_WAVE + 2 * on_disk.saturating_sub(wave.len());
+        wave.extend(joins.then(tokio::time::Instant::now));
+        joins
+    }
+
+    async fn on_disk(
+        &self,
+        staging: &Staging,
+        upload: &Signed<Upload>,
+        size: Size,
+    ) -> io::Result<Option<Slot>> {
+        let Some(memory) = self.chunk_for(staging, size)? else { return Ok(None) };
+        let blob = self.store.begin_if_room(upload.body.round_id(), key_of(&upload.body), size.body).await?;
+        // Another offer may just have begun it in memory.
+        let Some(blob) = blob.filter(|it| !it.spool.is_in_memory() || it.spool.chunking().chunks() == 1)
+        else {
+            return Ok(None);
+        };
+        blob.take_over().await?;
+        Ok(Some(Slot::new(upload.clone(), size, blob, memory)))
+    }
+
+    /// If there is none, the uploads of sites that seem gone give theirs up for the next offers. They keep their files.
+    fn chunk_for(&self, staging: &Staging, size: Size) -> io::Result<Option<Claim>> {
+        let memory = self.budget.try_claim(Account::Chunks, chunking(size.body as u64)?.len_of(0));
+        if memory.is_none() {
+            let is_gone =
+                |slot: &Arc<Slot>| !slot.is_in_memory() && slot.has_idled_for(self.timing.give_up());
+            for slot in staging.all().into_iter().filter(is_gone) {
+                staging.forget(&slot);
+                slot.close(Verdict::Again);
+            }
+        }
+        Ok(memory)
+    }
+
+    async fn evict_stalled(&self, staging: &Staging) -> io::Result<()> {
+        let is_stalled =
+            |slot: &Arc<Slot>| slot.is_in_memory() && slot.has_idled_for(self.timing.suspicion());
+        let Some(slot) = staging.all().into_iter().find(is_stalled) else { return Ok(()) };
+        let Some(chunk) = self.chunk_for(staging, slot.size)? else { return Ok(()) };
+        if self.store.has_room_for(slot.size.body).await? {
+            blocking(move || slot.move_to_disk(chunk)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether one more upload, on the disk, would raise what a node takes in. The rates are in bytes a second.
+fn has_use_for_more(to_memory: u64, to_disk: u64, uploads: usize) -> bool {
+    let is_full = to_memory + to_disk >= BUSY_BYTES_PER_S && uploads >= MOST_UPLOADS_WHILE_BUSY;
+    to_memory < BUSY_BYTES_PER_S && to_disk < DISK_BYTES_PER_S && !is_full
+}
+
+/// Whether most of these uploads are still arriving. If not, their memory is waiting for the verifier, or for a
+/// batch, as during an election, and will be free as soon as anything can count.
+fn are_mostly_filling(slots: &[Arc<Slot>]) -> bool {
+    2 * slots.iter().filter(|slot| slot.is_whole()).count() < slots.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many uploads a node ends up taking at once, if its link and each site's link carry so many MiB a second.
+    fn uploads_at_once(node: f64, site: f64) -> usize {
+        let takes_more = |uploads: &usize| {
+            let each = (site.min(node / *uploads as f64) * f64::from(1 << 20)) as u64;
+            has_use_for_more(8 * each, (*uploads as u64 - 8) * each, *uploads)
+        };
+        (8..1000).take_while(takes_more).count() + 8
+    }
+
+    #[test]
+    fn thin_links_all_get_a_place_but_a_full_link_does_not_send_every_upload_to_disk() {
+        assert_eq!(uploads_at_once(1000.0, 0.05), 1000);
+        assert_eq!(uploads_at_once(330.0, 100.0), 8);
+        assert_eq!(uploads_at_once(330.0, 10.0), MOST_UPLOADS_WHILE_BUSY);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_gets_files_in_growing_waves() {
+        let folder = tempfile::tempdir().unwrap();
+        let rooms = crate::intake::tests::staging(&folder).rooms;
+        let wave = |earlier: usize| (0..100).take_while(|more| rooms.joins_the_wave(earlier + more)).count();
+        assert_eq!(wave(0), FIRST_WAVE);
+        tokio::time::advance(OFFER_HOLD).await;
+        assert_eq!(wave(FIRST_WAVE), 3 * FIRST_WAVE);
+    }
+}

@@ -1,0 +1,238 @@
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+use wardround_fixtures::{define, zeros};
+use wardround_identity::{Signed, SigningKey, Time, codec};
+use wardround_protocol::{RoundId, Upload, UploadProof};
+
+use super::blob::Blob;
+use super::slot::{Proven, Size, Slot};
+use super::store::key_of;
+use super::*;
+use crate::budget::Account;
+use crate::chunk_transfer::Reader;
+use crate::pieces::place_of;
+
+const CHUNK: usize = 256 << 10;
+
+fn round() -> RoundId {
+    RoundId { study: Digest::default(), number: 1 }
+}
+
+fn store(folder: &TempDir) -> Arc<Store> {
+    Store::open(Disk::open(folder.path()).unwrap(), Checks::default()).unwrap().into()
+}
+
+pub fn staging(folder: &TempDir) -> Staging {
+    let (store, timing) = (store(folder), Timing::default());
+    Staging::new(Rooms::new(Budget::default(), store.clone(), Throttle::new(timing).into(), timing), store)
+}
+
+fn noise(len: usize, seed: u8) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+fn upload(site: u8, words: &[u8]) -> Signed<Upload> {
+    let (id, site) = (Digest::default(), format!("site-{site}").parse().unwrap());
+    SigningKey::generate().sign(Upload { study: id, round: 1, site, context: id, hash: Digest::of(words) })
+}
+
+async fn open(staging: &Staging, site: u8, len: usize, is_stored: bool) -> Option<Arc<Slot>> {
+    staging.open(&upload(site, &[]), Size { words: len, body: len }, is_stored).await.unwrap()
+}
+
+async fn filled(store: &Store, key: Digest, bytes: &[u8]) -> Arc<Blob> {
+    let blob = store.begin(round(), key, bytes.len(), false).unwrap();
+    for (number, chunk) in bytes.chunks(CHUNK).enumerate() {
+        blob.append(number, blob.spool.hashed(number, chunk.to_vec().into()).unwrap()).await.unwrap();
+    }
+    blob
+}
+
+fn spoil(folder: &TempDir, blob: &Blob, offset: usize) {
+    let file = std::fs::File::options().write(true).open(folder.path().join(&blob.file.name)).unwrap();
+    file.write_all_at(b"rot", offset as u64).unwrap();
+}
+
+/// Its rows have unequal widths, and fill several windows.
+fn format() -> Arc<UploadFormat> {
+    let study = "name = 'a'\nmodel = 'model'\nrounds = 1\ninvite = 6\nquorum = 4\nexpected_training_s = 1\n\
+                 max_abs_update = 4.0\nmax_samples = 10";
+    let model = zeros(3_500_001);
+    define(study, &model, Time(0)).charter.first_format(model.layout(), 6).unwrap().into()
+}
+
+/// Random words, and then commitments that are all the site's number.
+fn body_of(format: &UploadFormat, site: u8) -> Vec<u8> {
+    let mut body = noise(format.word_bytes() as usize, site);
+    body.resize(format.body_bytes(1) as usize, site);
+    body
+}
+
+/// Every other site's is on the disk.
+async fn proven(staging: &Staging, format: &UploadFormat, site: u8) -> Proven {
+    let body = body_of(format, site);
+    let size = Size { words: format.word_bytes() as usize, body: body.len() };
+    let slot = staging.open(&upload(site, &body[..size.words]), size, site % 2 == 1).await.unwrap().unwrap();
+    let (turn, _) = slot.resume();
+    for piece in body.chunks(100_003) {
+        slot.append(turn, piece).await.unwrap();
+    }
+    slot.complete(turn).unwrap();
+    assert_eq!(slot.blob.spool.hash_of_start(size.words as u64).unwrap(), slot.upload.body.hash);
+    assert_eq!(slot.is_in_memory(), site.is_multiple_of(2));
+    assert!(slot.take_unverified() && !slot.take_unverified() && slot.proven().is_none());
+    // Only the log's encoding gives this type without a proof.
+    let trailer: Signed<UploadProof> = wardround_samples::Maker::default().make();
+    slot.note_proven(codec::decode(&codec::encode(&(&slot.upload, trailer))).unwrap());
+    slot.proven().unwrap()
+}
+
+#[tokio::test]
+async fn a_sum_has_its_parent_and_uploads_from_memory_and_disk_and_their_commitments_in_order() {
+    let ([folder, other], format) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), format());
+    let (staging, store, adder) = (staging(&folder), store(&other), Adder::new(SumTap::default()));
+    let mut parent = None;
+    for sites in [0..1, 1..4] {
+        let uploads: Vec<_> =
+            stream::iter(sites.clone()).then(|site| proven(&staging, &format, site)).collect().await;
+        let len = commitments_of(&format, 0..sites.end.into()).end;
+        let sum = store.begin(round(), Digest::of(&[sites.end]), len, false).unwrap();
+        assert!(adder.make_sum(&format, parent, &uploads, sum.clone()).await.is_ok() && sum.spool.is_whole());
+        parent = Some((sum, sites.end.into()));
+    }
+    let (sum, _) = parent.unwrap();
+    let (sum, bodies) = (sum.read(0..sum.len()).unwrap(), [0, 1, 2, 3].map(|site| body_of(&format, site)));
+    for row in format.rows() {
+        let words = |bytes: &[u8]| format.words(row, &bytes[place_of(&format, 0, row..row + 1)]).to_signed();
+        let (all, spare) = (bodies.each_ref().map(|body| words(body)), 64 - format.row(row).width.bits());
+        let total =
+            |index: usize| all.iter().map(|it| it[index]).fold(0, i64::wrapping_add) << spare >> spare;
+        assert!(words(&sum).into_iter().eq((0..all[0].len()).map(total)), "row {row}");
+    }
+    let commitments = (0..4).flat_map(|site| vec![site; format.commitment_bytes() as usize]);
+    assert!(sum[commitments_of(&format, 0..4)].iter().copied().eq(commitments));
+}
+
+#[tokio::test]
+async fn a_batch_that_was_damaged_on_disk_is_not_kept() {
+    let (folder, [sound, damaged]) = (tempfile::tempdir().unwrap(), [b"a", b"b"].map(|id| Digest::of(id)));
+    let before = store(&folder);
+    for id in [sound, damaged] {
+        before.keep(id, filled(&before, id, &[7; 40]).await, None).await.unwrap();
+    }
+    spoil(&folder, &before.batch(&damaged).unwrap(), 0);
+    drop(before);
+    let after = store(&folder);
+    after.check_inherited().await;
+    assert_eq!(after.ids(), [sound].into());
+}
+
+#[tokio::test]
+async fn after_a_restart_an_upload_goes_on_from_its_last_good_chunk() {
+    let (folder, body) = (tempfile::tempdir().unwrap(), noise(6 * CHUNK + 9, 1));
+    {
+        let slot = open(&staging(&folder), 0, body.len(), true).await.unwrap();
+        slot.append(slot.resume().0, &body[..4 * CHUNK + 100]).await.unwrap();
+        assert_eq!(slot.resume().1, 4 * CHUNK + 100);
+        spoil(&folder, &slot.blob, 3 * CHUNK + 5);
+    }
+    let slot = open(&staging(&folder), 0, body.len(), false).await.unwrap();
+    let (turn, received) = slot.resume();
+    assert_eq!(received, 3 * CHUNK);
+    slot.append(turn, &body[received..]).await.unwrap();
+    assert!(slot.blob.read(0..body.len()).unwrap() == body);
+    for len in [0, 1, CHUNK, CHUNK + 1, 4 * CHUNK, body.len()] {
+        assert_eq!(slot.blob.spool.hash_of_start(len as u64).unwrap(), Digest::of(&body[..len]), "{len}");
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_is_longer_than_memory_takes_that_of_one_chunk() {
+    let folder = tempfile::tempdir().unwrap();
+    let staging = staging(&folder);
+    let budget = &staging.rooms.budget;
+    let slot = open(&staging, 0, budget.limit(Account::Uploads) + 1, false).await.unwrap();
+    slot.append(slot.resume().0, &noise(3 * CHUNK, 0)).await.unwrap();
+    assert!(!slot.blob.spool.is_in_memory() && slot.blob.filled() == 3 * CHUNK);
+    assert!(budget.try_claim(Account::Uploads, budget.limit(Account::Uploads)).is_some());
+    assert!(budget.try_claim(Account::Chunks, budget.limit(Account::Chunks) - CHUNK).is_some());
+}
+
+#[tokio::test]
+async fn uploads_are_never_promised_more_than_the_disk_has_and_one_that_is_dropped_makes_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let (len, store) = (Disk::look_at(folder.path()).free_bytes().unwrap() as usize / 20, store(&folder));
+    let begin = async |site| store.begin_if_room(round(), Digest::of(&[site]), len).await.unwrap();
+    let blobs: Vec<_> = stream::iter(0..40).filter_map(begin).collect().await;
+    assert!((1..20).contains(&blobs.len()), "{}", blobs.len());
+    blobs.iter().for_each(|blob| store.discard(blob));
+    assert!(begin(99).await.is_some());
+}
+
+#[tokio::test]
+async fn a_site_has_one_copy_however_many_uploads_it_signs_and_a_batch_outlasts_that() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, id) = (store(&folder), Digest::of(b"batch"));
+    for seed in 0..5 {
+        let bytes = noise(CHUNK + 1, seed);
+        let blob = filled(&store, key_of(&upload(0, &bytes).body), &bytes).await;
+        if seed == 0 {
+            store.keep(id, blob, None).await.unwrap();
+        }
+    }
+    let disk = Disk::look_at(folder.path());
+    let erased = async {
+        // The batch has two files.
+        while disk.list().unwrap().len() != 3 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        () = store.erase() => unreachable!(),
+        erased = tokio::time::timeout(Duration::from_secs(60), erased) => erased.unwrap(),
+    }
+    assert!(store.batch(&id).unwrap().read(0..CHUNK + 1).unwrap() == noise(CHUNK + 1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trickle_of_bytes_and_offers_counts_as_idle() {
+    let (folder, span) = (tempfile::tempdir().unwrap(), Duration::from_millis(100));
+    let slot = open(&staging(&folder), 0, 400, false).await.unwrap();
+    tokio::time::advance(2 * span).await;
+    slot.append(slot.resume().0, &[0]).await.unwrap();
+    assert!(slot.is_in_memory() && slot.has_idled_for(span));
+}
+
+#[tokio::test]
+async fn no_change_to_a_transfer_gets_a_wrong_chunk_taken_and_the_next_goes_on_from_there() {
+    let (folder, bytes, rng) =
+        (tempfile::tempdir().unwrap(), noise(2 * CHUNK + 9, 0), &mut StdRng::seed_from_u64(1));
+    let store = store(&folder);
+    let source = filled(&store, Digest::default(), &bytes).await;
+    let sent = async |first| {
+        transfer::answer(&source, first).skip(1).try_collect::<Vec<_>>().await.unwrap().concat()
+    };
+    let reader = |bytes: Vec<u8>| Reader::new(stream::iter([Ok(bytes.into())]).boxed());
+    let sound = sent(0).await;
+    for at in (0..40).chain(CHUNK + 20..CHUNK + 70).chain(sound.len() - 50..sound.len()) {
+        let mut changed = sound.clone();
+        match rng.random_range(0..3) {
+            0 => changed.truncate(at),
+            _ => changed[at] ^= 1 << rng.random_range(0..8),
+        }
+        let copy = store.begin(round(), Digest::of(&at.to_le_bytes()), bytes.len(), true).unwrap();
+        _ = transfer::receive(&copy, 0, &mut reader(changed)).await;
+        let first = copy.spool.chunks();
+        assert_eq!(first, at / (CHUNK + 32), "byte {at}");
+        transfer::receive(&copy, first, &mut reader(sent(first).await)).await.unwrap();
+        assert!(copy.read(0..bytes.len()).unwrap() == bytes);
+        store.discard(&copy);
+    }
+}

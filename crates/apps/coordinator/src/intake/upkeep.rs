@@ -1,0 +1,59 @@
+//! Erases what no round needs any more, and tells the log which batches are on this node's disk.
+//!
+//! Some batches may have been copied or lost since they were accepted. So once the round is closed, each node says which it
+//! has now. The log seals the round when all are on enough disks.
+
+use std::sync::Arc;
+
+use tokio::time::sleep;
+use wardround_identity::Digest;
+use wardround_ledger::Command;
+
+use super::store::Store;
+use crate::log::{Log, LogView};
+use crate::signals::StudySignals;
+
+pub async fn run(log: Arc<Log>, store: Arc<Store>) {
+    let tell = log.signals().for_each_study(|signals| tell_the_log(signals, log.clone(), store.clone()));
+    tokio::join!(store.erase(), store.check_inherited(), sweep_loose(&log, &store), tell);
+}
+
+/// The batches of a closed round that this node has, and that the log does not know to be on this node's disk.
+pub fn unstored(log: &LogView, study: Digest, store: &Store) -> Vec<Digest> {
+    let ledger = log.ledger();
+    let Some(round) = ledger.round_of(study).filter(|round| round.is_closed()) else { return Vec::new() };
+    let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.boot_id));
+    untold.map(|(id, _)| *id).filter(|id| store.batch(id).is_some()).collect()
+}
+
+async fn sweep_loose(log: &LogView, store: &Store) {
+    let mut cursors = log.cursors();
+    loop {
+        store.until_any_is_loose().await;
+        tokio::select! {
+            () = sleep(log.timing.suspicion()) => {}
+            Ok(()) = cursors.changed() => {}
+        }
+        store.sweep_loose(&log.ledger());
+    }
+}
+
+async fn tell_the_log(signals: Arc<StudySignals>, log: Arc<Log>, store: Arc<Store>) {
+    let (study, mut keeping, mut held) = (signals.study, signals.keeping(), store.changes());
+    let is_checked =
+        |id: &Digest| store.batch(id).is_some_and(|it| !it.spool.is_inherited() && it.spool.is_whole());
+    let untold = || Vec::from_iter(unstored(&log, study, &store).into_iter().filter(is_checked));
+    loop {
+        let batches = untold();
+        if !batches.is_empty() {
+            // If this does not reach the log, the batches are still untold at the next look.
+            _ = log.propose(Command::Stored { study, storing_node: log.boot_id, batches }).await;
+        }
+        let must_retry = !untold().is_empty();
+        tokio::select! {
+            _ = keeping.changed() => {}
+            _ = held.changed() => {}
+            () = sleep(log.timing.retry_pause()), if must_retry => {}
+        }
+    }
+}
