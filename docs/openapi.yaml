@@ -755,6 +755,7 @@ components:
         hash: {$ref: "#/components/schemas/Hash"}
         bytes: {$ref: "#/components/schemas/Count"}
         archived: {type: boolean}
+        deleted: {type: boolean}
         spoiled_since:
           description: Set if the version has an update for which an earlier release convicted its sender. It is the earliest version on its way that has one.
           oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
@@ -805,6 +806,14 @@ components:
                 needed: {$ref: "#/components/schemas/Count"}
                 sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
                 max_wait_s: {$ref: "#/components/schemas/Count"}
+            - {type: "null"}
+        room_wait:
+          description: Set if the study stands still because these replicas have less free space than a round needs.
+          oneOf:
+            - type: object
+              properties:
+                needed_bytes: {$ref: "#/components/schemas/Count"}
+                nodes: {type: array, items: {$ref: "#/components/schemas/Count"}}
             - {type: "null"}
         cap_wait:
           description: Set if the online sites' weights call for a lower cap, which the study may not take. Only operators and auditors are told the sites and the needed cap.

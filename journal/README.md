@@ -75,6 +75,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Two numbers that looked alike](index-types.md)
 - [One store of chunks](chunk-store.md)
 - [Uploads and batches as chunks](streamed-uploads.md)
+- [Full disks, and deleting versions](full-disks.md)
 - [A returning replica votes before it has copied what it missed](returning-replica.md)
 - [A replica with a thin link steps aside](thin-link.md)
 

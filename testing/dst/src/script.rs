@@ -85,6 +85,12 @@ pub enum Script {
     ReturningReplica,
     /// A replica returns on an old copy of its disk. It crashes when it has the log, but not yet the models.
     RestartInARefill,
+    /// Something else fills every disk. The study must pause, old versions are deleted, and then there is room again.
+    FullDisks,
+    /// The leader's disk has no room for a model while three versions are saved.
+    OneFullDisk,
+    /// The seed's own plan and storm, under a rule that keeps only the last two versions.
+    FewVersionsKept,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -154,6 +160,14 @@ impl Script {
             // It waits for a round whose last batch is a follower's.
             Self::CutOffLastBatch => Plan { nodes: 3, quorum: 4, versions: 8, ..plan },
             Self::ReturningReplica | Self::RestartInARefill => Plan { nodes: 3, versions: 8, ..plan },
+            Self::FullDisks | Self::OneFullDisk => Plan { nodes: 3, versions: 10, ..plan },
+            Self::FewVersionsKept => Plan {
+                script: Some(self),
+                frozen_values: 2_000,
+                noise: None,
+                versions: 6,
+                ..Plan::draw(seed)
+            },
             Self::UncallableLeader => Plan { nodes: 3 + 2 * (plan.seed % 2), ..plan },
             Self::ForgedShares => Plan { lie: Some(Lie::ForgedShares), ..plan },
             Self::FalseProof => Plan { lie: Some(Lie::FalseProof), ..plan },
@@ -190,6 +204,9 @@ impl Env {
             Some(Script::SilentPowerLoss) => self.lose_power_silently(aftermath),
             Some(Script::ReturningReplica) => self.lose_the_leader_after_a_return(aftermath),
             Some(Script::RestartInARefill) => self.restart_in_a_refill(aftermath),
+            Some(Script::FullDisks) => self.fill_every_disk(aftermath),
+            Some(Script::OneFullDisk) => self.fill_the_leaders_disk(aftermath),
+            Some(Script::FewVersionsKept) => self.keep_few_versions(aftermath),
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::UncallableLeader) => self.cut_calls_around_the_leader(),
             Some(Script::LonelyFollower) => self.cut_calls_around_a_follower(),

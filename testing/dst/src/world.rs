@@ -190,6 +190,9 @@ impl Env {
     /// Copies each newly saved file for the checkers, before a fault can take it.
     fn keep_saved_files(&mut self) {
         let saved = self.log.ledger.studies().iter().flat_map(|study| study.files());
+        if self.log.study().is_some_and(|study| study.is_deleted(0)) {
+            self.coverage.reach("model: deleted");
+        }
         for hash in saved {
             if !self.history.files.contains_key(&hash)
                 && let Some(bytes) = self.nodes.values().find_map(|node| node.disk.durable_model(&hash))

@@ -197,6 +197,8 @@ fn documents() -> Samples {
         TargetReached { version },
         StudyFinished { version },
         Archived { from, before, location, by },
+        DeletionAllowed { rule, by },
+        Deleted { from, before },
         KeptOnNodes { version, by };
         except Event::Alliance(_)
     );
@@ -257,6 +259,7 @@ fn documents() -> Samples {
     signed::<Restoration>(&mut samples);
     signed::<RetryWaiver>(&mut samples);
     signed::<CapPermit>(&mut samples);
+    signed::<wardround_protocol::Retention>(&mut samples);
     signed::<Rotation>(&mut samples);
     signed::<Upload>(&mut samples);
     signed::<UploadProof>(&mut samples);

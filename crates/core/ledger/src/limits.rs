@@ -85,6 +85,7 @@ fn check_operation(operation: &Operation) -> Result<(), String> {
                 "the url of node {id} has over {MAX_URL_BYTES} bytes or a control character; give https://HOST:PORT"
             ))
         }
+        Operation::Steer { act: Steering::Retain(rule), .. } => rule.body.check(),
         Operation::Steer { act: Steering::Amend(settings), .. } => {
             settings.check_ranges().map_err(|error| error.to_string())
         }

@@ -45,6 +45,21 @@ pub enum Rejection {
     )]
     ForeignCapPermit,
     #[error(
+        "this alliance's root did not sign that for this study; make it with `wardround study sign-keep` or `sign-delete`"
+    )]
+    ForeignRetention,
+    #[error("the study already has a rule that the root signed later; have this one signed again")]
+    OlderRetention,
+    #[error(
+        "nothing was deleted, because the study has not finished with version {0}; once it has finished, have the deletion \
+         signed for its last version"
+    )]
+    NotFinishedAt(u64),
+    #[error(
+        "version {0} was deleted, as the alliance's root allowed; `wardround model list` shows the versions that are kept"
+    )]
+    Deleted(u64),
+    #[error(
         "the restore was not signed for version {newest}, which is the newest; pause the study, and have it signed again"
     )]
     Overtaken { newest: u64 },

@@ -46,7 +46,7 @@ impl Studies {
     /// The studies whose models are in demand: those that are unfinished, and the one that was started last.
     pub fn in_use(&self) -> impl Iterator<Item = &Study> {
         let last = self.all.last().map(|study| study.digest);
-        self.iter().filter(move |study| !study.finished || Some(study.digest) == last)
+        self.iter().filter(move |study| !study.finished || (Some(study.digest) == last && !study.is_erased()))
     }
 
     /// The hashes of all the files that the replicas must keep.

@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Membership, Name, Signature, Time};
 use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
-use crate::{Aborts, CapWait, Coverage, EncodingStatus, RetryWait, SiteWait, Spoiled, Stage, Standing};
+use crate::{Aborts, CapWait, Coverage, EncodingStatus, RetryWait, RoomWait, SiteWait, Spoiled, Stage, Standing};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +55,8 @@ pub struct Status {
     pub cap_wait: Option<CapWait>,
     /// Set if the round under way cannot go on, or the next cannot start, until offline sites return.
     pub site_wait: Option<SiteWait>,
+    /// Set if the study stands still because the replicas' disks are nearly full.
+    pub room_wait: Option<RoomWait>,
     /// Set if the newest version has an update for which its sender was convicted.
     pub spoiled: Option<Spoiled>,
     /// The version whose figures met the study's target. The study pauses there.
@@ -124,6 +126,9 @@ pub struct ListedVersion {
     pub bytes: u64,
     /// Whether the nodes fetch it from the archive when it is asked for.
     pub archived: bool,
+    /// Whether its model was deleted, as the root allowed.
+    #[serde(default)]
+    pub deleted: bool,
     /// Set if it has an update for which its sender was convicted: the earliest version on its way that has one.
     pub spoiled_since: Option<u64>,
 }

@@ -43,6 +43,11 @@ impl File {
         self.perform("resize", 0, || self.file.set_len(len))
     }
 
+    /// Grows the file to this length, and on Linux takes the disk space for it at once.
+    pub fn allocate(&self, len: u64) -> io::Result<()> {
+        self.perform("grow", 0, || self.file.allocate(len))
+    }
+
     /// Makes the bytes and the length durable, but not the name: see [`crate::Disk::sync_dir`].
     pub fn sync(&self) -> io::Result<()> {
         self.perform("sync", self.unsynced_bytes.swap(0, Ordering::Relaxed), || self.file.sync())

@@ -111,6 +111,11 @@ impl OpenFile for LocalFile {
         self.device.set_len(&self.file, len)
     }
 
+    #[cfg(target_os = "linux")]
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, len)?)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.device.sync(&self.file)
     }

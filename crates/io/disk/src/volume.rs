@@ -26,5 +26,8 @@ pub trait OpenFile: Debug + Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;
     fn set_len(&self, len: u64) -> io::Result<()>;
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        self.set_len(len)
+    }
     fn sync(&self) -> io::Result<()>;
 }

@@ -3,6 +3,7 @@
 mod absence;
 mod ambush;
 mod flips;
+mod full_disks;
 mod node_changes;
 mod old_clusters;
 mod partitions;
@@ -78,6 +79,7 @@ pub struct Aftermath {
     revoked: BTreeSet<usize>,
     has_fallen_sick: bool,
     absence: Option<absence::Absence>,
+    filling: Option<full_disks::Filling>,
     /// The node that an amnesia has cut off, and when the second half of that fault is due.
     laggard: Option<(NodeId, Ms)>,
     /// The round that was aborted so that its retry could be spoiled, and the site to lose then.

@@ -26,6 +26,8 @@ struct Contents {
     /// How many more changes succeed, if the disk is about to fail.
     changes_left: Option<u64>,
     has_failed: bool,
+    /// How long its files may be in all, if that is limited.
+    capacity: Option<u64>,
 }
 
 /// Something that the kernel caches: as programs see it, and as it would be after a power cut.
@@ -84,6 +86,12 @@ impl MemoryDisk {
     /// Lets this many more changes succeed, and fails all after them. With `None`, it takes that back.
     pub fn fail_after(&self, changes: Option<u64>) {
         self.0.lock().changes_left = changes;
+    }
+
+    /// Has something else take all but this many bytes. With `None`, the disk is roomy again.
+    pub fn leave_free(&self, bytes: Option<u64>) {
+        let mut contents = self.0.lock();
+        contents.capacity = bytes.map(|bytes| contents.used_bytes() + bytes);
     }
 
     pub fn has_failed(&self) -> bool {
@@ -229,7 +237,7 @@ impl Volume for MemoryDisk {
     }
 
     fn free_bytes(&self, _: &Path) -> io::Result<u64> {
-        Ok(FREE_BYTES)
+        Ok(self.0.lock().free_bytes())
     }
 }
 
@@ -244,7 +252,7 @@ impl OpenFile for MemoryFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        to_change(&self.disk)?.files[self.index].current.write(offset, bytes);
+        self.to_grow(offset + bytes.len() as u64)?.files[self.index].current.write(offset, bytes);
         Ok(())
     }
 
@@ -253,7 +261,7 @@ impl OpenFile for MemoryFile {
     }
 
     fn set_len(&self, len: u64) -> io::Result<()> {
-        to_change(&self.disk)?.files[self.index].current.set_len(len);
+        self.to_grow(len)?.files[self.index].current.set_len(len);
         Ok(())
     }
 
@@ -261,6 +269,25 @@ impl OpenFile for MemoryFile {
         let file = &mut to_change(&self.disk)?.files[self.index];
         file.durable = file.current.clone();
         Ok(())
+    }
+}
+
+impl Contents {
+    fn used_bytes(&self) -> u64 {
+        self.names.current.values().map(|&index| self.files[index].current.len).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity.map_or(FREE_BYTES, |capacity| capacity.saturating_sub(self.used_bytes()))
+    }
+}
+
+impl MemoryFile {
+    /// Like [`to_change`], unless the disk is too full for the file to have this length.
+    fn to_grow(&self, len: u64) -> io::Result<MutexGuard<'_, Contents>> {
+        let contents = to_change(&self.disk)?;
+        let growth = len.saturating_sub(contents.files[self.index].current.len);
+        if growth > contents.free_bytes() { Err(ErrorKind::StorageFull.into()) } else { Ok(contents) }
     }
 }
 

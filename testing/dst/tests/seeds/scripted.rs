@@ -209,6 +209,25 @@ fn a_replica_on_an_old_disk_gets_no_vote_by_restarting_before_it_has_its_models(
     assert_finishes_by(Script::RestartInARefill, "nodes: no vote after a restart in a refill");
 }
 
+#[test]
+fn a_study_pauses_on_full_disks_where_versions_can_still_be_deleted_and_then_goes_on() {
+    assert_finishes_by(Script::FullDisks, "disks: all full, and a version was deleted");
+}
+
+#[test]
+fn one_full_disk_of_three_does_not_stop_the_study() {
+    assert_finishes_by(Script::OneFullDisk, "disks: versions saved beside a full one");
+}
+
+#[test]
+fn kept_versions_that_share_chunks_with_deleted_ones_outlast_random_storms() {
+    let summary = Runner { script: Some(Script::FewVersionsKept), ..runner(None) }.sweep(0..20, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    for path in ["model: deleted", "model: shares its chunks"] {
+        assert!(summary.coverage.seeds_reaching(path) >= 15, "{path}:\n{summary}");
+    }
+}
+
 #[track_caller]
 fn assert_is_offered_but_not_sent_again(script: Script) {
     let seeds = 6 * SEEDS;

@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use wardround_identity::{Digest, Name, Role};
-use wardround_ledger::{Round, Study};
+use wardround_ledger::{Rejection, Round, Study};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
     Absence, AbsenceCause, Health, ListedVersion, ModelQuery, Progress, Refusal, SiteStatus, Standing,
@@ -39,6 +39,9 @@ pub async fn model(
     }
     let saved = find(&call, Some(version)).await?;
     let (study, saved) = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
+    if call.log.ledger().studies().get(study).is_some_and(|study| study.is_deleted(version)) {
+        return Err(Failure::Rejected(Rejection::Deleted(version).to_string()));
+    }
     call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
     call.confirm_standing().await?;
     if compact {
@@ -113,6 +116,7 @@ pub async fn versions(call: Call) -> Reply<Json<Vec<ListedVersion>>> {
         hash,
         bytes,
         archived: study.is_in_archive(number),
+        deleted: study.is_deleted(number),
         spoiled_since: study.spoiled_since(number),
     };
     Ok(Json(study.versions.iter().map(list).collect()))

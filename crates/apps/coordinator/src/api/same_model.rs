@@ -60,12 +60,14 @@ fn hash_with_values(file: &mut ModelFile, values: &mut ModelFile) -> Result<Opti
     Ok(file.header()?.hash_with_values_of(file, &values.header()?, values)?.map(Digest::from))
 }
 
-/// Each study that must have other models, with the hash of its newest version, which is never archived.
+/// Each study that must have other models, with the hash of its newest version, which is never archived. If that was deleted,
+/// only the sites can still compare values, and the ledger compares hashes.
 fn others(call: &Call, charter: &Charter) -> Vec<(Name, Digest)> {
     let ledger = call.log.ledger();
     ledger
         .studies()
         .kept_apart_from(charter)
+        .filter(|study| !study.is_erased())
         .map(|study| (study.name().clone(), study.newest().hash))
         .collect()
 }

@@ -77,8 +77,12 @@ impl Files {
     }
 
     pub(super) async fn put(&self, arrival: &Arc<Arrival>, chunk: usize, bytes: Bytes) -> io::Result<()> {
-        let arrival = arrival.clone();
-        self.change(move |_| arrival.put(chunk, &bytes)).await
+        let (files, arrival) = (self.clone(), arrival.clone());
+        self.change(move |_| {
+            files.check_room()?;
+            arrival.put(chunk, &bytes)
+        })
+        .await
     }
 
     /// Makes the file durable, once no chunk is missing.

@@ -51,6 +51,8 @@ const PARALLEL_RESTORES: usize = 4;
 const MOST_OPEN: usize = 16;
 /// What a new study's first model must leave free, unless it is shorter itself.
 const SPARE_BYTES: u64 = 64 << 20;
+/// No chunk is written to a disk with less than this free, so that the log can go on.
+const LEAST_FREE_BYTES: u64 = 32 << 20;
 
 /// Gives the length and the bytes of the file with this hash, if it is an archived version.
 pub type FromArchive = Box<dyn Fn(Digest) -> BoxFuture<'static, Option<(u64, Pieces)>> + Send + Sync>;
@@ -162,6 +164,16 @@ impl Files {
             .is_none_or(|free| free.saturating_sub(len) >= len.min(SPARE_BYTES))
     }
 
+    /// Fails if the disk is too full for another chunk. It blocks.
+    fn check_room(&self) -> io::Result<()> {
+        match self.0.disk.free_bytes() {
+            Ok(..LEAST_FREE_BYTES) => {
+                Err(io::Error::new(io::ErrorKind::StorageFull, "its disk is nearly full"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Resolves when a write fails. A node that cannot keep models must not go on voting.
     pub async fn failed(&self) -> String {
         let mut failure = self.0.failure.subscribe();
@@ -230,7 +242,7 @@ impl Files {
         self.0.changes.send_replace(());
     }
 
-    /// Does work that writes to the store. If the disk fails it, the node stops.
+    /// Does work that writes to the store. If the disk fails it, the node stops, unless the disk is only full.
     async fn change<T: Send + 'static>(
         &self,
         work: impl FnOnce(&ChunkStore) -> Result<T, Error> + Send + 'static,
@@ -238,7 +250,7 @@ impl Files {
         let files = self.clone();
         blocking(move || {
             work(&files.0.store).map_err(|error| {
-                if matches!(error, Error::Disk(_)) {
+                if matches!(&error, Error::Disk(error) if error.kind() != io::ErrorKind::StorageFull) {
                     files.0.failure.send_replace(Some(error.to_string()));
                 }
                 error.into()

@@ -86,8 +86,13 @@ impl NewFile {
 
     /// Chunks may come in any order, and several at once.
     pub async fn put(&self, chunk: usize, bytes: Bytes) -> io::Result<()> {
-        let draft = self.draft();
-        self.files.change(move |_| draft.put(chunk, &bytes)).await
+        let (files, draft) = (self.files.clone(), self.draft());
+        self.files
+            .change(move |_| {
+                files.check_room()?;
+                draft.put(chunk, &bytes)
+            })
+            .await
     }
 
     pub(super) fn missing(&self) -> ChunkSet {

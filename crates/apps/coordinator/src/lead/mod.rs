@@ -28,6 +28,7 @@ use crate::presence::Presence;
 use crate::shares::Shares;
 use crate::signals::StudySignals;
 use crate::upkeep::reconfiguration::Reconfiguration;
+use crate::upkeep::space::Gauge;
 
 /// Shorter rests between the scheduler's looks are put off, since one could delay each step of a small round.
 const SHORTEST_REST: Duration = Duration::from_millis(20);
@@ -39,6 +40,7 @@ pub struct Leader {
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
     pub watch: Watch,
+    pub space: Arc<Gauge>,
     pub batches: Arc<Store>,
     pub shares: Arc<Shares>,
     pub finisher: Arc<Finisher>,
@@ -142,6 +144,9 @@ impl Leader {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
         let study = ledger.studies().get(study).expect("no study is ever removed");
+        if study.round().is_none() && self.space.wait(&ledger, study).is_some() {
+            return Next::LookIn(self.log.timing.report_interval());
+        }
         let time_box = Duration::from_millis(study.settings.expected_training_ms);
         let time_to_move = self.log.timing.online_after_its_node(time_box, study.settings.quorum);
         let lost_with_a_node = self.log.timing.lost_with_its_node(time_box, study.settings.quorum);

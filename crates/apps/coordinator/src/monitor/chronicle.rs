@@ -124,6 +124,8 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         | Event::Excused { .. }
         | Event::InquestClosed { .. }
         | Event::Archived { .. }
+        | Event::DeletionAllowed { .. }
+        | Event::Deleted { .. }
         | Event::KeptOnNodes { .. }
         | Event::Alliance(_) => {}
     }

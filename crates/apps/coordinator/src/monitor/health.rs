@@ -99,6 +99,7 @@ impl Monitor {
             cap_wait: study
                 .and_then(|study| study.cap_wait(ledger.roster(), self.log.now(), is_online, &weights)),
             site_wait: study.and_then(|study| study.site_wait(ledger.roster(), self.log.now(), is_online)),
+            room_wait: study.and_then(|study| self.space.wait(&ledger, study)),
             spoiled: study.and_then(Study::spoiled),
             target_reached_by: study.and_then(|study| study.target_reached_by),
             metrics: study.and_then(|study| study.metrics.clone()),
@@ -160,9 +161,7 @@ impl Monitor {
 
     fn bytes_to_come(&self) -> u64 {
         let keeps_all = self.log.keeps_versions();
-        let to_come = |study: &Study| {
-            study.last_version().saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
-        };
+        let to_come = |study: &Study| study.versions_to_come().saturating_mul(study.newest().bytes);
         let ledger = self.log.ledger();
         let running = ledger.studies().iter().filter(|study| keeps_all && !study.finished);
         running.map(to_come).fold(0, u64::saturating_add)

@@ -32,10 +32,12 @@ use crate::machine::Machine;
 use crate::peers::gossip::Gossip;
 use crate::peers::vitals::Condition;
 use crate::upkeep::leave;
+use crate::upkeep::space::Gauge;
 
 /// The task that examines this node several times a second.
 pub struct Watchdog {
     pub disk: Disk,
+    pub space: Arc<Gauge>,
     pub log: Arc<LogView>,
     pub replica: Replica<Machine>,
     pub gossip: Arc<Gossip>,
@@ -93,11 +95,14 @@ impl Watchdog {
             let before = self.lifecycle.sickness();
             let now = Sickness { node, cause: worst.cause, detail: worst.detail };
             let sickness = before.clone().filter(|_| comparison != Comparison::Late).unwrap_or(now);
-            let sickness = is_sick.then_some(sickness);
+            let lack_of_room = self.space.reason_to_step_aside().filter(|_| is_caught_up);
+            let lack_of_room =
+                lack_of_room.map(|detail| Sickness { node, cause: SicknessCause::Disk, detail });
+            let sickness = lack_of_room.or(is_sick.then_some(sickness));
 
             let own = Condition {
                 node,
-                is_working: is_caught_up && !is_sick && !self.lifecycle.is_leaving(),
+                is_working: is_caught_up && sickness.is_none() && !self.lifecycle.is_leaving(),
                 sickness: sickness.clone(),
                 lag,
                 speeds,

@@ -10,6 +10,7 @@ mod moves;
 pub mod readiness;
 pub mod reconfiguration;
 pub mod report;
+pub mod reserve;
 pub mod rotation;
 pub mod seed;
 pub mod space;

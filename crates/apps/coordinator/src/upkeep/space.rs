@@ -1,5 +1,6 @@
-//! Warns while there is still time to archive or to grow the disk. A node whose disk is full stops.
+//! Watches the free space. It first warns, and then keeps rounds from starting while an operator still has room to work.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,11 +8,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 use wardround_disk::Disk;
-use wardround_ledger::Study;
+use wardround_ledger::{Ledger, NodeId, Study};
 use wardround_net::blocking;
+use wardround_protocol::{Room, RoomWait};
 
+use super::reserve;
 use crate::chunk_transfer;
 use crate::log::LogView;
+use crate::peers::gossip::Gossip;
 
 /// The least free space that a node wants for its logs, which grow whatever the model's size.
 const LEAST_FREE_BYTES: u64 = 1 << 30;
@@ -21,6 +25,7 @@ const REMINDER: Duration = Duration::from_secs(3600);
 pub struct Gauge {
     disk: Disk,
     log: Arc<LogView>,
+    gossip: Arc<Gossip>,
     warn_below_versions: u64,
     /// The free space as of the last check. Asking each time would let a network volume that hangs stop every report
     /// and health check.
@@ -35,8 +40,8 @@ pub struct Space {
 }
 
 impl Gauge {
-    pub fn new(disk: Disk, log: Arc<LogView>, warn_below_versions: u64) -> Self {
-        Self { free_bytes: Mutex::new(disk.free_bytes().ok()), disk, log, warn_below_versions }
+    pub fn new(disk: Disk, log: Arc<LogView>, gossip: Arc<Gossip>, warn_below_versions: u64) -> Self {
+        Self { free_bytes: Mutex::new(disk.free_bytes().ok()), disk, log, gossip, warn_below_versions }
     }
 
     /// `None` if the file system does not say.
@@ -44,9 +49,56 @@ impl Gauge {
         let free_bytes = (*self.free_bytes.lock())?;
         // A further version of each study.
         let version_bytes = self.log.ledger().studies().in_use().map(bytes_of_a_further_version).sum();
-        let versions_left = free_bytes.checked_div(version_bytes).filter(|_| self.log.keeps_versions());
+        let to_work_in = {
+            let ledger = self.log.ledger();
+            let needs = ledger.studies().in_use().map(|study| room_of(study).for_versions(1));
+            needs.max().unwrap_or(0).saturating_sub(version_bytes)
+        };
+        let versions_left = free_bytes
+            .saturating_sub(to_work_in)
+            .checked_div(version_bytes)
+            .filter(|_| self.log.keeps_versions());
         let has_few_left = versions_left.is_some_and(|left| left < self.warn_below_versions);
         Some(Space { free_bytes, versions_left, is_low: has_few_left || free_bytes < LEAST_FREE_BYTES })
+    }
+
+    /// Set if this study cannot go on, because too few replicas have the room for a round.
+    pub fn wait(&self, ledger: &Ledger, study: &Study) -> Option<RoomWait> {
+        if study.finished {
+            return None;
+        }
+        let (needed_bytes, free) = (needed_bytes(ledger, study), self.of_replicas(ledger));
+        // A round that is under way has taken some of its room already.
+        let least = if study.round().is_some() { Room::SPARE_BYTES } else { needed_bytes };
+        let nodes = Vec::from_iter(free.keys().copied().filter(|node| free[node] < least));
+        let has_room = |node| free.get(&node).is_some_and(|&free| free >= least);
+        let must_wait = !nodes.is_empty() && !ledger.cluster_config().has_majority_of(has_room);
+        must_wait.then_some(RoomWait { needed_bytes, nodes })
+    }
+
+    /// Why this replica should leave the rounds to the others, if it lacks the room for one and a majority has much more.
+    pub fn reason_to_step_aside(&self) -> Option<String> {
+        let (ledger, me) = (self.log.ledger(), self.log.boot_id.node);
+        let free = self.of_replicas(&ledger);
+        let own = *free.get(&me)?;
+        let others_can = |needed: u64| {
+            // The round under way may have taken a part of what the others had.
+            let enough = needed.min(own + needed / 2);
+            let can = |node| self.gossip.is_working(node) && free.get(&node).is_some_and(|&it| it >= enough);
+            ledger.cluster_config().has_majority_of(can)
+        };
+        let running = ledger.studies().iter().filter(|study| !study.finished);
+        let needed =
+            running.map(|study| needed_bytes(&ledger, study)).find(|&it| own < it && others_can(it))?;
+        Some(format!("its disk is nearly full, and a round needs {} MB free", needed.div_ceil(1_000_000)))
+    }
+
+    /// The free space of each replica that answers. One whose file system does not say is taken to have enough.
+    fn of_replicas(&self, ledger: &Ledger) -> BTreeMap<NodeId, u64> {
+        let own = (self.log.boot_id.node, *self.free_bytes.lock());
+        let all = self.gossip.statuses().into_iter().map(|peer| (peer.id, peer.free_bytes)).chain([own]);
+        let replicas = all.filter(|&(node, _)| ledger.cluster_config().may_vote(node));
+        replicas.map(|(node, free)| (node, free.unwrap_or(u64::MAX))).collect()
     }
 
     pub async fn watch(self: Arc<Self>) {
@@ -54,7 +106,7 @@ impl Gauge {
         loop {
             sleep(self.log.timing.suspicion()).await;
             let disk = self.disk.clone();
-            let free_bytes = blocking(move || disk.free_bytes().ok()).await;
+            let free_bytes = blocking(move || reserve::adjust(&disk).ok()).await;
             *self.free_bytes.lock() = free_bytes;
             if let Some(Space { free_bytes, versions_left, is_low: true }) = self.measure()
                 && Instant::now() >= next_warning
@@ -67,6 +119,21 @@ impl Gauge {
             }
         }
     }
+}
+
+/// The free space that a round of this study needs, beside the other studies' rounds that are under way.
+fn needed_bytes(ledger: &Ledger, study: &Study) -> u64 {
+    let at_work = ledger.studies().iter().filter(|it| it.round().is_some() || it.digest == study.digest);
+    Room::SPARE_BYTES + at_work.map(|it| room_of(it).round_bytes).sum::<u64>()
+}
+
+fn room_of(study: &Study) -> Room {
+    Room::for_study(
+        &study.charter.body,
+        &study.settings,
+        study.newest().bytes,
+        study.encoding_status().upload,
+    )
 }
 
 /// The chunks in a model's fixed part are stored only once.

@@ -127,6 +127,9 @@ impl Scene<'_> {
     }
 
     fn disks(&self) -> Option<Concern> {
+        if let Some(wait) = &self.look.status.room_wait {
+            return concern(true, Critical, "DiskWillFill", wait.to_string());
+        }
         let short = self.look.healths().filter(|health| {
             health
                 .disk_free_bytes

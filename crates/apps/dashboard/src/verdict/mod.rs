@@ -94,6 +94,7 @@ impl Scene<'_> {
             None if status.spoiled_wait().is_some() => "Waiting for an operator.".into(),
             None if let Some(wait) = status.target_wait() => format!("Waiting, because {wait}."),
             None if status.paused => "Waiting for `wardround study resume`.".into(),
+            None if status.room_wait.is_some() => "Waiting for room on the disks.".into(),
             None if status.weights_wait().is_some() => "Waiting for sites that balance the heaviest.".into(),
             None => match status.quorum.saturating_sub(status.sites_online) {
                 0 => "The next round is about to begin.".into(),

@@ -24,6 +24,7 @@ impl Summary {
             _ if status.spoiled_wait().is_some() => (Level::Critical, "version spoiled"),
             Status { paused: true, .. } => (Level::Neutral, "paused"),
             Status { retry_blocked: true, .. } => (Level::Critical, "retry blocked"),
+            _ if status.room_wait.is_some() => (Level::Critical, "disks nearly full"),
             _ if status.weights_wait().is_some() => (Level::Critical, "unequal weights"),
             _ if status.sites_online < status.quorum => (Level::Critical, "too few sites"),
             _ if keeps_aborting => (Level::Warning, "rounds abort"),

@@ -99,8 +99,14 @@ async fn list(session: StudySession, output: Output) -> Result<()> {
     }
     session.session.remember(&client)?;
     let mut text = format!("{:>7}  {:>12}  {:<7}  BLAKE3", "version", "bytes", "kept in");
-    for ListedVersion { version, hash, bytes, archived, spoiled_since } in &versions {
-        let place = if *archived { "archive" } else { "nodes" };
+    for ListedVersion { version, hash, bytes, archived, deleted, spoiled_since } in &versions {
+        let place = if *deleted {
+            "deleted"
+        } else if *archived {
+            "archive"
+        } else {
+            "nodes"
+        };
         text += &format!("\n{version:>7}  {bytes:>12}  {place:<7}  {hash}");
         text.extend(spoiled_since.map(|first| format!("  spoiled since version {first}")));
     }

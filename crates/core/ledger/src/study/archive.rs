@@ -11,7 +11,7 @@ use crate::{BootId, Outcome, Rejection};
 impl Study {
     /// Whether the archive has this version. The nodes may have its bytes too.
     pub fn is_in_archive(&self, version: u64) -> bool {
-        version < self.archived_before && !self.is_kept_on_nodes(version)
+        version < self.archived_before && !self.is_kept_on_nodes(version) && !self.is_deleted(version)
     }
 
     /// Whether the archive has these bytes, as any version. A study that went back has the same bytes twice.

@@ -18,6 +18,7 @@ impl Study {
             Steering::Stop => self.stop(by, shared),
             Steering::AllowRetry(waiver) => self.allow_retry(waiver, by, shared)?,
             Steering::AllowCap(permit) => self.allow_cap(permit, by, shared)?,
+            Steering::Retain(rule) => self.retain(rule, by, shared)?,
             Steering::Amend(settings) => self.amend(settings, by, shared.audit)?,
             Steering::Restore(restoration) => self.restore(restoration, by, shared)?,
         }
@@ -52,6 +53,9 @@ impl Study {
         if *self.amendment.as_ref().unwrap_or(&self.settings) == settings {
             // This may be a late copy of an amendment from before a stop, so it must not start the study again.
             return if self.finished { Err(Rejection::Finished) } else { Ok(()) };
+        }
+        if self.is_erased() {
+            return Err(Rejection::Deleted(self.newest().number));
         }
         // A study that was stopped early may go on.
         if self.finished && self.newest().number >= self.last_version_after(settings.rounds) {
@@ -88,6 +92,9 @@ impl Study {
         }
         if self.opened_sums.restored_at.is_some() {
             return Err(Rejection::WaiverComesFirst);
+        }
+        if self.is_deleted(from_version) {
+            return Err(Rejection::Deleted(from_version));
         }
         if self.is_archived(earlier) {
             return Err(Rejection::Archived(from_version));

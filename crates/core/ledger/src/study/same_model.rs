@@ -28,6 +28,6 @@ impl Study {
             Steering::Restore(restoration) => self.version(restoration.body.from_version)?,
             _ => return None,
         };
-        Some(version.hash).filter(|&model| !self.trains_on(model))
+        Some(version.hash).filter(|&model| !self.trains_on(model) && !self.is_deleted(version.number))
     }
 }

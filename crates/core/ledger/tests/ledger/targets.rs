@@ -5,6 +5,7 @@ use wardround_ledger::{Decision, Outcome, Study};
 use wardround_model::{Metrics, Provenance};
 use wardround_protocol::{Event, Settings, Stage, Steering, Target};
 
+use crate::deletion::{kept, retain};
 use crate::rig::*;
 
 const TARGET: Target =
@@ -26,6 +27,14 @@ fn a_target_pauses_the_study_and_names_the_version_that_was_measured() {
         (study(&rig).target_reached_by, study(&rig).paused(), study(&rig).finished),
         (Some(0), false, true)
     );
+}
+
+#[test]
+fn the_version_that_reached_the_target_is_not_deleted() {
+    let mut rig = after_a_round(Rig::new(), Some(figures(0.0, 0.5)));
+    rig.steer(Steering::Stop);
+    assert_eq!(retain(&mut rig, |rule| (rule.last, rule.finished_at) = (1, Some(1))), Outcome::Done);
+    assert_eq!(kept(&rig), [0, 1]);
 }
 
 #[test]

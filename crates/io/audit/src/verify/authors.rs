@@ -225,6 +225,9 @@ impl Authors {
                 (by, self.spend_on(by, steer(Steering::KeepOnNodes { version: *version })))
             }
             Event::Resumed { by } => (by, self.spend_on(by, steer(Steering::Resume))),
+            Event::DeletionAllowed { rule, by } => {
+                (by, self.spend_on(by, steer(Steering::Retain(rule.clone()))))
+            }
             Event::CapAllowed { permit, by } => {
                 (by, self.spend_on(by, steer(Steering::AllowCap(permit.clone()))))
             }
@@ -250,6 +253,7 @@ impl Authors {
             | Event::Convicted { .. }
             | Event::Invited { .. }
             | Event::CapLowered { .. }
+            | Event::Deleted { .. }
             | Event::CohortFormed { .. }
             | Event::Withdrew { .. }
             | Event::Accepted { .. }

@@ -185,6 +185,8 @@ pub enum Flaw {
     NeedlessCap,
     #[error("the root did not sign for this cap on weights")]
     UnsignedCap,
+    #[error("it deletes versions, or allows that, beyond what the root has signed for this study")]
+    UnsignedDeletion,
     #[error("the cap on weights changed after a sum was opened on this model")]
     CapChangedOnOneModel,
     #[error("the version's cap on weights is not the one in force")]

@@ -7,8 +7,8 @@ use wardround_legacy::audit as old;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
-    AbortReason, CapPermit, Charter, Conviction, Event, Line, PrivacySpent, Restoration, RetryWaiver,
-    Settings, Upload,
+    AbortReason, CapPermit, Charter, Conviction, Event, Line, PrivacySpent, Restoration, Retention,
+    RetryWaiver, Settings, Upload,
 };
 
 use super::flaw::{Flaw, ensure};
@@ -51,6 +51,8 @@ pub(super) struct Study {
     uploads: BTreeMap<Name, u64>,
     /// The root's latest permit to lower the cap on weights.
     cap_permit: Option<CapPermit>,
+    /// The root's latest rule for deleting versions.
+    retention: Option<Retention>,
     pub inquests: Inquests,
     pub retries: Retries,
 }
@@ -75,6 +77,7 @@ impl Study {
             open: None,
             uploads: BTreeMap::new(),
             cap_permit: None,
+            retention: None,
             inquests: Inquests::default(),
             retries: Retries::new(),
         }
@@ -138,6 +141,14 @@ impl Study {
                 let permit = permit.verify(root_key).ok().filter(|permit| permit.study == self.digest);
                 self.cap_permit = Some(permit.ok_or(Flaw::UnsignedCap)?.clone());
             }
+            Event::DeletionAllowed { rule, .. } => {
+                let is_later =
+                    |rule: &&Retention| self.retention.iter().all(|it| it.signed_at < rule.signed_at);
+                let rule =
+                    rule.verify(root_key).ok().filter(|rule| rule.study == self.digest).filter(is_later);
+                self.retention = Some(rule.ok_or(Flaw::UnsignedDeletion)?.clone());
+            }
+            Event::Deleted { from, before } => ensure(self.may_delete(from, before), Flaw::UnsignedDeletion)?,
             Event::CapLowered { round, weight_cap, weights } => {
                 let (charter, cap) = (self.charter.clone(), self.retries.weight_cap());
                 self.round(round)?.weigh_for_cap(&weights, |sealed| charter.lopsided_among(cap, sealed))?;
@@ -193,6 +204,14 @@ impl Study {
             }
         }
         Ok(())
+    }
+
+    fn may_delete(&self, from: u64, before: u64) -> bool {
+        let Some(rule) = self.retention.as_ref().filter(|_| from < before) else { return false };
+        let later = self.models.range(before..).take(rule.last as usize).count();
+        rule.finished_at.is_none_or(|last| self.quorum.is_none() && last == self.newest().0)
+            && later as u64 == rule.last
+            && !self.models.range(from..before).any(|(&version, _)| rule.keeps_for_good(version))
     }
 
     fn convict(
@@ -370,6 +389,7 @@ impl TryFrom<old::Study> for Study {
             open: open.map(Round::from),
             uploads,
             cap_permit: None,
+            retention: None,
             inquests: inquests.into(),
             retries: retries.into(),
         })

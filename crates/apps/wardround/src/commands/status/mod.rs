@@ -242,6 +242,7 @@ pub fn standstill(status: &Status) -> Option<String> {
         },
         Stage::Ended if let Some(wait) = status.spoiled_wait() => format!("waiting for an operator. {wait}"),
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
+        _ if let Some(wait) = &status.room_wait => format!("paused for lack of room. {wait}"),
         _ if let Some(wait) = status.weights_wait() => format!("waiting. {wait}"),
         Stage::Ended if suspects > 0 && status.sites_online < quorum + suspects => format!(
             "between rounds; the next needs {quorum} sites online that are no suspects. A suspect is cleared by its \

@@ -1,0 +1,44 @@
+# Full disks, and deleting versions
+
+## The problem
+
+Replicas keep every version and have equal disks, so a long study fills all of them at once. With versions of 80 MB and 1.2 GB free, release 0.3.0's nodes exited 171 times in 221 s.
+`status`, `model get` and `cluster archive` all failed, because each needs a running log, and the log had no room.
+
+## Pausing
+
+| Option | Verdict |
+|---|---|
+| A pause in the log | It needs a write just when writes are at risk, a second entry to end it, and a rule for how it mixes with an operator's pause. |
+| The leader starts no round without room on a majority | Chosen. Nodes already tell each other their free space, so there is no new state, and any node can tell `status` the reason. |
+
+These options were weighed, and only the chosen one was built. A round's need is one function, `Room::for_study`. It asks for the least with which a round can work, which is eight uploads.
+Room for every invited site's upload would have kept the study above from ever starting. Before the first save the number of parameters is guessed from the file, as if they had 32 bits, so the first round of a 16-bit model may need twice the estimate.
+
+With three disks of 1,200 MiB, that study now paused after its first version, with 989 MB needed. No node exited and no round was aborted. `model get` worked, and the study went on under a rule that keeps two versions.
+
+One full replica of three steps aside like a sick one. It goes on voting, which needs only the log.
+
+## When something else fills the disk
+
+| Free space | What a node does |
+|---|---|
+| Under a round's need and 256 MiB | It starts no round, or steps aside |
+| Under 192 MiB | It stops copying the versions that it lacks in the background |
+| Under 32 MiB | It refuses to write any chunk of a model. That is no longer fatal |
+| Under 16 MiB | It deletes its reserve of 64 MiB. A node that is starting without one waits |
+
+A failed write to the log still stops the node, since a failed sync cannot safely be tried again. The restart then finds the reserve. When a test filled each disk to the last byte under a running study, each node stopped once.
+
+One trap showed only on reading the code. A restarted node removed surplus files only after it had caught up, so a full one could never have used the room that a deletion made. It now removes them as soon as its ledger is current.
+
+## Deleting
+
+One signed statement serves both a standing rule and a finished study. Deleting only takes versions out of the files that the ledger names. The sweep that already served archiving does the rest:
+it keeps a file that any study names, and the chunk store keeps a removed file for as long as another shares its chunks. So no new code removes a file.
+
+- A deleted version keeps its hash and its opened sums. Sites' checks of the history and the retry rule need those.
+- A rule carries the time of its signing. Otherwise an operator could bring back a strict rule that the root had relaxed.
+- A rule keeps at least two versions. A version's figures arrive with the next save, and only then is it known whether it reached the target. `notable_versions` lists what is spared for such reasons.
+- A backup fetches versions after its snapshot. With rounds of a second, a rule would delete the snapshot's newest first, so the backup's entry spares the recent ones.
+- Archived versions are not deleted. The nodes need no right to delete in the archive, and that protects it.

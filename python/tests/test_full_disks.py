@@ -1,0 +1,179 @@
+"""Disks that fill up, and the ways to make room, with real processes."""
+
+import contextlib
+import json
+import os
+import subprocess
+import time
+
+import pytest
+
+from alliance import NODES
+from cluster import wait_for
+from mishaps import Mishaps
+
+MIB = 2**20
+needs_small_disks = pytest.mark.skipif(
+    subprocess.run("unshare -rm mount -t tmpfs none /tmp", shell=True).returncode != 0,
+    reason="a small disk needs a mount namespace",
+)
+
+
+def mount_disks(mishaps: Mishaps, mib: int) -> None:
+    """Each disk lives in the namespace of a process that outlasts the nodes."""
+    for node in NODES:
+        (mishaps.folder / f"mount-{node}").mkdir()
+        line = (
+            f"mount -t tmpfs -o size={mib}m none mount-{node} && mkdir mount-{node}/data && exec sleep 3600"
+        )
+        holder = mishaps.start(f"disk-{node}", ["unshare", "-rm", "sh", "-c", line])
+        (mishaps.folder / f"disk-{node}").symlink_to(f"/proc/{holder.pid}/cwd/mount-{node}")
+        (mishaps.folder / f"data-{node}").symlink_to(f"disk-{node}/data")
+        wait_for((mishaps.folder / f"data-{node}").exists, "the disk")
+
+
+def fill(mishaps: Mishaps, node: int) -> None:
+    with open(mishaps.folder / f"disk-{node}/filler", "ab", 0) as filler, contextlib.suppress(OSError):
+        while True:
+            filler.write(bytes(MIB))
+
+
+def keep(mishaps: Mishaps, terms: str) -> None:
+    mishaps.run(f"study sign-keep charter.json {terms} --root root --out rule.json")
+    mishaps.operate("study keep rule.json")
+
+
+def wait_until_stored(mishaps: Mishaps, *versions: int) -> None:
+    wanted = {hash for version, hash in mishaps.versions().items() if version in versions}
+    folders = [mishaps.folder / f"data-{node}/models" for node in NODES]
+    wait_for(lambda: all(set(os.listdir(it)) == wanted for it in folders), f"only {versions} to be stored")
+
+
+@needs_small_disks
+def test_a_study_pauses_before_it_fills_the_disks_and_goes_on_after_archiving_or_deleting(mishaps):
+    mount_disks(mishaps, 332)
+    for store in ("archive", "second"):
+        (mishaps.folder / store).mkdir()
+    mishaps.node_options = "--archive archive --second-archive second"
+    mishaps.start_nodes()
+    mishaps.enrol()
+    mishaps.write_study(150_000, rounds=30)
+    mishaps.run("study sign study.toml --root root --out charter.json")
+    wait_for(lambda: len(list(mishaps.folder.glob("data-?/reserve"))) == 3, "the reserves")
+    said = mishaps.attempt("study start study.toml --charter charter.json --kit operator", check=True).stdout
+    assert "needs about 291." in said and "The study pauses when" in said
+    mishaps.start_agents("a", "b", "c")
+
+    def pause_beyond(version: int) -> int:
+        return wait_for(
+            lambda: (it := mishaps.status())["room_wait"] and it["version"] > version and it["version"],
+            "a pause",
+        )
+
+    first = pause_beyond(3)
+    assert "paused for lack of room" in mishaps.attempt("status --kit operator", check=True).stdout
+    mishaps.operate("model get --version 1 --out got")
+    mishaps.operate("cluster archive --before 4")
+    pause_beyond(first + 1)
+    keep(mishaps, "--last 2")
+    mishaps.finish()
+    assert not any(mishaps.has_exited(f"node-{node}") for node in NODES)
+    assert {line["reason"] for line in mishaps.audit("aborted")} <= {"recalibrate"}
+    mishaps.operate("model get --version 1 --out got")
+
+
+@needs_small_disks
+def test_an_operator_can_work_after_something_else_has_filled_every_disk(mishaps):
+    mount_disks(mishaps, 330)
+    mishaps.begin()
+    mishaps.advance(4)
+    wait_until_stored(mishaps, *range(5))
+    mishaps.end(*(f"node-{node}" for node in NODES))
+    # This node has given up its reserve before.
+    (mishaps.folder / "data-3/reserve").unlink()
+    for node in NODES:
+        fill(mishaps, node)
+    mishaps.start_nodes()
+    mishaps.allow(2)
+    wait_for(lambda: (mishaps.status()["room_wait"] or {}).get("nodes") == [1, 2], "the pause")
+    mishaps.operate("model get --version 1 --out got")
+    mishaps.operate("cluster backup backup")
+    keep(mishaps, "--last 2")
+    wait_for(lambda: len(os.listdir(mishaps.folder / "data-1/models")) == 2, "the deletion")
+    time.sleep(2)
+    assert mishaps.status()["version"] == 4 and "starts by itself" in mishaps.log("node-3")
+    for node in NODES:
+        (mishaps.folder / f"disk-{node}/filler").unlink()
+    mishaps.wait_for_version(6)
+    # Version 4 is spared as the newest of the backup.
+    wait_until_stored(mishaps, 4, 5, 6)
+    assert not any(mishaps.has_exited(f"node-{node}") for node in NODES)
+
+
+@needs_small_disks
+def test_disks_that_fill_under_a_running_study_stop_each_node_once_at_most(mishaps):
+    mount_disks(mishaps, 330)
+    mishaps.begin()
+    mishaps.advance(1)
+    wait_for(lambda: len(list(mishaps.folder.glob("data-?/reserve"))) == 3, "the reserves")
+    mishaps.operate("study resume")
+    stopped = set()
+
+    def look() -> dict:
+        for node in NODES:
+            if mishaps.has_exited(f"node-{node}"):
+                assert node not in stopped, mishaps.log(f"node-{node}")
+                stopped.add(node)
+                mishaps.start_node(node)
+        run = mishaps.attempt("--json status --kit operator --timeout 1s")
+        return {} if run.returncode else json.loads(run.stdout)
+
+    def goes_on() -> None:
+        goal = wait_for(look, "a status")["version"] + 5
+        wait_for(lambda: look().get("version", 0) >= goal, f"version {goal}")
+
+    fill(mishaps, mishaps.status()["leader"])
+    goes_on()
+    for node in NODES:
+        if not (mishaps.folder / f"disk-{node}/filler").exists():
+            fill(mishaps, node)
+    wait_for(lambda: (look().get("room_wait") or {}).get("nodes") == [1, 2, 3], "the pause")
+    mishaps.operate("model get --out got")
+    for node in NODES:
+        (mishaps.folder / f"disk-{node}/filler").unlink()
+    goes_on()
+
+
+def test_deleted_versions_are_named_as_such_and_missed_by_no_refill_or_backup(mishaps):
+    mishaps.begin()
+    mishaps.advance(3)
+    refused = mishaps.attempt("study sign-keep charter.json --last 1 --root root --out rule.json")
+    assert "at least the last 2" in refused.stderr
+    keep(mishaps, "--last 2 --every 4")
+    mishaps.advance(4)
+    mishaps.lose(2)
+    mishaps.start_node(2)
+    mishaps.operate("cluster wait")
+    wait_until_stored(mishaps, 0, 4, 6, 7)
+    assert [it["version"] for it in mishaps.operate("model list") if it["deleted"]] == [1, 2, 3, 5]
+    assert "version 3 was deleted" in mishaps.attempt("model get --version 3 --out got --kit operator").stderr
+    assert mishaps.operate("cluster backup backup")["versions"] == 4
+    mishaps.restore()
+    wait_until_stored(mishaps, 0, 4, 6, 7)
+
+    mishaps.run("study sign-delete charter.json --at-version 7 --root root --out delete.json")
+    assert "has not finished" in mishaps.attempt("study delete delete.json --kit operator").stderr
+    mishaps.operate("study stop")
+    assert "nothing was deleted" in mishaps.attempt("study keep delete.json --kit operator").stderr
+    mishaps.operate("study delete delete.json")
+    wait_until_stored(mishaps, 7)
+    mishaps.run("study sign-delete charter.json --at-version 7 --all --root root --out delete.json")
+    mishaps.operate("study delete delete.json")
+    wait_until_stored(mishaps)
+    mishaps.end(*(f"node-{node}" for node in NODES))
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    assert "version 7 was deleted" in mishaps.attempt("model get --out got --kit operator").stderr
+    mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
+    mishaps.run("audit verify audit.jsonl --kit operator")
+    assert not any("no sound copy" in mishaps.log(f"node-{node}") for node in NODES)
