@@ -26,6 +26,15 @@ The list of versions must move too, since its 48 bytes alone fail the test. None
 - The ledger does no I/O, but it reads past records while it applies an entry: for a restore, for each step that is repeated after one, and to find a version by its number. Those entries would have to carry the records, with a proof against a digest that the ledger keeps.
 - The file of records would be state that a node can lose or damage. It would need mending from peers, and a place in snapshots and backups, as the audit log has.
 
-Packing the records more tightly would only slow the growth.
+**What has been done.** Steps in a row with the same sites and the same clipping now share one record, so 50,000 such steps take under 100 bytes. That removes the first two rows of the table for a study that counts every site.
+It gains little if the sites vary, or with `clip_norm = "median"`. The chunk store's sweep no longer looks at every version either. We have not measured a node's memory again.
+
+**What still grows.**
+
+- The list of versions, by about 37 bytes each in every snapshot. A rule that deletes versions does not shorten it.
+- The node's two lists of its files, and their comparison with the ledger, which runs once a second while a study does.
+- The answer to `model list`, which `model get` fetches too.
+
+The audit log already has every version's hash, and is mended and backed up, so an index into it could replace the list. The hard part is `Study::trains_on`, which searches all hashes while the ledger applies a study's start.
 
 **The test.** `the_ledger_is_no_larger_for_having_saved_more_versions` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).

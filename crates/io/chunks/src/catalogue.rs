@@ -168,7 +168,9 @@ impl Catalogue {
             FileName::Shared(hash) => self.durable.contains(hash) || !self.may_be_origin(*hash),
             FileName::Object(_) | FileName::Draft(_) => false,
         };
-        let spare = Vec::from_iter(self.files.keys().filter(is_spare).cloned());
+        // The objects sort first. They are passed over, since there is one for every version.
+        let names = self.files.range(FileName::Shared(Digest::default())..).map(|(name, _)| name);
+        let spare = Vec::from_iter(names.filter(is_spare).cloned());
         if !spare.is_empty() {
             // Otherwise a power cut could bring an object back without its origin.
             self.sync_changes()?;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// One bit for each site, by its number.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SiteSet(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl SiteSet {

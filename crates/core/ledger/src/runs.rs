@@ -1,0 +1,96 @@
+//! A list that stores each run of equal items once.
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Runs<T> {
+    /// Each run's item, by the index at which the run begins.
+    runs: BTreeMap<usize, T>,
+    len: usize,
+}
+
+impl<T: Clone + PartialEq> Runs<T> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn push(&mut self, item: T) {
+        self.runs.insert(self.len, item);
+        self.len += 1;
+        self.join_with_previous(self.len - 1);
+    }
+
+    /// Gives the item a run of its own, until [`Self::join_with_previous`].
+    pub fn get_mut(&mut self, index: usize) -> &mut T {
+        self.split_at(index + 1);
+        self.tail_mut(index).next().expect("the index is in the list")
+    }
+
+    /// Each run's item, from this index on.
+    pub fn tail_mut(&mut self, index: usize) -> impl Iterator<Item = &mut T> {
+        self.split_at(index);
+        self.runs.range_mut(index..).map(|(_, item)| item)
+    }
+
+    /// Saves space if this item equals the one before it. The list stays the same.
+    pub fn join_with_previous(&mut self, index: usize) {
+        if index > 0 && self[index - 1] == self[index] {
+            self.runs.remove(&index);
+        }
+    }
+
+    fn split_at(&mut self, index: usize) {
+        if index < self.len && !self.runs.contains_key(&index) {
+            self.runs.insert(index, self[index].clone());
+        }
+    }
+}
+
+impl<T> Index<usize> for Runs<T> {
+    type Output = T;
+
+    fn index(&self, index: usize) -> &T {
+        self.runs
+            .range(..=index)
+            .next_back()
+            .filter(|_| index < self.len)
+            .expect("the index is in the list")
+            .1
+    }
+}
+
+impl<T: Clone + PartialEq> FromIterator<T> for Runs<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        let mut list = Self { runs: BTreeMap::new(), len: 0 };
+        items.into_iter().for_each(|item| list.push(item));
+        list
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn it_holds_the_same_items_as_a_plain_list_after_any_changes() {
+        for seed in 0..200 {
+            let (mut rng, mut plain, mut runs) = (StdRng::seed_from_u64(seed), vec![0], Runs::from_iter([0]));
+            for _ in 0..100 {
+                let (index, item) = (rng.random_range(0..plain.len()), rng.random_range(0..2));
+                match rng.random_range(0..4) {
+                    0 => _ = (plain.push(item), runs.push(item)),
+                    1 => (plain[index], *runs.get_mut(index)) = (item, item),
+                    2 => plain[index..].iter_mut().chain(runs.tail_mut(index)).for_each(|it| *it ^= 1),
+                    _ => runs.join_with_previous(index),
+                }
+                assert_eq!(Vec::from_iter((0..runs.len()).map(|index| runs[index])), plain, "seed {seed}");
+            }
+        }
+    }
+}
