@@ -7,7 +7,9 @@ use wardround_identity::{Digest, Membership, Name, Signature, Time};
 use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
-use crate::{Aborts, CapWait, Coverage, EncodingStatus, RetryWait, RoomWait, SiteWait, Spoiled, Stage, Standing};
+use crate::{
+    Aborts, CapWait, Coverage, EncodingStatus, RetryWait, RoomWait, SiteWait, Spoiled, Stage, Standing,
+};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
