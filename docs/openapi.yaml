@@ -661,7 +661,7 @@ paths:
       requestBody: {description: "A `WantedSlices`.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: Two frames for each slice, with heartbeats between them.
+          description: Three frames for each slice, with heartbeats between them.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}

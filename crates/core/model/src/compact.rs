@@ -134,11 +134,6 @@ pub(crate) fn forms(layout: &Layout, errors: Option<&[f64]>) -> (Vec<Form>, bool
     if errors.is_none() || is_worth_it { (all, errors.is_some()) } else { forms(layout, None) }
 }
 
-/// Whether a piece of so many elements is so short that it can hardly change any.
-pub(crate) fn is_unchanged(elements: usize, piece_len: usize) -> bool {
-    piece_len <= Head::LEN + elements.div_ceil(compact::BLOCK)
-}
-
 /// How many elements the pieces of a step cover.
 pub(crate) fn elements_in_step(layout: &Layout) -> usize {
     layout.parameters() - layout.ties().map(|(copy, _)| layout.tensors()[copy].elements()).sum::<usize>()

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use wardround_chunks::{ChunkStore, Chunking, Draft, Error};
 use wardround_identity::Digest;
+use wardround_model::StepError;
 use wardround_net::blocking;
 
 use super::{Content, Files, ModelFile, mismatch};
@@ -22,12 +24,14 @@ pub struct NewFile {
     draft: Option<Arc<Draft>>,
 }
 
-/// Gives any range of a new file's bytes. It may block.
-pub type Fill = Arc<dyn Fn(Range<usize>) -> io::Result<Vec<u8>> + Send + Sync>;
+/// Some whole chunks of a new file, with the work that makes their bytes. That may block.
+pub struct Fill {
+    pub(super) range: Range<usize>,
+    pub(super) bytes: Box<dyn FnOnce() -> io::Result<Vec<u8>> + Send>,
+}
 
 const PREFIX: &str = "new-";
-/// How many chunks one thread makes and writes at a time, and how many threads do that for one file.
-const CHUNKS_PER_FILL: usize = 8;
+/// How many threads make and write one file.
 const FILLS_AT_ONCE: usize = 8;
 
 /// A number that no draft of a new file has in this store.
@@ -51,10 +55,14 @@ impl Files {
     }
 
     /// A new file with these bytes, which shares the chunks that the stored file `like` has too.
-    pub async fn create_with(&self, len: usize, like: Option<Digest>, fill: Fill) -> io::Result<NewFile> {
-        let file = self.create(len as u64, move |_, _| like).await?;
-        let firsts = (0..file.chunking().chunks()).step_by(CHUNKS_PER_FILL);
-        let filling = stream::iter(firsts).map(|first| file.fill(first, fill.clone()));
+    pub async fn create_with(
+        &self,
+        len: u64,
+        like: Option<Digest>,
+        fills: BoxStream<'static, Fill>,
+    ) -> io::Result<NewFile> {
+        let file = self.create(len, move |_, _| like).await?;
+        let filling = fills.map(|fill| file.fill(fill));
         filling.buffer_unordered(FILLS_AT_ONCE).boxed().try_collect::<()>().await?;
         Ok(file)
     }
@@ -76,6 +84,15 @@ impl Files {
         let putting = chunks.map_ok(|(chunk, bytes)| file.put(chunk, bytes));
         putting.try_buffered(CHUNKS_IN_FLIGHT).boxed().try_collect::<()>().await?;
         if file.hash().await? == hash { Ok(file) } else { Err(mismatch()) }
+    }
+}
+
+impl Fill {
+    pub fn new(
+        range: Range<usize>,
+        bytes: impl FnOnce() -> Result<Vec<u8>, StepError> + Send + 'static,
+    ) -> Self {
+        Self { range, bytes: Box::new(|| bytes().map_err(io::Error::other)) }
     }
 }
 
@@ -104,11 +121,11 @@ impl NewFile {
         Ok(Content::Unfinished(self.draft().manifest()?.into(), self.draft()))
     }
 
-    async fn fill(&self, first: usize, fill: Fill) -> io::Result<()> {
+    async fn fill(&self, fill: Fill) -> io::Result<()> {
         let (draft, chunking) = (self.draft(), self.chunking());
         let write = move |_: &ChunkStore| {
-            let range = chunking.range_of(first).start..chunking.range_of(first + CHUNKS_PER_FILL).start;
-            let bytes = fill(range).map_err(Error::Source)?;
+            let first = fill.range.start / chunking.chunk_bytes() as usize;
+            let bytes = (fill.bytes)().map_err(Error::Source)?;
             let mut chunks = (first..).zip(bytes.chunks(chunking.chunk_bytes() as usize));
             chunks.try_for_each(|(chunk, bytes)| draft.put(chunk, bytes))
         };

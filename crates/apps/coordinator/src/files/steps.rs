@@ -32,12 +32,20 @@ struct ToDraft<'a> {
 }
 
 impl Files {
-    /// Keeps a step until its round is over, and then for as long as the log names it.
-    pub async fn make_step(&self, round: RoundId, len: usize, fill: Fill) -> io::Result<Digest> {
+    /// Keeps a step until its round is over, and then for as long as the log names it. The `fills` are in order.
+    pub async fn make_step(&self, round: RoundId, fills: Vec<Fill>) -> io::Result<Digest> {
+        let len = fills.iter().map(|fill| fill.range.len()).sum();
         let content = if chunk_transfer::is_small(chunk_transfer::chunking(len as u64)?) {
-            Content::of(blocking(move || fill(0..len)).await?.into()).await?
+            let join = move || {
+                let mut whole = Vec::with_capacity(len);
+                for fill in fills {
+                    whole.extend((fill.bytes)()?);
+                }
+                io::Result::Ok(whole)
+            };
+            Content::of(blocking(join).await?.into()).await?
         } else {
-            self.create_with(len, None, fill).await?.unfinished()?
+            self.create_with(len as u64, None, stream::iter(fills).boxed()).await?.unfinished()?
         };
         let hash = content.manifest().hash();
         self.0.index.lock().steps.insert(hash, Step { content, made_in: Some(round) });

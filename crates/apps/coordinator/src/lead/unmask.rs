@@ -122,10 +122,21 @@ impl Unmasker {
         let (format, leader) = (sum.format.clone(), self.log.boot_id.node);
         blocking(move || {
             let optimizer = last.shares.unmasking.settings.optimizer;
-            let (approved, recipe) = judge(&format, last, &values, &base)?;
+            let fixed_bytes = last.shares.unmasking.charter.tensors.fixed_bytes;
+            let (approved, recipe, figures) = judge(&format, last, &values, &base)?;
             let slices = Slices::At(values.into_iter().map(|it| (it.part, it.node)).collect());
             let (nonce, recipe, layout) = (rand::random(), recipe.into(), base.step.header().layout());
-            let order = Order { round, leader, nonce, base: base.version, optimizer, recipe, slices };
+            let unchanged_bytes = fixed_bytes + figures.unmoved_bytes(layout) as u64;
+            let order = Order {
+                round,
+                leader,
+                nonce,
+                base: base.version,
+                unchanged_bytes,
+                optimizer,
+                recipe,
+                slices,
+            };
             let weights: usize = layout.tensors().iter().map(|tensor| tensor.byte_len()).sum();
             Ok(Opened { approved, order, slice_bytes: (weights + optimizer.state_len(layout)) as u64 })
         })
@@ -169,7 +180,7 @@ fn judge(
     LastRows { sum: last, reviewed, shares }: LastRows,
     parts: &[Done],
     base: &Base,
-) -> Result<(Approved, Recipe), Setback> {
+) -> Result<(Approved, Recipe, Figures), Setback> {
     let (mut ranges, mut errors) = (Vec::from_iter(reviewed.range()), Vec::new());
     let (mut figures, mut repaired) = (Figures::default(), BTreeSet::<usize>::new());
     for part in parts {
@@ -206,5 +217,5 @@ fn judge(
     let approved = base.with_weights(|weights| shares.unmasking.judge(format, &reviewed, sum, weights))??;
     let errors = shares.unmasking.settings.compact_steps.then_some(&approved.download_errors[..]);
     let recipe = base.step.recipe(&approved.rounding, errors, &mut base.parent().model)?;
-    Ok((approved, recipe))
+    Ok((approved, recipe, figures))
 }

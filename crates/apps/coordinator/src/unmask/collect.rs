@@ -3,6 +3,7 @@
 //! Each part comes from the replica that checked it. If that one fails, stops working or is late, the rest comes from the
 //! leader, which then checks the part itself. Every node makes the same slices, so none is fetched twice.
 
+use std::io;
 use std::sync::Arc;
 
 use futures::future::{pending, try_join_all};
@@ -21,36 +22,39 @@ use super::scratch::{Blob, Scratch};
 use super::share_out::LATE;
 use crate::peers::{Order, Part, Slices, WantedSlices};
 
-pub type Collected = Vec<(Contents, Blob)>;
+/// Is given each slice as it comes: the first strip of its part and its index there, its contents, its step and its state.
+pub type Take<'a> = &'a (dyn Fn((usize, usize), Contents, [Blob; 2]) -> Result<(), Setback> + Sync);
 
 struct Collector<'a> {
     parts: &'a Arc<Parts>,
     order: &'a Order,
+    take: Take<'a>,
     scratch: Arc<Scratch>,
     began: Instant,
     /// It follows from the first part that has come from another node, so it allows for the step's size and the links' speed.
     deadline: SetOnce<Instant>,
 }
 
-/// The slices of all parts, in order.
-pub async fn collect(parts: &Arc<Parts>, order: &Order) -> Result<Collected, Setback> {
+pub async fn collect(parts: &Arc<Parts>, order: &Order, take: Take<'_>) -> Result<(), Setback> {
     match &order.slices {
-        Slices::Enclosed(slices) => {
-            let keep = |Slice { contents, bytes }| (contents, Blob::InMemory { bytes, _room: None });
-            Ok(slices.iter().cloned().map(keep).collect())
-        }
+        Slices::Enclosed(slices) => slices.iter().cloned().enumerate().try_for_each(|(index, slice)| {
+            take(
+                (0, index),
+                slice.contents,
+                [slice.step, slice.state].map(|bytes| Blob::InMemory { bytes, _room: None }),
+            )
+        }),
         Slices::At(sources) => {
             let (scratch, began, deadline) = (parts.node.room.scratch(), Instant::now(), SetOnce::new());
-            let collector = Collector { parts, order, scratch, began, deadline };
-            let each = try_join_all(sources.iter().map(|(part, node)| collector.part(part, *node))).await?;
-            Ok(each.into_iter().flatten().collect())
+            let collector = Collector { parts, order, take, scratch, began, deadline };
+            try_join_all(sources.iter().map(|(part, node)| collector.part(part, *node))).await.map(drop)
         }
     }
 }
 
 impl Collector<'_> {
-    async fn part(&self, part: &Part, source: NodeId) -> Result<Collected, Setback> {
-        let (node, mut slices) = (&self.parts.node, Vec::new());
+    async fn part(&self, part: &Part, source: NodeId) -> Result<(), Setback> {
+        let (node, mut slices) = (&self.parts.node, 0);
         let (is_here, timing) = (source == node.log.boot_id.node, node.log.timing);
         let is_too_slow = async {
             if is_here || source == self.order.leader {
@@ -68,7 +72,7 @@ impl Collector<'_> {
         };
         let mut had = None;
         while let Err(setback) = taken {
-            if had.replace(slices.len()) == Some(slices.len()) || matches!(setback, Setback::Sum(_)) {
+            if had.replace(slices) == Some(slices) || matches!(setback, Setback::Sum(_)) {
                 return Err(setback);
             }
             debug!("the part of node {source} is now fetched from the leader: {setback}");
@@ -78,14 +82,13 @@ impl Collector<'_> {
         if !is_here {
             _ = self.deadline.set(self.began + timing.suspicion().max(self.began.elapsed() * LATE));
         }
-        Ok(slices)
+        Ok(())
     }
 
-    /// Adds those that `slices` lacks.
-    async fn take(&self, part: &Part, source: NodeId, slices: &mut Collected) -> Result<(), Setback> {
+    /// Takes those after the first so many `slices`, and counts them.
+    async fn take(&self, part: &Part, source: NodeId, slices: &mut usize) -> Result<(), Setback> {
         let node = &self.parts.node;
-        let wanted =
-            WantedSlices { part: part.clone(), recipe: self.order.recipe.clone(), skipped: slices.len() };
+        let wanted = WantedSlices { part: part.clone(), recipe: self.order.recipe.clone(), skipped: *slices };
         let mut coming = match node.gossip.peers.get(source) {
             Some(peer) => peer.slices(&wanted).await?.err_into().boxed(),
             None => tokio::select! {
@@ -94,9 +97,11 @@ impl Collector<'_> {
                 () = node.log.past(part.round, Stage::Unmask) => return Err(Setback::Trouble("the round is over".into())),
             },
         };
-        while let Some(Slice { contents, bytes }) = coming.try_next().await? {
+        while let Some(Slice { contents, step, state }) = coming.try_next().await? {
             let scratch = self.scratch.clone();
-            slices.push((contents, blocking(move || scratch.put(bytes)).await?));
+            let blobs = blocking(move || io::Result::Ok([scratch.put(step)?, scratch.put(state)?])).await?;
+            (self.take)((part.strips.start, *slices), contents, blobs)?;
+            *slices += 1;
         }
         Ok(())
     }

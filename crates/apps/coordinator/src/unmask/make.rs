@@ -2,26 +2,30 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
-use futures::FutureExt;
+use futures::channel::mpsc;
 use futures::future::{BoxFuture, OptionFuture, Shared, pending};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 use tracing::debug;
 use wardround_identity::Digest;
 use wardround_ledger::Candidate;
-use wardround_model::{Assembly, ReadSlice, StepError};
+use wardround_model::{Assembled, Assembly, Span};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{RoundId, Stage};
 
 use super::Setback;
-use super::collect::{Collected, collect};
+use super::collect::collect;
 use super::parts::Parts;
+use super::scratch::Blob;
 use crate::chunk_transfer::chunking;
 use crate::files::{Fill, NewFile};
 use crate::peers::Order;
+
+/// How many chunks one thread makes and writes at a time.
+const CHUNKS_PER_SPAN: usize = 8;
 
 pub struct Maker {
     pub parts: Arc<Parts>,
@@ -89,45 +93,50 @@ async fn make(parts: &Arc<Parts>, order: &Order) -> Result<Candidate, Setback> {
     let _making = files.making(study, order.base.number.saturating_add(1)).await;
     let tensors = node.log.ledger().studies().get(study).map(|it| it.charter.body.tensors.clone());
     let tensors = tensors.ok_or_else(|| io::Error::other("the study has not started here"))?;
-    let slices = collect(parts, order).await?;
-    debug!("the step of round {number} is here");
-    let contents = slices.iter().map(|(contents, _)| contents);
-    let assembly = Assembly::new(&order.optimizer, tensors.averaged_header(header), &order.recipe, contents)?;
-
-    let (len, sources) = (base.len(), Arc::new((assembly, slices)));
-    let assembly = &sources.0;
+    let (header, len) = (Arc::new(tensors.averaged_header(header)), base.len() as u64);
+    let (chunking, state_len) =
+        (chunking(len).map_err(io::Error::from)?, order.optimizer.state_len(header.layout()));
+    let size = CHUNKS_PER_SPAN * chunking.chunk_bytes() as usize;
+    let (assembly, fixed) =
+        Assembly::new(&order.optimizer, (*header).clone(), &order.recipe, base.len(), size);
     // Sharing chunks with the base keeps its whole file on the disk, so it must save enough.
-    let room =
-        chunking(len as u64).map_err(io::Error::from)?.bytes_beyond((len - assembly.changed_bytes()) as u64);
-    let like = (room < len as u64).then_some(order.base.hash);
-    let store = async |len, like, fill| {
-        let file: NewFile = files.create_with(len, like, fill).await?;
+    let like = (chunking.bytes_beyond(order.unchanged_bytes) < len).then_some(order.base.hash);
+
+    let [(to_model, model), (to_state, state)] = [(); 2].map(|()| mpsc::unbounded::<Span<Arc<Blob>>>());
+    let collecting = async move {
+        let assembly = Mutex::new(assembly);
+        let take = |place, contents, [step, state]: [Blob; 2]| {
+            let ready = assembly.lock().add(place, contents, step.into(), state.into())?;
+            ready.model.into_iter().for_each(|span| _ = to_model.unbounded_send(span));
+            ready.state.into_iter().for_each(|span| _ = to_state.unbounded_send(span));
+            Ok(())
+        };
+        collect(parts, order, &take).await?;
+        debug!("the step of round {number} is here");
+        drop((to_model, to_state));
+        let Assembled { step, zeroed_variances } = assembly.into_inner().finish()?;
+        let step = step.map(|spans| files.make_step(order.round, spans.into_iter().map(copy).collect()));
+        Ok::<_, Setback>((OptionFuture::from(step).await.transpose()?, zeroed_variances))
+    };
+    let store = async |len, like, fills| {
+        let file: NewFile = files.create_with(len, like, fills).await?;
         if is_planted(Bug::FileNotWritten) && order.leader != node.log.boot_id.node {
-            return file.hash().await;
+            return Ok(file.hash().await?);
         }
         Ok(file.keep(study, number).await?.0.hash)
     };
-    let model =
-        store(len, like, fill(&sources, move |it, range, slices| it.model(range, &mut base.clone(), slices)));
-    let state = assembly.state_len().map(|len| store(len, None, fill(&sources, Assembly::state)));
-    let step =
-        assembly.step_len(len).map(|len| files.make_step(order.round, len, fill(&sources, Assembly::step)));
-    let (model, state, step) = tokio::join!(model, OptionFuture::from(state), OptionFuture::from(step));
-    Ok(Candidate {
-        model: model?,
-        optimizer_state: state.transpose()?,
-        compact_step: step.transpose()?,
-        zeroed_variances: assembly.zeroed_variances(),
-    })
+    let apply = move |span: Span<Arc<Blob>>| {
+        let (header, mut base) = (header.clone(), base.clone());
+        Fill::new(span.range.clone(), move || span.applied_to(&header, &mut base))
+    };
+    let model = store(len, like, stream::iter(fixed).chain(model).map(apply).boxed());
+    let state = (state_len > 0).then(|| store(state_len as u64, None, state.map(copy).boxed()));
+    let state = OptionFuture::from(state).map(Option::transpose);
+    let ((compact_step, zeroed_variances), model, optimizer_state) =
+        tokio::try_join!(biased; collecting, model, state)?;
+    Ok(Candidate { model, optimizer_state, compact_step, zeroed_variances })
 }
 
-fn fill(
-    sources: &Arc<(Assembly, Collected)>,
-    bytes: impl Fn(&Assembly, Range<usize>, ReadSlice) -> Result<Vec<u8>, StepError> + Send + Sync + 'static,
-) -> Fill {
-    let sources = sources.clone();
-    Arc::new(move |range| {
-        let (assembly, slices) = &*sources;
-        bytes(assembly, range, &|slice, range| slices[slice].1.read(range).ok()).map_err(io::Error::other)
-    })
+fn copy(span: Span<Arc<Blob>>) -> Fill {
+    Fill::new(span.range.clone(), || span.bytes())
 }

@@ -14,7 +14,7 @@ use tracing::debug;
 use wardround_encoding::Mean;
 use wardround_identity::Digest;
 use wardround_ledger::Failure;
-use wardround_model::{Figures, Recipe, Slice, StepError};
+use wardround_model::{Figures, Recipe, Slice, StepError, Stored};
 use wardround_net::blocking;
 use wardround_plan::Weights;
 use wardround_proofs::{CheckedRows, Row, Rows, Stopped, SumError, Unrotated, Values};
@@ -61,8 +61,11 @@ struct Ranges(Vec<CheckedRows<Unmasked>>);
 /// Consecutive rows of unmasked words.
 struct Unmasked {
     format: Arc<UploadFormat>,
-    pieces: Vec<(Range<usize>, Blob)>,
+    pieces: Vec<Piece>,
 }
+
+/// Some rows, with their words.
+type Piece = (Range<usize>, Blob);
 
 impl SealedSum {
     /// Unmasks, checks and measures these strips. The inner error names a row that does not open its commitments.
@@ -104,30 +107,15 @@ impl SealedSum {
         Ok(Ok((part, Measured { checked, repaired_rows, figures })))
     }
 
-    /// The first pieces and the commitments are added up while the holders answer.
+    /// The words and the commitments are added up while the holders answer.
     async fn unmask(
         &self,
         rows: Range<usize>,
         attempt: usize,
         scratch: &Arc<Scratch>,
     ) -> Result<Result<CheckedRows<Unmasked>, RangeOutcome>, Setback> {
-        let piece = async |piece: Range<usize>| {
-            let (mut words, first) =
-                tokio::join!(self.words(piece.clone(), attempt), self.shares(Pass::Reports));
-            words = self.take_off(&first?, piece.clone(), words).await;
-            words = self.take_off(&self.shares(Pass::Updates).await?, piece.clone(), words).await;
-            if piece.start == rows.start {
-                self.node.intake.tap.show(SumPlace::Unmasked, &mut words);
-            }
-            let scratch = scratch.clone();
-            Ok::<_, Setback>((piece, blocking(move || scratch.put(words.into())).await?))
-        };
-        let pieces =
-            self.format.split(rows.clone(), if is_simulated() { SIMULATED_PIECE_BYTES } else { PIECE_BYTES });
-        let pieces =
-            stream::iter(pieces).map(piece).buffer_unordered(PIECES_AT_ONCE).boxed().try_collect::<Vec<_>>();
-        let (mut pieces, total) =
-            tokio::try_join!(pieces, async { Ok(self.total(rows.clone(), attempt).await?) })?;
+        let total = async { Ok(self.total(rows.clone(), attempt).await?) };
+        let (mut pieces, total) = tokio::try_join!(self.pieces(rows.clone(), attempt, scratch), total)?;
         debug!("the rows {rows:?} of round {} are unmasked", self.round.number);
         pieces.sort_by_key(|(rows, _)| rows.start);
         let (first, second) = (self.shares(Pass::Reports).await?, self.shares(Pass::Updates).await?);
@@ -153,6 +141,51 @@ impl SealedSum {
             Ok(Ok(CheckedRows::of_record(record, words)))
         })
         .await
+    }
+
+    /// The unmasked words of these rows. A piece that is added up before the last shares have come waits in the scratch space.
+    async fn pieces(
+        &self,
+        rows: Range<usize>,
+        attempt: usize,
+        scratch: &Arc<Scratch>,
+    ) -> Result<Vec<Piece>, Setback> {
+        let keep = async |piece: Range<usize>, words: Vec<u8>| {
+            let scratch = scratch.clone();
+            Ok::<_, Setback>((piece, blocking(move || scratch.put(words.into())).await?))
+        };
+        let unmask = async |piece: Range<usize>, mut words: Vec<u8>| {
+            for pass in [Pass::Reports, Pass::Updates] {
+                words = self.take_off(&self.shares(pass).await?, piece.clone(), words).await;
+            }
+            if piece.start == rows.start {
+                self.node.intake.tap.show(SumPlace::Unmasked, &mut words);
+            }
+            keep(piece, words).await
+        };
+        let pieces =
+            self.format.split(rows.clone(), if is_simulated() { SIMULATED_PIECE_BYTES } else { PIECE_BYTES });
+        let is_long = pieces.len() > if is_simulated() { 1 } else { PIECES_AT_ONCE };
+        let add_up = async |piece: Range<usize>| {
+            let words = self.words(piece.clone(), attempt).await;
+            if is_long && !self.passes[Pass::Updates as usize].initialized() {
+                return keep(piece, words).await.map(|early| (Some(early), None));
+            }
+            unmask(piece, words).await.map(|done| (None, Some(done)))
+        };
+        let adding = stream::iter(pieces).map(add_up).buffer_unordered(PIECES_AT_ONCE).boxed();
+        let shares = async { Ok((self.shares(Pass::Reports).await?, self.shares(Pass::Updates).await?)) };
+        let (added, _) = tokio::try_join!(adding.try_collect::<Vec<_>>(), shares)?;
+        let (early, done): (Vec<_>, Vec<_>) = added.into_iter().unzip();
+        let (early, mut done) =
+            (Vec::from_iter(early.into_iter().flatten()), Vec::from_iter(done.into_iter().flatten()));
+        let catch_up =
+            async |(piece, blob): Piece| unmask(piece, blocking(move || blob.into_vec()).await?).await;
+        let mut rest = stream::iter(early).map(catch_up).buffer_unordered(PIECES_AT_ONCE).boxed();
+        while let Some(piece) = rest.try_next().await? {
+            done.push(piece);
+        }
+        Ok(done)
     }
 
     async fn sum(&self, rows: Ranges) -> Result<Sum, Setback> {
@@ -183,7 +216,7 @@ impl CheckedPart {
     ) -> BoxStream<'static, Result<Slice, StepError>> {
         self.for_each_slice(skipped, SLICES_AT_ONCE, move |part, mean, strips| {
             let slice = part.base.step.take(&recipe, mean, strips, &mut part.base.parent())?;
-            Ok(Slice { bytes: part.tap.pass(SumPlace::Step, slice.bytes), ..slice })
+            Ok(Slice { step: part.tap.pass(SumPlace::Step, slice.step), ..slice })
         })
     }
 
@@ -244,8 +277,6 @@ impl Rows for Ranges {
 
 impl Values for Blob {
     fn read(&self, first: usize, values: &mut [f64]) -> Result<(), Stopped> {
-        let (start, bytes) = (first * size_of::<f64>(), bytemuck::cast_slice_mut::<_, u8>(values));
-        bytes.copy_from_slice(&Blob::read(self, start..start + bytes.len()).map_err(|_| Stopped)?);
-        Ok(())
+        self.read_at((first * size_of::<f64>()) as u64, bytemuck::cast_slice_mut(values)).map_err(|_| Stopped)
     }
 }

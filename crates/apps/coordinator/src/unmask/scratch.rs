@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wardround_disk::{Disk, File};
+use wardround_model::Stored;
 
 /// The memory that all sums and steps on one node share.
 const MEMORY_BYTES: usize = 160 << 20;
@@ -94,6 +95,12 @@ impl Blob {
         }
     }
 
+    pub fn into_vec(self) -> io::Result<Vec<u8>> {
+        let bytes = self.read(0..self.len())?;
+        drop(self);
+        Ok(bytes.into())
+    }
+
     pub fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
         match self {
             _ if range.start > range.end || range.end > self.len() => {
@@ -107,6 +114,17 @@ impl Blob {
                 Ok(Bytes::from(bytes).slice(range.start - from..range.end - from))
             }
         }
+    }
+}
+
+impl Stored for Blob {
+    fn size(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        buffer.copy_from_slice(&self.read(offset as usize..offset as usize + buffer.len())?);
+        Ok(())
     }
 }
 

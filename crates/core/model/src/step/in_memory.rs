@@ -1,12 +1,12 @@
 //! The whole of a step in one call, for a model that is in memory.
 
 use std::fmt;
-use std::ops::Range;
 
+use bytes::Bytes;
 use wardround_encoding::Mean;
 use wardround_plan::Tensors;
 
-use super::{Assembly, Figures, Parent, ServerStep, StepError};
+use super::{Assembled, Assembly, Figures, Parent, Recipe, ServerStep, Slice, Span, StepError};
 use crate::compact::PIECE;
 use crate::{Model, Optimizer, Update};
 
@@ -30,7 +30,7 @@ pub struct Next {
     pub state: Option<Vec<u8>>,
     /// What [`Model::after_compact_step`] takes to make `model`. It is always shorter than `model`.
     pub compact_step: Option<Vec<u8>>,
-    /// See [`Assembly::zeroed_variances`].
+    /// See [`Assembled::zeroed_variances`].
     pub zeroed_variances: u64,
 }
 
@@ -61,15 +61,31 @@ impl Stepper<'_> {
         errors: &[f64],
     ) -> Result<Next, StepError> {
         let (step, mut parent, len) = (self.server_step()?, self.parent(), self.base.bytes().len());
+        let state_len = self.optimizer.state_len(self.base.layout());
         let recipe = step.recipe(rounding, self.compact_steps.then_some(errors), &mut parent.model)?;
-        let slice = step.take(&recipe, mean, 0..strips, &mut parent)?;
-        let files = Assembly::new(&self.optimizer, step.header, &recipe, [&slice.contents].into_iter())?;
-        let read = &|_, range: Range<usize>| Some(slice.bytes.slice(range));
+        self.assemble(&recipe, [step.take(&recipe, mean, 0..strips, &mut parent)?], len.max(state_len))
+    }
+
+    /// Makes the files from all slices of a step, in spans of so many bytes.
+    pub fn assemble(
+        &self,
+        recipe: &Recipe,
+        slices: impl IntoIterator<Item = Slice>,
+        size: usize,
+    ) -> Result<Next, StepError> {
+        let (header, len, mut state) = (self.base.header(), self.base.bytes().len(), Vec::new());
+        let (mut assembly, mut model) = Assembly::new(&self.optimizer, header.clone(), recipe, len, size);
+        for (index, slice) in slices.into_iter().enumerate() {
+            let ready = assembly.add((0, index), slice.contents, slice.step, slice.state)?;
+            model.extend(ready.model);
+            state.extend(ready.state);
+        }
+        let Assembled { step, zeroed_variances } = assembly.finish()?;
         Ok(Next {
-            model: files.model(0..len, &mut parent.model, read)?,
-            state: files.state_len().map(|len| files.state(0..len, read)).transpose()?,
-            compact_step: files.step_len(len).map(|len| files.step(0..len, read)).transpose()?,
-            zeroed_variances: files.zeroed_variances(),
+            model: join(model, |span| span.applied_to(header, &mut self.parent().model))?,
+            state: Some(join(state, Span::bytes)?).filter(|state| !state.is_empty()),
+            compact_step: step.map(|spans| join(spans, Span::bytes)).transpose()?,
+            zeroed_variances,
         })
     }
 
@@ -107,4 +123,12 @@ impl fmt::Debug for Next {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Next").field("model_bytes", &self.model.len()).finish_non_exhaustive()
     }
+}
+
+fn join(
+    mut spans: Vec<Span<Bytes>>,
+    bytes: impl Fn(Span<Bytes>) -> Result<Vec<u8>, StepError>,
+) -> Result<Vec<u8>, StepError> {
+    spans.sort_by_key(|span| span.range.start);
+    Ok(spans.into_iter().map(bytes).collect::<Result<Vec<_>, _>>()?.concat())
 }

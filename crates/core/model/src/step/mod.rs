@@ -4,7 +4,7 @@
 //!
 //! 1. [`ServerStep::measure`] gives the [`Figures`] by which the sum is judged. The verdict leads to a [`Recipe`].
 //! 2. [`ServerStep::take`] gives a [`Slice`] of the compact step and of the new state.
-//! 3. An [`Assembly`] of all slices gives any range of the new files.
+//! 3. An [`Assembly`] turns the slices into the new files, a span at a time.
 //!
 //! Each piece depends only on its own inputs, through operations that IEEE 754 rounds exactly. So the files have the same
 //! bytes however the strips were shared out.
@@ -12,6 +12,7 @@
 mod assembly;
 mod in_memory;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -20,14 +21,14 @@ use wardround_encoding::Mean;
 use wardround_plan::PieceSize;
 use wardround_proofs::Stopped;
 
-pub use self::assembly::{Assembly, ReadSlice};
+pub use self::assembly::{Assembled, Assembly, Ready, Span};
 pub use self::in_memory::{Next, Stepper};
 use crate::compact::{Form, forms, write_rounded, write_whole};
 use crate::moments::{Spread, StateLayout, store};
 use crate::statistics::Floor;
-use crate::{Header, Optimizer, ReadRange};
+use crate::{Header, Layout, Optimizer, ReadRange, Tensor};
 
-/// Steps one version. Tensors that are not [trained](crate::Tensor::is_trained) get the plain mean.
+/// Steps one version. Tensors that are not [trained](Tensor::is_trained) get the plain mean.
 pub struct ServerStep {
     optimizer: Optimizer,
     header: Header,
@@ -56,11 +57,12 @@ pub struct Recipe {
     is_compact: bool,
 }
 
-/// What some strips add to the next version: their pieces of the compact step, and then their part of the new state.
+/// What some strips add to the next version: their pieces of the compact step, and their part of the new state.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Slice {
     pub contents: Contents,
-    pub bytes: Bytes,
+    pub step: Bytes,
+    pub state: Bytes,
 }
 
 /// Says what lies where in a slice's bytes.
@@ -189,7 +191,9 @@ impl ServerStep {
             contents.runs.push(Run { tensor: index, elements, step_len: (step.len() - start) as u32 });
             Ok(())
         })?;
-        Ok(Slice { contents, bytes: [step, state].concat().into() })
+        step.shrink_to_fit();
+        state.shrink_to_fit();
+        Ok(Slice { contents, step: step.into(), state: state.into() })
     }
 
     fn moments<R: ReadRange>(
@@ -208,6 +212,16 @@ impl Figures {
     pub fn extend(&mut self, later: &Self) {
         self.sizes.extend_from_slice(&later.sizes);
         self.spreads.extend_from_slice(&later.spreads);
+    }
+
+    /// The bytes of the tensors whose mean is known to be all zeros.
+    pub fn unmoved_bytes(&self, layout: &Layout) -> usize {
+        let mut has_moved = BTreeMap::<usize, bool>::new();
+        self.sizes
+            .iter()
+            .for_each(|size| *has_moved.entry(size.tensor as usize).or_default() |= size.peak > 0.0);
+        let unmoved = has_moved.into_iter().filter(|(_, has_moved)| !has_moved);
+        unmoved.filter_map(|(tensor, _)| layout.tensors().get(tensor)).map(Tensor::byte_len).sum()
     }
 
     /// What [`Opening::judge`](wardround_encoding::Opening::judge) must know of the step of so many tensors.

@@ -1,12 +1,8 @@
 //! A study without masks or proofs: each site encodes its update, and the sum of the integers makes the next version.
 #![allow(dead_code, reason = "each test program uses a part")]
 
-use std::ops::Range;
-
 use wardround_encoding::{Contribution, Encoding, MARK_WIDTH, Repeat, Review, Trained};
-use wardround_model::{
-    Assembly, Model, Next, Optimizer, Parent, ServerStep, StepError, Stepper, Update, UpdateLimits,
-};
+use wardround_model::{Model, Next, Optimizer, Parent, ServerStep, Stepper, Update, UpdateLimits};
 use wardround_plan::{DEFAULT_PRECISION, Forecast, RepeatCause, Weights};
 use wardround_proofs::{Row, Rows};
 use wardround_words::Words;
@@ -95,7 +91,7 @@ impl Study {
 /// Takes the step as three replicas would, each from its own rows alone, and makes the files a range at a time.
 fn shared_out(from: Stepper, encoding: &Encoding, sum: &dyn Rows, rounding: &[f64], errors: &[f64]) -> Next {
     let (header, len) = (from.base.header().clone(), from.base.bytes().len());
-    let step = ServerStep::new(from.optimizer, header.clone(), from.state.map(<[u8]>::len)).unwrap();
+    let step = ServerStep::new(from.optimizer, header, from.state.map(<[u8]>::len)).unwrap();
     let parent = || Parent { model: &from.base.bytes()[..], state: from.state };
     let recipe = step.recipe(rounding, Some(errors), &mut parent().model).unwrap();
     let slices = [0, 1, 2].map(|replica| {
@@ -107,16 +103,5 @@ fn shared_out(from: Stepper, encoding: &Encoding, sum: &dyn Rows, rounding: &[f6
         };
         step.take(&recipe, &encoding.mean(Weights::of(WEIGHTS), &own_rows), strips, &mut parent()).unwrap()
     });
-    let files =
-        Assembly::new(&from.optimizer, header, &recipe, slices.iter().map(|it| &it.contents)).unwrap();
-    let read = &|slice: usize, range: Range<usize>| Some(slices[slice].bytes.slice(range));
-    let whole = |len: usize, make: &dyn Fn(Range<usize>) -> Result<Vec<u8>, StepError>| {
-        Vec::from_iter((0..7).flat_map(|part| make(len * part / 7..len * (part + 1) / 7).unwrap()))
-    };
-    Next {
-        model: whole(len, &|range| files.model(range, &mut parent().model, read)),
-        state: files.state_len().map(|len| whole(len, &|range| files.state(range, read))),
-        compact_step: files.step_len(len).map(|len| whole(len, &|range| files.step(range, read))),
-        zeroed_variances: files.zeroed_variances(),
-    }
+    from.assemble(&recipe, slices, len / 7).unwrap()
 }
