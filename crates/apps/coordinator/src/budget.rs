@@ -7,7 +7,7 @@ use tokio::sync::watch;
 /// What some memory is for. Each has a limit of its own, so that none can use up another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Account {
-    /// Whole uploads, and what the invited sites' connections and shares take.
+    /// Whole uploads, unmasked sums and compact steps, and what the invited sites' connections and shares take.
     Uploads,
     /// Whole uploads of a small study, when a large one has taken all of the first account.
     SmallUploads,

@@ -238,7 +238,7 @@ mod tests {
     async fn object(len: usize) -> (Content, Bytes) {
         let mut bytes = vec![0; len];
         StdRng::seed_from_u64(len as u64).fill_bytes(&mut bytes);
-        (Content::of(bytes.clone().into()).await.unwrap(), bytes.into())
+        (Content::of_spans(vec![bytes.clone().into()]).await.unwrap(), bytes.into())
     }
 
     async fn whole(pieces: Pieces) -> Vec<u8> {

@@ -46,7 +46,12 @@ impl Room {
         let upload_bytes = widest.max(upload.map_or(0, |upload| upload.bytes));
         let state_bytes =
             if matches!(settings.optimizer, Optimizer::FedAvg { .. }) { 0 } else { 8 * parameters };
-        Self { version_bytes, round_bytes: UPLOADS_ON_DISK * upload_bytes + version_bytes + state_bytes }
+        Self::of_sizes(version_bytes, upload_bytes, state_bytes)
+    }
+
+    /// The scratch files of a sum and its step fit in the room for uploads. The optimizer's state may pass through one too.
+    pub fn of_sizes(version_bytes: u64, upload_bytes: u64, state_bytes: u64) -> Self {
+        Self { version_bytes, round_bytes: UPLOADS_ON_DISK * upload_bytes + version_bytes + 2 * state_bytes }
     }
 
     /// The free space that it takes to save and keep this many more versions.

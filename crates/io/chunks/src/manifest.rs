@@ -26,7 +26,12 @@ impl Manifest {
     /// Hashes an object that is in memory. It panics unless the chunking is for that many bytes.
     pub fn of_bytes(chunking: Chunking, bytes: &[u8]) -> Self {
         assert_eq!(chunking.object_bytes(), bytes.len() as u64);
-        let hash = |chunk| chunking.hash(chunk, &bytes[chunking.range_of(chunk)]).expect("the lengths agree");
+        Self::of_chunks(chunking, |chunk| &bytes[chunking.range_of(chunk)])
+    }
+
+    /// The same, given each chunk's bytes.
+    pub fn of_chunks<'a>(chunking: Chunking, bytes: impl Fn(usize) -> &'a [u8] + Sync) -> Self {
+        let hash = |chunk| chunking.hash(chunk, bytes(chunk)).expect("the lengths agree");
         Self::of(chunking, (0..chunking.chunks()).into_par_iter().with_min_len(4).map(hash).collect())
     }
 

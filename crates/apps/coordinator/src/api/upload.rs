@@ -236,6 +236,8 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
     };
     match filled {
         Ok(()) => {
+            let Upload { site, round, .. } = &slot.upload.body;
+            tracing::debug!("the upload of {site} for round {round} has arrived");
             staging.note_completed(slot.upload.body.study);
             Ok(Filled::Whole)
         }

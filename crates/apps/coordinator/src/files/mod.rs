@@ -41,6 +41,7 @@ pub use self::model_file::{ModelFile, Unusable};
 pub use self::new_file::{Fill, NewFile};
 pub use self::reading::Content;
 use self::steps::Step;
+use crate::budget::Budget;
 use crate::chunk_transfer::Pieces;
 use crate::peers::{FileLabel, FileList, Peers};
 
@@ -67,6 +68,7 @@ struct Shared {
     peers: Peers,
     find_newest: FindNewest,
     from_archive: FromArchive,
+    budget: Budget,
     index: Mutex<Index>,
     cache: Mutex<ChunkCache>,
     restoring: Semaphore,
@@ -109,6 +111,7 @@ impl Files {
         peers: Peers,
         find_newest: FindNewest,
         from_archive: FromArchive,
+        budget: Budget,
     ) -> io::Result<Self> {
         let store = ChunkStore::open(disk.clone())?;
         let index = Mutex::new(Index { on_disk: store.objects().into_iter().collect(), ..Index::default() });
@@ -121,6 +124,7 @@ impl Files {
             peers,
             find_newest,
             from_archive,
+            budget,
             index,
             cache,
             restoring,

@@ -32,7 +32,7 @@ pub struct Fill {
 
 const PREFIX: &str = "new-";
 /// How many threads make and write one file.
-const FILLS_AT_ONCE: usize = 8;
+pub(super) const FILLS_AT_ONCE: usize = 8;
 
 /// A number that no draft of a new file has in this store.
 pub(super) fn next_number(store: &ChunkStore) -> u64 {
@@ -122,8 +122,9 @@ impl NewFile {
     }
 
     async fn fill(&self, fill: Fill) -> io::Result<()> {
-        let (draft, chunking) = (self.draft(), self.chunking());
+        let (files, draft, chunking) = (self.files.clone(), self.draft(), self.chunking());
         let write = move |_: &ChunkStore| {
+            files.check_room()?;
             let first = fill.range.start / chunking.chunk_bytes() as usize;
             let bytes = (fill.bytes)().map_err(Error::Source)?;
             let mut chunks = (first..).zip(bytes.chunks(chunking.chunk_bytes() as usize));

@@ -17,7 +17,8 @@ use crate::chunk_transfer::{self, CHUNKS_IN_FLIGHT, Pieces, Source};
 /// The bytes of one file, wherever this node has them.
 #[derive(Clone)]
 pub enum Content {
-    InMemory(Arc<Manifest>, Bytes),
+    /// It has each chunk.
+    InMemory(Arc<Manifest>, Arc<[Bytes]>),
     /// It can still be read after the file's removal.
     OnDisk(Files, Arc<Object>),
     /// It is whole, but not durable.
@@ -25,9 +26,17 @@ pub enum Content {
 }
 
 impl Content {
-    pub async fn of(bytes: Bytes) -> io::Result<Self> {
-        let chunking = chunk_transfer::chunking(bytes.len() as u64)?;
-        let hash = move || Self::InMemory(Manifest::of_bytes(chunking, &bytes).into(), bytes);
+    /// Every span but the last must be whole chunks.
+    pub async fn of_spans(spans: Vec<Bytes>) -> io::Result<Self> {
+        let chunking = chunk_transfer::chunking(spans.iter().map(|span| span.len() as u64).sum())?;
+        let mut chunks = Vec::new();
+        for span in &spans {
+            chunks.extend(span.chunks(chunking.chunk_bytes() as usize).map(|chunk| span.slice_ref(chunk)));
+        }
+        chunks.resize(chunking.chunks(), Bytes::new());
+        let hash = move || {
+            Self::InMemory(Manifest::of_chunks(chunking, |chunk| &chunks[chunk]).into(), chunks.into())
+        };
         Ok(if chunking.chunks() == 1 { hash() } else { blocking(hash).await })
     }
 
@@ -52,7 +61,7 @@ impl Source for Content {
 
     async fn chunk(self, chunk: usize) -> io::Result<Bytes> {
         match self {
-            Self::InMemory(manifest, bytes) => Ok(bytes.slice(manifest.chunking().range_of(chunk))),
+            Self::InMemory(_, chunks) => Ok(chunks[chunk].clone()),
             Self::Unfinished(_, draft) => Ok(blocking(move || draft.chunk(chunk)).await?.into()),
             Self::OnDisk(files, object) => {
                 let hash = object.hash();
@@ -131,7 +140,10 @@ impl Files {
         }
         let size = content.manifest().chunking().chunk_bytes();
         let key = (content.manifest().hash(), (offset / size) as usize);
-        let cached = self.0.cache.lock().get(key);
+        let cached = match &content {
+            Content::InMemory(_, chunks) => Some(chunks[key.1].clone()),
+            _ => self.0.cache.lock().get(key),
+        };
         let chunk = match cached {
             Some(chunk) => chunk,
             None => {

@@ -1,13 +1,13 @@
 //! Each study's newest compact step.
 //!
-//! Sites can do without a step, so it is never made durable. A short one stays in memory. Any other is a draft in the store
+//! Sites can do without a step, so it is never made durable. One that fits the budget stays in memory. Any other is a draft in the store
 //! that is never finished, and is erased when the next version is saved or the node starts again.
 
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use wardround_chunks::Manifest;
@@ -17,14 +17,20 @@ use wardround_net::blocking;
 use wardround_protocol::RoundId;
 
 use super::fetch::Destination;
+use super::new_file::FILLS_AT_ONCE;
 use super::{Content, Files, Fill, NewFile, Work};
+use crate::budget::{Account, Claim};
 use crate::chunk_transfer::{self, ChunkSet, Pieces, Source};
 
 pub(super) struct Step {
     pub content: Content,
     /// The round that made it, if that was on this node.
     made_in: Option<RoundId>,
+    _room: Option<Claim>,
 }
+
+/// A step stays for the whole of the next round, so a longer one would take too much of the memory for uploads.
+const MOST_IN_MEMORY: usize = 192 << 20;
 
 struct ToDraft<'a> {
     files: &'a Files,
@@ -35,20 +41,16 @@ impl Files {
     /// Keeps a step until its round is over, and then for as long as the log names it. The `fills` are in order.
     pub async fn make_step(&self, round: RoundId, fills: Vec<Fill>) -> io::Result<Digest> {
         let len = fills.iter().map(|fill| fill.range.len()).sum();
-        let content = if chunk_transfer::is_small(chunk_transfer::chunking(len as u64)?) {
-            let join = move || {
-                let mut whole = Vec::with_capacity(len);
-                for fill in fills {
-                    whole.extend((fill.bytes)()?);
-                }
-                io::Result::Ok(whole)
-            };
-            Content::of(blocking(join).await?.into()).await?
+        let room = (len <= MOST_IN_MEMORY).then(|| self.0.budget.try_claim(Account::Uploads, len)).flatten();
+        let content = if room.is_some() || chunk_transfer::is_small(chunk_transfer::chunking(len as u64)?) {
+            let making = stream::iter(fills).map(|fill| blocking(fill.bytes).map_ok(Bytes::from));
+            let spans: Vec<Bytes> = making.buffered(FILLS_AT_ONCE).boxed().try_collect().await?;
+            Content::of_spans(spans).await?
         } else {
             self.create_with(len as u64, None, stream::iter(fills).boxed()).await?.unfinished()?
         };
         let hash = content.manifest().hash();
-        self.0.index.lock().steps.insert(hash, Step { content, made_in: Some(round) });
+        self.0.index.lock().steps.insert(hash, Step { content, made_in: Some(round), _room: room });
         Ok(hash)
     }
 
@@ -95,7 +97,7 @@ impl Files {
             .await
             .inspect_err(|_| *failed_at = Some(Instant::now()))?;
         let (_, file) = destination.file.into_inner().expect("a fetch has asked what is missing");
-        let step = Step { content: file.unfinished()?, made_in: None };
+        let step = Step { content: file.unfinished()?, made_in: None, _room: None };
         self.0.index.lock().steps.insert(hash, step);
         Ok(())
     }

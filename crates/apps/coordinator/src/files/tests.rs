@@ -11,7 +11,7 @@ async fn a_missing_file_does_not_count_as_restored_while_it_is_being_examined() 
     let folder = tempfile::tempdir().unwrap();
     let (disk, peers) = (Disk::open(folder.path()).unwrap(), Peers::new(&kit, 1, Arc::default()));
     let no_archive = Box::new(|_| async { None }.boxed());
-    let files = Files::open(disk, peers, Box::new(|_| None), no_archive).unwrap();
+    let files = Files::open(disk, peers, Box::new(|_| None), no_archive, Budget::default()).unwrap();
     let hash = Digest::of(b"a model");
     let wanted = BTreeSet::from([hash]);
 

@@ -9,15 +9,11 @@ use std::sync::Arc;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wardround_disk::{Disk, File};
 use wardround_model::Stored;
 
-/// The memory that all sums and steps on one node share.
-const MEMORY_BYTES: usize = 160 << 20;
-/// Each node of the deterministic simulation draws one of these.
-const SIMULATED_MEMORY_BYTES: [usize; 3] = [0, 4 << 10, MEMORY_BYTES];
+use crate::budget::{Account, Budget, Claim};
+
 /// This much of each scratch space is in memory in any case, so that a large study does not send a small one to the disk.
 const ALWAYS_IN_MEMORY: usize = 1 << 20;
 /// The bytes that are encrypted together. The mean of a study with differential privacy is read in runs of half as many.
@@ -27,8 +23,9 @@ const STORED_SEGMENT: usize = SEGMENT + MAX_TAG_LEN;
 /// A node's folder and memory for scratch spaces.
 #[derive(Clone)]
 pub struct ScratchRoom {
-    disk: Disk,
-    memory: Arc<Semaphore>,
+    pub disk: Disk,
+    /// A round's uploads have all come by now, so its sum can have their memory.
+    pub budget: Budget,
 }
 
 /// The space of one job. Every call blocks.
@@ -39,7 +36,7 @@ pub struct Scratch {
 
 /// Bytes in a scratch space. A file is gone once its last blob is dropped.
 pub enum Blob {
-    InMemory { bytes: Bytes, _room: Option<OwnedSemaphorePermit> },
+    InMemory { bytes: Bytes, _room: Option<Claim> },
     InFile { file: Arc<EncryptedFile>, start: u64, len: usize },
 }
 
@@ -56,12 +53,6 @@ struct Used {
 }
 
 impl ScratchRoom {
-    pub fn new(disk: Disk) -> Self {
-        let drawn =
-            SIMULATED_MEMORY_BYTES.choose(&mut rand::rng()).filter(|_| wardround_threads::is_simulated());
-        Self { disk, memory: Semaphore::new(*drawn.unwrap_or(&MEMORY_BYTES)).into() }
-    }
-
     pub fn scratch(&self) -> Arc<Scratch> {
         Arc::new(Scratch { room: self.clone(), used: Mutex::default() })
     }
@@ -71,7 +62,7 @@ impl Scratch {
     pub fn put(&self, bytes: Bytes) -> io::Result<Blob> {
         let (mut used, len) = (self.used.lock(), bytes.len());
         used.bytes += len;
-        let room = self.room.memory.clone().try_acquire_many_owned(len as u32).ok();
+        let room = self.room.budget.try_claim(Account::Uploads, len);
         if room.is_some() || (used.bytes <= ALWAYS_IN_MEMORY && !wardround_threads::is_simulated()) {
             return Ok(Blob::InMemory { bytes, _room: room });
         }
@@ -183,11 +174,10 @@ mod tests {
 
     use super::*;
 
-    fn with_memory(bytes: usize) -> (Arc<Scratch>, tempfile::TempDir) {
-        let folder = tempfile::tempdir().unwrap();
-        let room =
-            ScratchRoom { disk: Disk::open(folder.path()).unwrap(), memory: Semaphore::new(bytes).into() };
-        (room.scratch(), folder)
+    fn with_memory(bytes: usize) -> (Arc<Scratch>, impl Sized) {
+        let (folder, budget) = (tempfile::tempdir().unwrap(), Budget::default());
+        let rest = budget.try_claim(Account::Uploads, budget.limit(Account::Uploads) - bytes).unwrap();
+        (ScratchRoom { disk: Disk::open(folder.path()).unwrap(), budget }.scratch(), (folder, rest))
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! `wardround plan`: what a study's numbers imply, before anyone runs it.
 
 mod forecast;
+mod machines;
 mod noise;
 mod sites;
 mod sizes;
@@ -18,6 +19,7 @@ use wardround_protocol::{
 };
 
 use self::forecast::Forecast;
+use self::machines::Machines;
 use self::noise::{NoiseArgs, NoisePlan};
 use self::sizes::Sizes;
 use crate::plain_words::weight_cap::{HeaviestSite, TypicalSite};
@@ -106,6 +108,8 @@ struct Plan {
     #[serde(flatten)]
     forecast: Forecast,
     #[serde(flatten)]
+    machines: Machines,
+    #[serde(flatten)]
     heaviest: Option<HeaviestSite>,
     #[serde(flatten)]
     noise: NoisePlan,
@@ -115,7 +119,8 @@ pub fn run(args: &Args, output: Output) -> Result<()> {
     args.check()?;
     let heaviest = args.max_samples.map(|cap| args.typical_site.beside_the_heaviest(cap, args.quorum));
     heaviest.iter().for_each(HeaviestSite::warn_if_it_carries_most);
-    let forecast = Forecast::of(args, &Sizes::of(args)?);
+    let sizes = Sizes::of(args)?;
+    let (forecast, machines) = (Forecast::of(args, &sizes), Machines::of(args, &sizes));
     let size = StudySize {
         values: args.parameters,
         versions: 0,
@@ -125,7 +130,7 @@ pub fn run(args: &Args, output: Output) -> Result<()> {
     };
     let sites = args.sites.unwrap_or(args.invite + args.invite / 3);
     let noise = args.noise.plan(size, sites, (forecast.counted.round() as u32).max(args.quorum))?;
-    let plan = Plan { forecast, heaviest, noise };
+    let plan = Plan { forecast, machines, heaviest, noise };
     output.print(&plan, describe(&plan))
 }
 
@@ -201,7 +206,7 @@ fn parse_clip_norm(text: &str) -> Result<ClipNorm> {
     Ok(read_clip_norm(&text.parse::<f64>().map_or_else(|_| text.into(), Into::into))?)
 }
 
-fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
+fn describe(Plan { forecast, machines, heaviest, noise }: &Plan) -> String {
     let Forecast { colluders, neighbours, holders, threshold, counted, round_s, versions_per_hour, .. } =
         forecast;
     let Forecast {
@@ -239,7 +244,8 @@ fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
          a site       {site_up_mb:.1} MB up and {site_down_mb:.1} MB down for each round\n\
          uploads      {site_first_up_mb:.1} MB in the first round; steps that swing in size add about a tenth to later ones\n\
          coordinator  {coordinator_in_gb:.2} GB in and {coordinator_out_gb:.2} GB out for each round\n\
-         {}",
+         {}\n{}",
+        machines.describe(),
         noise.describe()
     )
 }
