@@ -224,7 +224,8 @@ def owed(study: Study, line: dict) -> Iterator[tuple[str, bytes, int]]:
     match line["kind"]:
         case "accepted":
             yield "data-*/log", bytes.fromhex(line["hash"]), MAJORITY
-        case "sealed":
+        # After its first version the study is quick, and a sum is in the entry that accepts its uploads.
+        case "sealed" if all(line["seq"] < it["seq"] for it in study.lines if it["kind"] == "saved"):
             yield "data-*/batches", b"", MAJORITY
         case "saved":
             yield "data-*/log", bytes.fromhex(line["hash"]), MAJORITY

@@ -107,7 +107,13 @@ impl Env {
         let path = self.path_if_done(&command);
         let applied = self.log.ledger.apply(&self.cast.authority, entry);
         self.log.aggregators.extend(&self.log.ledger.cluster_config().aggregators);
+        if let Command::Site { shares: wardround_ledger::ShareCheck::InLog, .. } = &command {
+            self.coverage.reach("quick: shares went in the log");
+        }
         if let Command::Batch(batch) = &command {
+            if batch.sum.is_some() {
+                self.coverage.reach("quick: a sum went in the log");
+            }
             self.log.last_batch = Some((batch.id(), batch.maker.node));
         }
         let is_stale = matches!(command, Command::Decide { term, .. } if self.is_superseded(term));

@@ -29,9 +29,10 @@ where
     storing_nodes
 }
 
-/// Whether what is small goes in the log, and is not copied beside it. All simulated rounds are small, so they take turns.
-pub fn uses_the_log(round: RoundId) -> bool {
-    !wardround_threads::is_simulated() || round.number.is_multiple_of(3)
+/// Whether a round's shares and sums go in the log, and are not copied beside it. Most simulated studies are quick, so their
+/// rounds take turns.
+pub fn uses_the_log(log: &LogView, round: RoundId) -> bool {
+    log.is_quick(round.study) && (!wardround_threads::is_simulated() || !round.number.is_multiple_of(2))
 }
 
 /// The other replicas, from the next by id on. Copies go to the first of them, so each carries about as many as it makes.

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
 use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
 use wardround_proofs::Total;
@@ -22,8 +21,6 @@ const ROWS_PER_THREAD: usize = 256;
 pub struct Counted {
     /// Each batch with its sites, in the order in which they joined it.
     pub batches: Vec<(Digest, Vec<Name>)>,
-    /// The bytes of those batches that are in the log.
-    pub in_log: BTreeMap<Digest, Bytes>,
     /// How many masks are on the sum of the updates: each site's own, and one for each of its neighbours that is not counted.
     pub masks: usize,
     /// Each site's declared weight and upload.
@@ -52,7 +49,7 @@ impl Round {
         let pairs = absent.flat_map(|it| ring.neighbours(it)).filter(|it| uploads.contains_key(it)).count();
         Some(Counted {
             batches: intake.batches.iter().map(|(id, kept)| (*id, kept.sites.clone())).collect(),
-            in_log: intake.batches.iter().filter_map(|(id, kept)| Some((*id, kept.sum.clone()?))).collect(),
+
             masks: uploads.len() + pairs,
             uploads,
             context: intake.dealt.context_digest,

@@ -1,4 +1,4 @@
-//! The dealers' encrypted shares, which are kept beside the log unless the round is small.
+//! The dealers' encrypted shares, which are kept beside the log unless the study is quick.
 //!
 //! They are most of a round's control traffic: 61 MB with 3,000 sites. So the node that receives some deals puts their
 //! shares in a [`ShareFile`], stores that on enough disks, and logs only each signed dealing with the file's hash.
@@ -38,7 +38,7 @@ pub enum ShareCheck {
     Forged { ring_indices: Vec<RingIndex>, first: Delivery },
     /// For a complaint: what the accused dealer dealt to the holder.
     Delivered(Delivery),
-    /// For a deal in a small round: its shares are still in the message, and every replica checks and keeps them.
+    /// For a deal in a quick study: its shares are still in the message, and every replica checks and keeps them.
     InLog,
 }
 

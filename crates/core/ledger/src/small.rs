@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use wardround_identity::Digest;
 use wardround_protocol::Timing;
 
 use crate::{Round, Study};
@@ -16,18 +18,21 @@ pub(crate) const MAX_LOGGED_SUM_BYTES: u64 = 256 << 10;
 const MAX_LOGGED_BYTES_PER_ROUND: usize = 2 << 20;
 
 impl Round {
-    /// Whether the leader commits each stage's messages together, and the encrypted shares go in the log.
+    /// Whether the leader commits each stage's messages together.
     pub fn is_small(&self) -> bool {
         self.invited() <= MAX_SMALL_SITES
     }
 
-    /// Whether the round's next batch goes in the log too, if it has so many bytes.
+    /// Whether a further batch of so many bytes may go in the log.
     pub fn logs_batch_of(&self, bytes: usize) -> bool {
         let batches = self.intake().into_iter().flat_map(|intake| intake.batches.values());
         let so_far: usize = batches.filter_map(|kept| Some(kept.sum.as_ref()?.len())).sum();
-        self.is_small()
-            && bytes as u64 <= MAX_LOGGED_SUM_BYTES
-            && so_far + bytes <= MAX_LOGGED_BYTES_PER_ROUND
+        bytes as u64 <= MAX_LOGGED_SUM_BYTES && so_far + bytes <= MAX_LOGGED_BYTES_PER_ROUND
+    }
+
+    /// The bytes of one of the round's batches, if they are in the log.
+    pub fn logged_batch(&self, id: &Digest) -> Option<Bytes> {
+        self.intake()?.batches.get(id)?.sum.clone()
     }
 }
 
@@ -39,7 +44,7 @@ impl Study {
     }
 
     /// Whether the study's rounds are small, and so short that a few round trips matter. Its sites then talk to the
-    /// leader and send their keys ahead, and each save carries the next invitation.
+    /// leader and send their keys ahead, shares and sums go in the log, and each save carries the next invitation.
     pub fn is_quick(&self, timing: Timing) -> bool {
         let (charter, [one, other]) = (&self.charter.body, self.recent_rounds_ms);
         self.settings.invite as usize <= MAX_SMALL_SITES

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signature, Signed, codec};
 use wardround_secagg::{ByRingIndex, Delivery, ShareKey};
@@ -122,6 +123,19 @@ pub struct SiteEvents {
     pub charter: Vec<u8>,
     /// The node that leads, if the study's rounds are so quick that its sites should talk to it and send their keys ahead.
     pub leader: Option<u64>,
+    /// In a quick study, what the site would have to download for the invitation among `events`.
+    pub model: Option<Enclosed>,
+}
+
+/// The way to an invitation's base version. The site checks it against that version's hash, as it does a download.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Enclosed {
+    CompactStep(Bytes),
+    /// The version has no compact step. This is its file from `offset` on, which is where its fixed part ends.
+    File {
+        offset: u64,
+        bytes: Bytes,
+    },
 }
 
 impl SiteEvents {
@@ -144,6 +158,7 @@ impl SiteEvents {
             other_studies: Vec::new(),
             charter: Vec::new(),
             leader: None,
+            model: None,
         }
     }
 }

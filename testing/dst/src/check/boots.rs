@@ -45,6 +45,8 @@ impl Boots {
             {
                 self.outlast_a_minority(storing_nodes, config).map_err(|why| format!("took a deal {why}"))?;
             }
+            // Its bytes are in the entry, which a majority has synced.
+            Command::Batch(batch) if batch.sum.is_some() => {}
             Command::Batch(batch) if wrote(|event| matches!(event, Event::Accepted { .. })) => {
                 self.outlast_a_minority(&batch.storing_nodes, config)
                     .map_err(|why| format!("accepted a batch {why}"))?;

@@ -37,6 +37,9 @@ impl Link for Tap {
             // The sites of a large study stay with the followers, and every simulated study is small.
             site_events.leader.take_if(|_| env.awaits_a_slow_batch() || env.plan.seed.is_multiple_of(3));
             site_events.events.iter().for_each(|event| env.history.heard(site_events.cursor.round, event));
+            if site_events.model.is_some() {
+                env.coverage.reach("quick: a model came with its invitation");
+            }
             env.overhear(self.site, &site_events);
         });
         Ok(site_events)

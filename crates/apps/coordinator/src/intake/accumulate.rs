@@ -11,9 +11,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 use wardround_identity::Digest;
 use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Verdict};
@@ -24,7 +25,8 @@ use super::blob::Blob;
 use super::slot::Proven;
 use super::sum::SumError;
 use super::{Intake, commitments_of, transfer};
-use crate::copies::next_replicas;
+use crate::copies::{next_replicas, uses_the_log};
+use crate::gatherer::Gatherer;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
@@ -46,6 +48,7 @@ const BOX_PER_REST: u32 = 20;
 #[derive(Clone)]
 pub struct Batcher {
     pub log: Arc<Log>,
+    pub gatherer: Arc<Gatherer>,
     pub gossip: Arc<Gossip>,
     pub intake: Arc<Intake>,
     pub presence: Arc<Presence>,
@@ -67,9 +70,11 @@ impl Batcher {
         let (mut last_sum, mut rest, mut rest_until) = (None, Rest::default(), Instant::now());
         for serial in 0.. {
             self.log.gather(signals.study).await;
-            let mut uploads = self.welcome_uploads(&signals, rest_until).await;
+            let mut uploads = self.gathered_uploads(&signals, rest_until).await;
             let (round, began) = (uploads[0].slot.blob.round, Instant::now());
             let is_sum = !self.keep_one_that_is_copied(&mut uploads);
+            let sum = self.sum_for_the_log(round, &uploads).await;
+            let is_sum = is_sum && sum.is_none();
             let parent = last_sum.filter(|_| is_sum).and_then(|id| Some((id, self.parent(round, &id)?)));
             let batch = Batch {
                 study: round.study,
@@ -79,11 +84,12 @@ impl Batcher {
                 parent: parent.as_ref().map(|(id, _)| *id),
                 uploads: uploads.iter().map(|proven| proven.upload().clone()).collect(),
                 storing_nodes: Vec::new(),
-                sum: None,
+                sum,
             };
             let id = batch.id();
             let making = async {
                 let storing_nodes = match is_sum {
+                    _ if batch.sum.is_some() => Vec::new(),
                     true => self.store_sum(&batch, parent.map(|(_, sum)| sum), &uploads).await?,
                     false => self.store_upload(&batch, &uploads[0]).await?,
                 };
@@ -152,6 +158,40 @@ impl Batcher {
         let waits = settings.inclusion_hundredths > 0 && notes.age < time_box;
         let mut owing = ledger.open_round(round)?.owing().filter_map(|site| ledger.roster().get(site));
         (waits && owing.any(|site| is_training(site.number))).then_some(time_box)
+    }
+
+    /// Like [`Self::welcome_uploads`], but the leader of a small round waits a moment for the rest of its uploads.
+    async fn gathered_uploads(&self, signals: &StudySignals, rest_until: Instant) -> Vec<Proven> {
+        let (mut entries, mut deadline) = (signals.changes(), None);
+        loop {
+            let uploads = self.welcome_uploads(signals, rest_until).await;
+            let deadline = *deadline.get_or_insert(Instant::now() + self.gatherer.longest_hold());
+            let sites = uploads.iter().map(|proven| proven.upload().site()).collect();
+            if Instant::now() >= deadline
+                || !super::is_small(uploads[0].slot.size.body)
+                || !self.gatherer.awaits_more_than(uploads[0].slot.blob.round, &sites)
+            {
+                return uploads;
+            }
+            drop(uploads);
+            tokio::select! {
+                () = self.intake.staging.next_proven(signals.study) => {}
+                _ = entries.changed() => {}
+                () = sleep_until(deadline) => {}
+            }
+        }
+    }
+
+    /// The bytes of these uploads' batch, if it goes in the log. A damaged upload is left to [`Self::store_sum`].
+    async fn sum_for_the_log(&self, round: RoundId, uploads: &[Proven]) -> Option<Bytes> {
+        let format =
+            self.intake.formats.of_round(round).await.ok().filter(|_| uses_the_log(&self.log, round))?;
+        let bytes = commitments_of(&format, 0..uploads.len()).end;
+        self.log.ledger().open_round(round).filter(|round| round.logs_batch_of(bytes))?;
+        let again = uploads.last().filter(|_| is_planted(Bug::AddedTwice));
+        let blobs = Vec::from_iter(uploads.iter().chain(again).map(|proven| proven.slot.blob.clone()));
+        let intake = self.intake.clone();
+        wardround_net::blocking(move || intake.batch_for_the_log(&format, &blobs).ok()).await
     }
 
     /// Waits for uploads that the log would accept. Those of one call are all for one round.

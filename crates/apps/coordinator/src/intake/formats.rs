@@ -13,7 +13,7 @@ use crate::files::Files;
 use crate::machine::Machine;
 
 pub struct Formats {
-    machine: Arc<Machine>,
+    pub(super) machine: Arc<Machine>,
     files: Files,
     /// The layout of each study's model.
     layouts: Mutex<BTreeMap<Digest, Layout>>,

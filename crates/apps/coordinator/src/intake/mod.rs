@@ -4,6 +4,7 @@ pub mod accumulate;
 mod blob;
 pub mod copier;
 pub mod formats;
+mod logged;
 pub mod replication;
 mod rooms;
 pub mod slot;
@@ -100,6 +101,9 @@ impl Intake {
 
     /// Adds up those of the wanted batches of which this node has a sound copy, if there are any.
     pub async fn partial_sum(&self, format: &Arc<UploadFormat>, wanted: &WantedSum) -> Option<PartialSum> {
+        if let Some(sum) = self.logged_sum(format, wanted) {
+            return Some(sum);
+        }
         loop {
             let held = wanted.batches.iter().filter_map(|id| Some((*id, self.store.batch(id)?)));
             let (batches, blobs): (_, Vec<_>) = held.filter(|(_, blob)| blob.round == wanted.round).collect();
@@ -114,6 +118,9 @@ impl Intake {
 
     /// Some bytes of a batch, if this node has a sound copy.
     pub async fn read_batch(&self, id: Digest, bytes: Range<usize>) -> Option<Bytes> {
+        if let Some(batch) = self.logged_batch(&id) {
+            return batch.get(bytes).map(|some| batch.slice_ref(some));
+        }
         let (blob, store) =
             (self.store.batch(&id).filter(|blob| bytes.end <= blob.len())?, self.store.clone());
         blocking(move || blob.read(bytes).inspect_err(|_| store.drop_damaged(&blob)).ok()).await

@@ -126,6 +126,11 @@ impl Staging {
         self.arrivals(slot.upload.body.study).proven.notify_one();
     }
 
+    /// Resolves when a further upload of the study has been proven, or sooner.
+    pub async fn next_proven(&self, study: Digest) {
+        self.arrivals(study).proven.notified().await;
+    }
+
     /// Returns the study's uploads that are proven. It waits until there are some, and up to `rest_until` for as long
     /// as most are not. They stay here until they are closed.
     pub async fn proven_uploads(&self, study: Digest, rest_until: Instant) -> Vec<Proven> {

@@ -17,10 +17,10 @@ impl Leader {
         let &Command::Decide { term, study, decision: Decision::Save(_), .. } = command else {
             return Vec::new();
         };
-        if !self.log.ledger().studies().get(study).is_some_and(|study| study.is_quick(self.log.timing)) {
+        if !self.log.is_quick(study) {
             return Vec::new();
         }
-        let ledger = self.log.ledger_after(command.clone());
+        let ledger = self.log.ledger_after([command.clone()]);
         let scheduler = &mut Scheduler::new(term, rand::random(), self.log.timing);
         let Next::Propose(invitation) = self.look(&ledger, study, scheduler, Duration::ZERO) else {
             return Vec::new();

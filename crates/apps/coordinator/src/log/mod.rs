@@ -70,10 +70,12 @@ impl Log {
         }
     }
 
-    /// The ledger as it would be if this command came next. It is for choosing what to propose, and nobody may be told of it.
-    pub fn ledger_after(&self, command: Command) -> Ledger {
+    /// The ledger as it would be if these commands came next. It is for choosing what to propose, and nobody may be told of it.
+    pub fn ledger_after(&self, commands: impl IntoIterator<Item = Command>) -> Ledger {
         let mut ledger = self.ledger().clone();
-        ledger.apply(&self.machine.authority(), Entry::new(self.now(), command));
+        for command in commands {
+            ledger.apply(&self.machine.authority(), Entry::new(self.now(), command));
+        }
         ledger
     }
 

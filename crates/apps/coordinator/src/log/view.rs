@@ -75,6 +75,11 @@ impl LogView {
         Some(self.replica.applied_entries()).filter(|&applied| applied < self.replica.logged_entries())
     }
 
+    /// See [`Study::is_quick`](wardround_ledger::Study::is_quick).
+    pub fn is_quick(&self, study: Digest) -> bool {
+        self.ledger().studies().get(study).is_some_and(|study| study.is_quick(self.timing))
+    }
+
     pub fn in_touch(&self) -> bool {
         self.raft_status().borrow().in_touch
     }

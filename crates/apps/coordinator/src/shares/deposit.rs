@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tracing::warn;
 use wardround_identity::Digest;
-use wardround_ledger::{BootId, Holders, Round, ShareCheck, ShareFile, SharePlace, ShareTable};
+use wardround_ledger::{BootId, Holders, ShareCheck, ShareFile, SharePlace, ShareTable};
 use wardround_net::blocking;
 use wardround_protocol::{Deal, RoundId, Stage};
 
@@ -27,7 +27,7 @@ pub struct Deposits(Mutex<BTreeMap<RoundId, Vec<Waiting>>>);
 type Waiting = (ShareTable, oneshot::Sender<ShareCheck>);
 
 impl Shares {
-    /// Takes the shares out of a deal, and returns once they are stored. A small round leaves them in it.
+    /// Takes the shares out of a deal, and returns once they are stored. A quick study leaves them in it.
     pub(super) async fn deposit(self: &Arc<Self>, round: RoundId, deal: &mut Deal) -> io::Result<ShareCheck> {
         if self.logs_shares(round) {
             return Ok(ShareCheck::InLog);
@@ -51,9 +51,7 @@ impl Shares {
 
     /// The leader checks an aggregator's deals in its files.
     fn logs_shares(&self, round: RoundId) -> bool {
-        self.log.ledger().open_round(round).is_some_and(Round::is_small)
-            && !self.gossip.peers.is_aggregator(self.log.boot_id.node)
-            && uses_the_log(round)
+        !self.gossip.peers.is_aggregator(self.log.boot_id.node) && uses_the_log(&self.log, round)
     }
 
     async fn make_files(self: Arc<Self>, round: RoundId, holders: Holders) {

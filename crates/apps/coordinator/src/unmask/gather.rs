@@ -161,8 +161,9 @@ impl SealedSum {
         peers.rotate_left(turn);
         peers.sort_by_key(|peer| batches.len() - listed.get(&peer.id).unwrap_or(&0));
         let ask = async || spread(gossip, &peers, 1, &there).await.remove(0);
+        let is_logged = batches.iter().any(|id| self.node.intake.logged_batch(id).is_some());
         if prefers_peers(attempt)
-            && listed.iter().any(|(&peer, &count)| count > 0 && gossip.is_working(peer))
+            && listed.iter().any(|(&peer, &count)| (count > 0 || is_logged) && gossip.is_working(peer))
             && let Ok(answer) = timeout(timing.outage(), ask()).await
         {
             return answer;

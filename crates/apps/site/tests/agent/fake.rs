@@ -210,6 +210,7 @@ impl Link for FakeNode {
             other_studies: Vec::new(),
             charter: Vec::new(),
             leader: None,
+            model: None,
         })
     }
 

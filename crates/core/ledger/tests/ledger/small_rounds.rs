@@ -38,8 +38,9 @@ fn a_sum_in_the_log_is_sealed_with_no_word_from_any_disk() {
     let batch = Batch { storing_nodes: Vec::new(), sum: Some(vec![7; 100].into()), ..rig.batch(0..QUORUM) };
     rig.apply(Command::Batch(batch.clone()));
     rig.order(Decision::Close);
-    let counted = Ledger::from_snapshot(&rig.snapshot()).unwrap().round().unwrap().counted().unwrap();
-    assert_eq!(counted.in_log, [(batch.id(), batch.sum.clone().unwrap())].into());
+    let ledger = Ledger::from_snapshot(&rig.snapshot()).unwrap();
+    assert_eq!(ledger.round().unwrap().counted().unwrap().batches[0].0, batch.id());
+    assert_eq!(ledger.round().unwrap().logged_batch(&batch.id()), batch.sum);
 
     let long = Command::Batch(Batch { sum: Some(vec![7; 1 << 20].into()), ..batch });
     assert!(Entry::new(wardround_fixtures::START, long).check_limits().is_err());

@@ -479,6 +479,7 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
         cluster_config_revision: 0,
         round_age_ms: None,
         leader: None,
+        model: None,
     })
 }
 

@@ -7,7 +7,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 use wardround_identity::Kit;
-use wardround_protocol::{ClusterConfig, Poll, Refusal, Timing, TrainingKept, Work};
+use wardround_protocol::{ClusterConfig, Enclosed, Poll, Refusal, Timing, TrainingKept, Work};
 
 use super::addresses::Addresses;
 use super::allowance::Allowance;
@@ -64,6 +64,8 @@ pub(super) struct Learned {
     pub last_poll: Poll,
     /// What each poll says of the site's last round.
     pub training: Option<TrainingKept>,
+    /// What came with the last invitation, and the version to which it leads.
+    pub enclosed: Option<(u64, Enclosed)>,
     /// Whether the poll last moved because the site's first choice was back, and not because a node failed.
     pub failed_back: bool,
 }
@@ -234,6 +236,7 @@ impl Polls {
             allowance: Allowance::new(timing.suspicion()),
             last_poll: Poll::default(),
             training: None,
+            enclosed: None,
             failed_back: false,
         };
         Self {

@@ -3,11 +3,12 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::OptionFuture;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
-use wardround_protocol::{Poll, SiteEvents, Stage, TrainingKept, Work};
+use wardround_protocol::{Enclosed, ModelQuery, Poll, SiteEvent, SiteEvents, Stage, TrainingKept, Work};
 
 use super::link::Link;
 use super::nodes::{Nodes, Setback, ShutOut};
@@ -26,8 +27,12 @@ impl<L: Link> Nodes<L> {
                 never = self.report_if_held_up(node, poll) => match never {},
             };
             let error = match answer {
-                Ok(site_events) => {
+                Ok(mut site_events) => {
                     outage.end();
+                    if let Some(SiteEvent::Invited(invitation)) = site_events.events.first() {
+                        self.learned().enclosed =
+                            site_events.model.take().map(|it| (invitation.base.number, it));
+                    }
                     self.polls.cluster_config_revision.send_replace(site_events.cluster_config_revision);
                     self.note_answer();
                     let leader =
@@ -50,6 +55,23 @@ impl<L: Link> Nodes<L> {
             self.leave(node);
             sleep(pause).await;
         }
+    }
+
+    /// The answer to this request, if it came with the invitation. It is given only once, in case it is false.
+    pub fn take_enclosed(&self, query: ModelQuery) -> Option<Result<Bytes, Error>> {
+        let enclosed = &mut self.learned().enclosed;
+        let (_, model) = enclosed.take_if(|(version, _)| *version == query.version)?;
+        let (offset, bytes) = match (model, query.compact) {
+            (Enclosed::CompactStep(bytes), true) => (0, bytes),
+            (Enclosed::CompactStep(_), false) => return None,
+            (Enclosed::File { offset, bytes }, false) => (offset, bytes),
+            (file, true) => {
+                *enclosed = Some((query.version, file));
+                return Some(Err(Error::Rejected("there is no compact step".into())));
+            }
+        };
+        let skipped = query.offset.checked_sub(offset).filter(|&skipped| skipped < bytes.len() as u64)?;
+        Some(Ok(bytes.slice(skipped as usize..)))
     }
 
     /// Notes how far the site has got in this round, for its next polls to report.

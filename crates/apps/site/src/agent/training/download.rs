@@ -4,7 +4,8 @@
 use std::io;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, watch};
 use tracing::warn;
 use wardround_client::Error;
@@ -160,7 +161,10 @@ impl<'a> Fetching<'a> {
                 Ok(Some(query)) => query,
                 done => return Ok(done.map(drop)),
             };
-            match route.attempt(|link, activity| self.transfer(link, query, activity)).await? {
+            match route
+                .attempt(|link, activity| self.transfer(link, query, nodes.take_enclosed(query), activity))
+                .await?
+            {
                 Outcome::Answered(Ok(())) => route = Route::new(nodes),
                 Outcome::Answered(failed) => return Ok(failed),
                 Outcome::Refused(_) if query.compact => {
@@ -182,9 +186,14 @@ impl<'a> Fetching<'a> {
         &self,
         link: &impl Link,
         query: ModelQuery,
+        enclosed: Option<Result<Bytes, Error>>,
         activity: Activity,
     ) -> Result<io::Result<()>, Error> {
-        let mut pieces = match link.model(query).await {
+        let pieces = match enclosed {
+            Some(answer) => answer.map(|bytes| stream::iter([Ok(bytes)]).boxed()),
+            None => link.model(query).await,
+        };
+        let mut pieces = match pieces {
             Err(Error::Rejected(_)) if query.compact => {
                 return Ok(self.with_way(Way::end_transfer).await.map(drop));
             }

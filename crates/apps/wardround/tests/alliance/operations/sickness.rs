@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use wardround_identity::Kit;
 use wardround_local::free_ports;
 
-use super::{goes_on, running_study, start_study};
+use super::{goes_on, start_study};
 use crate::cluster::Cluster;
 use crate::office::eventually;
 
@@ -73,7 +73,12 @@ async fn a_leader_whose_validation_command_is_missing_steps_aside_and_costs_no_r
 /// Each file of shares is written on two of the three nodes, so one of the two broken nodes must write.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_cannot_write_shares_stops_as_for_any_other_failed_write() {
-    let (mut cluster, _agents) = running_study().await;
+    let mut cluster = Cluster::start("1h").await;
+    // A study that invites fewer has its shares in the log.
+    cluster
+        .office
+        .write("study.toml", cluster.office.read("study.toml").replace("invite = 4", "invite = 61"));
+    let _agents = start_study(&cluster, "").await;
     let folders = [1, 2].map(|id| cluster.office.path(&format!("data-{id}/shares")));
     folders.iter().for_each(|folder| fs::rename(folder, folder.with_extension("moved")).unwrap());
     eventually("a node stops", async || cluster.has_stopped(1).or(cluster.has_stopped(2))).await;

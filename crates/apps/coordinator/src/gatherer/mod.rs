@@ -3,6 +3,8 @@
 //! A stage ends only with its last answer, so the earlier ones lose nothing by waiting for it. The leader holds them until
 //! they can end the stage, but for no longer than one round trip. No site is answered before its command is committed.
 
+mod review;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +16,14 @@ use wardround_ledger::{Command, Ledger, MAX_SMALL_SITES, Outcome, Round};
 use wardround_protocol::{RoundId, SiteMessage, Stage};
 use wardround_replica::Unavailable;
 
+use crate::intake::Intake;
 use crate::log::Log;
 use crate::presence::Presence;
 
 pub struct Gatherer {
     log: Arc<Log>,
     presence: Arc<Presence>,
+    intake: Arc<Intake>,
     /// The answers that wait, oldest first. A round is listed for as long as a task is committing them.
     held: watch::Sender<BTreeMap<RoundId, Vec<Held>>>,
 }
@@ -31,8 +35,8 @@ struct Held {
 }
 
 impl Gatherer {
-    pub fn new(log: Arc<Log>, presence: Arc<Presence>) -> Self {
-        Self { log, presence, held: Default::default() }
+    pub fn new(log: Arc<Log>, presence: Arc<Presence>, intake: Arc<Intake>) -> Self {
+        Self { log, presence, intake, held: Default::default() }
     }
 
     /// Like [`Log::propose`]. Only the leader holds a command, and only if a small round is waiting for it.
@@ -78,11 +82,12 @@ impl Gatherer {
                     if self.log.ledger().screen(sender, message) == Ok(false))
             });
             late.into_iter().for_each(|held| _ = held.outcome.send(Ok(Outcome::NoOp)));
-            let (commands, callers): (Vec<_>, Vec<_>) =
+            let (mut commands, callers): (Vec<_>, Vec<_>) =
                 wanted.into_iter().map(|held| (held.command, held.outcome)).unzip();
             if commands.is_empty() {
                 continue;
             }
+            commands.extend(self.opening_after(round, &commands).await);
             match self.log.propose_all(commands).await {
                 Ok(outcomes) => {
                     callers.into_iter().zip(outcomes).for_each(|(caller, it)| _ = caller.send(Ok(it)))
