@@ -260,6 +260,9 @@ paths:
         - {name: study, in: query, required: true, description: "The digest of its charter.", schema: {$ref: "#/components/schemas/Hash"}}
         - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - {name: offset, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: context, in: query, description: "With `hash` and `signature`, the rest of the signed upload. They take the place of an offer, and the answer `Wait` asks for one.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: hash, in: query, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: signature, in: query, schema: {type: string}}
       requestBody: {description: "Its words and then its trailer, from `offset` on. The body may end early only at the end of the words.", content: {application/octet-stream: {}}}
       responses:
         "200":

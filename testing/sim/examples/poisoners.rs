@@ -223,7 +223,7 @@ async fn upload(node: Node, Outgoing { upload, words, trailer, .. }: Outgoing<by
     let body = [words.unwrap_or_default(), trailer.unwrap_or_default()].concat();
     while let Some(offer @ (Offer::SendFrom(_) | Offer::Wait)) = insist(|| node.offer(&upload)).await {
         if let Offer::SendFrom(offset) = offer {
-            let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
+            let query = UploadQuery::new(upload.body.study, upload.body.round, offset);
             _ = node.upload(query, body[offset as usize..].to_vec()).await;
         }
     }

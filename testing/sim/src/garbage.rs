@@ -100,7 +100,7 @@ impl Sender {
         };
         let request = Request::Upload { upload: upload.body.clone(), offset };
         let exchange = self.recorder.begin(&self.party, node.id(), request);
-        let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
+        let query = UploadQuery::new(upload.body.study, upload.body.round, offset);
         let pieces = body.of(&signing.pieces, offset as usize);
         matches!(
             exchange.end_with(Link::upload(node, query, pieces).await, Reply::of_offer),

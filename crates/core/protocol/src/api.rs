@@ -5,9 +5,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name};
+use wardround_identity::{Digest, Name, Signed};
 
-use crate::{Receipt, RoundId};
+use crate::{Receipt, RoundId, Upload};
 
 pub mod route {
     /// `POST` a `Poll`, get `SiteEvents`.
@@ -121,9 +121,37 @@ pub struct UploadQuery {
     pub study: Digest,
     pub round: u64,
     pub offset: u64,
+    /// The rest of the signed upload, if the site sends its bytes without an offer.
+    context: Option<Digest>,
+    hash: Option<Digest>,
+    signature: Option<wardround_identity::Signature>,
 }
 
 impl UploadQuery {
+    pub fn new(study: Digest, round: u64, offset: u64) -> Self {
+        Self { study, round, offset, context: None, hash: None, signature: None }
+    }
+
+    /// The query that offers an upload and sends it in one request.
+    pub fn offering(upload: &Signed<Upload>) -> Self {
+        let Upload { study, round, context, hash, .. } = upload.body;
+        Self {
+            study,
+            round,
+            offset: 0,
+            context: Some(context),
+            hash: Some(hash),
+            signature: Some(upload.signature),
+        }
+    }
+
+    /// The upload that this site offers with its bytes, if any.
+    pub fn offer_by(&self, site: Name) -> Option<Signed<Upload>> {
+        let body =
+            Upload { study: self.study, round: self.round, site, context: self.context?, hash: self.hash? };
+        Some(Signed { body, signature: self.signature? })
+    }
+
     pub fn round_id(&self) -> RoundId {
         RoundId { study: self.study, number: self.round }
     }

@@ -66,6 +66,15 @@ impl Link for Tap {
         self.pass_offer_on(signed).await
     }
 
+    fn may_skip_offer(&self, signed: &Signed<Upload>) -> bool {
+        let is_honest = !env::with(|env| env.cheats_in_uploads(self.site));
+        if is_honest {
+            self.note_upload(&signed.body);
+            env::with(|env| env.coverage.reach("quick: an upload went without an offer"));
+        }
+        is_honest
+    }
+
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
         if self.upload_waits_at(query.round).is_some() {
             env::with(Env::note_that_the_waiting_upload_is_sent);
@@ -127,13 +136,16 @@ impl Tap {
     }
 
     async fn pass_offer_on(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
-        let upload = &signed.body;
+        self.note_upload(&signed.body);
+        self.note_answer(signed.body.round, self.node.offer(signed).await)
+    }
+
+    fn note_upload(&self, upload: &Upload) {
         about(self.study, |env| {
             let (samples, values) = (env.cast.hospitals[self.site].samples, self.values(upload.round, env));
             let updates = &mut env.history.round(upload.round).updates;
             updates.entry(upload.hash).or_insert(Update { upload: upload.clone(), samples, values });
         });
-        self.note_answer(upload.round, self.node.offer(signed).await)
     }
 
     async fn pass_upload_on(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
@@ -156,7 +168,7 @@ impl Tap {
         let Some((signed, body)) = env::with(|env| env.cheat(self.site, honest)) else { return late };
         let mut answer = self.pass_offer_on(&signed).await?;
         if let Offer::SendFrom(offset) = answer {
-            let query = UploadQuery { study: honest.study, round: honest.round, offset };
+            let query = UploadQuery::new(honest.study, honest.round, offset);
             answer =
                 self.pass_upload_on(query, stream::iter([Ok(body.slice(offset as usize..))]).boxed()).await?;
         }

@@ -60,6 +60,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "nodes: RevokeAndAdd",
         "quick: a model came with its invitation",
         "quick: a sum went in the log",
+        "quick: an upload went without an offer",
         "quick: shares went in the log",
         "refused: BadSignature",
         "refused: CertificateExpired",

@@ -92,6 +92,15 @@ impl Link for Watched {
         self.offer_now(upload).await
     }
 
+    /// A site with a part in the scenario is caught at its offer.
+    fn may_skip_offer(&self, upload: &Signed<Upload>) -> bool {
+        self.actor.state.send_if_modified(|state| {
+            let is_ordinary = state.part.garbage.is_none() && !state.withholds_upload();
+            state.offered.extend(is_ordinary.then(|| (upload.body.round, upload.clone())));
+            is_ordinary
+        })
+    }
+
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
         upload::send(self, query, rest).await.map_err(|error| self.actor.heedless(error))
     }

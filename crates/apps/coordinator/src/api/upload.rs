@@ -40,9 +40,7 @@ pub async fn offer(
     let (site, upload) =
         call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round_id()).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
-    if let Some(number) = call.log.ledger().roster().get(&site).map(|enrolment| enrolment.number) {
-        presence.rounds.note_work(upload.body.round_id(), number, Work::Uploading);
-    }
+    note_uploading(&call, &presence, &upload.body);
     let offer = match admit(&call, &upload).await? {
         Admission::Accepted { seq } => Offer::Accepted(receipt(&machine, seq).await?.into()),
         Admission::Welcome if is_planted(Bug::EarlyReceipt) => {
@@ -64,12 +62,20 @@ pub async fn offer(
 pub async fn receive(
     State(machine): State<Arc<Machine>>,
     State(intake): State<Arc<Intake>>,
+    State(presence): State<Arc<Presence>>,
     mut call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
     call.insist_on_being_a_replica()?;
     let (site, query) = call.site_asking(UploadQuery::round_id).await?;
     let (round, offset) = (query.round_id(), query.offset);
+    // This is the upload's first try, so no other node can have it, and no barrier is needed to find that out.
+    if let Some(upload) = query.offer_by(site.clone()) {
+        note_uploading(&call, &presence, &upload.body);
+        if !opens_slot_at_once(&call, &intake, &upload).await? {
+            return Ok(codec::encode(&Offer::Wait));
+        }
+    }
     let Some(slot) = intake.staging.slot(&site, round) else {
         call.judge(|ledger| ledger.screen_upload(&site, round)).await?;
         return Err(offer_again());
@@ -108,6 +114,22 @@ pub async fn receive(
         }
         Admission::Welcome => Err(offer_again()),
     }
+}
+
+fn note_uploading(call: &Call, presence: &Presence, upload: &Upload) {
+    if let Some(number) = call.log.ledger().roster().get(&upload.site).map(|enrolment| enrolment.number) {
+        presence.rounds.note_work(upload.round_id(), number, Work::Uploading);
+    }
+}
+
+/// Makes room for an upload that comes without an offer. If it returns false, the site must offer it first.
+async fn opens_slot_at_once(call: &Call, intake: &Intake, upload: &Signed<Upload>) -> Reply<bool> {
+    if admit(call, upload).await? != Admission::Welcome {
+        return Ok(false);
+    }
+    let Ok((size, is_stored)) = terms_of(call, intake, &upload.body).await else { return Ok(false) };
+    let slot = unless_cut_off(&call.log, intake.staging.open(upload, size, is_stored)).await??;
+    Ok(slot.is_some_and(|slot| slot.upload.body == upload.body))
 }
 
 /// A node that lags might give a receipt for an acceptance that has been voided, and the site would not send again.

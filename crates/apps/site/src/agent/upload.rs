@@ -1,4 +1,5 @@
-//! Gets one masked update accepted. Every try starts with an offer, whose answer says what is left to send.
+//! Gets one masked update accepted. A try starts with an offer, whose answer says what is left to send. Only the first try
+//! in a quick study goes without, since its bytes take less time than a round trip.
 //!
 //! The site proves while its words go out. If the trailer is not ready soon after them, the request ends there, and a later
 //! one brings the trailer. So no connection stays silent for a proxy to cut.
@@ -84,9 +85,10 @@ impl<L: Link> Uploader<L> {
         stopwatch: Stopwatch,
     ) -> Result<Option<Input>, Stopped> {
         let (upload, mut route) = (&self.outgoing.upload.body, Route::among_replicas(&self.nodes));
-        let round = upload.round;
+        let (round, is_new) = (upload.round, !self.outgoing.predates_boot && self.outgoing.trailer.is_none());
+        let mut may_skip_offer = is_new && self.nodes.is_at_the_leader();
         loop {
-            match self.attempt(&mut route, closed).await? {
+            match self.attempt(&mut route, closed, std::mem::take(&mut may_skip_offer)).await? {
                 None => continue,
                 Some(Ending::Accepted(receipt)) => match self.receipts.verify(*receipt, upload) {
                     Ok(receipt) => {
@@ -123,10 +125,16 @@ impl<L: Link> Uploader<L> {
         &self,
         route: &mut Route<'_, L>,
         closed: &CancellationToken,
+        may_skip_offer: bool,
     ) -> Result<Option<Ending>, Stopped> {
         let Outgoing { upload, size, .. } = &self.outgoing;
         let next_offer = Instant::now() + OFFER_HOLD / 10;
-        let offset = match route.attempt(|link, _| link.offer(upload)).await? {
+        let skips_offer = may_skip_offer && route.link().may_skip_offer(upload);
+        let answer = match skips_offer {
+            true => Outcome::Answered(Offer::SendFrom(0)),
+            false => route.attempt(|link, _| link.offer(upload)).await?,
+        };
+        let offset = match answer {
             Outcome::Answered(Offer::Accepted(receipt)) => return Ok(Some(Ending::Accepted(receipt))),
             Outcome::Answered(Offer::SendFrom(0)) if route.turn_back() => return Ok(None),
             Outcome::Answered(Offer::SendFrom(offset)) => offset,
@@ -151,7 +159,10 @@ impl<L: Link> Uploader<L> {
             _ = trailer_within(&self.trailer, self.nodes.timing.silence()).await;
             return Ok(None);
         }
-        let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
+        let query = match skips_offer {
+            true => UploadQuery::offering(upload),
+            false => UploadQuery::new(upload.body.study, upload.body.round, offset),
+        };
         let pieces =
             |activity| words.map_or_else(|| self.no_pieces(), |words| self.pieces(words, offset, activity));
         Ok(match route.attempt(|link, activity| link.upload(query, pieces(activity))).await? {
@@ -163,6 +174,7 @@ impl<L: Link> Uploader<L> {
                 _ = trailer_within(&self.trailer, self.nodes.timing.silence()).await;
                 None
             }
+            Outcome::Answered(Offer::Wait) if skips_offer => None,
             // No honest node answers so, and it must not keep the site sending.
             Outcome::Answered(_) => Some(Ending::Refused(Refusal::WrongSize)),
             Outcome::Refused(reason) => Some(Ending::Refused(reason)),

@@ -61,7 +61,7 @@ pub async fn send(node: &Node, upload: &Signed<Upload>, bytes: &[u8]) -> Result<
     loop {
         let answer = match node.offer(upload).await {
             Ok(Offer::SendFrom(offset)) => {
-                node.upload(UploadQuery { study, round, offset }, bytes[offset as usize..].to_vec()).await
+                node.upload(UploadQuery::new(study, round, offset), bytes[offset as usize..].to_vec()).await
             }
             other => other,
         };

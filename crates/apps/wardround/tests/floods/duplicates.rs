@@ -37,7 +37,7 @@ async fn overtake_an_upload_and_revoke_its_site() -> Result<Offer, Error> {
     // A second offer takes the upload over. It must come after the first byte, or the request ends too early.
     let (request, body) = loop {
         let Ok(Offer::SendFrom(offset)) = node.offer(&upload).await else { continue };
-        let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
+        let query = UploadQuery::new(upload.body.study, upload.body.round, offset);
         let ((body, pieces), sender) = (mpsc::unbounded::<io::Result<Vec<u8>>>(), node.clone());
         let pieces = wardround_net::reqwest::Body::wrap_stream(pieces);
         let request = tokio::spawn(async move { sender.upload(query, pieces).await });

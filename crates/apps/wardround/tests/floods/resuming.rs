@@ -101,8 +101,7 @@ impl Sender {
         {
             let bytes =
                 stream::iter([io::Result::Ok(self.body[offset..end].to_vec())]).chain(stream::pending());
-            let (node, query) =
-                (self.nodes[node].clone(), UploadQuery { study, round, offset: offset as u64 });
+            let (node, query) = (self.nodes[node].clone(), UploadQuery::new(study, round, offset as u64));
             tokio::spawn(async move { node.upload(query, Body::wrap_stream(bytes)).await });
             sleep(40 * PAUSE).await;
         }

@@ -124,7 +124,7 @@ async fn a_false_trailer_at_a_second_node_takes_no_accepted_upload_back() {
         Ok(Offer::SendFrom(_))
     ));
     assert!(matches!(within(send(&nodes[0], &upload, &body)).await, Ok(Offer::Accepted(_))));
-    let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset: words };
+    let query = UploadQuery::new(upload.body.study, upload.body.round, words);
     let answer = within(nodes[1].upload(query, false_body[words as usize..].to_vec())).await;
     assert!(matches!(answer, Err(Error::Refused { reason: Refusal::Duplicate, .. })), "{answer:?}");
     assert!(ward.audit().await.iter().all(|line| !matches!(line.event, Event::Voided { .. })));

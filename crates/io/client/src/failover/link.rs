@@ -33,6 +33,11 @@ pub trait Link: Sized + Send + Sync + 'static {
 
     fn offer(&self, upload: &Signed<Upload>) -> impl Future<Output = Result<Offer, Error>> + Send;
 
+    /// Whether the site may send this upload without offering it first. A link that watches offers learns of it here.
+    fn may_skip_offer(&self, _: &Signed<Upload>) -> bool {
+        true
+    }
+
     fn upload(
         &self,
         query: UploadQuery,

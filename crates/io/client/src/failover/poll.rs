@@ -57,6 +57,12 @@ impl<L: Link> Nodes<L> {
         }
     }
 
+    /// Whether the site's study is quick, and the site talks to the leader.
+    pub fn is_at_the_leader(&self) -> bool {
+        let picker = self.picker();
+        picker.advised() == Some(picker.current())
+    }
+
     /// The answer to this request, if it came with the invitation. It is given only once, in case it is false.
     pub fn take_enclosed(&self, query: ModelQuery) -> Option<Result<Bytes, Error>> {
         let enclosed = &mut self.learned().enclosed;

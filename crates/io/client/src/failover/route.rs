@@ -169,6 +169,11 @@ impl<'a, L: Link> Route<'a, L> {
         self.here = Visit::to(self.node_after_this());
     }
 
+    /// The link that the next attempt takes.
+    pub fn link(&self) -> &L {
+        self.nodes.link(self.here.node)
+    }
+
     pub fn activity(&self) -> &Activity {
         &self.here.activity
     }
