@@ -57,14 +57,12 @@ impl Entry {
 #[deny(clippy::wildcard_enum_match_arm)]
 pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, key: PublicKey) -> bool {
     match message {
-        SiteMessage::Keys(_) => verified_key(message, key).is_some(),
+        SiteMessage::Keys(_) | SiteMessage::Confirm(_) | SiteMessage::Release(_) => {
+            verified_key(message, key).is_some()
+        }
         SiteMessage::Deal(_) => {
             matches!(shares, ShareCheck::Stored { .. }) && verified_key(message, key).is_some()
         }
-        SiteMessage::Confirm(confirm) => {
-            confirm.confirmation.verify(&key).is_ok() && confirm.report_seeds.verify(&key).is_ok()
-        }
-        SiteMessage::Release(release) => release.verify(&key).is_ok(),
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
         // A withdrawal passes only with a proof beside it.
         SiteMessage::Withdraw(_) | SiteMessage::Reply(_) => false,

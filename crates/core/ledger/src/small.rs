@@ -26,12 +26,12 @@ impl Round {
     /// Whether a further batch of so many bytes may go in the log.
     pub fn logs_batch_of(&self, bytes: usize) -> bool {
         let batches = self.intake().into_iter().flat_map(|intake| intake.batches.values());
-        let so_far: usize = batches.filter_map(|kept| Some(kept.sum.as_ref()?.len())).sum();
+        let so_far: usize = batches.filter_map(|kept| Some(kept.sum.as_ref()?.0.len())).sum();
         bytes as u64 <= MAX_LOGGED_SUM_BYTES && so_far + bytes <= MAX_LOGGED_BYTES_PER_ROUND
     }
 
-    /// The bytes of one of the round's batches, if they are in the log.
-    pub fn logged_batch(&self, id: &Digest) -> Option<Bytes> {
+    /// The bytes of one of the round's batches and their hash, if they are in the log.
+    pub fn logged_batch(&self, id: &Digest) -> Option<(Bytes, Digest)> {
         self.intake()?.batches.get(id)?.sum.clone()
     }
 }

@@ -9,8 +9,8 @@ use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::{
-    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Placement, Poll, SiteEvent, SiteEvents, SiteMessage,
-    SpeedTest, Stage, Upload, UploadQuery, Version,
+    ClusterConfig, ConsistencyQuery, Enclosed, ModelQuery, Offer, Placement, Poll, SiteEvent, SiteEvents,
+    SiteMessage, SpeedTest, Stage, Upload, UploadQuery, Version,
 };
 use wardround_secagg::Secret;
 use wardround_site::{Link, ModelPieces, UploadPieces};
@@ -29,9 +29,16 @@ pub struct Watched {
 
 impl Link for Watched {
     async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
-        let polling = self.node.poll_with_heartbeats(poll, on_heartbeat);
+        let mut enclosed = None;
+        let polling = async {
+            let mut site_events = self.node.poll_with_heartbeats(poll, on_heartbeat).await?;
+            enclosed = site_events.model.take();
+            Ok(site_events)
+        };
         let mut site_events =
             self.exchange(Request::Poll { after: poll.after }, poll, polling, Reply::of_site_events).await?;
+        site_events.model = enclosed;
+        self.record_enclosed_model(&site_events);
         for point in points_in(&site_events).filter(|_| site_events.cursor > poll.after) {
             self.actor.reach(site_events.cursor.round, point).await;
         }
@@ -163,6 +170,23 @@ impl Link for Watched {
 }
 
 impl Watched {
+    /// A model that comes with an invitation counts as a download.
+    fn record_enclosed_model(&self, site_events: &SiteEvents) {
+        let (Some(SiteEvent::Invited(invitation)), Some(model)) =
+            (site_events.events.first(), &site_events.model)
+        else {
+            return;
+        };
+        let (offset, bytes) = match model {
+            Enclosed::CompactStep(bytes) => (0, bytes),
+            Enclosed::File { offset, bytes } => (*offset, bytes),
+        };
+        let mut download =
+            self.actor.begin(self.node.id(), Request::Model { version: invitation.base.number, offset });
+        download.exchange.reply = Reply::Model { hash: None };
+        download.exchange.down_bytes = bytes.len() as u64;
+    }
+
     pub async fn offer_now(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
         let request = Request::Offer(upload.body.clone());
         let offer = self.exchange(request, upload, self.node.offer(upload), Reply::of_offer).await?;

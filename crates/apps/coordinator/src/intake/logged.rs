@@ -21,12 +21,21 @@ impl Intake {
         let (first, others) = parts.split_first()?;
         let mut words = first[place.clone()].to_vec();
         others.iter().for_each(|part| format.add(wanted.rows.clone(), &mut words, &part[place.clone()]));
-        self.tap.show(SumPlace::HeldBatch, &mut words);
         Some(PartialSum { batches, words: words.into() })
     }
 
+    /// A batch that is in the log, if this node's copy is sound. Like any other, it is read again if it is not.
     pub fn logged_batch(&self, id: &Digest) -> Option<Bytes> {
-        self.formats.machine.ledger().open_rounds().find_map(|round| round.logged_batch(id))
+        let (bytes, hash) =
+            self.formats.machine.ledger().open_rounds().find_map(|round| round.logged_batch(id))?;
+        let mut copy = bytes.to_vec();
+        self.tap.show(SumPlace::HeldBatch, &mut copy);
+        if Digest::of(&copy) == hash {
+            return Some(copy.into());
+        }
+        self.effort.own_faults.inc();
+        tracing::error!("batch {id} does not match its hash; check this node's memory");
+        (Digest::of(&bytes) == hash).then_some(bytes)
     }
 
     /// The bytes of a batch of these uploads. It blocks. The error is an upload that cannot be read.

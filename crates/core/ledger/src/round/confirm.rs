@@ -12,7 +12,8 @@ use wardround_secagg::{HolderIndex, Pass, Secret};
 
 use super::{Phase, Releasing, Round, Sealed, require};
 use crate::audit::Audit;
-use crate::{Outcome, Roster, ShareCheck};
+use crate::setup::{Checks, body_of};
+use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirming {
@@ -26,7 +27,7 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         Confirm { confirmation, report_seeds }: Confirm,
-        shares: ShareCheck,
+        checks: Checks,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
@@ -37,16 +38,16 @@ impl Round {
                 return Ok(Outcome::NoOp);
             }
             // The seal needs no more signatures, but some of the shares that came with them may have been bad.
-            return self.take_release(sender, report_seeds, shares, roster, audit);
+            return self.take_release(sender, report_seeds, checks, roster, audit);
         };
         let holder_index = sealed.intake.dealt.holders.holder_index_of(&sender.body)?;
         require(confirmation.body == sealed.confirmation, Refusal::WrongContext)?;
-        confirmation.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
+        body_of(&confirmation, &sender.body.key, checks.is_verified)?;
         if signatures.contains_key(&holder_index) {
             return Ok(Outcome::Done);
         }
         if has_reports {
-            sealed.take_shares(sender, holder_index, report_seeds, shares, roster, audit)?;
+            sealed.take_shares(sender, holder_index, report_seeds, checks, roster, audit)?;
         }
         signatures.insert(holder_index, confirmation.signature);
         if signatures.len() >= sealed.intake.dealt.holders.threshold as usize {

@@ -12,7 +12,8 @@ use wardround_secagg::{HolderIndex, Pass, wrong_dealers};
 
 use super::{Phase, Round, Sealed};
 use crate::audit::Audit;
-use crate::{CohortShares, Outcome, Roster, ShareCheck};
+use crate::setup::Checks;
+use crate::{CohortShares, Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Releasing {
@@ -27,7 +28,7 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         release: Signed<Release>,
-        shares: ShareCheck,
+        checks: Checks,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
@@ -37,7 +38,7 @@ impl Round {
         if secret.pass(sealed.seal.side) != *pass || !sealed.wants(holder_index, secret) {
             return Ok(Outcome::NoOp);
         }
-        sealed.take_shares(sender, holder_index, release, shares, roster, audit)?;
+        sealed.take_shares(sender, holder_index, release, checks, roster, audit)?;
         Ok(Outcome::Done)
     }
 

@@ -40,7 +40,7 @@ fn a_sum_in_the_log_is_sealed_with_no_word_from_any_disk() {
     rig.order(Decision::Close);
     let ledger = Ledger::from_snapshot(&rig.snapshot()).unwrap();
     assert_eq!(ledger.round().unwrap().counted().unwrap().batches[0].0, batch.id());
-    assert_eq!(ledger.round().unwrap().logged_batch(&batch.id()), batch.sum);
+    assert_eq!(ledger.round().unwrap().logged_batch(&batch.id()).map(|(bytes, _)| bytes), batch.sum);
 
     let long = Command::Batch(Batch { sum: Some(vec![7; 1 << 20].into()), ..batch });
     assert!(Entry::new(wardround_fixtures::START, long).check_limits().is_err());

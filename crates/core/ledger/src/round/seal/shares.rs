@@ -10,6 +10,7 @@ use wardround_secagg::{ByRingIndex, Dealer, HolderIndex, Pass, RingIndex, Secret
 use super::Sealed;
 use crate::audit::Audit;
 use crate::round::{Dealt, require};
+use crate::setup::{Checks, body_of};
 use crate::{CohortShares, Roster, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,16 +80,16 @@ impl Sealed {
         holder: &Signed<Membership>,
         holder_index: HolderIndex,
         release: Signed<Release>,
-        check: ShareCheck,
+        checks: Checks,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<(), Refusal> {
         let dealt = &self.intake.dealt;
-        let body = release.verify(&holder.body.key).map_err(|_| Refusal::BadSignature)?;
+        let body = body_of(&release, &holder.body.key, checks.is_verified)?;
         let expected = (dealt.context.study, dealt.context_digest, holder_index);
         require((body.study, body.context, body.holder_index) == expected, Refusal::WrongContext)?;
         require(body.shares.len() == dealt.cohort.members.len(), Refusal::Malformed)?;
-        let (forged, first_forged) = match check {
+        let (forged, first_forged) = match checks.shares {
             ShareCheck::Genuine => (Vec::new(), None),
             ShareCheck::Forged { ring_indices, first } => (ring_indices, Some(first)),
             _ => return Err(Refusal::Malformed),
