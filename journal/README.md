@@ -74,6 +74,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The parts of a node](node-parts.md)
 - [Two numbers that looked alike](index-types.md)
 - [One store of chunks](chunk-store.md)
+- [Stepping in ranges](stepping-in-ranges.md)
 - [Uploads and batches as chunks](streamed-uploads.md)
 - [Full disks, and deleting versions](full-disks.md)
 - [A returning replica votes before it has copied what it missed](returning-replica.md)
