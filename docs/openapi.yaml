@@ -801,6 +801,18 @@ components:
         weight_cap:
           description: Set if the study has lowered the charter's cap on weights.
           $ref: "#/components/schemas/MaybeCount"
+        stretch:
+          description: The study's time, without pauses, over the training of each version's slowest counted site. It is null until sites have reported any training.
+          oneOf: [{type: number}, {type: "null"}]
+        time_spent:
+          description: Where that time went. Aborted rounds and waits between rounds are lost.
+          type: object
+          properties:
+            fetching_ms: {$ref: "#/components/schemas/Count"}
+            training_ms: {$ref: "#/components/schemas/Count"}
+            uploading_ms: {$ref: "#/components/schemas/Count"}
+            saving_ms: {$ref: "#/components/schemas/Count"}
+            lost_ms: {$ref: "#/components/schemas/Count"}
         site_wait:
           description: Set if the round under way cannot go on, or the next cannot start, until offline sites return. Only operators and auditors are told the sites.
           oneOf:

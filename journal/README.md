@@ -91,6 +91,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Hugging Face folders in and out, and frozen tensors of any type](models-as-people-have-them.md)
 - [Balancers, proxies and firewalls](hospital-networks.md)
 - [Spending the time box on training](time-box.md)
+- [The true deadline](true-deadline.md)
 - [Fewer bytes for thin links](compact-steps.md)
 - [Frozen tensors, and tensors that stay at a site](frozen-and-local.md)
 - [The sepsis example's model and settings](sepsis-model.md)

@@ -22,6 +22,12 @@ export function drawStudies({ studies, status }) {
   fill("studies", ...(studies.length > 1 ? studies.map(link) : []));
 }
 
+function describeTimeSpent(spent) {
+  const total = Object.values(spent).reduce((sum, ms) => sum + ms);
+  const share = (ms) => `${((100 * ms) / total).toFixed(1)}%`;
+  return `times the slowest sites' training; downloads ${share(spent.fetching_ms)}, uploads ${share(spent.uploading_ms)}, unmasking and saving ${share(spent.saving_ms)}, aborts and waits between rounds ${share(spent.lost_ms)}`;
+}
+
 export function drawFigures({ status, nodes, history }) {
   const ended = history.rounds.filter((round) => round.ended_ms !== null);
   const saved = ended.filter((round) => round.version !== null);
@@ -45,6 +51,7 @@ export function drawFigures({ status, nodes, history }) {
       : figure("AUROC", hasAuroc ? auroc.toFixed(3) : "–", describeSource(status.metrics, "auroc") ?? "pooled"),
     figure("Time per version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
     figure("Nodes up", nodes.filter((node) => node.answers).length, `of ${nodes.length}, ${status.leader ? `node ${status.leader} leads` : "no leader"}`),
+    ...(status.stretch ? [figure("Stretch", status.stretch.toFixed(2), describeTimeSpent(status.time_spent))] : []),
   );
 }
 

@@ -35,6 +35,8 @@ pub struct Invitation {
     pub quorum: u32,
     /// The round's time box, which is at least the charter's least training time.
     pub expected_training_ms: u64,
+    /// How long after the box the round's deadline is, because it will wait for slow transfers. The charter limits it.
+    pub extension_ms: u64,
     /// A JSON object that the charter's hyperparameters allow. It is handed to the trainer as it is.
     pub trainer_settings: String,
     /// Each time that the study went back, oldest first. A site's local tensors go back with it.

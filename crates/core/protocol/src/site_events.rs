@@ -9,7 +9,7 @@ use wardround_secagg::{ByRingIndex, Delivery, ShareKey};
 
 use crate::{
     Charter, Cohort, Committee, Context, Endorsement, Invitation, Keys, PendingQuestions, Placement, Seal,
-    TrainingKept, Version,
+    SiteTimes, TrainingKept, Version,
 };
 
 /// How far a site has heard of its study. Cursors only grow, so a node that lags has nothing to say rather than something old.
@@ -70,6 +70,8 @@ pub struct Poll {
     pub work: Work,
     /// How long the site trained in the round before the latest one that invited it.
     pub training: Option<TrainingKept>,
+    /// How long its transfers and its latest training take.
+    pub times: Option<SiteTimes>,
     /// The hospital's policy lets the site join no round now. It counts as offline, and polls only to hear of inquests.
     pub resting: bool,
     /// An agent that has just started knows only the charter's digest, and needs its terms to work out `weight`.

@@ -9,6 +9,7 @@ use wardround_privacy::Privacy;
 
 use crate::{
     Aborts, CapWait, Coverage, EncodingStatus, RetryWait, RoomWait, SiteWait, Spoiled, Stage, Standing,
+    TimeSpent,
 };
 
 /// One node's view, which may be stale.
@@ -51,6 +52,10 @@ pub struct Status {
     /// Whose records and training the saved versions hold, or `None` before the first version. It names sites, so only
     /// operators and auditors are told.
     pub coverage: Option<Coverage>,
+    /// The study's time over the training of each version's slowest counted site, and where that time went.
+    pub stretch: Option<f64>,
+    #[serde(default)]
+    pub time_spent: TimeSpent,
     /// Set if the study has lowered the charter's cap on weights.
     pub weight_cap: Option<u32>,
     /// Set if the online sites' weights call for a lower cap, which the study may not take.
@@ -189,7 +194,7 @@ pub struct Progress {
     pub round: u64,
     pub base_version: u64,
     pub began: Time,
-    /// The time box, counted from `began`. It is no deadline: a round that lacks its quorum waits on.
+    /// The time box and its extension, counted from `began`. A round that lacks its quorum waits on.
     pub time_box_ms: u64,
     pub stage: Stage,
     /// The answers that this stage has had, and the fewest with which it can end.

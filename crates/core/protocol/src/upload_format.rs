@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use wardround_encoding::estimate::first_plan;
+use wardround_encoding::estimate::{first_plan, settled_plan, step_bytes};
 use wardround_encoding::{Encoding, EncodingError, MARK_WIDTH, NoisedEncoding, width_of};
 use wardround_identity::Digest;
 use wardround_model::Evaluation;
@@ -87,6 +87,17 @@ impl Charter {
     ) -> Result<UploadFormat, FormatError> {
         let weights = Weights { sites, total: sites.into(), heaviest: 1 };
         UploadFormat::new(layout, self, &first_plan(), weights, self.privacy.map(|_| Digest::of(&[])))
+    }
+
+    /// About the lengths of a step and of an upload's body, once the study has learned the size of its steps.
+    pub fn settled_bytes(&self, layout: &wardround_model::Layout) -> Option<(u64, u64)> {
+        let (terms, sites) = (self.terms(layout), self.least_quorum);
+        let weights = Weights { sites, total: sites.into(), heaviest: 1 };
+        let plan = settled_plan(&terms, Encoding::new(&terms, &first_plan(), weights).ok()?.bound());
+        let format = UploadFormat::new(layout, self, &plan, weights, None).ok()?;
+        let value_bytes =
+            self.model_bytes.saturating_sub(self.tensors.fixed_bytes) as usize / layout.parameters().max(1);
+        Some((step_bytes(&terms, value_bytes.clamp(1, 8)) as u64, format.body_bytes(1)))
     }
 
     /// About the length of an upload's body, for a site that has not been told a round's format yet.

@@ -76,6 +76,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
     };
     let cohort = Cohort::arrange(sites.iter().zip(&deals).map(member).collect());
     let invitation = Invitation {
+        extension_ms: 30_000,
         round: ROUND,
         charter: charter.clone(),
         base: Version { number: 0, hash: charter.body.first_model, bytes: charter.body.model_bytes },

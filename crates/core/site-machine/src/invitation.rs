@@ -1,5 +1,7 @@
 //! Phase 1: hold the invitation to the charter. The site then answers with a fresh key.
 
+use std::time::Duration;
+
 use wardround_identity::{Digest, PublicKey};
 use wardround_protocol::{Charter, Invitation};
 
@@ -21,6 +23,9 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
     charter.check_privacy().map_err(Misbehaviour::UnsoundPrivacy)?;
     let (told_ms, least_ms) = (invitation.expected_training_ms, charter.least_training_ms);
     require(told_ms >= least_ms, Misbehaviour::TrainingBelowCharter { told_ms, least_ms })?;
+    let most_ms = charter.longest_extension(Duration::from_millis(told_ms)).as_millis() as u64;
+    let told_ms = invitation.extension_ms;
+    require(told_ms <= most_ms, Misbehaviour::DeadlineBeyondCharter { told_ms, most_ms })?;
     (charter.hyperparameters.check_trainer_settings(&invitation.trainer_settings))
         .map_err(Misbehaviour::SettingsAgainstCharter)?;
     let base = invitation.base;

@@ -24,6 +24,8 @@ pub enum Misbehaviour {
     QuorumTooSmall { quorum: u32, colluders: u32 },
     #[error("the round's time box of {told_ms} ms is below the charter's least training time, {least_ms} ms")]
     TrainingBelowCharter { told_ms: u64, least_ms: u64 },
+    #[error("it extended the time box by {told_ms} ms, but the charter allows at most {most_ms} ms")]
+    DeadlineBeyondCharter { told_ms: u64, most_ms: u64 },
     #[error("it gave the trainer settings that the root did not sign: {0}")]
     SettingsAgainstCharter(ForbiddenChange),
     #[error("it runs a study whose privacy terms do not hold: {0}")]

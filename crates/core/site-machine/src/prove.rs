@@ -16,6 +16,8 @@ use crate::wraps::Wraps;
 pub struct PrepareJob {
     pub(super) round: u64,
     pub(super) statement: Statement,
+    /// The length of this round's upload.
+    pub body_bytes: u64,
 }
 
 /// What [`PrepareJob::run`] made.

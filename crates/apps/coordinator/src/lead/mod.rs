@@ -166,6 +166,12 @@ impl Leader {
             sites_have_reconnected: blind_for.is_none(),
             work: &|site| notes.work(site),
             round_age: notes.age,
+            times: &|| {
+                self.presence
+                    .training
+                    .with_those_of_peers(study.digest, self.gossip.training_reports(study.digest))
+                    .times()
+            },
             is_log_stalled: self.watch.is_log_stalled() || self.gossip.are_most_disks_stalled(),
             handover: self.presence.rounds.handover(study.digest),
             alive: &inventories.keys().copied().collect(),

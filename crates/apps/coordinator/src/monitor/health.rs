@@ -15,7 +15,6 @@ use crate::machine::Machine;
 use crate::peers::Peer;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
-use crate::training_reports::TrainingSum;
 use crate::upkeep::space::Gauge;
 
 /// Reads the state of the node for those who watch it. It changes nothing.
@@ -95,6 +94,8 @@ impl Monitor {
             coverage: study.and_then(|study| {
                 study.coverage(ledger.roster(), self.log.now(), is_online, self.training_kept(study.digest))
             }),
+            stretch: study.and_then(|study| study.time_spent().stretch()),
+            time_spent: study.map(Study::time_spent).unwrap_or_default(),
             weight_cap: study.and_then(Study::weight_cap),
             cap_wait: study
                 .and_then(|study| study.cap_wait(ledger.roster(), self.log.now(), is_online, &weights)),
@@ -150,9 +151,7 @@ impl Monitor {
     }
 
     fn training_kept(&self, study: Digest) -> Option<f64> {
-        let mut sums = self.gossip.training_sums(study);
-        sums.extend(self.presence.training.sums().get(&study));
-        TrainingSum::share_kept(&sums)
+        self.presence.training.with_those_of_peers(study, self.gossip.training_reports(study)).share_kept()
     }
 
     fn silent_nodes(&self) -> Vec<u64> {

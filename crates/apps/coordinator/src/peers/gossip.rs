@@ -22,7 +22,7 @@ use super::vitals::{Probe, Vitals};
 use super::{Peer, Peers, Report};
 use crate::presence::Presence;
 use crate::throttle::Throttle;
-use crate::training_reports::TrainingSum;
+use crate::training_reports::StudyReports;
 
 /// The latest report of each peer that answers.
 pub struct Gossip {
@@ -128,8 +128,8 @@ impl Gossip {
         self.reports.borrow().values().map(|report| report.status.clone()).collect()
     }
 
-    pub fn training_sums(&self, study: Digest) -> Vec<TrainingSum> {
-        self.reports.borrow().values().filter_map(|report| report.training.get(&study).copied()).collect()
+    pub fn training_reports(&self, study: Digest) -> Vec<StudyReports> {
+        self.reports.borrow().values().filter_map(|report| report.training.get(&study).cloned()).collect()
     }
 
     /// Each peer that answers, with the batches that it has.

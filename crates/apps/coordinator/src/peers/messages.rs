@@ -12,7 +12,7 @@ use wardround_protocol::{NodeStatus, RoundId};
 use super::vitals::Condition;
 use crate::open_rounds::RoundNotes;
 use crate::presence::{PolledFor, SitesAndWeights};
-use crate::training_reports::TrainingSum;
+use crate::training_reports::StudyReports;
 
 /// The length of an echo. It is more than the largest packet, since a broken path may lose only full ones.
 pub const ECHO_BYTES: usize = 16 << 10;
@@ -130,7 +130,7 @@ pub struct Report {
     pub rounds: Vec<(RoundId, RoundNotes)>,
     pub handovers: BTreeMap<Digest, Handover>,
     /// The training that the sites which poll this node have reported, summed for each study.
-    pub training: BTreeMap<Digest, TrainingSum>,
+    pub training: BTreeMap<Digest, StudyReports>,
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.
     pub uploads: BTreeSet<Digest>,
@@ -157,5 +157,6 @@ impl Report {
         self.sites.retain(|(study, _)| study.is_none_or(|study| ledger.studies().get(study).is_some()));
         self.sites.iter_mut().for_each(|(_, sites)| sites.retain(|&(site, _)| (site as usize) < enrolled));
         self.rounds.iter_mut().for_each(|(_, notes)| notes.keep_only_the_work_of(enrolled));
+        self.training.values_mut().for_each(|reports| reports.keep_only_the_training_of(enrolled));
     }
 }

@@ -35,7 +35,7 @@ impl Reporter {
             has_its_sites: self.lifecycle.has_its_sites(self.log.timing),
             rounds: self.presence.rounds.all(),
             handovers: self.presence.rounds.handovers(),
-            training: self.presence.training.sums(),
+            training: self.presence.training.by_study(),
             batches: self.intake.store.ids(),
             uploads: self.intake.staging.whole_hashes(),
             copies: self.intake.store.resumable().iter().map(|it| (it.key, it.spool.chunks())).collect(),

@@ -30,6 +30,7 @@ impl Jobs {
     }
 
     pub async fn prepare(self, job: PrepareJob) -> Result<Input, Stopped> {
+        self.uplink.note_upload_bytes(job.body_bytes);
         Ok(self.workers.prove(job.values(), || job.run(&mut rand::rng())).await)
     }
 

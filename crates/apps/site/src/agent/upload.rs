@@ -92,7 +92,7 @@ impl<L: Link> Uploader<L> {
                 None => continue,
                 Some(Ending::Accepted(receipt)) => match self.receipts.verify(*receipt, upload) {
                     Ok(receipt) => {
-                        stopwatch.arrived();
+                        self.nodes.note_upload_time(stopwatch.arrived());
                         info!(round, "the update was accepted");
                         return self.receipts.keep(receipt).await.map(|()| None);
                     }

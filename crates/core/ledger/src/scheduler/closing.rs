@@ -3,8 +3,8 @@
 //! A site is *at work* if it is online and still owes its update. The rules are:
 //!
 //! 1. The round closes as soon as no site is at work, or at once if the study's `inclusion` is 0.
-//! 2. Otherwise it stays open until its time box ends, and for a short grace after that. A node's failure lengthens
-//!    the box: see `node_failures`.
+//! 2. Otherwise it stays open until its deadline, and for a short grace after that. The deadline is the end of the time
+//!    box, unless slow transfers or a node's failure put it off: see `deadline` and `node_failures`.
 //! 3. After that it waits for each further update as long as the update is worth. At an `inclusion` of 1, an update
 //!    that adds 1% to the records is worth 1% of the time that the round has taken.
 //! 4. A site with 30% of the records or more is worth the wait, unless it was awaited in vain: see `late_sites`.
@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use wardround_protocol::{Timing, Work};
 
-/// The grace after the time box, in percent of the box. `docs/closing.md` quotes it in rule 2, and its table follows from it.
+use super::deadline::Deadline;
+
+/// The grace after the deadline, in percent of the time until then. `docs/closing.md` quotes it in rule 2, and its table follows from it.
 const GRACE_PERCENT: u32 = 2;
 /// The share of a round's records from which a version without the site would be a different model.
 const DOMINANT_SHARE: f64 = 0.3;
@@ -28,6 +30,7 @@ pub(super) const LONGEST_STRETCH: u32 = 10;
 #[derive(Clone, Copy, Debug)]
 pub struct ClosingRule {
     pub time_box: Duration,
+    pub deadline: Deadline,
     /// How many percent longer a round may take to count 1% more records.
     pub inclusion: f64,
     pub timing: Timing,
@@ -59,8 +62,9 @@ impl ClosingRule {
         if tally.at_work.is_empty() || self.inclusion == 0.0 {
             return Duration::ZERO;
         }
-        let promised = self.time_box.max(tally.led_since) + self.grace();
-        let limit = LONGEST_STRETCH * tally.quorum_at.max(self.time_box);
+        let promised = self.due_at().max(tally.led_since) + self.grace();
+        let limit =
+            LONGEST_STRETCH * tally.quorum_at.saturating_sub(self.deadline.beyond_quorum).max(self.time_box);
         if tally.awaits_a_dominant_site() {
             return limit.max(promised);
         }
@@ -70,9 +74,14 @@ impl ClosingRule {
         worth.unwrap_or(limit).min(limit).max(promised)
     }
 
-    /// Time for an upload whose last byte came as the time box ended to be copied to other nodes and accepted.
+    /// The age of the round at its deadline.
+    pub fn due_at(&self) -> Duration {
+        self.time_box + self.deadline.extension
+    }
+
+    /// Time for an upload whose last byte came at the deadline to be copied to other nodes and accepted.
     pub fn grace(&self) -> Duration {
-        (self.time_box * GRACE_PERCENT / 100).max(self.timing.new_connection())
+        (self.due_at() * GRACE_PERCENT / 100).max(self.timing.new_connection())
     }
 }
 
@@ -106,7 +115,12 @@ mod tests {
     /// The second at which a round with a time box of 100 s closes. It has 1,000 records, the last of which came at
     /// `last_upload_s`.
     fn closes_at(inclusion: f64, last_upload_s: u64, at_work: &[(u32, Work)]) -> u64 {
-        let rule = ClosingRule { time_box: Duration::from_secs(100), inclusion, timing: Timing::default() };
+        let rule = ClosingRule {
+            time_box: Duration::from_secs(100),
+            deadline: Deadline::default(),
+            inclusion,
+            timing: Timing::default(),
+        };
         let at_work: Vec<_> = at_work.iter().map(|&(records, work)| AtWork { records, work }).collect();
         let last_upload_at = Duration::from_secs(last_upload_s);
         let tally = Tally {

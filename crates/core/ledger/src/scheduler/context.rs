@@ -1,10 +1,10 @@
 //! All that one of the leader's decisions depends on.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wardround_identity::{Digest, Name, Time};
-use wardround_protocol::{Timing, Work};
+use wardround_protocol::{SiteTimes, Timing, Work};
 use wardround_secagg::retry::Rule;
 
 use super::alarm::Alarm;
@@ -27,6 +27,8 @@ pub struct Liveness<'a> {
     pub sites_have_reconnected: bool,
     /// How far the site of this enrolment number has got in the round under way.
     pub work: &'a dyn Fn(u32) -> Work,
+    /// Gathers the sites' latest reports on their transfers, by enrolment number.
+    pub times: &'a dyn Fn() -> BTreeMap<u32, SiteTimes>,
     /// The time since that round's invitation, under this leader and earlier ones.
     pub round_age: Duration,
     /// Whether the log has an entry that it has been unable to apply for longer than a healthy node takes. No site's

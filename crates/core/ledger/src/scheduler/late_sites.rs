@@ -42,7 +42,11 @@ impl SchedulerContext<'_> {
     fn has_held_its_quorum_too_long(&self, round: &Round, intake: &Intake, late: &[&Name]) -> bool {
         let age = self.liveness.round_age;
         let quorum_at = self.pace.quorum_at.unwrap_or(age.saturating_sub(self.pace.quiet()));
-        let limit = self.waits.late_sites.floor.max(quorum_at.saturating_mul(LONGEST_STRETCH));
+        let limit = self
+            .waits
+            .late_sites
+            .floor
+            .max(quorum_at.saturating_sub(round.beyond_quorum).saturating_mul(LONGEST_STRETCH));
         let has_node_failed =
             self.liveness.since_node_failure.is_some_and(|since| since < age + self.waits.node_failure);
         let is_first_chance = late.iter().all(|site| self.study.overruns(site) == 0);
@@ -56,18 +60,21 @@ impl SchedulerContext<'_> {
             && (is_first_chance || self.could_go_on_without(late))
     }
 
-    /// The site as the closing rule is to see it. One that was awaited in vain counts for no more than an average site.
+    /// The site as the closing rule is to see it.
+    pub(super) fn as_awaited(&self, intake: &Intake, site: &Name) -> AtWork {
+        let (at_work, average) =
+            (self.at_work(intake, site), intake.records() / intake.accepted.len().max(1) as u64);
+        AtWork { records: self.awaited_records(site, at_work.records, average), ..at_work }
+    }
+
+    /// A site that was awaited in vain counts for no more than an average site.
     ///
     /// It may merely be slow, and would then never be counted again. So it gets its full weight once more after 1, 2, 4
     /// and so on versions without it.
-    pub(super) fn as_awaited(&self, intake: &Intake, site: &Name) -> AtWork {
-        let (at_work, missed) =
-            (self.at_work(intake, site), self.study.participation(site).left_out_in_a_row);
-        if missed.is_power_of_two() || missed.is_multiple_of(MOST_VERSIONS_BETWEEN_CHANCES) {
-            return at_work;
-        }
-        let average = intake.records() / intake.accepted.len().max(1) as u64;
-        AtWork { records: at_work.records.min(average as u32), ..at_work }
+    pub(super) fn awaited_records(&self, site: &Name, records: u32, average: u64) -> u32 {
+        let missed = self.study.participation(site).left_out_in_a_row;
+        let has_its_chance = missed.is_power_of_two() || missed.is_multiple_of(MOST_VERSIONS_BETWEEN_CHANCES);
+        if has_its_chance { records } else { records.min(average as u32) }
     }
 
     /// Whether other online sites, which have let no round on this version down, could make a new round.

@@ -9,12 +9,14 @@
 //! - `waits` is the table of how long to wait for what.
 //! - `start`, `setup` and `uploads` say which wait applies, in the order of a round.
 //! - `closing` has the rules by which a round with a quorum stops taking uploads.
+//! - `deadline` foresees how long those rules will wait for slow transfers.
 //! - `late_sites` limits the time for which a few sites can hold a round.
 //! - `node_failures` lengthens the set-up and the time box when a node fails.
 
 mod alarm;
 mod closing;
 mod context;
+mod deadline;
 mod giving_up;
 mod invite;
 mod late_sites;
@@ -37,6 +39,7 @@ use self::alarm::Alarm;
 pub use self::closing::{AtWork, ClosingRule, Tally};
 use self::context::SchedulerContext;
 pub use self::context::{Liveness, ShareFiles};
+pub use self::deadline::{Deadline, SiteLink};
 use self::lost_batches::LostBatches;
 pub use self::pace::Handover;
 use self::pace::{Pace, START};
@@ -62,6 +65,8 @@ pub struct Scheduler {
     dropouts: (BTreeSet<Name>, u64),
     /// When the leader last had the shares that the round needed, by `clock`.
     had_shares: Duration,
+    /// When it last worked out the deadline, by `clock`.
+    reviewed_deadline: Duration,
     next_look_in: Duration,
 }
 
@@ -78,6 +83,7 @@ impl Scheduler {
             lost_batches: LostBatches::default(),
             dropouts: Default::default(),
             had_shares: START,
+            reviewed_deadline: START,
             next_look_in: Duration::ZERO,
         }
     }
@@ -147,6 +153,14 @@ impl Scheduler {
                 lost.map(Decision::Void).or_else(|| context.conduct(round))
             }
         };
+        // The review sorts all sites, and a site can change its report at will, so it is done only now and then.
+        let is_review_due = study.cursor().stage == Stage::Upload
+            && decision.is_none()
+            && alarm.has_reached(self.clock - self.reviewed_deadline, self.timing.suspicion());
+        let mut deadline = None;
+        if is_review_due {
+            (self.reviewed_deadline, deadline) = (self.clock, context.better_deadline());
+        }
         if let Some(round) = study.round().filter(|it| decision.is_some() && it.stage() == Stage::Upload) {
             self.dropouts = (round.owing().cloned().collect(), round.number() + 1);
         }
@@ -158,7 +172,8 @@ impl Scheduler {
         };
         self.next_look_in = alarm.rings_in().max(least);
         let round = study.round().map_or(study.last_round + 1, Round::number);
-        Some(Command::Decide { term: self.term, study: study.digest, round, decision: decision? })
+        let decision = decision.or(deadline.map(Decision::SetDeadline))?;
+        Some(Command::Decide { term: self.term, study: study.digest, round, decision })
     }
 
     fn take_over(&mut self, earlier: &Handover, study: &Study, waits: &Waits) {

@@ -50,6 +50,7 @@ impl Study {
             let rule = self.retry_rule(shared.roster);
             self.round.iter_mut().for_each(|round| round.seal(&rule, shared.authority, shared.audit));
         }
+        self.note_time(shared.audit.at);
     }
 
     /// Carries out a leader's decision about the round of this number, which is under way or is the next.
@@ -61,6 +62,7 @@ impl Study {
                 Decision::Invite(sites) => self.invite(number, sites, shared),
                 Decision::FormCommittee
                 | Decision::FormCohort
+                | Decision::SetDeadline(..)
                 | Decision::Void(..)
                 | Decision::LeaveOut(..)
                 | Decision::Close
@@ -87,6 +89,10 @@ impl Study {
             Decision::Invite(_) => Outcome::NoOp,
             Decision::FormCommittee => round.form_committee(),
             Decision::FormCohort => self.form_cohort(shared),
+            Decision::SetDeadline(deadline) => {
+                self.deadline = deadline;
+                Outcome::Done
+            }
             Decision::Void(batch) if round.is_sealed() && round.batches().any(|(id, _)| *id == batch) => {
                 self.abort(number, AbortReason::BatchLost, shared)
             }
@@ -142,7 +148,7 @@ impl Study {
             quorum,
             sites: sites.iter().cloned().collect(),
         });
-        self.round = Some(Round::new(invitation, sites, audit.at));
+        self.round = Some(Round::new(invitation, self.deadline.beyond_quorum, sites, audit.at));
         self.last_round = number;
         Outcome::Done
     }
@@ -193,6 +199,7 @@ impl Study {
         self.participation.note_version(&sites, new.version.number);
         self.records_counted_thousandths = ended.records_counted_thousandths();
         self.note_round_length(shared.audit.at.since(ended.began));
+        self.time_record.note_saved(ended.began, shared.audit.at, new.slowest);
         self.add_version(ended.number(), sites, new, kept, shared.audit);
         self.after_round(shared)
     }

@@ -37,4 +37,10 @@ impl Charter {
             None => time_box.saturating_mul(6).max(Duration::from_secs(90)),
         }
     }
+
+    /// The most by which a round's deadline may follow its time box.
+    pub fn longest_extension(&self, time_box: Duration) -> Duration {
+        let boxes = self.round_limits.map_or(0.0, |limits| limits.max_deadline_boxes - 1.0);
+        Duration::from_millis((time_box.as_millis() as f64 * boxes) as u64)
+    }
 }

@@ -240,7 +240,8 @@ impl Round {
         let format =
             context.format(layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
         let statement = format.statement(turn.write_ahead.weight);
-        turn.effects.push(Effect::Prepare(PrepareJob { round: context.round, statement }));
+        let body_bytes = format.body_bytes(turn.write_ahead.weight);
+        turn.effects.push(Effect::Prepare(PrepareJob { round: context.round, statement, body_bytes }));
         self.update.format = Some(format);
         Ok(())
     }

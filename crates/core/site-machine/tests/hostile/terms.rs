@@ -3,7 +3,9 @@
 use wardround_identity::Time;
 use wardround_protocol::{Charter, ForbiddenChange, Invitation, Range, Stage};
 use wardround_site_machine::Effect;
-use wardround_site_machine::Misbehaviour::{SettingsAgainstCharter, TrainingBelowCharter};
+use wardround_site_machine::Misbehaviour::{
+    DeadlineBeyondCharter, SettingsAgainstCharter, TrainingBelowCharter,
+};
 
 use crate::coordinator::{Coordinator, Refusals, all};
 use crate::play::*;
@@ -62,4 +64,10 @@ fn nobody_joins(change: impl FnOnce(&mut Invitation)) -> Refusals {
     let refusals = liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
     assert!(liar.play.sent.keys.is_empty(), "{} sites joined", liar.play.sent.keys.len());
     refusals
+}
+
+#[test]
+fn no_site_trains_until_a_deadline_that_the_charter_does_not_allow() {
+    let refusals = nobody_joins(|it| (it.expected_training_ms, it.extension_ms) = (200_000, 1_800_001));
+    assert_eq!(refusals, all(0..SITES, DeadlineBeyondCharter { told_ms: 1_800_001, most_ms: 1_800_000 }));
 }

@@ -123,6 +123,7 @@ impl Play {
             base,
             quorum: QUORUM,
             expected_training_ms: 0,
+            extension_ms: 0,
             trainer_settings,
             returns: Vec::new(),
         };

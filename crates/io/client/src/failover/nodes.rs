@@ -7,7 +7,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 use wardround_identity::Kit;
-use wardround_protocol::{ClusterConfig, Enclosed, Poll, Refusal, Timing, TrainingKept, Work};
+use wardround_protocol::{ClusterConfig, Enclosed, Poll, Refusal, SiteTimes, Timing, TrainingKept, Work};
 
 use super::addresses::Addresses;
 use super::allowance::Allowance;
@@ -66,6 +66,7 @@ pub(super) struct Learned {
     pub training: Option<TrainingKept>,
     /// What came with the last invitation, and the version to which it leads.
     pub enclosed: Option<(u64, Enclosed)>,
+    pub times: Option<SiteTimes>,
     /// Whether the poll last moved because the site's first choice was back, and not because a node failed.
     pub failed_back: bool,
 }
@@ -237,6 +238,7 @@ impl Polls {
             last_poll: Poll::default(),
             training: None,
             enclosed: None,
+            times: None,
             failed_back: false,
         };
         Self {

@@ -8,7 +8,9 @@ use futures::future::OptionFuture;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
-use wardround_protocol::{Enclosed, ModelQuery, Poll, SiteEvent, SiteEvents, Stage, TrainingKept, Work};
+use wardround_protocol::{
+    Enclosed, ModelQuery, Poll, SiteEvent, SiteEvents, SiteTimes, Stage, TrainingKept, Work,
+};
 
 use super::link::Link;
 use super::nodes::{Nodes, Setback, ShutOut};
@@ -129,6 +131,19 @@ impl<L: Link> Nodes<L> {
         }
     }
 
+    pub fn note_times(&self, report: SiteTimes) {
+        self.learned().times = Some(report);
+    }
+
+    /// Corrects the report if the upload took less time than the site had feared.
+    pub fn note_upload_time(&self, took: Duration) {
+        if let Some(times) = &mut self.learned().times {
+            let both_ms = u128::from(times.fetched_at_ms) + took.as_millis();
+            // The report includes a margin, which one good upload should not take away.
+            times.transfers_ms = u128::from(times.transfers_ms).min(both_ms + both_ms / 10) as u32;
+        }
+    }
+
     pub fn note_training(&self, report: TrainingKept) {
         self.learned().training = Some(report);
     }
@@ -160,7 +175,7 @@ impl<L: Link> Nodes<L> {
         let (round, work) = *self.polls.work.borrow();
         let work = if round == poll.after.round { work } else { Work::Idle };
         let (hold_ms, training) = (hold.as_millis().try_into().unwrap_or(u32::MAX), self.learned().training);
-        let poll = Poll { hold_ms, work, training, ..poll };
+        let poll = Poll { hold_ms, work, training, times: self.learned().times, ..poll };
         let (began, limit) = (Instant::now(), hold + self.allowance());
         let (last_heard, mut heartbeats) = watch::channel(began);
         let site_events = tokio::select! {

@@ -1,4 +1,4 @@
-//! Works out how long the trainer may take, if its update is to arrive as the round's time box ends.
+//! Works out how long the trainer may take, if its update is to arrive at the round's deadline.
 //!
 //! The site allows for its own [uplink and prover](super::uplink), and never for the queue at the nodes. If it did, all sites
 //! would stop early together and queue again. The round waits for that queue instead. The coordinator can slow a
@@ -9,7 +9,9 @@ use std::time::Duration;
 /// One site's view of the round, at the moment at which it has the model.
 pub struct TimeBox {
     pub length: Duration,
-    /// How much of the box has passed.
+    /// How long after the box the round's deadline is.
+    pub extension: Duration,
+    /// The time since the invitation.
     pub age: Duration,
     /// How long the site's download took, queueing included.
     pub download: Duration,
@@ -34,8 +36,14 @@ impl TimeBox {
     /// just served everyone's download, so its length gives that span. It is next to nothing if the nodes have room.
     pub fn time_left(&self, draw: f64) -> Option<Duration> {
         let spread = (self.download * UPLOAD_PER_DOWNLOAD).min(self.length.mul_f64(LONGEST_SPREAD));
-        let upload_starts_before_end = self.upload.max(self.proof).mul_f64(MARGIN).max(spread.mul_f64(draw));
-        (!self.length.is_zero()).then(|| self.length.saturating_sub(self.age + upload_starts_before_end))
+        let upload_starts_before_end = self.delivery().max(spread.mul_f64(draw));
+        (!self.length.is_zero())
+            .then(|| (self.length + self.extension).saturating_sub(self.age + upload_starts_before_end))
+    }
+
+    /// The time from the end of training until the site has delivered, if the nodes have room.
+    pub fn delivery(&self) -> Duration {
+        self.upload.max(self.proof).mul_f64(MARGIN)
     }
 }
 
@@ -50,8 +58,14 @@ mod tests {
 
     fn seconds_left_with_proof(download_s: u64, upload_s: u64, proof_s: u64) -> [u64; 2] {
         let [length, download, upload] = [600, download_s, upload_s].map(Duration::from_secs);
-        let time_box =
-            TimeBox { length, age: download, download, upload, proof: Duration::from_secs(proof_s) };
+        let time_box = TimeBox {
+            length,
+            extension: Duration::ZERO,
+            age: download,
+            download,
+            upload,
+            proof: Duration::from_secs(proof_s),
+        };
         [1.0, 0.0].map(|draw| time_box.time_left(draw).unwrap().as_secs_f64().round() as u64)
     }
 

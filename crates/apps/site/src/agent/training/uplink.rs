@@ -36,6 +36,7 @@ struct Learned {
     uploads_until_test: u32,
     last_upload_bytes: Option<u64>,
     last_proof: Option<Duration>,
+    last_transfers: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,6 +76,16 @@ impl Uplink {
         *last = if is_made { Some(took) } else { (*last).max(Some(2 * took)) };
     }
 
+    /// Notes what this round's transfers take, and returns the shorter of the last two. A download that a fault held up
+    /// then lengthens no later round.
+    pub fn usual_transfers(&self, now: Duration) -> Duration {
+        self.0.lock().last_transfers.replace(now).map_or(now, |last| last.min(now))
+    }
+
+    pub fn note_upload_bytes(&self, bytes: u64) {
+        self.0.lock().last_upload_bytes = Some(bytes);
+    }
+
     pub fn last_upload_bytes(&self) -> Option<u64> {
         self.0.lock().last_upload_bytes
     }
@@ -100,7 +111,6 @@ impl Uplink {
     }
 
     pub fn time_upload(&self, bytes: u64) -> Stopwatch {
-        self.0.lock().last_upload_bytes = Some(bytes);
         Stopwatch { uplink: self.clone(), began: Instant::now(), bytes, has_arrived: false }
     }
 
@@ -135,8 +145,10 @@ impl Speed {
 }
 
 impl Stopwatch {
-    pub fn arrived(mut self) {
+    /// Returns how long the upload took.
+    pub fn arrived(mut self) -> Duration {
         self.has_arrived = true;
+        self.began.elapsed()
     }
 }
 
@@ -185,6 +197,14 @@ mod tests {
             uplink.note_proof(took_s * SECOND, is_made);
             assert_eq!(uplink.time_to_prove(20_000_000), expected_s * SECOND);
         }
+    }
+
+    #[test]
+    fn only_transfers_that_are_slow_twice_in_a_row_are_reported_as_slow() {
+        let uplink = Uplink::default();
+        let reported =
+            [5, 60, 5, 20, 20, 5].map(|seconds| uplink.usual_transfers(seconds * SECOND).as_secs());
+        assert_eq!(reported, [5, 5, 5, 5, 20, 5]);
     }
 
     #[test]

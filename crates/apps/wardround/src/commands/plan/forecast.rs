@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 use wardround_ledger::{AtWork, ClosingRule, Tally};
-use wardround_protocol::{Timing, Work, wanted_holders};
+use wardround_protocol::{Work, wanted_holders};
 use wardround_secagg::{Ring, chance_of_too_few_holders, threshold};
 
 use super::Args;
@@ -129,8 +129,8 @@ impl<'a> Model<'a> {
         {
             return None;
         }
-        let sites = Site::draw_all(self.args, &live, (self.down_bytes, self.up_bytes), rng);
-        let (counted, closed_s) = self.close(&sites, self.fewest_to_seal(&sites)?);
+        let (sites, rule) = Site::draw_all(self.args, &live, (self.down_bytes, self.up_bytes), rng);
+        let (counted, closed_s) = Self::close(&rule, &sites, self.fewest_to_seal(&sites)?);
         let sum = |sites: &[Site], figure: &dyn Fn(&Site) -> f64| sites.iter().map(figure).sum::<f64>();
         let records = |site: &Site| f64::from(site.records);
         let kept = sum(&sites[..counted], &|site| site.training_s.min(training_s));
@@ -153,9 +153,7 @@ impl<'a> Model<'a> {
     }
 
     /// How many of the first arrivals the round counts, and the second at which it closes.
-    fn close(&self, sites: &[Site], fewest: usize) -> (usize, f64) {
-        let time_box = seconds(self.args.training_s);
-        let rule = ClosingRule { time_box, inclusion: self.args.inclusion, timing: Timing::default() };
+    fn close(rule: &ClosingRule, sites: &[Site], fewest: usize) -> (usize, f64) {
         let mut counted = fewest;
         loop {
             let (accepted, owing) = sites.split_at(counted);
@@ -199,7 +197,7 @@ impl<'a> Model<'a> {
 }
 
 /// A drawn time can be absurdly long, which must not overflow a clock.
-fn seconds(seconds: f64) -> Duration {
+pub fn seconds(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds.min(1e12))
 }
 

@@ -4,7 +4,10 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand_distr::StandardNormal;
+use wardround_ledger::{ClosingRule, Deadline, SiteLink};
+use wardround_protocol::{RoundLimits, Timing};
 
+use super::forecast::seconds;
 use super::{Args, Link};
 
 /// Beside the transfers: the invitation, the download, the offer and the upload.
@@ -25,18 +28,53 @@ pub struct Site {
 }
 
 impl Site {
-    /// One site for each ring index, in order of arrival. `bytes` are a download's and an upload's, and both queue for
-    /// the nodes' links.
-    pub fn draw_all(args: &Args, ring_indices: &[usize], bytes: (f64, f64), rng: &mut StdRng) -> Vec<Self> {
+    /// One site for each ring index, in order of arrival, and the rule that closes their round. `bytes` are a download's
+    /// and an upload's, and both queue for the nodes' links.
+    pub fn draw_all(
+        args: &Args,
+        ring_indices: &[usize],
+        bytes: (f64, f64),
+        rng: &mut StdRng,
+    ) -> (Vec<Self>, ClosingRule) {
         let mut sites: Vec<_> =
             ring_indices.iter().map(|&index| Self::draw(args, index, bytes, rng)).collect();
+        let time_box = seconds(args.training_s);
+        let mut rule = ClosingRule {
+            time_box,
+            deadline: Deadline::default(),
+            inclusion: args.inclusion,
+            timing: Timing::default(),
+        };
+        let links = sites
+            .iter()
+            .map(|site| SiteLink { records: site.records, transfers: seconds(site.transfers_s()) });
+        rule.deadline = rule.deadline_for(
+            links.collect(),
+            args.quorum as usize,
+            time_box / 4,
+            time_box.mul_f64(RoundLimits::default().max_deadline_boxes - 1.0),
+        );
+        for site in sites.iter_mut().filter(|_| args.time_boxed) {
+            site.stop_after((rule.due_at().as_secs_f64() - site.transfers_s()).max(args.training_s / 4.0));
+        }
         sites.sort_by(|a, b| a.arrives_s.total_cmp(&b.arrives_s));
         let mut last_s = 0.0;
         for site in &mut sites {
             last_s = site.arrives_s.max(last_s + through_nodes_s(args, bytes.1));
             site.arrives_s = last_s;
         }
-        sites
+        (sites, rule)
+    }
+
+    fn transfers_s(&self) -> f64 {
+        self.arrives_s - self.training_s
+    }
+
+    fn stop_after(&mut self, allowed_s: f64) {
+        let cut_s = (self.training_s - allowed_s).max(0.0);
+        for time in [&mut self.training_s, &mut self.trained_s, &mut self.arrives_s] {
+            *time -= cut_s;
+        }
     }
 
     fn draw(args: &Args, ring_index: usize, (down_bytes, up_bytes): (f64, f64), rng: &mut StdRng) -> Self {
@@ -53,15 +91,13 @@ impl Site {
         let samples = f64::from(args.typical_site.typical_samples) * (args.samples_sigma * size).exp();
         let whole_training_s = args.training_s * (args.p99_over_median.ln() / Z_99 * slowness).exp();
 
-        let allowed_s = (args.training_s - download_s - upload_s).max(args.training_s / 4.0);
-        let training_s = if args.time_boxed { whole_training_s.min(allowed_s) } else { whole_training_s };
         Self {
             ring_index,
             records: (samples as u32).clamp(1, args.max_samples.unwrap_or(u32::MAX)),
             whole_training_s,
-            training_s,
-            trained_s: download_s + training_s,
-            arrives_s: download_s + training_s + upload_s,
+            training_s: whole_training_s,
+            trained_s: download_s + whole_training_s,
+            arrives_s: download_s + whole_training_s + upload_s,
         }
     }
 }

@@ -186,6 +186,12 @@ fn describe(status: &Status) -> String {
         ("sites", Some(sites(status))),
         ("records", status.coverage.as_ref().map(records)),
         ("training", status.coverage.as_ref().and_then(training)),
+        (
+            "stretch",
+            status
+                .stretch
+                .map(|it| format!("{it:.2} times the slowest sites' training; {}", status.time_spent)),
+        ),
         ("left out", status.coverage.as_ref().and_then(Coverage::warning)),
         ("weights", status.weight_cap.map(weight_cap::describe_lowered)),
         ("others", (!others.is_empty()).then(|| others.join(", "))),

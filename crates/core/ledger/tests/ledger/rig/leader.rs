@@ -7,7 +7,7 @@ use std::time::Duration;
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Time;
 use wardround_ledger::{BootId, Command, Decision, Handover, Ledger, Liveness, Scheduler, ShareFiles};
-use wardround_protocol::{Timing, Work};
+use wardround_protocol::{SiteTimes, Timing, Work};
 
 use super::{Rig, boot_ids};
 
@@ -19,6 +19,8 @@ pub struct Leader {
     pub work: Work,
     pub sites_have_reconnected: bool,
     pub is_log_stalled: bool,
+    /// What each site says that its transfers take.
+    pub transfers_s: Vec<u32>,
     /// How old the round was when this leader took over.
     pub took_over_at: Duration,
     pub alive: BTreeSet<BootId>,
@@ -49,6 +51,7 @@ impl Leader {
             work: Work::Training,
             sites_have_reconnected: true,
             is_log_stalled: false,
+            transfers_s: Vec::new(),
             took_over_at: Duration::ZERO,
             alive,
             node_failed_at: None,
@@ -82,6 +85,12 @@ impl Leader {
             work: &|_| self.work,
             round_age: self.took_over_at + self.now,
             is_log_stalled: self.is_log_stalled,
+            times: &|| {
+                (0..)
+                    .zip(&self.transfers_s)
+                    .map(|(site, s)| (site, SiteTimes { transfers_ms: s * 1000, ..SiteTimes::default() }))
+                    .collect()
+            },
             handover: self.handover.clone(),
             alive: &self.alive,
             since_node_failure: self
