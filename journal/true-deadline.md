@@ -46,6 +46,7 @@ These are single runs of the final rule, from a test build on a very busy machin
 | `thin_minority` | | 61.0, 0.83, 0.77 |
 | `crowded_links` | 173.5, 0.819 | 172.6, 0.843 |
 | `blinking_links` | 163.9, 0.936 | 165.2, 0.935 |
+| `scaled_rush`, and the satellite sites' counted share | 207.1, 0.865, 0.93 | 210.2, 0.866, 0.82 |
 
 **A deadline cannot bring `real_rush.toml` to 0.92.** All its transfers fit in the box, so the deadline is the box. By arithmetic, narrower uploads take it from 0.86 to 0.88. The rest is time on the links: all downloads share the nodes' links for 64 s in the first round.
 Serving them in turn would add about 0.025, and is not built.
