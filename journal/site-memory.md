@@ -25,7 +25,7 @@ A sealed `memfd` is safe, but is 1 U of memory. Streaming also serves pipes, ran
 
 **Mapping the file in the agent.** Mapped pages count as resident, and a failed read is a signal. So the encoder reads 16 kB at a time, and a failed read ends in a withdrawal.
 
-**Sending before the words' hash is known.** The plan was to move the signature into the trailer, so that masking would overlap sending too. The proof and the spool's sync already do. What is left is one pass that masks, hashes and writes, and [it is short](#figures).
+**Sending before the words' hash is known.** The plan was to move the signature into the trailer, so that masking would overlap sending too. The proof and the spool's sync already do. What is left is one pass that masks, hashes and writes, whose time is [below](#figures).
 Against that, an offer without a hash cannot be refused as a duplicate, and nodes name copies and receipts by it. So the wire form stays, and the pace of the words is that of reading a file.
 
 **One sync for each record.** The site's memory had two copies, each with its own sync. Alternating between them would need one sync, but a power cut and one flipped bit could then undo a record. Two pairs keep that promise with one sync.
@@ -33,6 +33,41 @@ A holder's small round had 10 syncs for five records, 2 for the upload, 1 for th
 The committee's record could wait for the next sync, since a rebooted site never deals. We left it, because the site would then forget which committee it was shown.
 
 ## Figures
+
+These are from [`site_costs.py`](../bench/site_costs.py): four real agents with Python trainers, 100M parameters, three replicas and four rounds. They had 12 virtual cores of an otherwise idle AMD EPYC **without AVX-512 IFMA**. Each commit ran three times, in turn.
+
+| | Before (`3bd1b6a3`) | After (`6b744cc4`) |
+|---|---|---|
+| An agent's peak, MB | 1,515 to 1,517 | 573 to 582 |
+| A trainer's peak, with its own 400 MB of weights, MB | 1,263 to 1,264 | 468 to 469 |
+| Both, beyond those weights. The target is 800 MB | 2,380 | 650 |
+| An agent's CPU-seconds a round | 20.9 to 22.1 | 20.9 to 23.3 |
+| A trainer's | 1.0 to 1.4 | 0.9 to 1.0 |
+| A node's, whose code changed too | 8.5 to 10.8 | 19.3 to 20.6 |
+| The third round, s | 13.1 to 14.8 | 13.9 to 14.7 |
+
+**So memory is within its target, and the agent's processor time did not fall.** What the tuning saved went into the files, the fixed work of the encoder and the fold that is made twice.
+
+The next figures are from one profile each, with 70M parameters, on a machine with IFMA and a load of 50 to 150. They are an agent's CPU-seconds a round, of about 8.4 in all, and only large differences mean anything.
+
+| Change or part | Figure |
+|---|---|
+| Round each tensor once, into its update's own memory | Rounding and reading the update: 0.33 to 0.22. Reading the model and its random words fell too |
+| Measure the noise in vector instructions. Our first version called `rint` for each value | About 0.45 to under 0.03 |
+| Keep a fold only up to 128 MiB, and use at most 16 threads | 626 to 465 MB, for about 0.1 s more |
+| Huge pages for the update, larger socket buffers, and a proof's own check on four threads | Not measured alone. Page faults fell by a quarter |
+| The commitments' kernel | 3.1 to 3.5 |
+| The folds | 0.75 |
+| Clearing fresh pages | 0.15 to 0.5 |
+
+**Why `consortium` showed 25 to 28 s of proving, where the prover's benchmark predicts 8.** The 8 s are for IFMA, a core of its own, and values of 24 bits. A real agent takes 21 s for 100M values without IFMA, and about 12 s with it on a busy machine.
+With four sites, values needed 32, 27 and then 25 bits, which is 3.3 additions each at first and then 2.6, and not 2.3. That run was also from before the prover's last tuning. We did not note whether its machine had IFMA, so this is the likely cause and not a proven one.
+
+**The kernel is unchanged.** It took 44 to 50 ns a value, where its multiplications alone need 21. We guess that two virtual cores share each physical one, which would leave little to gain, but we could not check that.
+By arithmetic, rows of twice the length would save 12% of it, affine additions about 20%, and adding the high halves in floating point about 8% with AVX2. None would bring four sites and three nodes on 12 such cores to half of FLARE's time, which allows them 80 CPU-seconds in all. We built none of them.
+
+**The pass before the first byte** took 0.3 to 0.7 s for 131 to 200 MB of words, and the proof after it 1.4 to 2.4 s, with a load of 180 on 32 cores. A link of 200 Mbit/s needs 5.2 to 8 s for those words.
+We had guessed 1% of the link's time, and these runs show 6% to 13%. We have no figure from an idle machine. If that is not far lower, a late hash is worth building after all.
 
 ## Changed tests
 

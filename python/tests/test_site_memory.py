@@ -1,5 +1,6 @@
 """A large model takes a hospital little more memory than its update, beyond the trainer's own weights."""
 
+import os
 import re
 import sys
 from pathlib import Path
@@ -9,12 +10,14 @@ import pytest
 
 import wardround
 from agent import Agent
+from wardround._received import Group
 
 MIB = 1 << 20
 VALUES = 40 * MIB
 """Their 160 MiB are far more than a process needs besides."""
 
 MEASURE = """
+import os
 import re
 def mib(key):
     return int(re.search(key + r":\\s*(\\d+)", open("/proc/self/status").read())[1]) / 1024
@@ -136,3 +139,15 @@ for task in wardround.connect(samples=1):
     scripted.advance(2)
     assert scripted.step(2).mean() == pytest.approx(1e-3, rel=0.02)
     assert peak_mib() - before < 4 * trained / MIB + 150
+
+
+def test_frozen_tensors_may_be_larger_than_the_machines_memory(tmp_path, monkeypatch):
+    size = 1 << 40
+    with (tmp_path / "hole").open("w+b") as file:
+        file.truncate(size)
+        monkeypatch.setattr("wardround._received._nameless_file", lambda _: file)
+        group = Group({"base": size}, is_secret=False)
+        mapped = group.map_privately()
+        mapped[-1] = 7
+        assert (mapped[-2], mapped[-1], os.pread(file.fileno(), 1, size - 1)) == (0, 7, b"\0")
+    (tmp_path / "hole").unlink()

@@ -26,6 +26,8 @@ _PIECE_BYTES = 1 << 20
 # A script that keeps a mapped tensor keeps its whole file, so small tensors are copied.
 _LEAST_MAPPED = 1 << 20
 _ALIGNMENT = 64
+# Without this flag, Linux refuses a mapping that is larger than the memory. Python names it from 3.13 on.
+_MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000)
 
 Fill = Callable[[memoryview], None]
 """Fills a buffer with the next bytes from the agent."""
@@ -116,7 +118,8 @@ class Group:
 
     def map_privately(self) -> memoryview | None:
         """The kernel copies each page that is changed there, so no change reaches the file."""
-        return memoryview(mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_COPY)) if self._file else None
+        flags = mmap.MAP_PRIVATE | _MAP_NORESERVE
+        return memoryview(mmap.mmap(self._file.fileno(), 0, flags)) if self._file else None
 
     def release(self) -> None:
         if isinstance(self._bytes, mmap.mmap):

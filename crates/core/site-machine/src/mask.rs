@@ -16,6 +16,7 @@ use wardround_protocol::{Encoder, UploadFormat, WithdrawalCause, metric_row};
 use wardround_words::Words;
 use zeroize::Zeroizing;
 
+use crate::words::Source;
 use crate::{Body, Keeping, MaskedWords};
 
 /// An unmasked update with all that it takes to mask it, so that it can be run on any thread.
@@ -173,9 +174,12 @@ impl Work {
     }
 }
 
-impl Witness {
-    /// Fills `bytes` with the masked words of these rows.
-    pub fn mask(&self, rows: Range<usize>, bytes: &mut [u8]) -> io::Result<()> {
+impl Source for Witness {
+    fn format(&self) -> &UploadFormat {
+        &self.body.format
+    }
+
+    fn mask(&self, rows: Range<usize>, bytes: &mut [u8]) -> io::Result<()> {
         match &self.integers {
             Integers::Planned(it) => {
                 self.body.mask(&it.upload(&self.body.format), [&it.marks, &it.metrics], rows, bytes);
@@ -185,7 +189,9 @@ impl Witness {
         }
         Ok(())
     }
+}
 
+impl Witness {
     /// One row's true integers. It stops if the update has noise, or if its model cannot be read.
     pub fn read_planned(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
         let Integers::Planned(planned) = &self.integers else { return Err(Stopped) };

@@ -3,15 +3,24 @@
 //! They are made once, a window at a time, to be hashed and spooled. Whoever sends them reads the spool. Without one, any
 //! rows can be masked again from the update, and give the same bytes.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::{io, mem};
 
 use bytes::Bytes;
 use wardround_identity::Digest;
 use wardround_model::Stored;
+use wardround_protocol::UploadFormat;
 
 use crate::body::in_parallel;
-use crate::mask::Witness;
+
+/// What can mask any rows of one upload, and gives the same bytes each time.
+pub(crate) trait Source: Send + Sync {
+    fn format(&self) -> &UploadFormat;
+
+    /// Fills `bytes` with the masked words of these rows.
+    fn mask(&self, rows: Range<usize>, bytes: &mut [u8]) -> io::Result<()>;
+}
 
 /// A file that takes an upload's words as they are made.
 pub trait Spool: Stored {
@@ -30,7 +39,7 @@ pub struct Keeping {
 pub struct MaskedWords {
     size: u64,
     kept: Option<Arc<dyn Stored>>,
-    witness: Option<Arc<Witness>>,
+    source: Option<Arc<dyn Source>>,
 }
 
 impl Default for Keeping {
@@ -50,32 +59,32 @@ impl MaskedWords {
                 Err(error) => failure = error,
             }
         }
-        let witness = self.witness.as_ref().ok_or(failure)?;
-        let rows = witness.body.format.rows_with(offset..self.size.min(offset + about_bytes));
-        let place = witness.body.format.bytes_of(rows.clone());
+        let source = self.source.as_ref().ok_or(failure)?;
+        let rows = source.format().rows_with(offset..self.size.min(offset + about_bytes));
+        let place = source.format().bytes_of(rows.clone());
         let mut bytes = vec![0; (place.end - place.start) as usize];
-        witness.mask(rows, &mut bytes)?;
+        source.mask(rows, &mut bytes)?;
         Ok(Bytes::from(bytes).slice((offset - place.start) as usize..))
     }
 
     /// The same words, made from the update if the site still has it. That is for when the spool may have been spoiled.
     pub fn without_spool(self) -> Self {
-        Self { kept: self.kept.filter(|_| self.witness.is_none()), ..self }
+        Self { kept: self.kept.filter(|_| self.source.is_none()), ..self }
     }
 
     /// The same words, which keep the update in memory only if they are nowhere else.
     pub(crate) fn without_update(self) -> Self {
-        Self { witness: self.witness.filter(|_| self.kept.is_none()), ..self }
+        Self { source: self.source.filter(|_| self.kept.is_none()), ..self }
     }
 
     /// The first `size` bytes of a file.
     pub(crate) fn in_file(file: Arc<dyn Stored>, size: u64) -> Self {
-        Self { size, kept: Some(file), witness: None }
+        Self { size, kept: Some(file), source: None }
     }
 
     /// Masks each window while the one before is hashed and spooled. A spool that fails is left behind.
-    pub(crate) fn make(witness: Arc<Witness>, keeping: Keeping) -> io::Result<(Self, Digest)> {
-        let (Keeping { mut spool, most_in_memory }, format) = (keeping, &witness.body.format);
+    pub(crate) fn make(source: Arc<dyn Source>, keeping: Keeping) -> io::Result<(Self, Digest)> {
+        let (Keeping { mut spool, most_in_memory }, format) = (keeping, source.format());
         let (mut hasher, mut done, mut next) = (blake3::Hasher::new(), Vec::new(), Vec::new());
         let mut keep = |bytes: &[u8]| {
             let write = || spool.take_if(|spool| spool.append(bytes).is_err());
@@ -84,7 +93,7 @@ impl MaskedWords {
         for rows in format.split(format.rows(), most_in_memory.saturating_add(1)) {
             let place = format.bytes_of(rows.clone());
             next.resize((place.end - place.start) as usize, 0);
-            let mask = || in_parallel(format, rows, &mut next, |rows, bytes| witness.mask(rows, bytes));
+            let mask = || in_parallel(format, rows, &mut next, |rows, bytes| source.mask(rows, bytes));
             both(done.len(), || keep(&done), mask).1?;
             mem::swap(&mut done, &mut next);
         }
@@ -95,7 +104,7 @@ impl MaskedWords {
         } else {
             spool.map(|it| it as _)
         };
-        Ok((Self { size, kept, witness: Some(witness) }, hasher.finalize().into()))
+        Ok((Self { size, kept, source: Some(source) }, hasher.finalize().into()))
     }
 }
 
