@@ -14,7 +14,7 @@ use wardround_model::Evaluation;
 use wardround_plan::{Plan, Weights};
 use wardround_proofs::{Layout, Rotation, Row, Rows, Side, Statement};
 use wardround_secagg::{Masker, RingIndex};
-use wardround_words::{Width, Words};
+use wardround_words::{Width, Words, add_packed};
 use zeroize::Zeroize;
 
 use crate::trailer::trailer_bytes;
@@ -276,7 +276,11 @@ impl UploadFormat {
     /// Unless both are as long as these rows.
     pub fn add(&self, rows: Range<usize>, sum: &mut [u8], other: &[u8]) {
         assert_eq!(sum.len(), other.len(), "the two are equally long");
-        self.change(rows, sum, |row, within, words| words.add(&self.words(row, &other[within])));
+        self.assert_fits(&rows, sum);
+        for row in rows.clone() {
+            let ((width, len), within) = (self.shape(row), self.within(&rows, row));
+            add_packed(width, len, &mut sum[within.clone()], &other[within]);
+        }
     }
 
     /// Applies a site's masks to the bytes of these rows, or takes the opened ones off a sum.

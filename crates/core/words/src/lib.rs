@@ -11,4 +11,4 @@ mod vector;
 
 pub use masking::Sign;
 pub use stream::Stream;
-pub use vector::{Malformed, Width, Words};
+pub use vector::{Malformed, Width, Words, add_packed};

@@ -157,6 +157,28 @@ impl Words {
     }
 }
 
+/// Adds the bytes of one vector to those of another, where they lie. The bits after the last word are ignored, and end as zeros.
+///
+/// # Panics
+/// Unless both are as long as `len` words.
+pub fn add_packed(width: Width, len: usize, sum: &mut [u8], other: &[u8]) {
+    assert_eq!([sum.len(), other.len()], [width.bytes(len); 2], "the vectors are unlike");
+    let ((limbs, rest), (other_limbs, other_rest)) = (sum.as_chunks_mut(), other.as_chunks());
+    let mut carry = 0;
+    for (index, (sum, words)) in limbs.chunks_mut(TILE_LIMBS).zip(other_limbs.chunks(TILE_LIMBS)).enumerate()
+    {
+        carry = add_tile(sum, words, top_bits(width.bits(), index * TILE_LIMBS), false, carry);
+    }
+    let padded =
+        |bytes: &[u8]| -> [Limb; 1] { [std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0))] };
+    let mut last = padded(rest);
+    add_tile(&mut last, &padded(other_rest), top_bits(width.bits(), limbs.len()), false, carry);
+    rest.copy_from_slice(&last[0][..other_rest.len()]);
+    if let Some(byte) = sum.last_mut() {
+        *byte &= u8::MAX >> (8 * other.len() - len * width.bits());
+    }
+}
+
 /// Words may be an unmasked update.
 impl fmt::Debug for Words {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -100,3 +100,21 @@ fn bytes_of_the_wrong_length_or_with_bits_after_the_last_word_are_refused() {
     assert_eq!(Words::from_bytes(width, 3, &[0, 2]), Err(Malformed::Padding));
     assert_eq!(Words::from_bytes(width, 3, &[0, 1]).unwrap().to_signed(), [0, 0, -4]);
 }
+
+#[test]
+fn adding_in_place_gives_the_sums_of_the_integers_whatever_follows_the_last_word() {
+    for (bits, len) in (1..=64).flat_map(|bits| [0, 1, 7, 64, 1501, 40_000].map(|len| (bits, len))) {
+        let width = Width::new(bits).unwrap();
+        let packed = |factor: i64| {
+            let values = Vec::from_iter((1..=len as i64).map(|index| factor.wrapping_mul(index * index + 1)));
+            Words::from_signed(width, &values).as_bytes().to_vec()
+        };
+        let (a, b) = (0x1234_5678_9abc_def1, -0x2545_f491_4f6c_dd1e);
+        let (mut sum, mut other) = (packed(a), packed(b));
+        if let Some(last) = other.last_mut() {
+            *last |= !(u8::MAX >> (8 * sum.len() - len * width.bits()));
+        }
+        wardround_words::add_packed(width, len, &mut sum, &other);
+        assert!(sum == packed(a + b), "{len} words of {bits} bits");
+    }
+}

@@ -121,8 +121,26 @@ impl Writer {
     }
 }
 
-fn add(format: &UploadFormat, rows: Range<usize>, sum: &mut [u8], blob: &Blob) -> Result<(), Error> {
-    format.add(rows.clone(), sum, &blob.read(place_of(format, 0, rows))?);
+/// Only a row that lies across two chunks is copied. The others are added while their chunk is still in the cache.
+fn add(format: &UploadFormat, rows: Range<usize>, mut sum: &mut [u8], blob: &Blob) -> Result<(), Error> {
+    let mut pieces = blob.pieces(place_of(format, 0, rows.clone()));
+    let (mut piece, mut joined) = (Bytes::new(), Vec::new());
+    for row in rows.map(|row| row..row + 1) {
+        let len = place_of(format, 0, row.clone()).len();
+        let sum = sum.split_off_mut(..len).expect("the sum holds the rows");
+        joined.clear();
+        while joined.len() + piece.len() < len {
+            joined.extend_from_slice(&piece);
+            piece = pieces.next().expect("the pieces hold the rows")?;
+        }
+        let end = piece.split_to(len - joined.len());
+        if joined.is_empty() {
+            format.add(row, sum, &end);
+        } else {
+            joined.extend_from_slice(&end);
+            format.add(row, sum, &joined);
+        }
+    }
     Ok(())
 }
 
