@@ -35,8 +35,6 @@ use crate::peers::{CopyLabel, Peer, time_to_push};
 use crate::presence::Presence;
 use crate::signals::StudySignals;
 
-/// An upload is a batch by itself if its copies lack no more than this part of it.
-const LEN_PER_UNCOPIED_BYTE: usize = 8;
 /// A batch that is quicker than this is mostly waiting for the log, so a rest after it would spare no link.
 const SHORTEST_REST: Duration = Duration::from_millis(20);
 /// While sites are still training, a rest is this many times as long as a batch takes.
@@ -91,7 +89,7 @@ impl Batcher {
                 let storing_nodes = match is_sum {
                     _ if batch.sum.is_some() => Vec::new(),
                     true => self.store_sum(&batch, parent.map(|(_, sum)| sum), &uploads).await?,
-                    false => self.store_upload(&batch, &uploads[0]).await?,
+                    false => self.store(&batch, &uploads[0].slot.blob, async { Ok(()) }).await?,
                 };
                 match self.log.insist(Command::Batch(Batch { storing_nodes, ..batch })).await {
                     Outcome::Judged(verdicts) => Ok(verdicts),
@@ -117,18 +115,16 @@ impl Batcher {
 
     /// Leaves just one upload, if finishing its copies is the cheaper way. A sum costs one upload's bytes, however many it has.
     fn keep_one_that_is_copied(&self, uploads: &mut Vec<Proven>) -> bool {
-        let (len, is_alone) = (uploads[0].slot.size.body, self.log.ledger().cluster_config().copies() == 1);
-        let uncopied = |proven: &Proven| {
-            proven.slot.copied.lock().map(|copied| if is_alone { 0 } else { proven.slot.size.body - copied })
-        };
-        let stored =
-            uploads.iter().enumerate().filter_map(|(index, proven)| Some((uncopied(proven)?, index)));
-        let Some((least, index)) = stored.min() else { return false };
-        let all: usize = uploads.iter().map(|proven| uncopied(proven).unwrap_or(len)).sum();
-        let pays = least <= len / LEN_PER_UNCOPIED_BYTE || all <= len;
+        let len = uploads[0].slot.size.body;
+        let stored = uploads.iter().enumerate().filter_map(|(index, it)| Some((it.slot.uncopied()?, index)));
+        let Some((_, index)) = stored.min() else { return false };
+        let all: usize = uploads.iter().map(|it| it.slot.uncopied().unwrap_or(len)).sum();
+        let pays = !uploads[index].slot.has_lagging_copies() || all <= len;
         if pays {
             *uploads = vec![uploads.swap_remove(index)];
         }
+        // That stops the copier.
+        uploads.iter().for_each(|it| *it.slot.copied.lock() = None);
         pays
     }
 
@@ -197,7 +193,7 @@ impl Batcher {
     /// Waits for uploads that the log would accept. Those of one call are all for one round.
     async fn welcome_uploads(&self, signals: &StudySignals, rest_until: Instant) -> Vec<Proven> {
         loop {
-            let proven = self.intake.staging.proven_uploads(signals.study, rest_until).await;
+            let proven = self.intake.staging.proven_uploads(signals.study, rest_until, self.log.timing).await;
             // A closed round takes no batch, but may open again, so the uploads stay staged until the seal.
             if signals.keeping().borrow().awaits_seal {
                 drop(proven);
@@ -220,11 +216,6 @@ impl Batcher {
         let ledger = self.log.ledger();
         let (_, kept) = ledger.open_round(round)?.batches().find(|(batch, _)| *batch == id)?;
         Some((self.intake.store.batch(id)?, kept.sites.len()))
-    }
-
-    /// If this fails, the upload goes into a sum.
-    async fn store_upload(&self, batch: &Batch, Proven { slot, .. }: &Proven) -> io::Result<Vec<BootId>> {
-        self.store(batch, &slot.blob, async { Ok(()) }).await.inspect_err(|_| *slot.copied.lock() = None)
     }
 
     async fn store_sum(

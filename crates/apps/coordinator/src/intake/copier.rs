@@ -11,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -26,8 +27,9 @@ use crate::log::LogView;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread_patiently;
 use crate::peers::{CopyLabel, Peer};
+use crate::study_queues::StudyQueues;
 
-/// The most chunks of a slow upload that are copied in one turn.
+/// The most chunks of an upload that are copied in one turn.
 const CHUNKS_PER_TURN: usize = 64;
 
 #[derive(Clone)]
@@ -36,8 +38,9 @@ pub struct Copier {
     gossip: Arc<Gossip>,
     lifecycle: Arc<Lifecycle>,
     intake: Arc<Intake>,
-    /// Slow uploads take turns on the link to each peer. On a full link their copies then get no more than one upload does.
-    turns: Arc<Mutex<BTreeMap<NodeId, Arc<tokio::sync::Mutex<()>>>>>,
+    /// A study's uploads take turns on the link to each peer. On a full link their copies then get no more than one upload
+    /// does. They fall behind, and the uploads go into a sum.
+    turns: Arc<Mutex<BTreeMap<NodeId, StudyQueues>>>,
 }
 
 /// Fetches the chunks that a peer has and the slot lacks. It returns false if that is still going on after [`OFFER_HOLD`].
@@ -118,6 +121,9 @@ impl Copier {
         }
         let copies = self.log.ledger().cluster_config().copies() - 1;
         let (needed, progress) = (if is_stored { copies } else { 1 }, Mutex::new(BTreeMap::new()));
+        if needed == 0 {
+            *slot.copied.lock() = Some(slot.size.body);
+        }
         let note = |peer: NodeId, chunks: usize| {
             let mut progress = progress.lock();
             progress.insert(peer, slot.blob.spool.chunking().range_of(chunks).start);
@@ -141,7 +147,7 @@ impl Copier {
         spread_patiently(&self.gossip, &next_replicas(&self.log, &self.gossip), needed, None, follow).await;
     }
 
-    /// Sends the peer each chunk soon after it has arrived, until the upload is proven. Its batch sees to the rest.
+    /// Sends the peer each chunk soon after it has arrived, until the upload is left to a batch.
     async fn follow(
         &self,
         peer: &Peer,
@@ -151,26 +157,28 @@ impl Copier {
     ) -> io::Result<()> {
         let (blob, label) =
             (&slot.blob, CopyLabel { is_for_a_batch: is_stored, ..CopyLabel::of(&slot.blob) });
+        let turns = self.turns.lock().entry(peer.id).or_default().of(blob.round.study);
         blob.until_longer_than(0).await;
         let mut has = transfer::push(peer, label, blob, 0..0).await?.chunks;
         loop {
             note(has);
             blob.until_longer_than(has).await;
-            if has >= blob.spool.chunks() || slot.proven().is_some() {
-                return Ok(());
+            // The turn may come long after this.
+            let pushing = async {
+                let is_wanted =
+                    if is_stored { slot.copied.lock().is_some() } else { slot.proven().is_none() };
+                let chunks = has..blob.spool.chunks().min(has + CHUNKS_PER_TURN);
+                OptionFuture::from(
+                    (is_wanted && !chunks.is_empty()).then(|| transfer::push(peer, label, blob, chunks)),
+                )
+                .await
+            };
+            let pushed = if self.lifecycle.is_leaving() { pushing.await } else { turns.then(pushing).await };
+            let Some(copied) = pushed else { return Ok(()) };
+            has = copied?.chunks;
+            if !is_stored {
+                _ = timeout(self.log.timing.suspicion(), self.lifecycle.until_leaving()).await;
             }
-            if is_stored || self.lifecycle.is_leaving() {
-                has = transfer::push(peer, label, blob, has..blob.spool.chunks().min(has + CHUNKS_PER_TURN))
-                    .await?
-                    .chunks;
-                continue;
-            }
-            let turn = self.turns.lock().entry(peer.id).or_default().clone();
-            let turn = turn.lock().await;
-            let chunks = has..blob.spool.chunks().min(has + CHUNKS_PER_TURN);
-            has = transfer::push(peer, label, blob, chunks).await?.chunks;
-            drop(turn);
-            _ = timeout(self.log.timing.suspicion(), self.lifecycle.until_leaving()).await;
         }
     }
 

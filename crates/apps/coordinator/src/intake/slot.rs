@@ -19,6 +19,8 @@ use crate::budget::{Account, Claim};
 
 /// An upload is idle until it gets this much further. So a trickle of bytes, or of offers, does not hold on to memory.
 const STRIDE_BYTES: usize = 128 << 10;
+/// Copies keep up while they lack no more than this part of the upload.
+const LEN_PER_UNCOPIED_BYTE: usize = 8;
 
 pub struct Slot {
     pub upload: Signed<Upload>,
@@ -26,7 +28,7 @@ pub struct Slot {
     pub began: Instant,
     /// The chunks that have arrived. A peer that has more of them may add to it too.
     pub blob: Arc<Blob>,
-    /// How many bytes the peers have that are to store this upload as it is. It is `None` if they get it in a sum.
+    /// How many bytes the peers have that are to store this upload as it is. It is `None` if they get it only with its batch.
     pub copied: Mutex<Option<usize>>,
     /// Held while chunks are fetched from a peer, with how many each peer had when it was last asked.
     pub fetching: Arc<tokio::sync::Mutex<BTreeMap<NodeId, usize>>>,
@@ -196,13 +198,27 @@ impl Slot {
         self.memory.lock().as_ref().is_some_and(|claim| claim.account != Account::Chunks)
     }
 
+    /// How many bytes the peers lack that are to store this upload as it is.
+    pub fn uncopied(&self) -> Option<usize> {
+        self.copied.lock().map(|copied| self.size.body - copied)
+    }
+
+    pub fn has_lagging_copies(&self) -> bool {
+        self.uncopied() > Some(self.size.body / LEN_PER_UNCOPIED_BYTE)
+    }
+
+    /// Whether all its words have arrived. Its site may still be proving.
+    pub fn has_its_words(&self) -> bool {
+        self.received() >= self.size.words
+    }
+
     pub fn has_idled_for(&self, span: Duration) -> bool {
         matches!(&*self.state.lock(), State::Filling(filling) if filling.last_stride.elapsed() > span)
     }
 
     /// Whether the words are unfinished, and at their pace so far will take longer than `span` in all.
     pub fn will_take_longer_than(&self, span: Duration) -> bool {
-        !self.is_whole()
+        !self.has_its_words()
             && self.began.elapsed() > span.mul_f64(self.received() as f64 / self.size.body as f64)
     }
 

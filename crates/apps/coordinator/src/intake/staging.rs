@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::{ProvenUpload, Verdict};
-use wardround_protocol::{Cursor, Refusal, RoundId, Stage, Upload};
+use wardround_protocol::{Cursor, Refusal, RoundId, Stage, Timing, Upload};
 
 use super::rooms::Rooms;
 use super::slot::{Ending, Proven, Size, Slot};
@@ -132,20 +132,33 @@ impl Staging {
     }
 
     /// Returns the study's uploads that are proven. It waits until there are some, and up to `rest_until` for as long
-    /// as most are not. They stay here until they are closed.
-    pub async fn proven_uploads(&self, study: Digest, rest_until: Instant) -> Vec<Proven> {
-        let arrivals = self.arrivals(study);
+    /// as over a quarter are not. They stay here until they are closed.
+    ///
+    /// Copies that lag show a full link, which one sum burdens less than several. So it then waits for the other uploads too.
+    pub async fn proven_uploads(&self, study: Digest, rest_until: Instant, timing: Timing) -> Vec<Proven> {
+        let (arrivals, mut first_seen) = (self.arrivals(study), None);
         loop {
             let slots = self.of_study(study);
-            let (all, proven) =
-                (slots.len(), Vec::from_iter(slots.into_iter().filter_map(|slot| slot.proven())));
-            if proven.is_empty() {
-                arrivals.proven.notified().await;
-            } else if 2 * proven.len() >= all || Instant::now() >= rest_until {
-                return proven;
+            let proven = Vec::from_iter(slots.iter().filter_map(|slot| slot.proven()));
+            let is_coming =
+                |slot: &Arc<Slot>| slot.proven().is_none() && !slot.has_idled_for(timing.suspicion());
+            let (now, are_most) = (Instant::now(), 4 * proven.len() >= 3 * slots.len());
+            let next_look = if proven.is_empty() {
+                None
+            } else if proven.iter().all(|it| it.slot.has_lagging_copies())
+                && slots.iter().any(is_coming)
+                && now < *first_seen.get_or_insert(now) + timing.silence()
+            {
+                Some(now + timing.retry_pause())
+            } else if !are_most && now < rest_until {
+                Some(rest_until)
             } else {
-                drop(proven);
-                _ = timeout_at(rest_until, arrivals.proven.notified()).await;
+                return proven;
+            };
+            drop((slots, proven));
+            match next_look {
+                Some(at) => _ = timeout_at(at, arrivals.proven.notified()).await,
+                None => arrivals.proven.notified().await,
             }
         }
     }
