@@ -3,14 +3,18 @@
 //! An upload that will be stored as it is goes straight to the disk, and so does one that is too long for memory. Any other
 //! is needed only until it is added to a sum, so writing it would be wasted. Fast ones therefore take turns in the node's
 //! memory [budget](crate::budget). Slow ones would keep it from the others, so they go to the disk too.
+//!
+//! A site sends its words while it proves. One that finds no room offers again when it has its proof, and only such an offer
+//! displaces words that wait for theirs. Otherwise a crowd of slow provers would all be written, one after the other.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tokio::time::timeout;
-use wardround_identity::Signed;
+use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::Verdict;
 use wardround_net::blocking;
 use wardround_protocol::{OFFER_HOLD, Timing, Upload};
@@ -44,14 +48,16 @@ pub struct Rooms {
     received: [AtomicU64; 2],
     /// When the latest uploads were sent to the disk for want of memory.
     wave: parking_lot::Mutex<Vec<tokio::time::Instant>>,
+    /// The last round in which each site found no room, by study.
+    turned_away: parking_lot::Mutex<BTreeMap<(Digest, Name), u64>>,
     throttle: Arc<Throttle>,
     timing: Timing,
 }
 
 impl Rooms {
     pub fn new(budget: Budget, store: Arc<Store>, throttle: Arc<Throttle>, timing: Timing) -> Self {
-        let (queues, received, wave) = Default::default();
-        Self { budget, store, queues, received, wave, throttle, timing }
+        let (queues, received, wave, turned_away) = Default::default();
+        Self { budget, store, queues, received, wave, turned_away, throttle, timing }
     }
 
     pub fn note_received(&self, slot: &Slot, bytes: usize) {
@@ -79,6 +85,8 @@ impl Rooms {
         let queue = self.queues.of(study);
         let mut waiting = pin!(queue.then(self.budget.until_claimed(accounts, size.body)));
         let before = self.received.each_ref().map(|bytes| bytes.load(Relaxed));
+        let (site, round) = ((study, upload.body.site.clone()), upload.body.round);
+        let has_proven = self.turned_away.lock().get(&site) == Some(&round);
         const LOOKS: u32 = 4;
         for _ in 0..LOOKS {
             if let Ok(memory) = timeout(OFFER_HOLD / LOOKS, &mut waiting).await {
@@ -86,7 +94,7 @@ impl Rooms {
                 blob.take_over().await?;
                 return Ok(Some(Slot::new(upload.clone(), size, blob, memory)));
             }
-            self.evict_stalled(staging).await?;
+            self.evict_stalled(staging, has_proven).await?;
         }
         let [to_memory, to_disk] =
             [0, 1].map(|it| (self.received[it].load(Relaxed) - before[it]) / OFFER_HOLD.as_secs());
@@ -101,6 +109,7 @@ impl Rooms {
         {
             return self.on_disk(staging, upload, size).await;
         }
+        self.turned_away.lock().insert(site, round);
         Ok(None)
     }
 
@@ -145,9 +154,12 @@ impl Rooms {
         Ok(memory)
     }
 
-    async fn evict_stalled(&self, staging: &Staging) -> io::Result<()> {
-        let is_stalled =
-            |slot: &Arc<Slot>| slot.is_in_memory() && slot.has_idled_for(self.timing.suspicion());
+    async fn evict_stalled(&self, staging: &Staging, for_a_proven_one: bool) -> io::Result<()> {
+        let is_stalled = |slot: &Arc<Slot>| {
+            slot.is_in_memory()
+                && slot.has_idled_for(self.timing.suspicion())
+                && (for_a_proven_one || !slot.has_its_words())
+        };
         let Some(slot) = staging.all().into_iter().find(is_stalled) else { return Ok(()) };
         let Some(chunk) = self.chunk_for(staging, slot.size)? else { return Ok(()) };
         if self.store.has_room_for(slot.size.body).await? {
@@ -163,10 +175,10 @@ fn has_use_for_more(to_memory: u64, to_disk: u64, uploads: usize) -> bool {
     to_memory < BUSY_BYTES_PER_S && to_disk < DISK_BYTES_PER_S && !is_full
 }
 
-/// Whether most of these uploads are still arriving. If not, their memory is waiting for the verifier, or for a
+/// Whether most of these uploads are still arriving. If not, their memory is waiting for a proof, or for a
 /// batch, as during an election, and will be free as soon as anything can count.
 fn are_mostly_filling(slots: &[Arc<Slot>]) -> bool {
-    2 * slots.iter().filter(|slot| slot.is_whole()).count() < slots.len()
+    2 * slots.iter().filter(|slot| slot.has_its_words()).count() < slots.len()
 }
 
 #[cfg(test)]

@@ -141,6 +141,10 @@ impl<L: Link> Uploader<L> {
             Outcome::Answered(Offer::Wait) => {
                 // A node that says so at once, again and again, must not make the site spin.
                 sleep_until(next_offer).await;
+                // Words without their proof would only fill the room that the nodes are short of.
+                _ = closed
+                    .run_until_cancelled(trailer_within(&self.trailer, 2 * self.nodes.timing.give_up()))
+                    .await;
                 route.look_for_room();
                 return Ok(None);
             }
