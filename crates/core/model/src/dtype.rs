@@ -129,15 +129,17 @@ fn read<const N: usize, E: Element<N>>(bytes: &[u8], values: &mut [f64]) {
     values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, &element)| *value = E::value(element));
 }
 
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn all_finite<const N: usize, E: Element<N>>(bytes: &[u8]) -> bool {
     // No early exit, so that the loop uses vector instructions.
     bytes.as_chunks().0.iter().fold(true, |finite, &element| finite & E::value(element).is_finite())
 }
 
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn add<const N: usize, E: Element<N>>(old: &[u8], change: &[f64], new: &mut [u8]) {
     for ((new, &old), &change) in new.as_chunks_mut().0.iter_mut().zip(old.as_chunks().0).zip(change) {
         // Adding zero would turn -0.0 into 0.0, and a frozen tensor must keep its bits.
-        *new = if change == 0.0 { old } else { E::plus(old, change) };
+        *new = std::hint::select_unpredictable(change == 0.0, old, E::plus(old, change));
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Draft {
     origin: Option<Object>,
     chunks: Mutex<Vec<Chunk>>,
     written_bytes: AtomicU64,
+    /// Linux lets one thread at a time write a file, and has the others spin. On this lock they sleep.
+    writing: Mutex<()>,
     /// Linux reports a failed sync only once, and goes on serving the lost bytes from its cache. The lock is held during a
     /// sync, so that no other can succeed before the failure is noted.
     has_failed_sync: Mutex<bool>,
@@ -165,8 +167,8 @@ impl Draft {
             let origin = trailer.origin.and_then(read).filter(is_fit);
             (file, origin, catalogue.doubtful.contains(&lease.name))
         };
-        let (chunks, written_bytes, has_failed_sync) = Default::default();
-        let draft = Self { lease, chunking, file, origin, chunks, written_bytes, has_failed_sync };
+        let (chunks, written_bytes, writing, has_failed_sync) = Default::default();
+        let draft = Self { lease, chunking, file, origin, chunks, written_bytes, writing, has_failed_sync };
         *draft.chunks.lock() = vec![Chunk::default(); chunking.chunks()];
         for (chunk, slot) in draft.file.slots(chunking)?.into_iter().enumerate() {
             if let Some(slot) = slot {
@@ -206,8 +208,10 @@ impl Draft {
     }
 
     fn write(&self, chunk: usize, hash: ChunkHash, bytes: &[u8]) -> Result<()> {
+        let writing = self.writing.lock();
         self.file.write_chunk(self.chunking, chunk, bytes)?;
         self.note(chunk, Slot { place: Place::Own, hash })?;
+        drop(writing);
         let before = self.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         if before % BYTES_BETWEEN_SYNCS + bytes.len() as u64 >= BYTES_BETWEEN_SYNCS {
             self.sync()
