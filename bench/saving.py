@@ -18,7 +18,7 @@ STAGES = {
     "judged": r"the sum of round (\d+) has been checked",
     "exchanged": r"the step of round (\d+) is here",
     "durable": r"a majority has made the version of round (\d+)",
-    "saved": r"saved a version .* round=(\d+)",
+    "saved": r"the leader's work on round (\d+) has ended",
 }
 
 
@@ -42,8 +42,8 @@ def read(folder: Path) -> dict[int, dict[str, list[float]]]:
 
 def main(folder: Path) -> None:
     for number, stages in sorted(read(folder).items()):
-        if stages["saved"]:
-            saved = min(stages["saved"])
+        if stages["durable"] and stages["saved"]:
+            saved = max(stages["saved"])
             ends = {
                 stage: max((at for at in all_ if at <= saved), default=saved)
                 for stage, all_ in stages.items()
