@@ -30,11 +30,12 @@ const IN_A_STATE_FOLDER: [&str; 11] = [
     "step",
     "uploads-paid-#",
 ];
-const IN_A_DATA_FOLDER: [&str; 20] = [
+const IN_A_DATA_FOLDER: [&str; 22] = [
     ".lock",
     "audit/audit.index",
     "audit/audit.jsonl",
     "batches/#",
+    "batches/#.draft",
     "cluster-#",
     "cluster-undecided",
     "format-#",
@@ -49,6 +50,7 @@ const IN_A_DATA_FOLDER: [&str; 20] = [
     "models/#.draft",
     "models/#.shared",
     "models/new-#.draft",
+    "reserve",
     "shares/#",
     "stocked",
 ];
