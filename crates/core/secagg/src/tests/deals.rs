@@ -157,8 +157,8 @@ fn a_rebooted_site_deals_the_same_bytes_and_other_arguments_use_another_key() {
 fn an_unusable_committee_is_refused() {
     let deal =
         |holders: &[ShareKey], threshold| Secrets::from_seed([9; 32]).deal(&[1; 32], holders, threshold);
-    assert!(deal(&committee(128), 128).is_ok());
-    assert_eq!(deal(&committee(129), 70), Err(DealError::TooManyHolders { holders: 129 }));
+    assert!(deal(&committee(512), 512).is_ok());
+    assert_eq!(deal(&committee(513), 300), Err(DealError::TooManyHolders { holders: 513 }));
     for threshold in [0, 1, 6] {
         assert_eq!(deal(&committee(5), threshold), Err(DealError::BadThreshold { threshold, holders: 5 }));
     }
