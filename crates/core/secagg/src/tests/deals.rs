@@ -6,8 +6,14 @@ use crate::{
     ShareKey, shares_tree,
 };
 
-fn committee(holders: u8) -> Vec<ShareKey> {
-    (0..holders).map(|holder_index| Secrets::from_seed([holder_index; 32]).share_key()).collect()
+fn committee(holders: u16) -> Vec<ShareKey> {
+    let key_of = |holder_index: u16| {
+        let [low, high] = holder_index.to_le_bytes();
+        let mut seed = [low; 32];
+        seed[0] ^= high;
+        Secrets::from_seed(seed).share_key()
+    };
+    (0..holders).map(key_of).collect()
 }
 
 fn flipped<const N: usize>(mut bytes: [u8; N], index: usize) -> [u8; N] {
