@@ -27,3 +27,6 @@ We had guessed that the recovery gate covers this, since it takes every disk for
 Telling the two apart needs a write that is ordered after the record, so two syncs stay. The code is in the commit "replica: sync one of the log's two files for each write", and the next commit takes it out.
 
 **Sockets.** Both ends already switch Nagle's algorithm off, and connections stay open from one small round to the next. Linux restarts a connection slowly after it has been idle, unless it uses BBR. No socket option prevents that, so the operator's manual and `compose.yaml` set `net.ipv4.tcp_slow_start_after_idle` to 0. We have not measured that.
+
+**The syncs of a round.** With each stage committed once, but sums not yet in the log, a round of `far_rounds.toml` made 116 syncs at the three nodes: 71 for log writes, 17 for compaction, 16 for batches, 6 for models and 3 for milestones, and a few at the start. Five commits would make the first 30.
+Compaction and milestones cost about 20 a second, whatever the pace of the rounds.
