@@ -130,6 +130,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Thousands of sites: busy is not sick](thousands-of-sites.md)
 - [Small rounds: an append-only log, fewer commits, and keys sent ahead](small-rounds.md)
 - [A commit takes one round trip, and still two syncs](commit-path.md)
+- [A small round commits five times](few-commits.md)
 
 ## Testing
 

@@ -71,7 +71,7 @@ The leader's own sync already ran beside replication.
 
 ## Sending the next round's keys ahead
 
-A round's set-up has two stages, keys and deals. We built the overlap of the first.
+A round's set-up has two stages, keys and deals. We built the overlap of the first. It [came back later](few-commits.md), in the polls.
 
 | Option | Verdict |
 |---|---|

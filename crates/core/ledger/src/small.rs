@@ -13,7 +13,9 @@ use crate::{Round, Study};
 /// The most sites of a small round. A command for each must fit in one entry of the log, with a few to spare.
 pub const MAX_SMALL_SITES: usize = 60;
 /// The most bytes of words and commitments that a batch may have in the log.
-pub(crate) const MAX_LOGGED_SUM_BYTES: u64 = 256 << 10;
+pub(crate) const MAX_LOGGED_SUM_BYTES: u64 = 768 << 10;
+/// The most bytes that change in a quick study's model. Its words take twice as many.
+const MAX_QUICK_MODEL_BYTES: u64 = 256 << 10;
 /// The most that all the batches of a round may have there. Every node holds them in memory, and Raft waits behind them.
 const MAX_LOGGED_BYTES_PER_ROUND: usize = 2 << 20;
 
@@ -48,7 +50,7 @@ impl Study {
     pub fn is_quick(&self, timing: Timing) -> bool {
         let (charter, [one, other]) = (&self.charter.body, self.recent_rounds_ms);
         self.settings.invite as usize <= MAX_SMALL_SITES
-            && charter.model_bytes.saturating_sub(charter.tensors.fixed_bytes) <= MAX_LOGGED_SUM_BYTES
+            && charter.model_bytes.saturating_sub(charter.tensors.fixed_bytes) <= MAX_QUICK_MODEL_BYTES
             && self.newest().number > 0
             && Duration::from_millis(one.min(other)) < timing.silence()
     }

@@ -2,6 +2,9 @@
 //!
 //! A stage ends only with its last answer, so the earlier ones lose nothing by waiting for it. The leader holds them until
 //! they can end the stage, but for no longer than one round trip. No site is answered before its command is committed.
+//!
+//! In a large round a holder's answer is long, and only about half of them are needed. Each node commits a few at a time, and
+//! drops the rest once the log has enough.
 
 mod review;
 
@@ -19,6 +22,9 @@ use wardround_replica::Unavailable;
 use crate::intake::Intake;
 use crate::log::Log;
 use crate::presence::Presence;
+
+/// So many released shares take about a megabyte.
+const SHARES_PER_ENTRY: usize = 32_000;
 
 pub struct Gatherer {
     log: Arc<Log>,
@@ -39,15 +45,18 @@ impl Gatherer {
         Self { log, presence, intake, held: Default::default() }
     }
 
-    /// Like [`Log::propose`]. Only the leader holds a command, and only if a small round is waiting for it.
+    /// Like [`Log::propose`]. A command that is no answer to its round's present stage goes at once.
     pub async fn propose(self: &Arc<Self>, command: Command) -> Result<Outcome, Unavailable> {
-        let round = answer_in(&self.log.ledger(), &command).map(|(round, _)| round.id());
-        let Some(round) = round.filter(|_| self.log.raft_status().borrow().is_leader) else {
+        let leads = self.log.raft_status().borrow().is_leader;
+        let round = answer_in(&self.log.ledger(), &command)
+            .filter(|(round, _)| leads || !round.is_small())
+            .map(|(round, _)| (round.id(), (SHARES_PER_ENTRY / round.invited()).clamp(1, MAX_SMALL_SITES)));
+        let Some((round, at_once)) = round else {
             return self.log.propose(command).await;
         };
         let (outcome, committed) = oneshot::channel();
         let begin = || {
-            tokio::spawn(self.clone().commit_answers(round));
+            tokio::spawn(self.clone().commit_answers(round, at_once));
             Vec::new()
         };
         let answer = Held { command, since: Instant::now(), outcome };
@@ -72,10 +81,10 @@ impl Gatherer {
         self.log.timing.round_trip()
     }
 
-    async fn commit_answers(self: Arc<Self>, round: RoundId) {
+    async fn commit_answers(self: Arc<Self>, round: RoundId, at_once: usize) {
         loop {
             self.until_due(round).await;
-            let Some(answers) = self.take(round) else { return };
+            let Some(answers) = self.take(round, at_once) else { return };
             // More holders answer than a stage needs, and the last entry may have ended it.
             let (late, wanted): (Vec<_>, Vec<_>) = answers.into_iter().partition(|held| {
                 matches!(&held.command, Command::Site { sender, message, .. }
@@ -120,18 +129,18 @@ impl Gatherer {
     }
 
     /// The answers for the round's next entry. If there are none, the round is taken off the list.
-    fn take(&self, round: RoundId) -> Option<Vec<Held>> {
+    fn take(&self, round: RoundId, most: usize) -> Option<Vec<Held>> {
         let mut taken = None;
         self.held.send_if_modified(|held| {
             taken = held.remove(&round).filter(|answers| !answers.is_empty());
-            held.extend(taken.as_mut().map(|all| (round, all.split_off(all.len().min(MAX_SMALL_SITES)))));
+            held.extend(taken.as_mut().map(|all| (round, all.split_off(all.len().min(most)))));
             false
         });
         taken
     }
 }
 
-/// The small round whose present stage waits for this kind of command, and the site that sent it.
+/// The small or sealed round whose present stage waits for this kind of command, and the site that sent it.
 fn answer_in<'a>(ledger: &'a Ledger, command: &'a Command) -> Option<(&'a Round, &'a Name)> {
     let Command::Site { sender, message, .. } = command else { return None };
     let stages: &[Stage] = match message {
@@ -142,5 +151,6 @@ fn answer_in<'a>(ledger: &'a Ledger, command: &'a Command) -> Option<(&'a Round,
         SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::Complain(_) => &[],
     };
     let round = ledger.open_round(message.round_id())?;
-    (round.is_small() && stages.contains(&round.stage())).then_some((round, sender))
+    ((round.is_small() || round.stage() > Stage::Upload) && stages.contains(&round.stage()))
+        .then_some((round, sender))
 }
