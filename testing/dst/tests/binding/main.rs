@@ -38,7 +38,15 @@ const HARMLESS: &[&str] = &[
     // A notice that is left out, repeated, moved or turned into `Closed` can only keep the site from a step.
     ".events",
     ".events[]",
-    // This only sends the agent to another node.
+    // The agent takes this for a download, and checks it against the invitation's hash.
+    ".model",
+    ".model.CompactStep",
+    ".model.CompactStep[]",
+    ".model.File.bytes",
+    ".model.File.bytes[]",
+    ".model.File.offset",
+    // These only send the agent to another node, and have it offer its next share key early.
+    ".leader",
     ".stepped_aside",
     // This can shorten the training, as a slow download can, but not below the least time that the charter signs.
     ".round_age_ms",

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_model::{Trained, Update};
 use wardround_protocol::{
-    CapPermit, Charter, KeepUp, Placement, Restoration, SiteEvent, SiteEvents, Stage, Steering,
+    CapPermit, Charter, Enclosed, KeepUp, Placement, Restoration, SiteEvent, SiteEvents, Stage, Steering,
 };
 use wardround_secagg::Secrets;
 use wardround_site::machine::{Effect, Input, TrainJob};
@@ -99,6 +99,12 @@ impl Recording {
             // A node lists these only to a site whose own study has not been started.
             first.other_studies.push(("stroke".parse().unwrap(), Default::default()));
             first.charter = vec![1, 2];
+            let bytes = vec![1, 2].into();
+            first.model = Some(if number % 2 == 0 {
+                Enclosed::CompactStep(bytes)
+            } else {
+                Enclosed::File { offset: 1, bytes }
+            });
             let truth =
                 run(number, charter, site_events.iter().cloned().map(Input::SiteEvents).collect(), |_| true);
             let placed = site_events.iter().flat_map(placements).map(|it| &it.context.round);

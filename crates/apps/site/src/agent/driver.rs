@@ -163,6 +163,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         while let Some(mut input) = next_input(&mut self.tasks).await? {
             let was_site_events = matches!(input, Input::SiteEvents(_));
             let was_samples = matches!(input, Input::Samples(_));
+            let is_quick = matches!(input, Input::SiteEvents(SiteEvents { leader: Some(_), .. }));
             let mut pause = Duration::ZERO;
             if let Input::SiteEvents(site_events) = &mut input {
                 let age = Duration::from_millis(site_events.round_age_ms.unwrap_or(0));
@@ -197,6 +198,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.erase_upload();
             }
             self.replies.end_unless(|&(round, _)| site.may_owe_answer_in(round));
+            if is_quick {
+                site.offer_next_key(&mut rand::rng());
+            }
             if was_samples {
                 self.trainer_ready.cancel();
             }

@@ -1,16 +1,17 @@
 //! A quick study's sites offer their share keys before they are invited.
 
-use wardround_protocol::{Cursor, SiteEvent, SiteEvents, SiteMessage, Stage, WithdrawalCause};
-use wardround_site_machine::{Effect, Input};
+use wardround_protocol::{Cursor, SiteEvent, SiteMessage, Stage, WithdrawalCause};
+use wardround_site_machine::Effect;
 
 use crate::play::*;
 
-/// Every site has heard in the round before that it should offer a key, and the coordinator has taken them.
+/// Every site has offered a key in the round before, and the coordinator has taken them.
 fn offered() -> Play {
     let mut play = Play::new();
     let cursor = Cursor { round: ROUND - 1, stage: Stage::Unmask, voidings: 0 };
     for site in 0..SITES {
-        play.step(site, Input::SiteEvents(SiteEvents { leader: Some(0), ..SiteEvents::nothing(cursor) }));
+        play.tell_at(site, cursor, []);
+        play.sites[site].offer_next_key(&mut rand::rng());
         let poll = play.sites[site].poll();
         let keys = poll.next_key.unwrap().signed_by(play.kits[site].name(), poll.study);
         play.sent.record(site, SiteMessage::Keys(keys));
