@@ -14,7 +14,11 @@ def write(folder: Path, study: dict) -> Path:
     tables = {name: table for name, table in study.items() if isinstance(table, dict)}
     lines = [f"{key} = {json.dumps(value)}" for key, value in study.items() if key not in tables]
     for name, table in tables.items():
-        lines += ["", f"[{name}]", *(f'"{key}" = {json.dumps(value)}' for key, value in table.items())]
+        lines += ["", f"[{name}]", *(f'"{key}" = {_inline(value)}' for key, value in table.items())]
     path = folder / "study.toml"
     path.write_text("\n".join(lines) + "\n")
     return path
+
+
+def _inline(value: object) -> str:
+    return json.dumps(value, separators=(", ", " = "))

@@ -11,15 +11,17 @@ To try it on one machine, use `wardround dev -- python train.py`, or `wardround.
 """
 
 from ._connect import connect
-from ._file import load_model, save_model
+from ._file import load_model, load_sums, save_model
 from ._link import AgentError
 from ._patients import Privacy, gradient_of, patients
-from ._simulate import Result, SimulationError, simulate
+from ._simulate import Result, SimulationError, simulate, write_study
+from ._sums import Pooled
 from ._task import Task
 from ._tensors import Weights, to_state_dict
 
 __all__ = [
     "AgentError",
+    "Pooled",
     "Privacy",
     "Result",
     "SimulationError",
@@ -28,8 +30,10 @@ __all__ = [
     "connect",
     "gradient_of",
     "load_model",
+    "load_sums",
     "patients",
     "save_model",
     "simulate",
     "to_state_dict",
+    "write_study",
 ]

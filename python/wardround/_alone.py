@@ -21,6 +21,7 @@ from ._file import Model, read
 from ._link import AgentError, OnlyRank, Payload, arrays_in
 from ._metrics import from_study_file
 from ._patients import Privacy
+from ._sums import Pooled
 from ._task import Task
 from ._tensors import must_be_frozen
 
@@ -57,6 +58,7 @@ def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> It
     model = replace(first, tensors=first.copy(), frozen=_frozen(study, first))
     if wrong := [name for name, array in model.unfrozen().items() if must_be_frozen(array)]:
         raise ValueError(f"`{wrong[0]}` has a type that cannot be trained; freeze it in the study file")
+    pooled = None
     for version in range(rounds):
         recipient = _Recipient(model, version + 1)
         settings = deepcopy(study.get("settings", {}))
@@ -74,10 +76,23 @@ def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> It
             metrics=from_study_file(study.get("metrics", {})),
             samples=samples,
         )
+        task.sums = {name: {"shape": []} | it for name, it in study.get("sums", {}).items()}
+        task.pooled = deepcopy(pooled)
         yield task
+        if task.sums and not task._open:
+            pooled = _own_sums(task)
         if task._open:
             _say(f"round {task.round}: nothing was submitted, so an agent would withdraw from the round")
         task._close()
+
+
+def _own_sums(task: Task) -> Pooled:
+    for name, terms in task.sums.items():
+        if name not in task._added:
+            raise ValueError(f"nothing was added to the sum `{name}`; call task.add before task.submit")
+        if not np.abs(task._added[name]).max() <= terms["limit"]:
+            raise ValueError(f"the sum `{name}` has NaN or a value beyond its limit of {terms['limit']:g}")
+    return Pooled(task._added, sites=1)
 
 
 def _frozen(study: dict[str, Any], model: Model) -> frozenset[str]:
@@ -106,6 +121,7 @@ class _Recipient(OnlyRank):
         self._unfrozen = sorted(model.unfrozen())
         self._ties = model.ties
         self._round = round
+        self._float64: dict[str, NDArray[Any]] = {}
 
     def send(self, kind: str, *payload: Payload, **fields: Any) -> None:
         if kind == "wrong_shape":
@@ -114,9 +130,11 @@ class _Recipient(OnlyRank):
             _say(f"round {self._round}: the loss before training is {fields['loss']:.4f}")
         if kind == "metric":
             _say(f"round {self._round}: `{fields['name']}` is {_figure(fields['measurement'])}")
+        if kind == "float64":
+            [self._float64[fields["tensor"]]] = arrays_in(*payload)
         if kind == "update":
             steps = [np.concatenate(list(arrays_in(tensor))) for tensor in payload]
-            self._apply(dict(zip(self._unfrozen, steps, strict=True)))
+            self._apply(dict(zip(self._unfrozen, steps, strict=True)) | self._float64)
 
     def has_news(self) -> bool:
         return False

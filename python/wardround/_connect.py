@@ -20,6 +20,7 @@ from ._metrics import from_agent
 from ._other_rank import OtherRank
 from ._patients import Privacy
 from ._steady import flush_subnormals
+from ._sums import pooled_from
 from ._task import Task
 from ._turns import Turns
 
@@ -66,7 +67,10 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
         flush_subnormals()
     study, version, round = message["study"], message["version"], message["round"]
     metrics = from_agent(message.get("metrics", {}))
-    return Task(turn, model, study, version, round, settings, deadline, privacy, metrics, samples)
+    task = Task(turn, model, study, version, round, settings, deadline, privacy, metrics, samples)
+    task.sums, task.pooled = message.get("sums", {}), pooled_from(model.pooled)
+    task._copied = message.get("copied", ())
+    return task
 
 
 @functools.cache

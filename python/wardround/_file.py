@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _checkpoint, _opaque
+from ._sums import Pooled, is_pooled, pooled_from
 from ._tensors import NARROW, Weights, is_bfloat16, is_narrow, to_array, widen
 from ._ties import find_ties
 
@@ -28,6 +29,11 @@ def load_model(path: str | os.PathLike[str]) -> Weights:
     bfloat16 tensors come as float32, and floats of 8 bits or fewer as raw bytes that remember their type.
     """
     return read(path).copy()
+
+
+def load_sums(path: str | os.PathLike[str]) -> Pooled | None:
+    """The named sums of the round that made the version in this file. It is `None` if there are none."""
+    return pooled_from(read(path).pooled)
 
 
 def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None:
@@ -91,6 +97,8 @@ class Model:
     bfloat16: frozenset[str] = frozenset()
     """The names of the tensors that the file has in that type."""
     backing: Backing | None = None
+    pooled: Weights = field(default_factory=dict)
+    """The tensors that hold named sums. They are not among `tensors`."""
 
     def unfrozen(self) -> Weights:
         return {name: array for name, array in self.tensors.items() if name not in self.frozen}
@@ -148,11 +156,13 @@ def from_header(
     header = dict(header)
     metadata = header.pop("__metadata__", None) or {}
     order, ties = json.loads(metadata.get(_ORDER, "[]")), json.loads(metadata.get(_TIES, "{}"))
+    pooled = {name: view(it, bytes_of(name)) for name, it in header.items() if is_pooled(name)}
+    header = {name: it for name, it in header.items() if name not in pooled}
     has_order = sorted(order) == sorted(header)
     names = order if has_order else sorted(header, key=_numbers_by_value)
     bfloat16 = frozenset(name for name in names if header[name]["dtype"] == "BF16")
     tensors = {name: view(header[name], bytes_of(name)) for name in names}
-    return Model(tensors, has_order, ties=ties, bfloat16=bfloat16, backing=backing)
+    return Model(tensors, has_order, ties=ties, bfloat16=bfloat16, backing=backing, pooled=pooled)
 
 
 _ORDER = "wardround.order"

@@ -25,7 +25,8 @@ from ._meeting import Meeting
 from ._pooling import Message, site_figures, trained_together
 from ._turns import Turn, Turns
 
-_FIGURES = ("evaluation", "metric")
+_FIGURES = ("evaluation", "metric", "sum")
+_FLOAT_COUNTS = {"evaluation": ("positives", "negatives"), "sum": ("values",)}
 _ANSWERS = ("update", "wrong_shape", "patients_do_not_fit")
 _LAST_ANSWER_S = 10
 
@@ -151,7 +152,7 @@ class FirstRank:
             while True:
                 fields = link.receive()
                 kind = fields.pop("kind")
-                counts = (fields["positives"], fields["negatives"]) if kind == "evaluation" else ()
+                counts = [fields[key] for key in _FLOAT_COUNTS.get(kind, ())]
                 scores = [np.frombuffer(link.read(8 * count), np.float64) for count in counts]
                 if kind == "question":
                     link.send("answer", answer=self._decide(**fields))
@@ -274,6 +275,8 @@ class _FirstTurn:
             with first._changed:
                 if self._current():
                     return first._take(first._ranks[0], Message(kind, payload, fields))
+        if kind == "sum" and not self.has_news():
+            raise RuntimeError("with several ranks, submit named sums in the process that runs the loop")
         for figure in self._figures if kind == "update" else ():
             self._turn.send(figure.kind, *figure.payload, **figure.fields)
         if kind != "sketch":

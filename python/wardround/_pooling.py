@@ -30,13 +30,13 @@ class Message:
 
 
 def site_figures(ranks: Sequence[Sequence[Message]], *, sharded: bool) -> list[Message]:
-    """The evaluation and the metrics of the whole site, from those of each rank.
+    """The evaluation, the metrics and the named sums of the whole site, from those of each rank.
 
     Figures of shards are pooled. Otherwise each is about the whole site, and counts once.
     """
     versions: dict[str, list[Message]] = {}
     for messages in ranks:
-        for message in messages:
+        for message in (it for it in messages if it.kind != "sum"):
             name = f"`{message.fields['name']}`" if message.kind == "metric" else "the evaluation"
             versions.setdefault(name, []).append(message)
     figures = []
@@ -53,7 +53,27 @@ def site_figures(ranks: Sequence[Sequence[Message]], *, sharded: bool) -> list[M
                 "sharded=True to wardround.connect",
                 name,
             )
-    return figures
+    return figures + _site_sums(ranks, sharded)
+
+
+def _site_sums(ranks: Sequence[Sequence[Message]], sharded: bool) -> list[Message]:
+    """A sum that is in doubt is left out, so that the agent withdraws from the round."""
+    added: dict[str, dict[int, Any]] = {}
+    for rank, messages in enumerate(ranks):
+        for message in (it for it in messages if it.kind == "sum"):
+            parts = added.setdefault(message.fields["name"], {})
+            parts[rank] = parts.get(rank, 0.0) + message.payload[0].reshape(-1)
+    sums = []
+    for name, parts in added.items():
+        first, *others = parts.values()
+        if sharded and len(parts) < len(ranks):
+            log.error("only %d of %d ranks have added to `%s`", len(parts), len(ranks), name)
+        elif sharded or all(np.abs(it - first).max() <= _TOLERANCE * np.abs(first).max() for it in others):
+            total = sum(others, first) if sharded else first
+            sums.append(Message("sum", (total,), {"name": name, "values": total.size}))
+        else:
+            log.error("the ranks differ on `%s`. If each has its own records, pass sharded=True", name)
+    return sums
 
 
 def sketch(model: Model, weights: object) -> list[float] | None:

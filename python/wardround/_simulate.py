@@ -16,8 +16,9 @@ from typing import Any
 
 import numpy as np
 
-from ._file import load_model, save_model
+from ._file import load_model, load_sums, save_model
 from ._link import has_agent
+from ._sums import Pooled
 from ._tensors import Weights
 
 Trainer = Callable[[int], object] | Sequence[str | os.PathLike[str]]
@@ -37,6 +38,8 @@ class Result:
     each of the study's `[metrics]`, under its name. `provenance` has the `evaluated_version`, each figure's
     number of `sites`, and the `errors` of the two areas. `wardround.export` writes the rows to other tools.
     """
+    pooled: Pooled | None = field(default=None, repr=False)
+    """The named sums of the round that made `model`, if the study has `[sums]`."""
 
 
 class SimulationError(RuntimeError):
@@ -69,18 +72,32 @@ def simulate(
         )
     folder = Path(dir or tempfile.mkdtemp(prefix="wardround-"))
     with tempfile.TemporaryDirectory() as inputs:
-        study_file = _write_study(study, Path(inputs)) if isinstance(study, Mapping) else study
+        study_file = write_study(study, Path(inputs)) if isinstance(study, Mapping) else study
         command = _copy_function(trainer, Path(inputs)) if callable(trainer) else trainer
         options = [] if sites is None else ["--sites", str(sites)]
         _run([_program(), "dev", "--dir", folder, "--study", study_file, *options, "--", *command], quiet)
     name = json.loads((folder / "charter.json").read_text())["body"]["name"]
     history = (folder / f"{name}.history.jsonl").read_text().splitlines()
-    result = Result(load_model(folder / f"{name}.safetensors"), [json.loads(row) for row in history])
+    last = folder / f"{name}.safetensors"
+    result = Result(load_model(last), [json.loads(row) for row in history], load_sums(last))
     if dir is None:
         shutil.rmtree(folder, ignore_errors=True)
         if not quiet:
             print("That folder was temporary. To keep it, with the trainers' logs, pass dir=...")
     return result
+
+
+def write_study(study: Mapping[str, Any], folder: str | os.PathLike[str]) -> Path:
+    """Writes a study's keys to `study.toml` in `folder`, with any weights beside it."""
+    keys, folder = dict(study), Path(folder)
+    if isinstance(keys.get("model"), Mapping):
+        save_model(keys["model"], folder / "first.safetensors")
+        keys["model"] = "first.safetensors"
+    elif "model" in keys:
+        keys["model"] = os.path.abspath(keys["model"])
+    path = folder / "study.toml"
+    path.write_text("".join(f"{_toml(key)} = {_toml(value)}\n" for key, value in keys.items()), "utf-8")
+    return path
 
 
 def _program() -> str:
@@ -137,18 +154,6 @@ def _copy_function(trainer: Callable[[int], object], folder: Path) -> list[str]:
     path = folder / "trainer.pickle"
     path.write_bytes(cloudpickle.dumps(sys.path) + cloudpickle.dumps(trainer))
     return [sys.executable, "-c", _RUN_FUNCTION, str(path), "{site}"]
-
-
-def _write_study(study: Mapping[str, Any], folder: Path) -> Path:
-    keys = dict(study)
-    if isinstance(keys.get("model"), Mapping):
-        save_model(keys["model"], folder / "first.safetensors")
-        keys["model"] = "first.safetensors"
-    elif "model" in keys:
-        keys["model"] = os.path.abspath(keys["model"])
-    path = folder / "study.toml"
-    path.write_text("".join(f"{_toml(key)} = {_toml(value)}\n" for key, value in keys.items()), "utf-8")
-    return path
 
 
 def _toml(value: Any) -> str:

@@ -71,10 +71,10 @@ def update(model: Model, new: object, *, partial: bool) -> list[Steps]:
     return [_steps(model, name, value) for name, value in checked.items()]
 
 
-def local_bytes(model: Model, new: Mapping[str, Any]) -> list[NDArray[Any]]:
-    """The local tensors among weights that `update` has accepted, in the file's types and sorted by name."""
+def new_bytes(model: Model, new: Mapping[str, Any], names: Iterable[str]) -> list[NDArray[Any]]:
+    """Some tensors among weights that `update` has accepted, in the file's types."""
     new, tensors = _with_ties(model, new), []
-    for name in sorted(model.local):
+    for name in names:
         dtype, values = number_type(model.tensors[name]), to_array(new.get(name, model.tensors[name]))
         if dtype.kind != "f" and values.dtype.kind == "f":
             values = np.rint(values)

@@ -43,6 +43,9 @@ pub struct Plan {
     pub has_intruder: bool,
     pub has_two_studies: bool,
     pub noise: Option<Noise>,
+    pub has_sums: bool,
+    /// Whether the charter lets the sites in its named sums change.
+    pub accepts_changing_sites: bool,
     pub storm: Storm,
     /// The one fault of a scripted run, until it has struck.
     pub script: Option<Script>,
@@ -128,6 +131,8 @@ impl Plan {
             has_intruder: false,
             has_two_studies: seed % 7 == 4,
             noise: None,
+            has_sums: false,
+            accepts_changing_sites: false,
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
             time_box: TRAINING_MS,
@@ -158,7 +163,27 @@ impl Plan {
             9 => plan.with_one_sick_node(rng),
             _ => plan,
         };
-        if Self::has_noise(seed) { plan.with_noise(rng) } else { plan }
+        if Self::has_noise(seed) {
+            plan.with_noise(rng)
+        } else if Self::has_sums(seed) {
+            plan.with_sums(rng)
+        } else {
+            plan
+        }
+    }
+
+    /// Whether this seed's study has named sums.
+    pub fn has_sums(seed: u64) -> bool {
+        seed >= 1_000 && seed % 13 == 2
+    }
+
+    /// Most such studies keep their sites, and need a waiver if one is revoked.
+    fn with_sums(self, rng: &mut StdRng) -> Self {
+        Self {
+            has_sums: true,
+            accepts_changing_sites: self.membership_ends.is_some() || rng.random_bool(0.3),
+            ..self
+        }
     }
 
     /// Whether this seed's study has differential privacy. The first seeds are older than that, and keep their plans.
@@ -181,7 +206,15 @@ impl Plan {
     pub(crate) fn with_a_cheat(mut self, script: Script) -> Self {
         let lie = Some(Lie::IN_UPLOADS[(self.seed / 2 % 5) as usize]);
         (self.sites, self.invite, self.storm.sickness) = (self.sites + 1, self.invite + 1, None);
-        Self { script: Some(script), lie, noise: None, has_two_studies: false, drift: false, ..self }
+        Self {
+            script: Some(script),
+            lie,
+            noise: None,
+            has_sums: false,
+            has_two_studies: false,
+            drift: false,
+            ..self
+        }
     }
 
     /// A flipped bit costs time, which a sick node must not.

@@ -21,6 +21,8 @@ pub struct Policy {
     pub least_colluders: u32,
     /// The charter must hide every pooled count of fewer records than this.
     pub least_cell: u32,
+    /// Whether a study may have named sums. By default it may, unless `least_cell` is set, which does not cover them.
+    pub allow_sums: Option<bool>,
     /// The study must have differential privacy.
     pub require_privacy: bool,
     /// The study must have differential privacy that hides this unit. One that hides the hospital hides its patients.
@@ -122,6 +124,14 @@ impl Policy {
                 charter.disclosure.least_cell, self.least_cell
             ));
         }
+        match self.allow_sums {
+            _ if charter.sums.is_empty() => {}
+            Some(false) => broken.push("it has named sums, and allow_sums is false".into()),
+            None if self.least_cell > 1 => broken.push(
+                "it has named sums, which least_cell does not cover, and allow_sums is not true".into(),
+            ),
+            _ => {}
+        }
         match (charter.privacy.map(|terms| terms.unit), self.privacy_unit) {
             (None, unit) if self.require_privacy || unit.is_some() => {
                 broken.push("it has no differential privacy, which the policy requires".into());
@@ -151,6 +161,7 @@ impl fmt::Display for Policy {
             least_quorum,
             least_colluders,
             least_cell,
+            allow_sums,
             require_privacy,
             privacy_unit,
             hours: _,
@@ -163,6 +174,7 @@ impl fmt::Display for Policy {
             (*least_quorum > 0).then(|| format!("sums over at least {least_quorum} hospitals")),
             (*least_colluders > 0).then(|| format!("safe against {least_colluders} colluder(s)")),
             (*least_cell > 0).then(|| format!("no counts of fewer than {least_cell} records")),
+            allow_sums.map(|may| if may { "named sums are allowed" } else { "no named sums" }.into()),
             privacy_unit
                 .map(|unit| format!("differential privacy for the {unit}"))
                 .or(require_privacy.then(|| "differential privacy".into())),

@@ -31,6 +31,10 @@ const COUNTER_RESOLUTION: f64 = power_of_two(-20);
 /// A named sum is rounded to this share of its limit, or more finely.
 const SUM_RESOLUTION: f64 = power_of_two(-40);
 
+/// The same for a sum of at most [`SMALL_SUM`] values. That takes a further digit, so a generous limit costs it no accuracy.
+const SMALL_SUM_RESOLUTION: f64 = power_of_two(-72);
+const SMALL_SUM: usize = 1 << 14;
+
 /// How one tensor or named sum becomes integers.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Grid {
@@ -130,7 +134,8 @@ impl Grid {
     /// The unit is a power of two, and the last digit's is at most 1, so whole numbers are exact.
     fn of_sum(sum: &NamedSum, sites: u32) -> Self {
         let unit = 2.0 * power_of_two_in(f64::from(sites) * sum.limit * root(sum.len) / LARGEST_NORM);
-        Self::widest(Role::Sum, sum.len, unit).down_to((sum.limit * SUM_RESOLUTION).min(1.0) * LIFT)
+        let resolution = if sum.len <= SMALL_SUM { SMALL_SUM_RESOLUTION } else { SUM_RESOLUTION };
+        Self::widest(Role::Sum, sum.len, unit).down_to((sum.limit * resolution).min(1.0) * LIFT)
     }
 
     /// Adds digits until the last one's unit is at most this lifted one.

@@ -92,6 +92,17 @@ pub(crate) fn check(extents: &[Extent], noises: &[Noise], sizes: &[Sizes]) -> Re
     }
 }
 
+/// Whether the encoding will refuse this update because of its noise.
+pub fn check_update(extents: &[Extent], trained: Trained) -> Result<(), UpdateError> {
+    let noises = for_update(extents, &Survey::of_each(extents, trained));
+    let sizes = |(tensor, noise): (usize, &Noise)| {
+        let sizes =
+            trained.scan(tensor, extents[tensor].len, |it| noise.sizes(&it.update, &it.old, &mut it.spare));
+        sizes.into_iter().fold(Sizes::default(), Sizes::and)
+    };
+    check(extents, &noises, &Vec::from_iter(noises.iter().enumerate().map(sizes)))
+}
+
 /// The expected norm of the noise in an update's floating-point tensors, over their own norm. It is `None` if none of them
 /// moved.
 pub fn relative_size(extents: &[Extent], trained: Trained) -> Option<f64> {

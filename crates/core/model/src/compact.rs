@@ -60,7 +60,7 @@ const ROUNDED: u8 = 1;
 const UNCHANGED: u8 = 2;
 
 impl StepReader {
-    /// `header` is the parent's, in the [view of its averaged tensors](crate::TensorTerms::averaged_header).
+    /// `header` is the parent's, in the [view of its averaged tensors](crate::TensorTerms::stepped_header).
     pub fn new(header: Header) -> Self {
         Self { elements_left: elements_in_step(header.layout()), header, unread: Vec::new() }
     }

@@ -108,6 +108,13 @@ impl DType {
         for_element!(self, read(bytes, values))
     }
 
+    /// The nearest values that this type has.
+    pub(crate) fn bytes_of(self, values: &[f64]) -> Vec<u8> {
+        let mut bytes = vec![0; values.len() * self.size()];
+        self.add(&bytes.clone(), values, &mut bytes);
+        bytes
+    }
+
     pub(crate) fn all_finite(self, bytes: &[u8]) -> bool {
         for_element!(self, all_finite(bytes))
     }

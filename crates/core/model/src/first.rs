@@ -98,6 +98,19 @@ impl Base {
         file_of(self.entries()?.0, tensors)
     }
 
+    /// A file with these further tensors, which hold zeros, and then the tensors of this view.
+    pub(crate) fn with_zeros(&self, added: &[Tensor]) -> Result<Self, BaseError> {
+        let longest = added.iter().map(Tensor::byte_len).max().unwrap_or(0);
+        let zeros: Arc<dyn Stored> = Arc::new(Bytes::from(vec![0; longest]));
+        let mut own = Vec::from_iter(self.extracts());
+        own.sort_by_key(|(_, (_, range))| range.start);
+        let added = added.iter().map(|tensor| (tensor, (zeros.clone(), 0..tensor.byte_len() as u64)));
+        file_of(
+            self.entries()?.0.into_iter().filter(|(key, _)| key == METADATA).collect(),
+            added.chain(own).collect(),
+        )
+    }
+
     pub(crate) fn has_metadata(&self, key: &str) -> Result<bool, BaseError> {
         Ok(self.entries()?.0.get(METADATA).is_some_and(|entries| entries.get(key).is_some()))
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Adaptive, DType, Layout, Optimizer, Real, Tensor};
+use crate::{Adaptive, DType, Layout, Optimizer, Real, Tensor, is_pooled};
 
 /// The sums of squares from which a tensor's sensitivity follows.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -19,10 +19,9 @@ pub(crate) struct Spread {
     steps: f64,
 }
 
-/// Where each tensor's moments begin in a state, and their type.
+/// Where each tensor's moments begin in a state, their type, and how many each element has.
 pub(crate) struct StateLayout {
-    tensors: Vec<(usize, DType)>,
-    moments: usize,
+    tensors: Vec<(usize, DType, usize)>,
     len: usize,
 }
 
@@ -42,15 +41,17 @@ impl StateLayout {
     }
 
     pub fn bytes_of(&self, tensor: usize, elements: Range<usize>) -> Range<usize> {
-        let (start, size) = (self.tensors[tensor].0, self.moments * self.dtype(tensor).size());
+        let (start, dtype, moments) = self.tensors[tensor];
+        let size = moments * dtype.size();
         start + elements.start * size..start + elements.end * size
     }
 
     fn with_types(optimizer: &Optimizer, layout: &Layout, dtype: fn(&Tensor) -> DType) -> Self {
-        let mut state = Self { tensors: Vec::new(), moments: optimizer.moments(), len: 0 };
+        let mut state = Self { tensors: Vec::new(), len: 0 };
         for tensor in layout.tensors() {
-            state.tensors.push((state.len, dtype(tensor)));
-            let bytes = tensor.elements().saturating_mul(state.moments * dtype(tensor).size());
+            let moments = if is_pooled(&tensor.name) { 0 } else { optimizer.moments() };
+            state.tensors.push((state.len, dtype(tensor), moments));
+            let bytes = tensor.elements().saturating_mul(moments * dtype(tensor).size());
             state.len = state.len.saturating_add(bytes);
         }
         state

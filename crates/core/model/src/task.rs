@@ -1,10 +1,11 @@
 //! What a site's trainer is given in a round, and what it gives back.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wardround_privacy::Privacy;
 
-use crate::{Base, Evaluation, MetricTerms, Update};
+use crate::{Base, Evaluation, MetricTerms, SumTerms, Update};
 
 /// One round's work.
 pub struct Task {
@@ -13,7 +14,7 @@ pub struct Task {
     /// The version that `model` is.
     pub version: u64,
     pub round: u64,
-    /// The whole file, in a view of the tensors that the trainer may change. Those that it leaves out are frozen.
+    /// The whole file, in a view of the tensors that the trainer may change. Those that it leaves out are frozen or pooled.
     pub model: Base,
     /// The names of the tensors in `model` that stay at this site.
     pub local: Vec<String>,
@@ -29,6 +30,10 @@ pub struct Task {
     pub privacy: Option<Privacy>,
     /// The metrics that the trainer should report.
     pub metrics: MetricTerms,
+    /// The named sums that the trainer must add to.
+    pub sums: SumTerms,
+    /// The names of the tensors of which the agent sends [copies](crate::Copies).
+    pub copied: Vec<String>,
 }
 
 impl Task {
@@ -41,6 +46,7 @@ impl Task {
 }
 
 /// One site's result, still unmasked. It has no `Debug`, so it cannot end up in a log.
+#[derive(Default)]
 pub struct Trained {
     /// Every value is finite.
     pub update: Update,
@@ -48,4 +54,8 @@ pub struct Trained {
     pub evaluation: Option<Evaluation>,
     /// The new bytes of the task's local tensors, in layout order. Without them, their part of `update` has to do.
     pub local: Option<Vec<u8>>,
+    /// The values of each named sum, in the order of their names. The agent appends its copies.
+    pub sums: Vec<Vec<f64>>,
+    /// The new bytes of the task's copied tensors, by name. Without them, their part of `update` has to do.
+    pub new_values: BTreeMap<String, Vec<u8>>,
 }

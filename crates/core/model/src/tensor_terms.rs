@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::file::file_type;
 use crate::limits::matches;
-use crate::{Base, BaseError, Header, Layout, Model, ModelError, Tensor, Update};
+use crate::{Base, BaseError, Header, Layout, Model, ModelError, Tensor, Update, is_pooled};
 
 /// The signed choice of tensors, by patterns of names in which `*` matches any text. By default all are averaged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,12 +31,16 @@ pub enum TensorKind {
     Frozen,
     /// Each site trains its own copy. Saved versions keep the first model's values.
     Local,
+    /// It holds one of the named sums of the round that made the version.
+    Pooled,
 }
 
 impl TensorTerms {
     pub fn kind_of(&self, tensor: &Tensor) -> TensorKind {
         let is_in = |patterns: &[String]| patterns.iter().any(|pattern| matches(pattern, &tensor.name));
-        if is_in(&self.local) {
+        if is_pooled(&tensor.name) {
+            TensorKind::Pooled
+        } else if is_in(&self.local) {
             TensorKind::Local
         } else if is_in(&self.frozen) || !(self.trainable.is_empty() || is_in(&self.trainable)) {
             TensorKind::Frozen
@@ -73,14 +77,14 @@ impl TensorTerms {
         model.only(|tensor| self.is_averaged(tensor))
     }
 
-    /// The same view of a file that is not in memory.
-    pub fn averaged_header(&self, header: Header) -> Header {
-        header.only(|tensor| self.is_averaged(tensor))
+    /// The view of a file with the tensors that a step changes: the averaged and the pooled ones.
+    pub fn stepped_header(&self, header: Header) -> Header {
+        header.only(|tensor| self.is_stepped(tensor))
     }
 
     /// The view of `model` that a trainer may change: its averaged and its local tensors.
     pub fn unfrozen(&self, model: Base) -> Base {
-        model.only(|tensor| self.kind_of(tensor) != TensorKind::Frozen)
+        model.only(|tensor| matches!(self.kind_of(tensor), TensorKind::Averaged | TensorKind::Local))
     }
 
     /// Splits a trainer's change to the [unfrozen](Self::unfrozen) view into the update and the change to the local
@@ -99,11 +103,12 @@ impl TensorTerms {
     pub fn arrange_file(&mut self, model: Base) -> Result<Base, BaseError> {
         let averaged = self.averaged_layout(model.layout());
         let model = if averaged.parameters() > 0 { model.with_statistics_noted(&averaged)? } else { model };
-        if model.layout().tensors().iter().all(|tensor| self.is_averaged(tensor)) {
+        if model.layout().tensors().iter().all(|tensor| self.is_stepped(tensor)) {
             return Ok(model);
         }
-        let changing: usize = averaged.tensors().iter().map(Tensor::byte_len).sum();
-        let model = if changing > 0 { model.with_last(|tensor| self.is_averaged(tensor))? } else { model };
+        let changing: usize =
+            model.layout().tensors().iter().filter(|it| self.is_stepped(it)).map(Tensor::byte_len).sum();
+        let model = if changing > 0 { model.with_last(|tensor| self.is_stepped(tensor))? } else { model };
         self.fixed_bytes = model.file().size() - changing as u64;
         Ok(model)
     }
@@ -111,6 +116,10 @@ impl TensorTerms {
     /// The same for a model in memory.
     pub fn arrange(&mut self, model: Model) -> Model {
         self.arrange_file(model.into()).and_then(|file| file.in_memory()).expect("memory can be read")
+    }
+
+    pub fn is_stepped(&self, tensor: &Tensor) -> bool {
+        matches!(self.kind_of(tensor), TensorKind::Averaged | TensorKind::Pooled)
     }
 
     pub fn is_averaged(&self, tensor: &Tensor) -> bool {

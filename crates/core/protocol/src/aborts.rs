@@ -69,6 +69,10 @@ fn why_aborted(reason: AbortReason) -> &'static str {
              then lowers its cap on weights, unless that needs the root's permit (`wardround study sign-cap`) or a \
              sum on this version has been opened already"
         }
+        AbortReason::SitesDisagree => {
+            "the sites submitted different values of a tensor that has too few distinct values to be averaged safely; \
+             have all trainers work it out alike from task.pooled, or sign a study with accepted_risks = [\"few_values\"]"
+        }
         AbortReason::Operator => "an operator ordered that",
     }
 }
@@ -80,7 +84,7 @@ fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
         }
         WithdrawalCause::WrongShape => "with an update of the wrong shape or number format",
         WithdrawalCause::OutOfRange => {
-            "with a NaN or a step beyond max_abs_update; the site's own log names the tensors and suggests limits"
+            "with a NaN or a step beyond max_abs_update, or a named sum beyond its limit; the site's own log names the tensors and suggests limits"
         }
         WithdrawalCause::UpdateLost => "after losing the update in a restart",
         WithdrawalCause::KeysLost => "after losing the round's keys",

@@ -96,6 +96,8 @@ pub enum AbortReason {
     TooFewMoved,
     /// One counted site had nine tenths of the weight without the second heaviest's, so the sum would have shown its update.
     OneSiteOutweighs,
+    /// The sites of a study with named sums differ on a tensor that one of them could send only as a copy.
+    SitesDisagree,
 }
 
 /// The body of every error response, as `application/problem+json`.

@@ -12,6 +12,8 @@ pub enum Risk {
     FewValues,
     /// Keeping the true weights even if one site outweighs the rest. The sum is then nearly that site's update.
     DominantSite,
+    /// Named sums over other sites than in the round before. Their difference can be one site's own numbers.
+    ChangingSites,
 }
 
 /// The terms of a study that decide whether it may train on the same model as another.

@@ -61,6 +61,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
             amendable: [("settings.batch".into(), Range::new(64.0, 256.0))].into(),
             ..Hyperparameters::default()
         },
+        sums: Default::default(),
         disclosure: Default::default(),
         read_from: None,
         accepted_risks: Default::default(),

@@ -211,7 +211,7 @@ impl PlannedUpdate {
     pub fn under<'a>(&self, format: &'a UploadFormat) -> (&'a Encoding, Contribution<'_>) {
         let encoding = format.planned().expect("an update without noise has a plan");
         let trained = wardround_encoding::Trained { update: &self.trained.update, base: &self.base };
-        (encoding, Contribution { trained, sums: &[], weight: self.weight, seed: self.seed })
+        (encoding, Contribution { trained, sums: &self.trained.sums, weight: self.weight, seed: self.seed })
     }
 }
 

@@ -39,6 +39,8 @@ impl TrainJob {
             needs_noted_ties: invitation.charter.body.needs_noted_ties(),
             privacy: invitation.charter.body.privacy,
             metrics: invitation.charter.body.metrics.clone(),
+            sums: invitation.charter.body.sums.clone(),
+            copied: invitation.charter.body.copies(model.layout()).names(),
             model,
             local: Vec::new(),
         })

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use wardround_model::{Base, Stored};
+use wardround_model::{Base, Stored, is_pooled};
 use wardround_threads::blocking;
 
 /// The parts of a model's file that a trainer is sent.
@@ -17,9 +17,15 @@ pub(crate) struct ModelStream {
 const PIECE_BYTES: u64 = 1 << 20;
 
 impl ModelStream {
-    /// The frozen tensors are those that the view leaves out.
+    /// The frozen tensors are those that the view leaves out, apart from the pooled ones.
     pub fn new(model: &Base, without_frozen: bool) -> Self {
-        let mut gaps = Vec::from_iter(model.left_out().iter().filter(|_| without_frozen).map(|(_, gap)| gap));
+        let mut gaps = Vec::from_iter(
+            model
+                .left_out()
+                .iter()
+                .filter(|(name, _)| without_frozen && !is_pooled(name))
+                .map(|(_, gap)| gap),
+        );
         gaps.sort_by_key(|gap| (gap.start, gap.end));
         let starts = [0].into_iter().chain(gaps.iter().map(|gap| gap.end));
         let ends = gaps.iter().map(|gap| gap.start).chain([model.file().size()]);

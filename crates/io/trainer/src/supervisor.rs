@@ -214,7 +214,7 @@ impl Supervisor {
         if task.privacy.is_some() {
             self.spared_until = Instant::now() + task.least_time;
         }
-        let (layout, metrics) = (task.model.layout().clone(), task.metrics.clone());
+        let (layout, metrics, sums) = (task.model.layout().clone(), task.metrics.clone(), task.sums.clone());
         let unit = task.privacy.map(|terms| terms.unit);
         let local = task.local.iter().filter_map(|name| layout.position(name));
         let local_bytes = local.map(|index| layout.tensors()[index].byte_len()).sum();
@@ -222,7 +222,7 @@ impl Supervisor {
         // A trainer cannot hear of a cancellation while its model or its update is on the way.
         let bytes = ModelStream::new(&task.model, has_frozen).bytes() + 4 * layout.parameters() as u64;
         let transfers = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_S);
-        let answer = running.reader.answer(task.round, &layout, &metrics, local_bytes, unit);
+        let answer = running.reader.answer(task.round, &layout, &metrics, &sums, local_bytes, unit);
         // An answer can come before the task is written. Ending then would cut the task off, and the trainer would read
         // the next one as the rest of this model.
         let written = Notify::new();

@@ -372,6 +372,8 @@ fn task() -> Task {
         settings_json: "{}".into(),
         time_left: None,
         least_time: Duration::ZERO,
+        sums: Default::default(),
+        copied: Vec::new(),
         needs_noted_ties: false,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use wardround_encoding::Encoding;
 use wardround_identity::Digest;
-use wardround_model::Model;
+use wardround_model::{Model, is_pooled};
 use wardround_protocol::Event;
 use wardround_protocol::privacy::Privacy;
 
@@ -18,7 +18,7 @@ const TOLERANCE: f64 = 1e-3;
 
 pub fn check(env: &Env) -> Finding {
     let mut uploads = BTreeMap::new();
-    let mut last_step = vec![0.0; env.cast.first_model.layout().parameters()];
+    let mut last_step = vec![0.0; env.plan.parameters + env.plan.frozen_values];
     for event in env.history.events() {
         match event {
             Event::Accepted { round, site, hash, .. } => _ = uploads.insert((round, site), hash),
@@ -80,7 +80,7 @@ fn check_noised_mean(mut mean: Vec<f64>, updates: &[&Update], terms: &Privacy) -
 fn weighted_mean(updates: &[&Update], cap: u32, clipping: Option<&Encoding>, env: &Env) -> (Vec<f64>, f64) {
     let weight = |update: &Update| update.samples.min(cap.into()) as f64;
     let total: f64 = updates.iter().map(|update| weight(update)).sum();
-    let (mut mean, mut largest) = (vec![0.0; env.cast.first_model.layout().parameters()], 0.0);
+    let (mut mean, mut largest) = (vec![0.0; env.plan.parameters + env.plan.frozen_values], 0.0);
     let bound = clipping.map_or(f64::INFINITY, Encoding::bound);
     for update in updates {
         let values = || update.values.iter().map(|&value| f64::from(value));
@@ -101,5 +101,9 @@ fn clipping(round: &Transcript, clipped_sites: u32, env: &Env) -> Option<Encodin
 fn weights(file: &Digest, env: &Env) -> Result<Vec<f64>, String> {
     let bytes = env.history.files.get(file).ok_or("a saved version was never on a disk")?;
     let model = Model::parse(bytes.clone()).expect("a saved version is a model");
-    Ok(model.tensors().flat_map(|(tensor, bytes)| tensor.dtype.values(bytes)).collect())
+    Ok(model
+        .tensors()
+        .filter(|(tensor, _)| !is_pooled(&tensor.name))
+        .flat_map(|(tensor, bytes)| tensor.dtype.values(bytes))
+        .collect())
 }

@@ -21,6 +21,7 @@ mod progress;
 mod retry;
 mod seal;
 mod shares;
+pub(crate) mod sums;
 mod verdicts;
 mod write_ahead;
 
@@ -39,6 +40,8 @@ pub enum Promise {
     /// A version is its parent plus the weighted mean of exactly the logged sites' updates. In a study with noise, it also
     /// has each of those sites' noise.
     Mean,
+    /// A version's named sums are exactly those of its logged sites in its round. Those sites change only if the charter accepts that.
+    Sums,
     /// Each accepted upload is counted once or given up in the log, and sites are told only what the log says.
     Counting,
     /// A round that is sealed within its time box counts every invited site that has had no trouble of its own.
@@ -104,6 +107,7 @@ type Finding = Result<(), String>;
 pub(crate) fn judge(env: &Env) -> Vec<Violation> {
     violations([
         (Promise::Mean, mean::check(env)),
+        (Promise::Sums, sums::check(env)),
         (Promise::Counting, counting::check(env)),
         (Promise::Verdicts, verdicts::check(env)),
         (Promise::Chain, chain::check(env)),

@@ -42,8 +42,10 @@ impl Trainer for RandomTrainer {
             env.sites[self.site].trained.insert((self.study, task.round), update.clone());
             Ok(Trained {
                 update: Update::from_flat(task.model.layout(), &update),
-                evaluation: None,
-                local: None,
+                sums: Vec::from_iter(
+                    env.plan.has_sums.then(|| crate::check::sums::part(self.site, task.round).to_vec()),
+                ),
+                ..Trained::default()
             })
         })
     }

@@ -5,6 +5,7 @@
 mod noise;
 mod planted;
 mod scripted;
+mod sums;
 
 use std::num::NonZero;
 use std::process::{Child, Command, Stdio};

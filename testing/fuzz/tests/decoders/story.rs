@@ -111,7 +111,7 @@ fn trained(round: u64) -> Input {
     let step = |tensor: &Tensor| vec![if tensor.dtype.is_float() { 0.25 } else { 0.0 }; tensor.elements()];
     let update =
         Update::from_flat(base.layout(), &Vec::from_iter(base.layout().tensors().iter().flat_map(step)));
-    Input::Trained { round, base: base.into(), trained: Trained { update, evaluation: None, local: None } }
+    Input::Trained { round, base: base.into(), trained: Trained { update, ..Trained::default() } }
 }
 
 impl Story {

@@ -43,7 +43,7 @@ impl Trainer for Sleeper {
         let update = tokio::task::spawn_blocking(make).await.map_err(|_| Failure::Skipped)?;
         sleep_until(done).await;
         self.0.host.recorder.note(Fact::Trained { site: self.0.name.clone(), round });
-        Ok(Trained { update, evaluation: None, local: None })
+        Ok(Trained { update, ..Trained::default() })
     }
 }
 

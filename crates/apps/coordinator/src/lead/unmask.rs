@@ -126,7 +126,7 @@ impl Unmasker {
             let (approved, recipe, figures) = judge(&format, last, &values, &base)?;
             let slices = Slices::At(values.into_iter().map(|it| (it.part, it.node)).collect());
             let (nonce, recipe, layout) = (rand::random(), recipe.into(), base.step.header().layout());
-            let unchanged_bytes = fixed_bytes + figures.unmoved_bytes(layout) as u64;
+            let unchanged_bytes = fixed_bytes + figures.unmoved_bytes(base.step.averaged().layout()) as u64;
             let order = Order {
                 round,
                 leader,
@@ -217,5 +217,7 @@ fn judge(
     let approved = base.with_weights(|weights| shares.unmasking.judge(format, &reviewed, sum, weights))??;
     let errors = shares.unmasking.settings.compact_steps.then_some(&approved.download_errors[..]);
     let recipe = base.step.recipe(&approved.rounding, errors, &mut base.parent().model)?;
+    let copies = shares.unmasking.charter.copies(base.step.averaged().layout());
+    let recipe = base.step.with_agreed(recipe, &copies, &figures, &mut base.parent().model)?;
     Ok((approved, recipe, figures))
 }

@@ -39,7 +39,7 @@ impl RangeUnmasker {
             Some(hash) => Some(self.files.reader(hash).await?),
             None => None,
         };
-        let header = charter.tensors.averaged_header(header);
+        let header = charter.tensors.stepped_header(header);
         let step = ServerStep::new(optimizer, header, state.as_ref().map(ModelFile::len))?;
         Ok(Arc::new(Base { version, step, model, state }))
     }
@@ -52,7 +52,7 @@ impl Base {
 
     /// Lets `work` read the averaged tensors. It blocks, and fails if any read did.
     pub fn with_weights<T>(&self, work: impl FnOnce(&dyn Tensors) -> T) -> io::Result<T> {
-        let weights = Weights(self.step.header(), Some(self.model.clone()).into());
+        let weights = Weights(self.step.averaged(), Some(self.model.clone()).into());
         let done = work(&weights);
         weights.1.into_inner().map(|_| done).ok_or_else(|| io::Error::other(StepError::Unreadable))
     }

@@ -93,7 +93,7 @@ async fn make(parts: &Arc<Parts>, order: &Order) -> Result<Candidate, Setback> {
     let _making = files.making(study, order.base.number.saturating_add(1)).await;
     let tensors = node.log.ledger().studies().get(study).map(|it| it.charter.body.tensors.clone());
     let tensors = tensors.ok_or_else(|| io::Error::other("the study has not started here"))?;
-    let (header, len) = (Arc::new(tensors.averaged_header(header)), base.len() as u64);
+    let (header, len) = (Arc::new(tensors.stepped_header(header)), base.len() as u64);
     let (chunking, state_len) =
         (chunking(len).map_err(io::Error::from)?, order.optimizer.state_len(header.layout()));
     let size = CHUNKS_PER_SPAN * chunking.chunk_bytes() as usize;

@@ -151,6 +151,10 @@ impl From<StepError> for Setback {
         match error {
             StepError::Unreadable => Self::Trouble(error.to_string()),
             StepError::Stopped(_) => Failure::Node("a row has changed since its check".into()).into(),
+            StepError::Disagreement { .. } => {
+                tracing::warn!("{error}");
+                Decision::Abort(AbortReason::SitesDisagree).into()
+            }
             StepError::Misfit => Failure::Node(error.to_string()).into(),
             StepError::UpdateLength { .. } | StepError::StateLength { .. } | StepError::NotFinite { .. } => {
                 Decision::Abort(AbortReason::Garbage).into()

@@ -273,7 +273,7 @@ impl Trainer for FakeTrainer {
         let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();
         let update = vec![self.0.borrow().value.unwrap_or(PLANTED); task.model.layout().parameters()];
         let update = Update::from_flat(task.model.layout(), &update);
-        failure.map_or(Ok(Trained { update, evaluation: None, local: None }), Err)
+        failure.map_or(Ok(Trained { update, ..Trained::default() }), Err)
     }
 
     async fn finish(&mut self) {

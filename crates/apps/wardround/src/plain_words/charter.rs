@@ -8,7 +8,7 @@ use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
 use wardround_plan::ClipNorm;
 use wardround_protocol::{Charter, Hyperparameters, Members, Risk, RoundLimits, Series};
 
-use super::privacy;
+use super::{privacy, sums};
 
 /// Every term of a charter, for a person who must decide whether to agree to it.
 pub fn describe(charter: &Charter) -> String {
@@ -35,6 +35,7 @@ pub fn describe(charter: &Charter) -> String {
         series,
         privacy,
         metrics,
+        sums: _,
         disclosure,
         accepted_risks,
         read_from: _,
@@ -103,7 +104,7 @@ pub fn describe(charter: &Charter) -> String {
     let movement = if charter.trains() {
         movement
     } else {
-        "- The study trains nothing. A hospital sends only its metrics, and withdraws if its trainer changes a weight.".into()
+        "- The study trains nothing. A hospital sends only its metrics and any named sums, and withdraws if its trainer changes a weight.".into()
     };
     let metrics = if privacy.is_some() {
         "- A hospital sends none.".into()
@@ -120,7 +121,7 @@ pub fn describe(charter: &Charter) -> String {
          {protection}{risks}\n\
          \n\
          Metrics\n\
-         {metrics}\n\
+         {metrics}{sums}\n\
          \n\
          Training\n\
          - It starts from a model of {model_bytes} bytes, with the hash {first_model}.\n\
@@ -135,6 +136,7 @@ pub fn describe(charter: &Charter) -> String {
          How far one hospital may move the model\n\
          {movement}",
         digest = charter.digest(),
+        sums = sums::describe(charter),
         tensors = describe_tensors(tensors, *fixed_part),
     )
 }
@@ -171,6 +173,10 @@ fn describe_risk(risk: Risk) -> &'static str {
         Risk::DominantSite => {
             "The study keeps the true weights, even if one hospital outweighs all the rest. Anyone who reads the versions \
              can then read nearly that hospital's whole update from a single one."
+        }
+        Risk::ChangingSites => {
+            "The named sums go on if a hospital drops out or joins. Anyone who reads the versions can then subtract two \
+             totals, and get nearly that hospital's own numbers. The results may then cover other hospitals in each round."
         }
         Risk::FewValues => {
             "The agent sends an update even if it has only a few distinct values, such as signs. Anyone who reads the \

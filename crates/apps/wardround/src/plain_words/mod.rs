@@ -2,4 +2,5 @@
 
 pub mod charter;
 pub mod privacy;
+mod sums;
 pub mod weight_cap;

@@ -65,8 +65,11 @@ impl Opening<'_> {
 
 impl Encoding {
     /// The number of the [mean's strips](Mean). Each row of first digits is one, and the zeros of the fixed tensors follow.
+    /// With named sums, the last has the number of sites.
     pub fn strips(&self) -> usize {
-        self.placement.first_digit_rows() + self.fixed_runs().count()
+        self.placement.first_digit_rows()
+            + self.fixed_runs().count()
+            + usize::from(!self.terms.sums.is_empty())
     }
 
     /// The rows of a sum that these strips are decoded from: those of their first digits, and those of their further digits.
@@ -76,19 +79,27 @@ impl Encoding {
         [rows.clone(), self.placement.further_digit_rows(rows, &self.grids.arrays)]
     }
 
-    /// The weighted mean in a checked `sum` of the `counted` sites.
+    /// The weighted mean in a checked `sum` of the `counted` sites. Any named sums follow the tensors, as if they were
+    /// further ones, and after them comes the number of sites.
     pub fn mean<'a>(&'a self, counted: Weights, sum: &'a dyn Rows) -> impl Mean + use<'a> {
         let (decoder, rows) = (self.decoder(counted), self.placement.first_digit_rows());
+        let (tensors, sums) = (self.terms.tensors.len(), self.terms.sums.len());
         move |strip: usize, take: &mut dyn FnMut(usize, usize, &[f64])| {
             let Some(fixed) = strip.checked_sub(rows) else {
-                return decoder.decode(sum, &self.layout().row(strip), &mut |array, first, values| {
-                    if let Array::Tensor(tensor) = array {
-                        take(tensor, first, values);
-                    }
-                });
+                return decoder.decode(
+                    sum,
+                    &self.layout().row(strip),
+                    &mut |array, first, values| match array {
+                        Array::Tensor(tensor) => take(tensor, first, values),
+                        Array::Sum(sum) => take(tensors + sum, first, values),
+                    },
+                );
             };
-            let (tensor, elements) = self.fixed_runs().nth(fixed).ok_or(Stopped)?;
-            take(tensor, elements.start, &vec![0.0; elements.len()]);
+            match self.fixed_runs().nth(fixed) {
+                Some((tensor, elements)) => take(tensor, elements.start, &vec![0.0; elements.len()]),
+                None if strip < self.strips() => take(tensors + sums, 0, &[counted.sites.into()]),
+                None => return Err(Stopped),
+            }
             Ok(Vec::new())
         }
     }

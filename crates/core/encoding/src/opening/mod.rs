@@ -96,7 +96,8 @@ impl Encoding {
         if is_lopsided(weights.iter().copied()) {
             return Some(Exposure::OneSiteOutweighs);
         }
-        if self.plan.is_for_movers_only {
+        // Without tensors no update can show, whatever the size reports say.
+        if self.plan.is_for_movers_only || self.terms.tensors.is_empty() {
             return None;
         }
         // A sum of zeros shows nothing.

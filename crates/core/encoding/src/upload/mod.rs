@@ -51,8 +51,10 @@ pub struct Measured {
     rounded: Vec<Option<Vec<i32>>>,
     /// The words of the format noise, with a row for each tensor.
     noise_words: Stream,
-    /// The words of the rounding, with a row for each tensor and named sum.
+    /// The words of the rounding, with a row for each tensor.
     rounding_words: Stream,
+    /// The same for the named sums. Those may be random, and must not change how a tensor is rounded.
+    sum_words: Stream,
     class: Class,
     clipped: Clipped,
 }
@@ -88,9 +90,10 @@ impl Encoding {
         }
         let (mut hasher, surveys) = self.check_and_hash_update(contribution)?;
         let noise_words = stream_of(&hasher);
-        self.check_and_hash_sums(contribution.sums, &mut hasher)?;
         self.hash_units(weight, &mut hasher);
         let rounding_words = stream_of(&hasher);
+        self.check_and_hash_sums(contribution.sums, &mut hasher)?;
+        let sum_words = stream_of(&hasher);
         let noises = noise::for_update(extents, &surveys);
 
         let measure = |(tensor, &noise): (usize, &Noise)| {
@@ -133,6 +136,7 @@ impl Encoding {
                 rounded: vec![None; extents.len()],
                 noise_words,
                 rounding_words,
+                sum_words,
                 class,
                 clipped,
             }
@@ -180,7 +184,11 @@ impl Encoding {
             if largest.is_nan() || largest > self.terms.sums[sum].limit {
                 return Err(UpdateError::SumBeyondLimit { sum, largest });
             }
-            values.iter().for_each(|value| _ = hasher.update(&value.to_le_bytes()));
+            for chunk in values.chunks(crate::scan::CHUNK) {
+                hasher.update(
+                    Zeroizing::new(Vec::from_iter(chunk.iter().map(|it| it.to_le_bytes()))).as_flattened(),
+                );
+            }
         }
         Ok(())
     }

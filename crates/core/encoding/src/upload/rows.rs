@@ -71,7 +71,7 @@ impl Upload<'_> {
         }
         let words = random_words(grid.depth);
         let random =
-            self.measured.rounding_words.words(array, elements.start * words, elements.len() * words, room);
+            self.measured.sum_words.words(array, elements.start * words, elements.len() * words, room);
         for (digits, (value, random)) in
             digits.chunks_mut(1 + grid.depth).zip(values.iter().zip(random.chunks(words)))
         {

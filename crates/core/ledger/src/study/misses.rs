@@ -83,6 +83,7 @@ impl Study {
             | AbortReason::SharesLost
             | AbortReason::Recalibrate
             | AbortReason::Garbage
+            | AbortReason::SitesDisagree
             | AbortReason::RejectedByValidation
             | AbortReason::SiteShutOut
             | AbortReason::Operator => Vec::new(),

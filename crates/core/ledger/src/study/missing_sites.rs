@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use wardround_identity::Time;
-use wardround_protocol::SiteWait;
+use wardround_identity::{Name, Time};
+use wardround_protocol::{SiteWait, Stage};
 
 use super::Study;
 use crate::{Roster, Round};
@@ -17,16 +17,34 @@ impl Study {
             None => self.wants_round().then_some((0, self.settings.quorum as usize))?,
         };
         let awaited = self.round().map(Round::progress).map(|progress| progress.awaited);
-        let (present, absent): (Vec<_>, Vec<_>) = (self.sites_in_good_standing(roster, now))
+        let (present, mut absent): (Vec<_>, Vec<_>) = (self.sites_in_good_standing(roster, now))
             .filter(|(name, _)| awaited.as_ref().is_none_or(|sorted| sorted.binary_search(name).is_ok()))
             .partition(|(_, site)| online(site.number));
-        let needed = needed.saturating_sub(arrived + present.len());
+        let mut needed = needed.saturating_sub(arrived + present.len());
+        let kept = self.absent_kept_sites(roster, &online);
+        if !kept.is_empty() {
+            absent.retain(|(name, _)| kept.contains(name));
+            needed = kept.len();
+        }
         let time_box = Duration::from_millis(self.settings.expected_training_ms);
         (1..=absent.len()).contains(&needed).then(|| SiteWait {
             needed: needed as u32,
             sites: absent.into_iter().map(|(name, _)| name.clone()).collect(),
             max_wait_s: self.charter.body.longest_wait(time_box).as_secs(),
         })
+    }
+
+    /// The offline sites that the round cannot be sealed without, if the study [keeps its sites](wardround_protocol::Charter::keeps_its_sites).
+    pub(crate) fn absent_kept_sites(&self, roster: &Roster, online: impl Fn(u32) -> bool) -> Vec<Name> {
+        let is_bound = self.charter.body.keeps_its_sites() && self.opened_sums.last_saved().is_some();
+        let Some(round) = self.round().filter(|round| is_bound && round.stage() <= Stage::Upload) else {
+            return Vec::new();
+        };
+        let (awaited, rule) = (round.progress().awaited, self.retry_rule(roster));
+        let absent = roster.sites().filter(|(name, site)| {
+            !online(site.number) && rule.protects(name) && awaited.binary_search(name).is_ok()
+        });
+        absent.map(|(name, _)| name.clone()).collect()
     }
 
     /// The quorum that a new round would have. An amendment takes effect only between rounds.

@@ -26,12 +26,15 @@ pub use self::in_memory::{Next, Stepper};
 use crate::compact::{Form, forms, write_rounded, write_whole};
 use crate::moments::{Spread, StateLayout, store};
 use crate::statistics::Floor;
-use crate::{Header, Layout, Optimizer, ReadRange, Tensor};
+use crate::sums::Places;
+use crate::{Copies, Header, Layout, Optimizer, ReadRange, Tensor, is_pooled};
 
 /// Steps one version. Tensors that are not [trained](Tensor::is_trained) get the plain mean.
 pub struct ServerStep {
     optimizer: Optimizer,
     header: Header,
+    averaged: Header,
+    places: Places,
     old_state: StateLayout,
 }
 
@@ -47,6 +50,8 @@ pub struct Parent<R> {
 pub struct Figures {
     pub sizes: Vec<PieceSize>,
     spreads: Vec<(usize, Spread)>,
+    /// Their part of the sum of the [`Copies`].
+    copies: Vec<f64>,
 }
 
 /// How each tensor's step is rounded, and kept from going below zero.
@@ -55,6 +60,8 @@ pub struct Recipe {
     tensors: Vec<(Form, Option<Floor>)>,
     /// Whether the step is meant for sites to download.
     is_compact: bool,
+    /// The new bytes of the tensors on which all sites agree, by their indices among the averaged ones.
+    agreed: BTreeMap<usize, Bytes>,
 }
 
 /// What some strips add to the next version: their pieces of the compact step, and their part of the new state.
@@ -88,6 +95,8 @@ pub enum StepError {
     StateLength { expected: usize, found: usize },
     #[error("tensor `{name}` would hold NaN or infinity; check the first model and the optimizer's settings")]
     NotFinite { name: String },
+    #[error("the sites differ on `{name}`, which has too few distinct values to be averaged")]
+    Disagreement { name: String },
     /// The mean could not be read.
     #[error(transparent)]
     Stopped(#[from] Stopped),
@@ -99,13 +108,15 @@ pub enum StepError {
 }
 
 impl ServerStep {
-    /// `header` is the parent's, in the view of its averaged tensors. `state_len` is the length of its state, if it has one.
+    /// `header` is the parent's, with its averaged and pooled tensors. `state_len` is the length of its state, if it has one.
     pub fn new(optimizer: Optimizer, header: Header, state_len: Option<usize>) -> Result<Self, StepError> {
         let expected = optimizer.state_len(header.layout());
         let found = state_len.unwrap_or(expected);
         let old_state = StateLayout::of_saved(&optimizer, header.layout(), found);
         Ok(Self {
             optimizer,
+            averaged: header.clone().only(|tensor| !is_pooled(&tensor.name)),
+            places: Places::new(header.layout()),
             header,
             old_state: old_state.ok_or(StepError::StateLength { expected, found })?,
         })
@@ -115,6 +126,11 @@ impl ServerStep {
         &self.header
     }
 
+    /// The view without the pooled tensors.
+    pub fn averaged(&self) -> &Header {
+        &self.averaged
+    }
+
     pub fn measure<R: ReadRange>(
         &self,
         mean: &dyn Mean,
@@ -122,15 +138,20 @@ impl ServerStep {
         parent: &mut Parent<R>,
     ) -> Result<Figures, StepError> {
         let (mut spreads, has_state) = (Vec::new(), !matches!(self.optimizer, Optimizer::FedAvg { .. }));
-        let sizes = for_each_run(mean, strips, |tensor, first, mean| {
+        let mut copies = Vec::new();
+        let sizes = for_each_run(mean, strips, |array, first, mean| {
+            let Some(tensor) = self.places.tensor_of(array) else {
+                copies.extend(mean);
+                return Ok(());
+            };
             if has_state && self.header.layout().tensors()[tensor].is_trained() {
                 let mut moments = self.moments(tensor, first..first + mean.len(), parent)?;
                 self.optimizer.advance(&mut mean.to_vec(), &mut moments);
-                spreads.push((tensor, self.optimizer.spread(mean, &moments)));
+                spreads.push((array, self.optimizer.spread(mean, &moments)));
             }
             Ok(())
         })?;
-        Ok(Figures { sizes, spreads })
+        Ok(Figures { sizes, spreads, copies })
     }
 
     /// For each tensor, `rounding` has the largest error in one element of the mean. `errors` has the share of its norm by
@@ -141,13 +162,32 @@ impl ServerStep {
         errors: Option<&[f64]>,
         model: &mut R,
     ) -> Result<Recipe, StepError> {
-        let (forms, is_compact) = forms(self.header.layout(), errors);
+        let (rounding, errors) =
+            (self.places.with_zeros(rounding), errors.map(|it| self.places.with_zeros(it)));
+        let (forms, is_compact) = forms(self.header.layout(), errors.as_deref());
         let with_floor = |(tensor, form)| {
             let floor = Floor::of(&self.header, tensor, model, rounding[tensor]);
             floor.map(|floor| (form, floor)).map_err(|_| StepError::Unreadable)
         };
         let tensors = forms.into_iter().enumerate().map(with_floor).collect::<Result<_, _>>()?;
-        Ok(Recipe { tensors, is_compact })
+        Ok(Recipe { tensors, is_compact, agreed: BTreeMap::new() })
+    }
+
+    /// The same recipe, but each tensor on whose `copies` all sites agree gets those very bytes.
+    pub fn with_agreed<R: ReadRange>(
+        &self,
+        mut recipe: Recipe,
+        copies: &Copies,
+        figures: &Figures,
+        model: &mut R,
+    ) -> Result<Recipe, StepError> {
+        recipe.agreed = copies.agreed(&figures.copies, &self.averaged, model)?;
+        for tensor in recipe.agreed.keys().filter_map(|&array| self.places.tensor_of(array)) {
+            if let (form @ Form::Rounded { .. }, _) = &mut recipe.tensors[tensor] {
+                *form = Form::Whole;
+            }
+        }
+        Ok(recipe)
     }
 
     pub fn take<R: ReadRange>(
@@ -158,7 +198,8 @@ impl ServerStep {
         parent: &mut Parent<R>,
     ) -> Result<Slice, StepError> {
         let (mut contents, mut step, mut state, mut change) = (Contents::default(), vec![], vec![], vec![]);
-        for_each_run(mean, strips, |index, first, mean| {
+        for_each_run(mean, strips, |array, first, mean| {
+            let Some(index) = self.places.tensor_of(array) else { return Ok(()) };
             let (tensor, elements) = (&self.header.layout().tensors()[index], first..first + mean.len());
             let &(form, floor) = recipe.tensors.get(index).ok_or(StepError::Misfit)?;
             let not_finite = || StepError::NotFinite { name: tensor.name.clone() };
@@ -180,7 +221,14 @@ impl ServerStep {
                             floor.hold(&tensor.dtype.values(&old), mean, &mut change);
                     }
                     let mut new = vec![0; old.len()];
-                    tensor.dtype.add(&old, &change, &mut new);
+                    match recipe.agreed.get(&array) {
+                        Some(all) => new.copy_from_slice(
+                            all.get(first * tensor.dtype.size()..elements.end * tensor.dtype.size())
+                                .ok_or(StepError::Misfit)?,
+                        ),
+                        None if is_pooled(&tensor.name) => new = tensor.dtype.bytes_of(mean),
+                        None => tensor.dtype.add(&old, &change, &mut new),
+                    }
                     if !tensor.dtype.all_finite(&new) {
                         return Err(not_finite());
                     }
@@ -202,6 +250,9 @@ impl ServerStep {
         elements: Range<usize>,
         parent: &mut Parent<R>,
     ) -> Result<Vec<f64>, StepError> {
+        if is_pooled(&self.header.layout().tensors()[tensor].name) {
+            return Ok(Vec::new());
+        }
         let Some(state) = &mut parent.state else { return Ok(self.optimizer.at_rest(elements.len())) };
         Ok(self.old_state.dtype(tensor).values(&read(state, self.old_state.bytes_of(tensor, elements))?))
     }
@@ -212,6 +263,7 @@ impl Figures {
     pub fn extend(&mut self, later: &Self) {
         self.sizes.extend_from_slice(&later.sizes);
         self.spreads.extend_from_slice(&later.spreads);
+        self.copies.extend_from_slice(&later.copies);
     }
 
     /// The bytes of the tensors whose mean is known to be all zeros.

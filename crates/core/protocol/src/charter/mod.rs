@@ -5,6 +5,7 @@
 mod encoding;
 mod old;
 mod round_limits;
+mod sums;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +13,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wardround_encoding::{EncodingError, NoisedEncoding};
 use wardround_identity::{Digest, Name, Signed, Statement, Time};
-use wardround_model::{Disclosure, Layout, MetricTerms, TensorTerms, UpdateLimits, noised_encoding};
+use wardround_model::{
+    Disclosure, Layout, MetricTerms, SumTerms, TensorTerms, UpdateLimits, noised_encoding,
+};
 use wardround_plan::Terms;
 use wardround_privacy::{BadPrivacy, Privacy};
 
@@ -68,6 +71,8 @@ pub struct Charter {
     pub series: Option<Series>,
     /// The figures that sites send beside their updates.
     pub metrics: MetricTerms,
+    /// The arrays that sites add up, and get back with the next version.
+    pub sums: SumTerms,
     /// Which pooled figures may be logged and shown.
     pub disclosure: Disclosure,
     /// What the alliance allows although it can expose a hospital's update.
@@ -145,7 +150,8 @@ impl Charter {
     pub fn terms(&self, layout: &Layout) -> Terms {
         let averaged = self.tensors.averaged_layout(layout);
         let terms = averaged.terms(&self.limits, self.precision, &self.hyperparameters.optimizer);
-        Terms { allows_dominant_site: !self.forbids_lopsided_sums(), ..terms }
+        let sums = self.sums.arrays(&self.copies(layout));
+        Terms { sums, allows_dominant_site: !self.forbids_lopsided_sums(), ..terms }
     }
 
     /// The encoding of every round, if the study has differential privacy.

@@ -78,6 +78,7 @@ impl OldCharter {
             least_weight_cap: None,
             precision: 0.001,
             round_limits: None,
+            sums: Default::default(),
         }
     }
 

@@ -50,18 +50,11 @@ impl Definition {
         }
         let averaged = self.charter.tensors.averaged_layout(self.first_model.layout());
         let possible = Vec::from_iter(averaged.possible_variances().map(String::from));
-        if possible.is_empty() || self.steps_by_the_plain_mean() {
+        // Under the plain mean, a variance and a trained vector take the same steps.
+        if possible.is_empty() || self.charter.steps_by_the_plain_mean() {
             Ok(())
         } else {
             Err(Inaccurate::PossibleVariances(possible))
         }
-    }
-
-    /// If it does, a variance and a trained vector take the same steps.
-    fn steps_by_the_plain_mean(&self) -> bool {
-        let hyperparameters = &self.charter.hyperparameters;
-        hyperparameters.optimizer == Optimizer::default()
-            && !hyperparameters.amendable.contains_key("optimizer.learning_rate")
-            && self.charter.privacy.is_none()
     }
 }

@@ -29,6 +29,7 @@ impl StudyFile {
             privacy,
             members,
             metrics,
+            sums,
             disclosure,
             accepted_risks,
             // These say which study is meant.
@@ -67,6 +68,7 @@ impl StudyFile {
             ("accepted_risks", self.accepted_risks != *accepted_risks),
             ("exact_metrics", self.exact_metrics.unwrap_or(*max_rounds == 1) != metrics.exact),
             ("[metrics]", self.metric_terms()?.named != metrics.named),
+            ("[sums]", self.sums != *sums),
             ("[amendable]", self.ranges().as_ref() != Some(&hyperparameters.amendable)),
             ("[disclosure]", self.disclosure != *disclosure),
             ("[privacy]", !self.asks_for(privacy.as_ref())),

@@ -1,6 +1,6 @@
 //! The keys of `study.toml` that choose which tensors are averaged: `trainable`, `frozen` and `local`.
 
-use wardround_model::{Base, BaseError, ModelError, TensorTerms};
+use wardround_model::{BadSums, Base, BaseError, ModelError, TensorTerms};
 use wardround_privacy::Unit;
 
 use super::StudyFile;
@@ -31,6 +31,8 @@ pub enum BadTensors {
     NoVariance(String),
     #[error(transparent)]
     Type(#[from] ModelError),
+    #[error(transparent)]
+    Sums(#[from] BadSums),
     #[error("cannot read the first model: {0}")]
     Unreadable(#[from] BaseError),
 }
@@ -62,7 +64,8 @@ impl StudyFile {
             }
             None => model,
         };
-        let model = terms.arrange_file(model)?;
+        self.sums.check()?;
+        let model = terms.arrange_file(self.sums.add_to(model)?)?;
         Ok((terms, model))
     }
 }

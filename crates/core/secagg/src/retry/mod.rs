@@ -41,6 +41,8 @@ pub struct Rule<T> {
     opened_weights: BTreeMap<T, u32>,
     /// The weight that each site would have in the next sum.
     next_weights: BTreeMap<T, u32>,
+    /// The only set that is allowed, apart from exempt sites.
+    kept: Option<BTreeSet<T>>,
 }
 
 impl<T: Ord + Copy> Rule<T> {
@@ -49,7 +51,16 @@ impl<T: Ord + Copy> Rule<T> {
         let whole = Vec::from_iter(opened);
         let opened = whole.iter().map(|set| set - &exempt).collect();
         let (opened_weights, next_weights) = Default::default();
-        Self { opened, whole, exempt, outdated: 0, opened_weights, next_weights }
+        Self { opened, whole, exempt, outdated: 0, opened_weights, next_weights, kept: None }
+    }
+
+    /// The same rule for a study whose sums hardly change between versions. It allows only the `sites` of the last version.
+    pub fn keeping_to(mut self, sites: BTreeSet<T>) -> Self {
+        if !self.applies() {
+            self.opened.push(&sites - &self.exempt);
+            self.whole.push(sites.clone());
+        }
+        Self { kept: Some(sites), ..self }
     }
 
     /// The same rule for sites with these weights. A difference is judged only once all its sites' weights are known.
@@ -92,7 +103,8 @@ impl<T: Ord + Copy> Rule<T> {
         let protected = &whole - &self.exempt;
         // With the exempt sites taken out, a set may be so small that its other sites look exposed already.
         let exposes_only_the_exempt = || is_safe_for(&self.whole, &whole, |site| !self.exempt.contains(site));
-        is_safe(&self.opened, &protected)
+        self.kept.as_ref().is_none_or(|kept| kept - &self.exempt == protected)
+            && is_safe(&self.opened, &protected)
             && !self.shows_changed_records(&protected)
             && !self.has_lopsided_difference(&protected)
             && (self.exempt.is_empty() || exposes_only_the_exempt())

@@ -149,8 +149,7 @@ fn an_update_that_is_not_finite_or_beyond_the_limit_is_withdrawn_in_the_same_wor
 #[test]
 fn an_update_of_another_shape_is_withdrawn() {
     let mut play = Play::dealt();
-    let trained =
-        Trained { update: Update::from_flat(play.model.layout(), &[0.5]), evaluation: None, local: None };
+    let trained = Trained { update: Update::from_flat(play.model.layout(), &[0.5]), ..Trained::default() };
     let effects = play.step(0, Input::Trained { round: ROUND, base: play.model.clone().into(), trained });
     assert_eq!(withdrawal(&effects), Some(WithdrawalCause::WrongShape));
 }

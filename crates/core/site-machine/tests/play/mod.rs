@@ -110,6 +110,7 @@ impl Play {
                 amendable: [("settings.steps".into(), Range::new(0.0, 100.0))].into(),
                 ..Hyperparameters::default()
             },
+            sums: Default::default(),
             disclosure: Default::default(),
             read_from: None,
             accepted_risks: Default::default(),
@@ -304,7 +305,7 @@ impl Play {
         let trained = Trained {
             update: Update::from_flat(self.model.layout(), &update),
             evaluation: None,
-            local: None,
+            ..Trained::default()
         };
         Input::Trained { round: self.invitation.round, base: self.model.clone().into(), trained }
     }

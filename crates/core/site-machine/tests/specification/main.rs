@@ -114,7 +114,7 @@ impl Study {
 
         play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(formed, site))]);
         let (round, trained) =
-            (play.invitation.round, Trained { update, evaluation: Some(evaluation()), local: None });
+            (play.invitation.round, Trained { update, evaluation: Some(evaluation()), ..Trained::default() });
         play.step(site, Input::Trained { round, base: play.model.clone().into(), trained });
         let upload = play.sent.uploads[&site].words.as_ref().unwrap();
         assert_eq!(upload.len(), expected.len());

@@ -177,6 +177,8 @@ pub enum Flaw {
         "with the sums opened earlier on its model, the sum of round {0} would isolate one or two sites, or the changes in their records"
     )]
     UnsafeRetry(u64),
+    #[error("round {0} of a study with named sums was sealed with other sites than the version before")]
+    ChangedSites(u64),
     #[error("the sum of round {0} was opened although one of its sites outweighs the rest")]
     LopsidedSum(u64),
     #[error("{0} has two different weights in one round")]

@@ -156,7 +156,7 @@ impl Round {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
         match reason {
-            AbortReason::RejectedByValidation => self.require(Phase::Opened),
+            AbortReason::RejectedByValidation | AbortReason::SitesDisagree => self.require(Phase::Opened),
             AbortReason::OneSiteOutweighs if self.phase == Phase::Lopsided => Ok(()),
             AbortReason::TooFewMoved | AbortReason::OneSiteOutweighs => self.require(Phase::Confirmed),
             // The size reports alone can show these.

@@ -266,7 +266,7 @@ impl Study {
         let (newest, _) = self.newest();
         let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
         ensure((waiver.study, waiver.version) == (self.digest, newest), Flaw::ForgedWaiver)?;
-        self.retries.exempt(&waiver.sites);
+        self.retries.exempt(&waiver.sites, &self.charter);
         if waiver.is_for_the_same_sites() {
             self.retries.allow_the_same_sites();
         }

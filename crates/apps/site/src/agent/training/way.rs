@@ -183,7 +183,7 @@ impl Step {
                 none => {
                     file.unshare()?;
                     let header = Header::read(file, file.version.bytes as usize)?;
-                    none.insert(StepReader::new(tensors.averaged_header(header)))
+                    none.insert(StepReader::new(tensors.stepped_header(header)))
                 }
             };
             reader.feed(bytes, file)

@@ -68,6 +68,8 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
         least_time: Duration::from_millis(charter.least_training_ms),
         privacy: charter.privacy,
         metrics: charter.metrics.clone(),
+        sums: charter.sums.clone(),
+        copied: charter.copies(first_model.layout()).names(),
     }
 }
 
@@ -77,8 +79,8 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
     let (began, task) = (Instant::now(), first_task(study, time_left));
     let (unfrozen, first_model) =
         (task.model.layout().clone(), first_model.clone().only(|it| charter.tensors.is_averaged(it)));
-    let mut update = match trainer.train(task).await {
-        Ok(trained) => trained.update,
+    let mut trained = match trainer.train(task).await {
+        Ok(trained) => trained,
         Err(failure) => {
             return vec![Finding::problem(
                 "trainer_fails",
@@ -87,16 +89,24 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
             )];
         }
     };
-    charter.tensors.take_local(&unfrozen, &mut update);
+    charter.tensors.take_local(&unfrozen, &mut trained.update);
+    let within = charter.limits.check(first_model.layout(), &trained.update);
+    charter.add_copies(&mut trained, &first_model, &[0; 32]);
+    let update = trained.update;
     let (took, largest) = (began.elapsed(), update.changes().iter().map(Change::peak).fold(0.0, f64::max));
     let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
     let verdict = if charter.privacy.is_some() && time_left.is_some_and(|time_box| took > time_box) {
         let fix = "This site would send zeros in every round. Stop training when `task.should_stop` says so.";
         Finding::problem("trainer_slow", found, fix)
-    } else if let (Err(beyond), None) = (charter.limits.check(first_model.layout(), &update), charter.privacy)
-    {
+    } else if let (Err(beyond), None) = (within, charter.privacy) {
         let found = format!("this site would withdraw from the round, because {beyond}");
         Finding::problem("trainer_steps_too_far", found, beyond.advice())
+    } else if let Err(beyond) = charter.sums.check_values(&trained.sums) {
+        Finding::problem(
+            "trainer_steps_too_far",
+            "this site would withdraw from the round, because of a named sum",
+            beyond.to_string(),
+        )
     } else if let (Some(few), None) = (first_model.few_values(&charter.limits, &update), charter.privacy) {
         if charter.accepts(Risk::FewValues) {
             Finding::warning(

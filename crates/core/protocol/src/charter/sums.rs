@@ -1,0 +1,54 @@
+//! What follows from a charter's named sums.
+
+use wardround_model::{BadSums, Base, Copies, Layout, Optimizer, Trained};
+use wardround_plan::ClipNorm;
+
+use super::Charter;
+use crate::Risk;
+
+impl Charter {
+    /// Whether every version must count the sites that the one before it did. Sums change little from round to round, so
+    /// the difference of two would be the part of a site that is in only one.
+    pub fn keeps_its_sites(&self) -> bool {
+        !self.sums.is_empty() && !self.accepts(Risk::ChangingSites)
+    }
+
+    /// The tensors that come back exactly if all sites submit the same values. There are none if the charter asks for
+    /// anything but the plain mean of equal updates.
+    pub fn copies(&self, layout: &Layout) -> Copies {
+        let is_unclipped = matches!(self.limits.clip_norm, ClipNorm::Outliers | ClipNorm::None);
+        if !self.sums.is_empty() && is_unclipped && self.steps_by_the_plain_mean() {
+            Copies::new(&self.tensors.averaged_layout(layout), &self.limits)
+        } else {
+            Copies::default()
+        }
+    }
+
+    /// Completes a site's sums with its [copies](Copies::add_to), if the study has named sums.
+    pub fn add_copies(&self, trained: &mut Trained, base: &Base, secret: &[u8; 32]) {
+        if !self.sums.is_empty() {
+            self.copies(base.layout()).add_to(
+                trained,
+                base,
+                &self.limits,
+                self.accepts(Risk::FewValues),
+                secret,
+            );
+        }
+    }
+
+    /// Whether neither the server's optimizer nor noise can change the mean of the updates.
+    pub(crate) fn steps_by_the_plain_mean(&self) -> bool {
+        self.hyperparameters.optimizer == Optimizer::default()
+            && !self.hyperparameters.amendable.contains_key("optimizer.learning_rate")
+            && self.privacy.is_none()
+    }
+
+    pub(crate) fn check_sums(&self) -> Result<(), BadSums> {
+        if self.privacy.is_some() && !self.sums.is_empty() {
+            Err(BadSums::WithPrivacy)
+        } else {
+            self.sums.check()
+        }
+    }
+}
