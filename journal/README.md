@@ -94,6 +94,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The true deadline](true-deadline.md)
 - [Fewer bytes for thin links](compact-steps.md)
 - [Frozen tensors, and tensors that stay at a site](frozen-and-local.md)
+- [Named sums, and getting equal values back exactly](named-sums.md)
 - [The sepsis example's model and settings](sepsis-model.md)
 - [Poison in the sepsis example](poison.md)
 - [Trying a trainer in one command, in a notebook and under a debugger](trying-a-trainer.md)

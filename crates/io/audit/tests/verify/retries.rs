@@ -207,3 +207,17 @@ fn leaving_out_the_lines_that_open_a_sum_does_not_hide_an_unsafe_retry() {
     story.remove("1 open");
     assert_eq!(story.flaw(), Some(Flaw::OutOfPhase("confirmed")));
 }
+
+#[test]
+fn a_study_with_named_sums_is_rejected_if_a_site_changes_that_the_root_has_not_named() {
+    for (waived, flaw) in [("d e", Some(Flaw::ChangedSites(3))), ("c d e", None)] {
+        let charter = wardround_protocol::Charter {
+            sums: serde_json::from_str(r#"{"count":{"limit":1}}"#).unwrap(),
+            ..charter()
+        };
+        let (mut story, study) = (Story::new(), charter.digest());
+        story.start_under(charter);
+        story.insert_before("3 invite", allowed(&story, RetryWaiver { study, ..waiver(waived) }));
+        assert_eq!(story.flaw(), flaw);
+    }
+}
