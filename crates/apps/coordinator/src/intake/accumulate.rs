@@ -74,6 +74,8 @@ impl Batcher {
             let sum = self.sum_for_the_log(round, &uploads).await;
             let is_sum = is_sum && sum.is_none();
             let parent = last_sum.filter(|_| is_sum).and_then(|id| Some((id, self.parent(round, &id)?)));
+            // A sum has the commitments of all its sites, so a long line of sums would write them again and again.
+            let parent = parent.filter(|(_, (sum, _))| sum.len() < uploads[0].slot.size.words * 3 / 2);
             let batch = Batch {
                 study: round.study,
                 round: round.number,
