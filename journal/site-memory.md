@@ -14,7 +14,7 @@ Below, U is the float32 size of the trained tensors.
 | The masked words | One buffer, of [up to 11 U](bug-plan-fills-memory.md) | Two windows of 8 MiB, and the spool |
 | The prover's first fold | Kept up to 256 MiB | Kept up to 128 MiB, and otherwise made again |
 
-Anything of up to 8 MiB stays in the agent's memory, and up to 16 MiB in the package's, so a small study pays for no further file. Where a disk lacks room, the model goes to memory and the words are masked again as they are sent.
+Anything of up to 8 MiB stays in the agent's memory, and up to 16 MiB in the package's, so a small study pays for no further file. At first a small download still went through other threads. An early poll then said `fetching` or `training` by chance, and the test that compares the polls of different trainers failed 8 times in 20. Where a disk lacks room, the model goes to memory and the words are masked again as they are sent.
 
 **A study with differential privacy is not within the target.** It still holds its rotated update in float64, and two rounds' noise.
 
@@ -66,8 +66,8 @@ With four sites, values needed 32, 27 and then 25 bits, which is 3.3 additions e
 **The kernel is unchanged.** It took 44 to 50 ns a value, where its multiplications alone need 21. We guess that two virtual cores share each physical one, which would leave little to gain, but we could not check that.
 By arithmetic, rows of twice the length would save 12% of it, affine additions about 20%, and adding the high halves in floating point about 8% with AVX2. None would bring four sites and three nodes on 12 such cores to half of FLARE's time, which allows them 80 CPU-seconds in all. We built none of them.
 
-**The pass before the first byte** took 0.3 to 0.7 s for 131 to 200 MB of words, and the proof after it 1.4 to 2.4 s, with a load of 180 on 32 cores. A link of 200 Mbit/s needs 5.2 to 8 s for those words.
-We had guessed 1% of the link's time, and these runs show 6% to 13%. We have no figure from an idle machine. If that is not far lower, a late hash is worth building after all.
+**The pass before the first byte** took 0.08 to 0.17 s for 131 to 143 MB of words, and 0.48 s for a first round's 200 MB, with a load of 60 on 32 cores. That is 1.5% to 3% of what a link of 200 Mbit/s needs for them, and 6% in the first round. We had guessed 1%.
+With a load of 180 it was 6% to 13%. We have no figure from an idle machine. The proof took five to nine times as long as the pass, so on a link of 1 Gbit/s a late hash would gain little, since the trailer would still have to wait.
 
 ## Changed tests
 

@@ -11,11 +11,11 @@ use tracing::warn;
 use wardround_client::Error;
 use wardround_client::failover::{Activity, Link, Nodes, Outcome, Route};
 use wardround_identity::Digest;
-use wardround_model::{Stored, TensorTerms};
+use wardround_model::{Base, BaseError, Stored, TensorTerms};
 use wardround_net::blocking;
 use wardround_protocol::{ModelQuery, Version, fixed_part_bytes};
 
-use super::model_file::{ModelFile, Parts};
+use super::model_file::ModelFile;
 use super::way::{Taken, Way};
 use crate::agent::space::{Space, Storage};
 use crate::agent::stopped::Stopped;
@@ -28,7 +28,7 @@ pub struct Download {
 
 /// A version's file, which matches its hash.
 pub struct Fetched {
-    pub file: Parts,
+    pub model: Result<Base, BaseError>,
     /// What the charter calls its fixed part's digest.
     pub fixed_part: Digest,
 }
@@ -55,11 +55,11 @@ impl Download {
         let mut space = self.space.clone();
         loop {
             let (opened_in, terms) = (space.clone(), tensors.clone());
+            let open = move || Way::open(opened_in, version, terms).map(|way| Arc::new(way.into()));
             let way = match self.way.clone() {
                 Some(way) => Ok(way),
-                None => blocking(move || Way::open(opened_in, version, terms))
-                    .await
-                    .map(|way| Arc::new(way.into())),
+                None if ModelFile::would_be_small(&space, version, tensors.fixed_bytes) => open(),
+                None => blocking(open).await,
             };
             let fetched = match way {
                 Ok(way) => {
@@ -136,7 +136,7 @@ impl<'a> Fetching<'a> {
             let mut start = vec![0; version.bytes.min(8) as usize];
             file.parts().read_at(0, &mut start)?;
             let fixed_part = file.hash_up_to(fixed_part_bytes(&tensors, &start).min(version.bytes))?;
-            Ok(Fetched { file: file.parts().clone(), fixed_part })
+            Ok(Fetched { model: Base::open(Arc::new(file.parts().clone())), fixed_part })
         };
         Ok(self.with_way(hand_out).await)
     }
@@ -237,6 +237,6 @@ impl<'a> Fetching<'a> {
     /// The lock goes to the other thread, so that nothing follows work whose future was dropped until that work has ended.
     async fn with_way<T: Send + 'static>(&self, work: impl FnOnce(&mut Way) -> T + Send + 'static) -> T {
         let mut way = self.way.clone().lock_owned().await;
-        blocking(move || work(&mut way)).await
+        if way.file.is_small() { work(&mut way) } else { blocking(move || work(&mut way)).await }
     }
 }

@@ -39,11 +39,12 @@ impl ModelFile {
     /// As much as an earlier run has left of `version`, or else all of the version before it, whose hash is not known.
     pub fn open(space: Space, mut version: Version, fixed_bytes: u64) -> io::Result<Self> {
         let fixed_bytes = fixed_bytes.min(version.bytes);
-        let fixed = space.reopen(FIXED_PART, fixed_bytes);
+        let is_large = !Self::would_be_small(&space, version, fixed_bytes);
+        let reopen = |name: &str, bytes| is_large.then(|| space.reopen(name, bytes)).flatten();
+        let fixed = reopen(FIXED_PART, fixed_bytes);
         let fixed = fixed.map_or_else(|| space.create_file(FIXED_PART, fixed_bytes), Ok)?;
         let rest_bytes = version.bytes - fixed_bytes;
-        let left =
-            |number| space.reopen(&name_of(number), rest_bytes).filter(|_| fixed.size() == fixed_bytes);
+        let left = |number| reopen(&name_of(number), rest_bytes).filter(|_| fixed.size() == fixed_bytes);
         let parent = version.number.wrapping_sub(1);
         let rest = match (left(version.number), left(parent).filter(|rest| rest.size() == rest_bytes)) {
             (Some(rest), _) => rest,
@@ -87,6 +88,15 @@ impl ModelFile {
 
     pub fn parts(&self) -> &Parts {
         &self.parts
+    }
+
+    /// Whether no work on such a version touches the disk or takes long.
+    pub fn would_be_small(space: &Space, version: Version, fixed_bytes: u64) -> bool {
+        fixed_bytes == 0 && version.bytes <= space.storage.most_in_memory
+    }
+
+    pub fn is_small(&self) -> bool {
+        Self::would_be_small(&self.space, self.version, self.parts.fixed_bytes)
     }
 
     pub fn missing(&self) -> u64 {
@@ -207,9 +217,12 @@ impl Stored for Parts {
 }
 
 fn new_rest(space: &Space, version: Version, fixed_bytes: u64) -> io::Result<Scratch> {
-    // An old file that cannot be removed only takes room.
-    _ = ModelFile::remove(space, false);
-    space.create(&name_of(version.number), version.bytes.saturating_sub(fixed_bytes))
+    let bytes = version.bytes.saturating_sub(fixed_bytes);
+    if bytes > space.storage.most_in_memory {
+        // An old file that cannot be removed only takes room.
+        _ = ModelFile::remove(space, false);
+    }
+    space.create(&name_of(version.number), bytes)
 }
 
 fn name_of(number: u64) -> String {

@@ -67,6 +67,8 @@ impl Way {
             let mut step = Step { to: version, received: 0, has_ended: false, queued: None, reader: None };
             if self.file.missing() > 0 || self.has_steps() {
                 step.queued = Some(self.space.create(STEP_FILE, self.file.changing_bytes())?);
+            }
+            if step.queued.as_ref().and_then(Scratch::file).is_some() {
                 _ = self.space.disk.remove(STEP_FILE);
             }
             self.steps.push_back(step);
