@@ -192,7 +192,8 @@ def test_a_study_waits_for_a_site_that_drops_out_until_it_returns_or_the_root_na
     scripted.operate("study allow-retry waiver")
     scripted.advance(2)
     assert [count_in(scripted, version) for version in (1, 2, 3, 4)] == [(31, 5), (31, 5), (15, 4), (15, 4)]
-    scripted.operate("audit verify")
+    scripted.write("log.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
+    scripted.run("audit verify log.jsonl --kit operator")
 
 
 def test_a_charter_can_accept_that_the_sites_change(scripted):
@@ -202,3 +203,37 @@ def test_a_charter_can_accept_that_the_sites_change(scripted):
     wait_for(lambda: scripted.status()["sites_online"] == 4, "the site to be missed")
     scripted.advance(1)
     assert [count_in(scripted, version) for version in (1, 2)] == [(31, 5), (15, 4)]
+
+
+def test_a_restored_cluster_has_each_versions_sums_and_goes_on_from_them(scripted):
+    scripted.open('task.add(count=task.pooled["count"] if task.pooled else 1)')
+    scripted.play(2, sums=COUNT)
+    scripted.operate("cluster backup backup")
+    scripted.restore()
+    scripted.waive()
+    scripted.advance_after_restore(1, scripted.sites)
+    versions = 1, 2, scripted.status()["version"]
+    assert [count_in(scripted, version) for version in versions] == [(3, 3), (9, 3), (27, 3)]
+
+
+def test_a_later_study_starts_without_the_sums_in_its_first_models_file():
+    simulate("task.add(count=1); task.submit()", sums=COUNT)
+    lines = "assert task.pooled is None; task.add(other=2); task.submit()"
+    keys = {"model": "trial/test.safetensors", "rounds": 1, "sums": {"other": {"limit": 2}}}
+    assert wardround.simulate([sys.executable, *script(lines)], SMALLEST_STUDY | keys).pooled == {"other": 6}
+
+
+def test_large_sums_are_exact_beside_a_large_model_whose_steps_are_rounded():
+    lines = """
+        assert not task.version or (task.pooled["large"] == 3 * task.version * np.arange(10**6)).all()
+        task.add(large=(task.version + 1) * np.arange(10**6))
+        state = np.cos(np.arange(10**5, dtype=np.float32) + task.version) / 4
+        task.submit({"z": task.weights["z"] + site * np.sin(np.arange(10**6)) / 9, "state": state})
+    """
+    model = {"z": np.zeros(10**6, np.float32), "state": np.zeros(10**5, np.float32)}
+    result = simulate(
+        lines, "samples=1", model=model, sums={"large": {"shape": [10**6], "limit": 1e7}}, rounds=3
+    )
+    assert (result.pooled["large"] == 9 * np.arange(10**6)).all()
+    assert (result.model["state"] == np.cos(np.arange(10**5, dtype=np.float32) + 2) / 4).all()
+    assert error(result.model["z"], np.sin(np.arange(10**6)) / 3) < 1e-3
