@@ -19,6 +19,7 @@ use wardround_ledger::{Command, Ledger, MAX_SMALL_SITES, Outcome, Round};
 use wardround_protocol::{RoundId, SiteMessage, Stage};
 use wardround_replica::Unavailable;
 
+use crate::awaited::awaits_more_than;
 use crate::intake::Intake;
 use crate::log::Log;
 use crate::presence::Presence;
@@ -62,23 +63,6 @@ impl Gatherer {
         let answer = Held { command, since: Instant::now(), outcome };
         self.held.send_modify(|held| held.entry(round).or_insert_with(begin).push(answer));
         committed.await.unwrap_or(Err(Unavailable::Stopped))
-    }
-
-    /// Whether this node should go on holding these sites' answers to the present stage.
-    pub fn awaits_more_than(&self, round: RoundId, held: &BTreeSet<&Name>) -> bool {
-        let leads = self.log.raft_status().borrow().is_leader;
-        let (online, ledger) = (self.presence.online(Some(round.study)), self.log.ledger());
-        let is_online = |site: &Name| {
-            ledger.roster().get(site).is_some_and(|it| online.get(it.number as usize) == Some(&true))
-        };
-        leads
-            && ledger
-                .open_round(round)
-                .is_some_and(|it| it.is_small() && it.awaits_more_than(held, is_online))
-    }
-
-    pub fn longest_hold(&self) -> Duration {
-        self.log.timing.round_trip()
     }
 
     async fn commit_answers(self: Arc<Self>, round: RoundId, at_once: usize) {
@@ -125,7 +109,8 @@ impl Gatherer {
             let sites = answers.iter().map(|held| Some(answer_in(&ledger, &held.command)?.1.clone()));
             (sites.collect::<Option<Vec<_>>>()?, answers.first()?.since)
         };
-        self.awaits_more_than(round, &sites.iter().collect()).then_some(since + self.longest_hold())
+        awaits_more_than(&self.log, &self.presence, round, &sites.iter().collect())
+            .then_some(since + self.log.timing.round_trip())
     }
 
     /// The answers for the round's next entry. If there are none, the round is taken off the list.

@@ -25,8 +25,8 @@ use super::blob::Blob;
 use super::slot::Proven;
 use super::sum::SumError;
 use super::{Intake, commitments_of, transfer};
+use crate::awaited::awaits_more_than;
 use crate::copies::{next_replicas, uses_the_log};
-use crate::gatherer::Gatherer;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
@@ -46,7 +46,6 @@ const BOX_PER_REST: u32 = 20;
 #[derive(Clone)]
 pub struct Batcher {
     pub log: Arc<Log>,
-    pub gatherer: Arc<Gatherer>,
     pub gossip: Arc<Gossip>,
     pub intake: Arc<Intake>,
     pub presence: Arc<Presence>,
@@ -163,11 +162,11 @@ impl Batcher {
         let (mut entries, mut deadline) = (signals.changes(), None);
         loop {
             let uploads = self.welcome_uploads(signals, rest_until).await;
-            let deadline = *deadline.get_or_insert(Instant::now() + self.gatherer.longest_hold());
+            let deadline = *deadline.get_or_insert(Instant::now() + self.log.timing.round_trip());
             let sites = uploads.iter().map(|proven| proven.upload().site()).collect();
             if Instant::now() >= deadline
                 || !super::is_small(uploads[0].slot.size.body)
-                || !self.gatherer.awaits_more_than(uploads[0].slot.blob.round, &sites)
+                || !awaits_more_than(&self.log, &self.presence, uploads[0].slot.blob.round, &sites)
             {
                 return uploads;
             }
