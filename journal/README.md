@@ -37,7 +37,6 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The body of a proven upload](upload-body.md)
 - [Blame for a spoiled sum](blame.md)
 - [A site that spoiled one sum of a large model was not named](bug-spoiler-passes-for-a-wrap.md)
-- [An idle site could have every round aborted](bug-idle-site.md)
 - [Proofs in the ledger, and what the migration does with the old inquest](proofs-in-the-ledger.md)
 - [Differential privacy that the sites enforce](privacy.md)
 - [A crafted model that makes a trainer late](late-trainers.md)
@@ -347,6 +346,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
 - [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
 - [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
+- [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
 - [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)

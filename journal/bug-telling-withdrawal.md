@@ -4,7 +4,7 @@
 
 **How it shows.** An independent review recorded it (K20). The coordinator crafts a model on which an update holds a NaN, or exceeds its limit, only if one particular patient is in the records. The site that withdraws as `out_of_range` has that patient. A study with noise is safe from this.
 
-**The cause.** The withdrawal and its cause leave the site under its name. The same holds for [`no_change`](bug-idle-site.md), if the crafted model moves only for that patient.
+**The cause.** The withdrawal and its cause leave the site under its name.
 
 **What we tried: masked zeros in its place,** as a study with noise sends. We patched the agent to do that, and ran six real sites with 150 to 690 samples. Every trainer moved one value by 0.001 whatever its records were, as a crafted model can arrange.
 One site's update was out of range, or none was.

@@ -28,7 +28,7 @@ pub enum EncodingError {
     Layout(#[from] LayoutError),
 }
 
-/// Why a site must withdraw its update. No cause depends on the plan's units, widths or bound.
+/// Why a site must withdraw its update. No cause depends on the plan.
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum UpdateError {
     #[error(
@@ -53,8 +53,4 @@ pub enum UpdateError {
          spoil their mean; give it an integer type in the study's `model`, and name it in `max_abs_update`"
     )]
     WholeNumbers { tensor: usize },
-    #[error(
-        "the trainer did not change the model, and this round counts only sites that did; have it take at least one step"
-    )]
-    NoChange,
 }

@@ -19,9 +19,6 @@ pub struct Plan {
     pub tensors: Vec<Option<Span>>,
     /// Every tensor has its *safe width*, which no sum of proven updates can overflow.
     pub has_safe_widths: bool,
-    /// A site that did not move must withdraw. Any that is counted all the same is hostile, and is taken to have moved, which it
-    /// could have claimed anyway.
-    pub is_for_movers_only: bool,
 }
 
 /// The two ends of what one tensor's words must cover.

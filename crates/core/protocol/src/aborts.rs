@@ -98,9 +98,5 @@ fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
              its weights as they are, or sign a study with accepted_risks = [\"few_values\"]"
         }
         WithdrawalCause::NoSamples => "because the trainer declared no samples",
-        WithdrawalCause::NoChange => {
-            "because the trainer did not change the model; have it take at least one step, with a longer \
-             expected_training_s if it runs out of time"
-        }
     }
 }

@@ -222,8 +222,6 @@ pub enum WithdrawalCause {
     FewValues,
     /// The trainer declared no samples, so the site would only have padded the quorum.
     NoSamples,
-    /// The trainer did not change the model, and the round was only for sites that did.
-    NoChange,
 }
 
 impl WithdrawalCause {

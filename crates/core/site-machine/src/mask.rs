@@ -153,7 +153,7 @@ impl Work {
             Self::Planned { mut update, reporter, mark_key } => {
                 let metrics = metric_row(&reporter.words(update.trained.evaluation.as_ref()));
                 let (encoding, contribution) = update.under(format);
-                let upload = encoding.encode(contribution).and_then(Upload::if_wanted);
+                let upload = encoding.encode(contribution);
                 update.base.check_reads()?;
                 let upload = upload?;
                 let (marks, clipped, mut measured) =
@@ -243,7 +243,6 @@ impl Masked {
             MaskError::Update(UpdateError::NotFinite { .. } | UpdateError::BeyondLimit { .. }) => {
                 WithdrawalCause::OutOfRange
             }
-            MaskError::Update(UpdateError::NoChange) => WithdrawalCause::NoChange,
             MaskError::Update(_) => WithdrawalCause::WrongShape,
             MaskError::Unreadable(_) => WithdrawalCause::TrainerFailed,
         })

@@ -81,7 +81,6 @@ impl Opening<'_> {
             clipping: self.next_clipping(),
             tensors: history.iter().enumerate().map(span).collect(),
             has_safe_widths: backoff.safe_versions > 0 || backoff.fine_versions > 0,
-            is_for_movers_only: false,
         };
         let reported = self.reported().or(self.forecast.reported);
         Forecast { plan, history, idle_versions, doubted, reported, misfits: Misfits::default(), backoff }

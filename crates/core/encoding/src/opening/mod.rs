@@ -97,7 +97,7 @@ impl Encoding {
             return Some(Exposure::OneSiteOutweighs);
         }
         // Without tensors no update can show, whatever the size reports say.
-        if self.plan.is_for_movers_only || self.terms.tensors.is_empty() {
+        if self.terms.tensors.is_empty() {
             return None;
         }
         // A sum of zeros shows nothing.

@@ -219,15 +219,6 @@ impl Encoding {
 }
 
 impl Upload<'_> {
-    /// Fails if the site did not move, and the round [is for movers only](wardround_plan::Plan::is_for_movers_only). The nodes
-    /// would count on its update to hide the others'.
-    pub fn if_wanted(self) -> Result<Self, UpdateError> {
-        match self.measured.class {
-            0 if self.encoding.plan.is_for_movers_only => Err(UpdateError::NoChange),
-            _ => Ok(self),
-        }
-    }
-
     /// What [`Encoding::resume`] needs.
     pub fn into_measured(self) -> Arc<Measured> {
         self.measured

@@ -38,7 +38,6 @@ fn no_plan_has_an_honest_site_withdraw_fail_its_proof_or_round_a_tensor_to_zeros
                 .map(|_| rng.random_bool(0.9).then(|| Span { error: size(rng), peak: size(rng) }))
                 .collect(),
             has_safe_widths: rng.random(),
-            is_for_movers_only: false,
         };
         let (encoding, size) = (alliance.encoding(), 10f64.powf(rng.random_range(-25.0..13.0)));
         let update = alliance.trainers(|_, _| size)(Task { version: seed, attempt: 0, site: 0 });

@@ -213,7 +213,12 @@ impl Study {
     ) -> Outcome {
         let Some(ended) = self.round.take_if(|open| open.number() == round) else { return Outcome::NoOp };
         self.note_participation(&ended, &[], shared);
-        self.rebalance_after(why, ended.accepted_weights(), shared);
+        if why == AbortReason::OneSiteOutweighs
+            && let Some(weights) =
+                self.charter.body.lopsided_among(self.weight_cap(), ended.accepted_weights())
+        {
+            self.lower_cap_for(weights, shared);
+        }
         self.note_abort(&ended, why, shared.audit);
         if let Some(inquiry) = inquiry {
             self.open_inquest(ended, inquiry, why == AbortReason::Recalibrate, shared.audit);

@@ -1,23 +1,18 @@
 //! When a study lowers its cap on weights, and when it must wait instead. No site is left out for its weight.
 //!
 //! The cap falls when a cohort is lopsided, or when the sites that delivered are. Each fall is at least ninefold, so false
-//! weights can cost a whole study only a few rounds. If sites that did not move keep a sum closed and the cap does not fall, the
-//! next rounds are for movers only.
+//! weights can cost a whole study only a few rounds.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Signed, Time};
-use wardround_protocol::{AbortReason, CapObstacle, CapPermit, CapWait, Event, capped};
+use wardround_protocol::{CapObstacle, CapPermit, CapWait, Event, capped};
 use wardround_secagg::retry::Rule;
 
 use super::{Shared, Study};
 use crate::retry::Era;
 use crate::{Rejection, Roster};
-
-/// For how many versions rounds are for movers only, once a few idle sites have kept a sum closed. A hostile one can then cost
-/// only one round in so many.
-const MOVERS_ONLY_VERSIONS: u64 = 16;
 
 /// What a study remembers of its sites' weights. Sites go by their enrolment numbers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,8 +25,6 @@ pub(super) struct WeightRecord {
     pub dealt: BTreeMap<u32, u32>,
     /// What each site declared for the last opened sum that had it.
     pub opened: BTreeMap<u32, u32>,
-    /// Rounds on versions before this one are for movers only.
-    pub movers_only_before: u64,
 }
 
 impl Study {
@@ -83,31 +76,6 @@ impl Study {
             self.weights.permit = Some(signed);
         }
         Ok(())
-    }
-
-    /// Follows every abort, so that the next sum need not stay closed for its weights. `weights` are those of the accepted sites.
-    pub(super) fn rebalance_after(
-        &mut self,
-        why: AbortReason,
-        weights: BTreeMap<Name, u32>,
-        shared: &mut Shared,
-    ) {
-        let cap = self.weight_cap();
-        let versions = match why {
-            AbortReason::Recalibrate => return,
-            AbortReason::OneSiteOutweighs => {
-                let is_balanced = self.charter.body.needed_cap(cap, weights.values().copied()).is_none();
-                if let Some(weights) = self.charter.body.lopsided_among(cap, weights) {
-                    self.lower_cap_for(weights, shared);
-                }
-                if is_balanced && self.weight_cap() == cap { MOVERS_ONLY_VERSIONS } else { 0 }
-            }
-            // So many idle sites are more likely honest, as after a time box that was too short.
-            AbortReason::TooFewMoved => 1,
-            // The round may have needed the sites that withdrew, as when nobody moves at all.
-            _ => 0,
-        };
-        self.weights.movers_only_before = self.newest().number + versions;
     }
 
     /// Lowers the cap, if these declared weights of the latest round call for that and nothing forbids it.

@@ -172,14 +172,12 @@ impl Trial {
                         (self.aborts, self.has_trainer_failed) = (0, false);
                     }
                     Event::Aborted { round, reason, .. } => {
-                        // Idle sites withdraw from the next round, which may then fail for want of them.
-                        would_expose = would_expose && self.aborts > 0
-                            || matches!(
-                                reason,
-                                AbortReason::TooFewMoved
-                                    | AbortReason::SitesDisagree
-                                    | AbortReason::OneSiteOutweighs
-                            );
+                        would_expose = matches!(
+                            reason,
+                            AbortReason::TooFewMoved
+                                | AbortReason::SitesDisagree
+                                | AbortReason::OneSiteOutweighs
+                        );
                         let reason = json!(reason).as_str().unwrap_or_default().replace('_', " ");
                         let context = if self.has_trainer_failed { " after a trainer failed" } else { "" };
                         eprintln!("{}: round {round} was aborted{context} ({reason})", self.study);
