@@ -11,6 +11,7 @@
 
 mod assembly;
 mod in_memory;
+mod places;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,10 +24,10 @@ use wardround_proofs::Stopped;
 
 pub use self::assembly::{Assembled, Assembly, Ready, Span};
 pub use self::in_memory::{Next, Stepper};
+use self::places::Places;
 use crate::compact::{Form, forms, write_rounded, write_whole};
 use crate::moments::{Spread, StateLayout, store};
 use crate::statistics::Floor;
-use crate::sums::Places;
 use crate::{Copies, Header, Layout, Optimizer, ReadRange, Tensor, is_pooled};
 
 /// Steps one version. Tensors that are not [trained](Tensor::is_trained) get the plain mean.

@@ -150,7 +150,7 @@ impl Charter {
     pub fn terms(&self, layout: &Layout) -> Terms {
         let averaged = self.tensors.averaged_layout(layout);
         let terms = averaged.terms(&self.limits, self.precision, &self.hyperparameters.optimizer);
-        let sums = self.sums.arrays(&self.copies(layout));
+        let sums = self.sums.arrays(self.copies(layout).array());
         Terms { sums, allows_dominant_site: !self.forbids_lopsided_sums(), ..terms }
     }
 

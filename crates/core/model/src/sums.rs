@@ -3,17 +3,12 @@
 //! The totals are *pooled tensors* in the version's own file. So whatever stores, copies, hashes or downloads a version
 //! does the same for its sums. See `journal/named-sums.md`.
 
-mod blinding;
-mod copies;
-mod places;
-
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_plan::NamedSum;
 
-pub use self::copies::Copies;
-pub(crate) use self::places::Places;
+use crate::layout::{POOLED_PREFIX, is_pooled};
 use crate::{Base, BaseError, DType, Real, Tensor};
 
 /// The study file's `[sums]`.
@@ -65,19 +60,12 @@ pub struct BeyondSumLimit {
     limit: f64,
 }
 
-/// Each pooled tensor's name begins with this.
-const PREFIX: &str = "wardround.sums";
 /// A hospital must be able to read them all before it approves.
 const MOST_SUMS: usize = 250;
 /// A trainer and its agent each hold all of them, in float64.
 const MOST_VALUES: usize = 1 << 27;
 const LONGEST_NAME: usize = 100;
 const MOST_DIMENSIONS: usize = 8;
-
-/// Whether the tensor with this name holds a named sum, or the number of sites in those.
-pub fn is_pooled(name: &str) -> bool {
-    name.starts_with(PREFIX)
-}
 
 impl SumTerms {
     pub fn is_empty(&self) -> bool {
@@ -111,9 +99,9 @@ impl SumTerms {
     }
 
     /// What the encoding adds up: these sums in the order of their names, and then the `copies`.
-    pub fn arrays(&self, copies: &Copies) -> Vec<NamedSum> {
+    pub fn arrays(&self, copies: NamedSum) -> Vec<NamedSum> {
         let named = self.0.values().map(|array| NamedSum { len: array.values(), limit: array.limit.0 });
-        named.chain((!self.is_empty()).then(|| copies.array())).collect()
+        named.chain((!self.is_empty()).then_some(copies)).collect()
     }
 
     /// The same model with pooled tensors of zeros for these sums, in place of any that it had from an earlier study.
@@ -122,9 +110,9 @@ impl SumTerms {
             return Ok(model);
         }
         let tensor = |name: String, shape: &[usize]| Tensor::new(name, shape, DType::F64);
-        let sums = self.0.iter().map(|(name, array)| tensor(format!("{PREFIX}.{name}"), &array.shape));
+        let sums = self.0.iter().map(|(name, array)| tensor(format!("{POOLED_PREFIX}.{name}"), &array.shape));
         // This name sorts after those of the sums.
-        let sites = (!self.is_empty()).then(|| tensor(format!("{PREFIX}_sites"), &[]));
+        let sites = (!self.is_empty()).then(|| tensor(format!("{POOLED_PREFIX}_sites"), &[]));
         model.only(|tensor| !is_pooled(&tensor.name)).with_zeros(&Vec::from_iter(sums.chain(sites)))
     }
 }

@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use super::is_pooled;
-use crate::Layout;
+use crate::{Layout, is_pooled};
 
 /// A mean has the averaged tensors, the named sums, the copies and the number of sites, in that order. A layout is sorted
 /// by name, so its pooled tensors lie together somewhere among the others.

@@ -1,8 +1,10 @@
 //! *Copies*: how sites that all submit the same values of a tensor get them back exactly.
 //!
 //! An algorithm with named sums keeps its state in the model, and every site works out the same next state. A mean would
-//! change its last digits. So each site also sends the tensor's new bytes, [blinded](super::blinding), as one more sum.
+//! change its last digits. So each site also sends the tensor's new bytes, [blinded](blinding), as one more sum.
 //! If they all agree, those bytes take the place of the mean.
+
+mod blinding;
 
 use std::collections::BTreeMap;
 
@@ -11,7 +13,7 @@ use wardround_encoding::{UpdateError, noise};
 use wardround_plan::{LIMIT_TOLERANCE, NamedSum, Tensors};
 use zeroize::Zeroizing;
 
-use super::blinding::{self, words_for};
+use self::blinding::words_for;
 use crate::{Base, Change, Header, Layout, ReadRange, StepError, Tensor, Trained, Update, UpdateLimits};
 
 /// The tensors of which sites send copies.
@@ -77,8 +79,8 @@ impl Copies {
         trained.sums.push(words);
     }
 
-    /// Each copy follows one word that says whether its tensor was held back.
-    pub(super) fn array(&self) -> NamedSum {
+    /// The sum that carries them. Each copy follows one word that says whether its tensor was held back.
+    pub fn array(&self) -> NamedSum {
         NamedSum { len: self.0.iter().map(Copied::words).sum(), limit: blinding::LIMIT }
     }
 
