@@ -26,8 +26,8 @@ The words are added as integers, so each gets a random multiple of the prime, wh
 One parity symbol for every 255 brings that to about 2e-7. This is our own construction, and no cryptographer has reviewed it. The nodes learn whether the sites agree on each tensor, and how many held it back.
 
 A site cannot know that the others agree with it, so the guard against few values could not simply be lifted. A site sends zeros for such a tensor, and only its copy. If the copies differ, the round is aborted.
-One hostile site can cause that without being found. It could also falsify the sums, so such a study relies on all its sites anyway.
-For the same reason its rounds are never for movers only, which would take idle sites out of the sums. A sum in which one or two sites moved still stays closed.
+One site can cause that without being found. A review had one site of six stop a study with `changing_sites` that way, so only a study that needs all its sites anyway now lets them hold back.
+A sum in which one or two sites moved still stays closed.
 
 ## The same sites throughout
 

@@ -102,6 +102,16 @@ def test_few_values_on_which_the_sites_differ_are_neither_averaged_nor_saved():
         simulate(lines, sums=COUNT)
 
 
+def test_one_site_with_few_values_cannot_hold_up_a_study_whose_sites_may_change():
+    lines = """
+        step = np.random.default_rng([site, task.step]).normal(size=1000)
+        task.add(count=1)
+        task.submit({"w": task.weights["w"] + (step if site else np.sign(step)) / 1024})
+    """
+    result = simulate(lines, sums=COUNT, invite=6, accepted_risks=["changing_sites"])
+    assert result.pooled == {"count": 5}
+
+
 @pytest.mark.parametrize("trains", [True, False])
 def test_the_weights_need_not_move(trains):
     study = SMALLEST_STUDY | {"sums": COUNT, "rounds": 3, "train": trains}

@@ -14,11 +14,22 @@ use wardround_plan::{LIMIT_TOLERANCE, NamedSum, Tensors};
 use zeroize::Zeroizing;
 
 use self::blinding::words_for;
-use crate::{Base, Change, Header, Layout, ReadRange, StepError, Tensor, Trained, Update, UpdateLimits};
+use crate::{Base, Change, Header, Layout, ReadRange, Tensor, Trained, Update, UpdateLimits};
 
 /// The tensors of which sites send copies.
 #[derive(Clone, Debug, Default)]
-pub struct Copies(Vec<Copied>);
+pub struct Copies {
+    tensors: Vec<Copied>,
+    may_hold_back: bool,
+}
+
+/// Why the sum of the copies allows no version.
+pub(crate) enum CopyError {
+    Misfit,
+    Unreadable,
+    /// The sites differ on the tensor with this name, and one has held it back.
+    Disagreement(String),
+}
 
 #[derive(Clone, Debug)]
 struct Copied {
@@ -32,7 +43,8 @@ struct Copied {
 const MOST_BYTES: usize = 1 << 20;
 
 impl Copies {
-    pub fn new(averaged: &Layout, limits: &UpdateLimits) -> Self {
+    /// If sites `may_hold_back`, any one of them can have every round aborted. So allow that only where each is needed anyway.
+    pub fn new(averaged: &Layout, limits: &UpdateLimits, may_hold_back: bool) -> Self {
         let copied = |(index, tensor): (usize, &Tensor)| Copied {
             index,
             tensor: tensor.clone(),
@@ -46,11 +58,11 @@ impl Copies {
             bytes = bytes.saturating_add(it.tensor.byte_len());
             bytes <= MOST_BYTES
         });
-        Self(all)
+        Self { tensors: all, may_hold_back }
     }
 
     pub fn names(&self) -> Vec<String> {
-        self.0.iter().map(|it| it.tensor.name.clone()).collect()
+        self.tensors.iter().map(|it| it.tensor.name.clone()).collect()
     }
 
     /// Appends a site's copies to its sums. `base` is the view of the averaged tensors, and `secret` is new each time.
@@ -69,10 +81,10 @@ impl Copies {
         let new_bytes = |it: &Copied| {
             Zeroizing::new(given.remove(&it.tensor.name).unwrap_or_else(|| it.after(&trained.update, base)))
         };
-        let copies = Vec::from_iter(self.0.iter().map(new_bytes));
+        let copies = Vec::from_iter(self.tensors.iter().map(new_bytes));
         let held_back = self.hold_back(&mut trained.update, base, limits, accepts_few_values);
         let (mut words, mut random) = (Vec::new(), blake3::Hasher::new_keyed(secret).finalize_xof());
-        for (it, bytes) in self.0.iter().zip(copies) {
+        for (it, bytes) in self.tensors.iter().zip(copies) {
             words.push(f64::from(held_back.contains(&it.index)));
             blinding::blind(&bytes, &mut random, &mut words);
         }
@@ -81,7 +93,7 @@ impl Copies {
 
     /// The sum that carries them. Each copy follows one word that says whether its tensor was held back.
     pub fn array(&self) -> NamedSum {
-        NamedSum { len: self.0.iter().map(Copied::words).sum(), limit: blinding::LIMIT }
+        NamedSum { len: self.tensors.iter().map(Copied::words).sum(), limit: blinding::LIMIT }
     }
 
     /// The new bytes of the tensors on which all sites agree, by their indices in `averaged`.
@@ -90,15 +102,15 @@ impl Copies {
         mut sums: &[f64],
         averaged: &Header,
         model: &mut impl ReadRange,
-    ) -> Result<BTreeMap<usize, Bytes>, StepError> {
+    ) -> Result<BTreeMap<usize, Bytes>, CopyError> {
         let mut agreed = BTreeMap::new();
-        for it in &self.0 {
-            let own = sums.split_off(..it.words()).ok_or(StepError::Misfit)?;
-            let old = model.read(averaged.bytes_of_tensor(it.index)).map_err(|_| StepError::Unreadable)?;
+        for it in &self.tensors {
+            let own = sums.split_off(..it.words()).ok_or(CopyError::Misfit)?;
+            let old = model.read(averaged.bytes_of_tensor(it.index)).map_err(|_| CopyError::Unreadable)?;
             match blinding::read(&own[1..], old.len()).filter(|new| it.allows(&old, new)) {
                 Some(new) if new != old => _ = agreed.insert(it.index, new.into()),
-                None if own[0] != 0.0 => {
-                    return Err(StepError::Disagreement { name: it.tensor.name.clone() });
+                None if self.may_hold_back && own[0] != 0.0 => {
+                    return Err(CopyError::Disagreement(it.tensor.name.clone()));
                 }
                 _ => {}
             }
@@ -113,7 +125,7 @@ impl Copies {
         limits: &UpdateLimits,
         accepts_few_values: bool,
     ) -> Vec<usize> {
-        let has_copy = |index: &usize| self.0.iter().any(|it| it.index == *index);
+        let has_copy = |index: &usize| self.may_hold_back && self.tensors.iter().any(|it| it.index == *index);
         let (extents, mut held_back) = (base.layout().extents(limits), Vec::new());
         if !accepts_few_values {
             held_back.extend(base.few_valued_tensors(limits, update).into_iter().filter(has_copy));

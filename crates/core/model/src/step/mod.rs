@@ -26,6 +26,7 @@ pub use self::assembly::{Assembled, Assembly, Ready, Span};
 pub use self::in_memory::{Next, Stepper};
 use self::places::Places;
 use crate::compact::{Form, forms, write_rounded, write_whole};
+use crate::copies::CopyError;
 use crate::moments::{Spread, StateLayout, store};
 use crate::statistics::Floor;
 use crate::{Copies, Header, Layout, Optimizer, ReadRange, Tensor, is_pooled};
@@ -284,6 +285,16 @@ impl Figures {
             totals[tensor] = [totals[tensor], spread].into_iter().sum();
         }
         totals.into_iter().map(Spread::sensitivity).collect()
+    }
+}
+
+impl From<CopyError> for StepError {
+    fn from(error: CopyError) -> Self {
+        match error {
+            CopyError::Misfit => Self::Misfit,
+            CopyError::Unreadable => Self::Unreadable,
+            CopyError::Disagreement(name) => Self::Disagreement { name },
+        }
     }
 }
 

@@ -18,7 +18,7 @@ impl Charter {
     pub fn copies(&self, layout: &Layout) -> Copies {
         let is_unclipped = matches!(self.limits.clip_norm, ClipNorm::Outliers | ClipNorm::None);
         if !self.sums.is_empty() && is_unclipped && self.steps_by_the_plain_mean() {
-            Copies::new(&self.tensors.averaged_layout(layout), &self.limits)
+            Copies::new(&self.tensors.averaged_layout(layout), &self.limits, self.keeps_its_sites())
         } else {
             Copies::default()
         }
