@@ -49,3 +49,7 @@ These are from the PhysioNet 2019 stays, dealt unevenly to twelve sites, with th
 | Table 1, with a column that one site lacks | NumPy | Under 1e-4 of each figure |
 
 Eight trees of depth 3 on made-up records scored 0.883, and XGBoost's scored 0.870. The cause was the bins: ours are the weighted mean of the sites' quantiles. Given our bins, XGBoost's predictions match ours within 1e-4, and the test now demands that.
+
+Twenty trees of depth 6 on the real records, with all 183 features and 64 bins, scored 0.8358, against 0.8404 for XGBoost with its own bins. Their 202 rounds took a median of 1.8 s, and the quickest tenth under 1.1 s,
+in a test build on 32 cores with a load of about 300. A forest of 200 trees has not been run. It needs up to 2,002 rounds, so it ends within ten minutes only if a round takes 0.3 s.
+Each round sends 187,000 sums and about 125,000 words of copies. Keeping the parents' histograms in the version would save four rounds in ten.
