@@ -41,6 +41,7 @@ On real processes, `scenarios/third_vanishes.toml` saved 12 of 12 such rounds. T
 
 **The problem.** While no new round could start, a round's waits already stood still, but only for six boxes. An abort after that gained nothing, because the study then waited for the same site between rounds, without naming it.
 The reason for the limit was that a lower quorum takes effect only between rounds. The leader now looks at the pending amendment, so the limit could become the signed `max_wait_s`, with a default of a day.
+The promise check then found that this default broke B9: three of six sites vanished under a quorum of four, and the round did not abort. The day is now the default only where every invited site is required.
 With five required sites and a box of 2 s, one was offline for 150 s. The same round was saved 2 s after its return.
 
 **A site that restarts before its upload is on disk still costs the round.** It [may not mask with secrets from its disk](bug-restored-masks.md), so it withdraws when it returns, and the next round starts at once. We considered three ways to let it rejoin, and built none:

@@ -1,6 +1,5 @@
 //! Which offline sites a study is waiting for.
 
-use std::time::Duration;
 
 use wardround_identity::{Name, Time};
 use wardround_protocol::{SiteWait, Stage};
@@ -26,11 +25,10 @@ impl Study {
             absent.retain(|(name, _)| kept.contains(name));
             needed = kept.len();
         }
-        let time_box = Duration::from_millis(self.settings.expected_training_ms);
         (1..=absent.len()).contains(&needed).then(|| SiteWait {
             needed: needed as u32,
             sites: absent.into_iter().map(|(name, _)| name.clone()).collect(),
-            max_wait_s: self.charter.body.longest_wait(time_box).as_secs(),
+            max_wait_s: self.charter.body.longest_wait(&self.settings).as_secs(),
         })
     }
 

@@ -6,13 +6,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Charter;
+use crate::Settings;
+
+/// A day covers a site that fails in the evening, and one that works only at night.
+const WAIT_FOR_A_REQUIRED_SITE: Duration = Duration::from_secs(24 * 3600);
 
 /// How far a round may outlast its time box.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RoundLimits {
     /// How long a round stays open for missing sites, if no round could start without them.
-    pub max_wait_s: u32,
+    /// [`Charter::longest_wait`] has the default.
+    pub max_wait_s: Option<u32>,
     /// The latest deadline that an invitation may name, in time boxes. No trainer is given longer.
     pub max_deadline_boxes: f64,
 }
@@ -23,18 +28,21 @@ impl RoundLimits {
 }
 
 impl Default for RoundLimits {
-    /// A day covers a site that fails in the evening, and one that works only at night.
     fn default() -> Self {
-        Self { max_wait_s: 24 * 3600, max_deadline_boxes: 10.0 }
+        Self { max_wait_s: None, max_deadline_boxes: 10.0 }
     }
 }
 
 impl Charter {
-    /// How long a round with this time box stays open for missing sites, if no round could start without them.
-    pub fn longest_wait(&self, time_box: Duration) -> Duration {
+    /// How long a round stays open for missing sites, if no round could start without them.
+    ///
+    /// A study with sites to spare is promised an abort when too many drop out, so its default is short.
+    pub fn longest_wait(&self, settings: &Settings) -> Duration {
+        let time_box = Duration::from_millis(settings.expected_training_ms);
         match self.round_limits {
-            Some(limits) => Duration::from_secs(limits.max_wait_s.into()),
-            None => time_box.saturating_mul(6).max(Duration::from_secs(90)),
+            Some(RoundLimits { max_wait_s: Some(signed), .. }) => Duration::from_secs(signed.into()),
+            Some(_) if settings.quorum >= settings.invite => WAIT_FOR_A_REQUIRED_SITE,
+            _ => time_box.saturating_mul(6).max(Duration::from_secs(90)),
         }
     }
 
