@@ -6,7 +6,6 @@ pub mod copier;
 pub mod formats;
 mod logged;
 pub mod replication;
-mod rooms;
 pub mod slot;
 pub mod staging;
 pub mod store;
@@ -30,7 +29,7 @@ use wardround_threads::{blocking, is_simulated};
 
 use self::blob::Checks;
 use self::formats::Formats;
-use self::rooms::Rooms;
+use self::staging::Rooms;
 use self::staging::Staging;
 use self::store::Store;
 use self::sum::Adder;

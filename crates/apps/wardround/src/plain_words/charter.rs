@@ -144,7 +144,9 @@ pub fn describe(charter: &Charter) -> String {
 fn describe_round_limits(RoundLimits { max_wait_s, max_deadline_boxes }: RoundLimits) -> String {
     let wait = match max_wait_s {
         Some(signed) => humantime::format_duration(Duration::from_secs(signed.into())).to_string(),
-        None => "a day if every invited hospital is required, or else six times the expected training time".into(),
+        None => {
+            "a day if every invited hospital is required, or else six times the expected training time".into()
+        }
     };
     format!(
         "\n- If a round has to wait for slow links, trainers may use that time, up to {max_deadline_boxes} times the expected training time.\n\

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use wardround_protocol::{Timing, Work};
 
-use super::deadline::Deadline;
+use crate::Deadline;
 
 /// The grace after the deadline, in percent of the time until then. `docs/closing.md` quotes it in rule 2, and its table follows from it.
 const GRACE_PERCENT: u32 = 2;

@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use wardround_protocol::Work;
 
 use super::closing::{AtWork, ClosingRule, Tally};
 use super::context::SchedulerContext;
+use crate::Deadline;
 
 /// The share of the time box for which the slowest awaited site may train. `journal/true-deadline.md` compares others.
 const TRAINING_SHARE: f64 = 0.72;
@@ -18,15 +18,6 @@ const TRAINING_SHARE: f64 = 0.72;
 const LEAST_REGION: usize = 3;
 /// A deadline is logged anew once it is off by this share, and by a round trip.
 const TOLERANCE: f64 = 0.02;
-
-/// How far a round's deadline lies beyond its time box.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Deadline {
-    pub extension: Duration,
-    /// The part of the extension that is for sites which the quorum does not need. It makes the quorum late too, and
-    /// that must not raise the limit on the round's length.
-    pub beyond_quorum: Duration,
-}
 
 /// What the deadline depends on, for one site.
 #[derive(Clone, Copy, Debug)]

@@ -39,7 +39,7 @@ use self::alarm::Alarm;
 pub use self::closing::{AtWork, ClosingRule, Tally};
 use self::context::SchedulerContext;
 pub use self::context::{Liveness, ShareFiles};
-pub use self::deadline::{Deadline, SiteLink};
+pub use self::deadline::SiteLink;
 use self::lost_batches::LostBatches;
 pub use self::pace::Handover;
 use self::pace::{Pace, START};

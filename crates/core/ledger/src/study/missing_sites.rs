@@ -1,6 +1,5 @@
 //! Which offline sites a study is waiting for.
 
-
 use wardround_identity::{Name, Time};
 use wardround_protocol::{SiteWait, Stage};
 

@@ -69,7 +69,8 @@ fn the_study_names_only_the_offline_sites_that_the_round_needs() {
 fn lacks_the_last_site() -> Rig {
     let mut rig = Rig::signed(5, 5, |charter| {
         charter.least_quorum = 4;
-        charter.round_limits = Some(RoundLimits { max_wait_s: Some(LIMIT.as_secs() as u32), ..Default::default() });
+        charter.round_limits =
+            Some(RoundLimits { max_wait_s: Some(LIMIT.as_secs() as u32), ..Default::default() });
     });
     rig.play_until(Stage::Upload);
     rig.accept(0..4);

@@ -12,7 +12,7 @@ use wardround_protocol::{Work, wanted_holders};
 use wardround_secagg::{Ring, chance_of_too_few_holders, threshold};
 
 use super::Args;
-use super::sites::{Site, transfer_s};
+use super::sites::{Site, seconds, transfer_s};
 use super::sizes::Sizes;
 
 pub const TRIALS: usize = 2_000;
@@ -194,11 +194,6 @@ impl<'a> Model<'a> {
             + 2.0 * transfer_s(self.up_bytes, node_mbit)
             + self.up_bytes / DISK_BYTES_PER_S
     }
-}
-
-/// A drawn time can be absurdly long, which must not overflow a clock.
-pub fn seconds(seconds: f64) -> Duration {
-    Duration::from_secs_f64(seconds.min(1e12))
 }
 
 #[cfg(test)]

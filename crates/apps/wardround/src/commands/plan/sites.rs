@@ -1,5 +1,7 @@
 //! The sites of one round on paper: how many records each has, how long it trains, and when its update arrives.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -7,7 +9,6 @@ use rand_distr::StandardNormal;
 use wardround_ledger::{ClosingRule, Deadline, SiteLink};
 use wardround_protocol::{RoundLimits, Timing};
 
-use super::forecast::seconds;
 use super::{Args, Link};
 
 /// Beside the transfers: the invitation, the download, the offer and the upload.
@@ -108,4 +109,9 @@ pub fn transfer_s(bytes: f64, mbit: f64) -> f64 {
 
 fn through_nodes_s(args: &Args, bytes: f64) -> f64 {
     transfer_s(bytes, args.node_mbit * f64::from(args.nodes))
+}
+
+/// A drawn time can be absurdly long, which must not overflow a clock.
+pub fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds.min(1e12))
 }

@@ -2,6 +2,8 @@
 //!
 //! An upload cannot be taken out of a sum, so none is added before it is whole and its proof holds.
 
+mod rooms;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::{io, mem};
@@ -13,7 +15,7 @@ use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::{ProvenUpload, Verdict};
 use wardround_protocol::{Cursor, Refusal, RoundId, Stage, Timing, Upload};
 
-use super::rooms::Rooms;
+pub use self::rooms::Rooms;
 use super::slot::{Ending, Proven, Size, Slot};
 use super::store::Store;
 use crate::budget::Account;

@@ -19,12 +19,12 @@ use wardround_ledger::Verdict;
 use wardround_net::blocking;
 use wardround_protocol::{OFFER_HOLD, Timing, Upload};
 
-use super::is_small;
-use super::slot::{Size, Slot};
-use super::staging::Staging;
-use super::store::{Store, key_of};
+use super::Staging;
 use crate::budget::{Account, Budget, Claim};
 use crate::chunk_transfer::chunking;
+use crate::intake::is_small;
+use crate::intake::slot::{Size, Slot};
+use crate::intake::store::{Store, key_of};
 use crate::study_queues::StudyQueues;
 use crate::throttle::Throttle;
 
