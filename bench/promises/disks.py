@@ -28,6 +28,20 @@ def unmount(folder: Path) -> None:
     subprocess.run(["umount", folder], check=True)
 
 
+def mount_again(folder: Path) -> None:
+    """Each trainer's mount namespace keeps the old file system alive, so this mounts a copy of its image."""
+    image, copy = folder.with_suffix(".img"), folder.with_suffix(".copy")
+    subprocess.run(["cp", "--sparse=always", image, copy], check=True)
+    discard(folder)
+    copy.rename(image)
+    mount_image(folder)
+
+
+def discard(folder: Path) -> None:
+    unmount(folder)
+    os.truncate(folder.with_suffix(".img"), 0)
+
+
 def cut_power(folder: Path) -> None:
     """Drops all that was not synced. The file system then fails every call until it is mounted again."""
     handle = os.open(folder, os.O_RDONLY)

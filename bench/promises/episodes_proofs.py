@@ -47,7 +47,7 @@ def send_a_false_proof(stage: Stage, site: int, part: str, loses_the_leader: boo
 
 def send_false_words(stage: Stage, site: int) -> Parcel:
     """One bit differs from what the site has committed to. The round stays open until `let_go`."""
-    parcel = Parcel(stage, site, loses_its_offer=True)
+    parcel = Parcel(stage, site)
     # The marks and the metrics at the end are outside the commitments.
     at = stage.draws.randrange(len(parcel.body.words) // 2)
     cheat(parcel, "false words", stage.followers()[0], words=with_a_flip(parcel.body.words, at))

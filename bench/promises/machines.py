@@ -198,8 +198,7 @@ class Machine:
             disks.cut_power(self.disk)
         self._kill(signal.SIGTERM if action == "stop" else signal.SIGKILL)
         if action == "power":
-            disks.unmount(self.disk)
-            disks.mount_image(self.disk)
+            disks.mount_again(self.disk)
 
     def _harm_disk(self, harm: str, draws: random.Random) -> None:
         node = str(self._nodes()[-1])
