@@ -215,7 +215,7 @@ async fn the_study_outlasts_a_false_report(sites: Vec<(Option<Digest>, Vec<u32>)
 /// A node's account of itself, in which it works, has applied so many entries, and finds a majority without any lag.
 fn condition(applied_entries: u64) -> Vec<u8> {
     let (sickness, lag, nothing, hung) = (None::<()>, 0f32, [0u8; 0].as_slice(), 0usize);
-    codec::encode(&(AGGREGATOR, true, sickness, lag, Some(lag), nothing, applied_entries, nothing, hung))
+    codec::encode(&(AGGREGATOR, true, sickness, lag, nothing, nothing, false, applied_entries, nothing, hung))
 }
 
 fn of_the_callers_cluster(request: &Request) -> response::Builder {
