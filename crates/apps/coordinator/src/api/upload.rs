@@ -155,6 +155,10 @@ async fn make_room(
     gossip.until_no_report_is_older_than(call.log.timing.election()).await;
     let staging = &intake.staging;
     let (size, is_stored) = terms_of(call, intake, &upload.body).await?;
+    let share = is_stored.then(|| share_of_uploads(call, gossip, &upload.body)).flatten();
+    if share.is_some_and(|share| intake.staging.rooms.sends_on(&intake.staging, &upload.body, size, share)) {
+        return Ok(Offer::Wait);
+    }
     let Some(slot) = unless_cut_off(&call.log, staging.open(upload, size, is_stored)).await?? else {
         return Ok(Offer::Wait);
     };
@@ -173,6 +177,14 @@ async fn make_room(
             Ok(Offer::Accepted(receipt(machine, seq).await?.into()))
         }
     }
+}
+
+/// How many of the round's uploads fall to each replica, if all of them are ready for some.
+fn share_of_uploads(call: &Call, gossip: &Gossip, upload: &Upload) -> Option<usize> {
+    let ready = 1 + gossip.statuses().iter().filter(|it| it.ready && gossip.peers.is_replica(it.id)).count();
+    let ledger = call.log.ledger();
+    let sites = ledger.open_round(upload.round_id())?.invited();
+    (ready == ledger.cluster_config().replicas.len()).then(|| sites.div_ceil(ready))
 }
 
 /// The upload's size, and whether it is to be stored as it is.

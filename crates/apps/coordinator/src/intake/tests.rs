@@ -236,3 +236,15 @@ async fn no_change_to_a_transfer_gets_a_wrong_chunk_taken_and_the_next_goes_on_f
         store.discard(&copy);
     }
 }
+
+#[tokio::test]
+async fn a_site_beyond_this_nodes_share_is_sent_on_once_and_one_that_has_begun_here_never() {
+    let (folder, size) = (tempfile::tempdir().unwrap(), Size { words: 40 << 20, body: 40 << 20 });
+    let staging = staging(&folder);
+    let sends_on = |site| staging.rooms.sends_on(&staging, &upload(site, &[]).body, size, 2);
+    for site in [0, 1] {
+        assert!(!sends_on(site));
+        open(&staging, site, size.body, true).await.unwrap();
+    }
+    assert_eq!([0, 2, 2].map(sends_on), [false, true, false]);
+}

@@ -139,12 +139,13 @@ impl<L: Link> Uploader<L> {
             Outcome::Answered(Offer::SendFrom(0)) if route.turn_back() => return Ok(None),
             Outcome::Answered(Offer::SendFrom(offset)) => offset,
             Outcome::Answered(Offer::Wait) => {
+                // A node that has held the offer is short of room, which words without their proof would only fill.
+                if next_offer.elapsed() > OFFER_HOLD / 2 {
+                    let trailer = trailer_within(&self.trailer, 2 * self.nodes.timing.give_up());
+                    _ = closed.run_until_cancelled(trailer).await;
+                }
                 // A node that says so at once, again and again, must not make the site spin.
                 sleep_until(next_offer).await;
-                // Words without their proof would only fill the room that the nodes are short of.
-                _ = closed
-                    .run_until_cancelled(trailer_within(&self.trailer, 2 * self.nodes.timing.give_up()))
-                    .await;
                 route.look_for_room();
                 return Ok(None);
             }

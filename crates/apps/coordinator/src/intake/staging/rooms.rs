@@ -39,6 +39,8 @@ const DISK_BYTES_PER_S: u64 = 400 << 20;
 const MOST_UPLOADS_WHILE_BUSY: usize = 128;
 /// How many uploads one look at the links' speed can send to the disk at first.
 const FIRST_WAVE: usize = 8;
+/// A shorter upload has arrived before its site could have gone to another node.
+const LEAST_BYTES_TO_SEND_ON: usize = 32 << 20;
 
 pub struct Rooms {
     pub budget: Budget,
@@ -62,6 +64,16 @@ impl Rooms {
 
     pub fn note_received(&self, slot: &Slot, bytes: usize) {
         self.received[usize::from(!slot.is_in_memory())].fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// Whether to send a site on to the next replica, because this one is taking its `share` of long uploads already. A few
+    /// sites seldom choose their nodes evenly, and the fullest link sets the round's pace. A site that comes back gets in.
+    pub fn sends_on(&self, staging: &Staging, upload: &Upload, size: Size, share: usize) -> bool {
+        size.body >= LEAST_BYTES_TO_SEND_ON
+            && self.store.loose(key_of(upload)).is_none()
+            && staging.of_study(upload.study).iter().filter(|slot| !slot.has_its_words()).count() >= share
+            && self.turned_away.lock().insert((upload.study, upload.site.clone()), upload.round)
+                != Some(upload.round)
     }
 
     /// A slot for the upload, unless there is no room within [`OFFER_HOLD`].
