@@ -34,6 +34,29 @@ We built the first of each. The others were rejected by arithmetic, and were not
 - **Two different flips in one row passed for a cheat.** The leader believed a bad row once two attempts had named it. The simulation happened to flip a bit of row 5 on two replicas in one round. A finding now also has the hash of the row's words, and both attempts must agree on that.
 - **A new version shared chunks with the newest file of its length.** That could be an aborted round's candidate, which would then have stayed on the disk. It now shares only with its base.
 
+## Measurements
+
+Each is one run of `bench/large_models.sh`, on an otherwise idle machine of 32 cores whose one disk all nodes shared. The figures for release 0.3.0 are earlier ones, from another machine.
+
+`consortium.toml` ran for three versions, without its leader's death. They took 50.9, 34.4 and 32.8 s. The largest node took 751 MB, where it had taken 3.8 GB. From the last byte to the saved version took 1.78, 1.48 and 1.45 s, where it had taken 9 to 13 s.
+
+| Stage of version 3 | Ends after, s | Its floor, by arithmetic |
+|---|--:|---|
+| The last receipt | 0.24 | One proof, one commit and the way back |
+| The last share is sent | 0.44 | Four round trips of 40 ms, and their commits |
+| All ranges are unmasked | 0.79 | 105 MB of partial sums take 0.34 s from the seal, at 2.5 Gbit/s |
+| The sum is judged | 0.92 | |
+| The step is exchanged | 1.37 | 88 MB take 0.28 s |
+| A majority has the files | 1.42 | |
+| Saved | 1.45 | One round trip between replicas |
+
+We made four changes for speed. Words are added up while the holders answer, files are written while the step arrives, a step stays in memory if it fits, and a draft's writers sleep instead of spinning. We did not time them one by one.
+Direct writes were tried apart from the node: 400 MiB took 0.17 to 0.27 s with or without them, so we did not build them.
+
+With FedAdam, four sites and 200M parameters, the largest node took 1,018 MB. The last byte was 5.6 and 17.6 s before the save. In the second round, 14 s of that passed between the exchange and the last sync, while another study shared the disk. We did not find the cause.
+
+Two runs gave no result. `billion.toml` filled the machine's 78 GB of disk after 227 s. A study with differential privacy and 60M parameters had not ended when we stopped it after 85 s, so that memory bound rests on the code alone.
+
 ## What is left
 
 - Each study that is making a version at that moment takes about 150 MiB beyond the budget, for its pieces in flight.
