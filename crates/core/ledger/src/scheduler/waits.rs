@@ -132,7 +132,7 @@ impl Waits {
             abort_timeout,
             busy_sites: abort_timeout + seconds((study.newest().bytes / BUSY_DISK_BYTES_PER_S).min(300)),
             opened_sum: 3 * abort_timeout,
-            outage: study.charter.body.longest_wait(&study.settings),
+            outage: study.longest_wait(),
             lost_batch: timing.failover(),
             unlisted_batch: 10 * timing.failover(),
         }

@@ -1,5 +1,7 @@
 //! Which offline sites a study is waiting for.
 
+use std::time::Duration;
+
 use wardround_identity::{Name, Time};
 use wardround_protocol::{SiteWait, Stage};
 
@@ -7,6 +9,12 @@ use super::Study;
 use crate::{Roster, Round};
 
 impl Study {
+    /// How long a round stays open for missing sites, if no round could start without them.
+    pub(crate) fn longest_wait(&self) -> Duration {
+        let time_box = Duration::from_millis(self.settings.expected_training_ms);
+        self.charter.body.longest_wait(time_box, self.settings.quorum >= self.settings.invite)
+    }
+
     /// Set if the online sites are too few for the round's present stage, or for a new round, and the offline ones would
     /// make up the number. `online` takes an enrolment number.
     pub fn site_wait(&self, roster: &Roster, now: Time, online: impl Fn(u32) -> bool) -> Option<SiteWait> {
@@ -27,7 +35,7 @@ impl Study {
         (1..=absent.len()).contains(&needed).then(|| SiteWait {
             needed: needed as u32,
             sites: absent.into_iter().map(|(name, _)| name.clone()).collect(),
-            max_wait_s: self.charter.body.longest_wait(&self.settings).as_secs(),
+            max_wait_s: self.longest_wait().as_secs(),
         })
     }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Charter;
-use crate::Settings;
 
 /// A day covers a site that fails in the evening, and one that works only at night.
 const WAIT_FOR_A_REQUIRED_SITE: Duration = Duration::from_secs(24 * 3600);
@@ -37,11 +36,10 @@ impl Charter {
     /// How long a round stays open for missing sites, if no round could start without them.
     ///
     /// A study with sites to spare is promised an abort when too many drop out, so its default is short.
-    pub fn longest_wait(&self, settings: &Settings) -> Duration {
-        let time_box = Duration::from_millis(settings.expected_training_ms);
+    pub fn longest_wait(&self, time_box: Duration, is_every_site_required: bool) -> Duration {
         match self.round_limits {
             Some(RoundLimits { max_wait_s: Some(signed), .. }) => Duration::from_secs(signed.into()),
-            Some(_) if settings.quorum >= settings.invite => WAIT_FOR_A_REQUIRED_SITE,
+            Some(_) if is_every_site_required => WAIT_FOR_A_REQUIRED_SITE,
             _ => time_box.saturating_mul(6).max(Duration::from_secs(90)),
         }
     }
