@@ -1,6 +1,6 @@
 //! The replicas' work from the sealed batches to the next version. The leader sees only its figures and hashes.
 //!
-//! 1. Each replica takes a [part](part) of the sum. It adds the batches, removes the masks, checks the rows against their
+//! 1. Each replica takes a [part] of the sum. It adds the batches, removes the masks, checks the rows against their
 //!    commitments and measures them. The rows stay there, in a [scratch space](scratch).
 //! 2. The leader judges the figures, and sends every replica the recipe for the step.
 //! 3. Each replica [collects](collect) the step of every part, and [makes](make) the version from its own copy of the base.
