@@ -25,6 +25,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Attacking the encoding](attacking-the-encoding.md)
 - [Attacking the proofs, the encoding and the chunk store](attacking-the-new-crates.md)
 - [Attacking the proven uploads](attacking-the-proven-uploads.md)
+- [Attacking the streamed round](attacking-the-streamed-round.md)
 - [Attacking the privacy of proven uploads, as a lying coordinator](attacking-the-proofs-privacy.md)
 - [Clipping a retry alike, whatever a forger reports](clip-mark.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
@@ -340,6 +341,9 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
+- [With noise, a holder that the round needs can choose the side](bug-side-refused.md)
+- [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
+- [Long queues between the replicas pause the log](bug-queues-pause-the-log.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)

@@ -82,4 +82,4 @@ We made two changes, and could not tell either from that noise.
 - The deterministic simulation's check of a batch's copies passes over a batch that is in its entry.
 - That simulation hides the leader from the sites in a third of its seeds, and until a script has struck a slow batch. One of twelve seeds of `CutOffLastBatch` had no batch at a follower otherwise, so its fault never struck.
 - The simulator's moment `before_keys` strikes before the deal of a site whose keys went ahead. Hostile sites in both simulators always offer their uploads first.
-- The test of binding lists `leader` and `model` as harmless. The site's state machine reads neither.
+- The test of binding lists `leader` and `model` as harmless. The site's state machine reads only `leader`, to draw its next share key.

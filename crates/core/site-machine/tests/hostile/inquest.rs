@@ -14,6 +14,7 @@ use wardround_secagg::{ListIndex, Ring, RingIndex, mask_words};
 use wardround_site_machine::{Effect, Input, Misbehaviour, Replied};
 
 use crate::coordinator::VICTIM;
+use crate::plans::lying_plans;
 use crate::play::*;
 
 #[test]
@@ -103,6 +104,38 @@ fn a_colluder_deals_an_honest_sites_mask_key_and_disputes_its_edge_with_the_vict
     let asked = disputed_by(COLLUDER, &play, &formed, &question(&play, &formed, vec![true; SITES]));
     let ring_index = play.ring_index_of(&formed, COLLUDER);
     assert_eq!(replies(&mut play, vec![asked]).unwrap_err(), Misbehaviour::FalseDispute { ring_index });
+}
+
+/// Under some of these plans the carries that an answer proves small are nearly the whole update.
+#[test]
+fn under_any_plan_a_site_gives_a_true_answer_of_one_length_whatever_the_size_of_its_update() {
+    for plan in lying_plans() {
+        let lengths = [0.0, 1e-4, -1.0].map(|value| {
+            let mut play = Play::with_parameters(PARAMETERS + 1);
+            play.invite_and_deal();
+            let mut formed = play.form();
+            formed.context.plan = plan.clone();
+            play.tell(VICTIM, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, VICTIM))]);
+            play.train(VICTIM, value);
+            play.prove(VICTIM);
+            let asked = question(&play, &formed, vec![true; SITES]);
+            let Replied { reply, no_answer } = only_reply(&mut play, &asked);
+            let Reply::Answer(full) = reply else { panic!("{plan:?}, {value}: {no_answer:?}") };
+            assert!(full.answer.body.judge().unwrap().edges().is_some(), "{plan:?}, {value}");
+            full.answer.body.proof.len()
+        });
+        assert_eq!(lengths, [lengths[0]; 3], "{plan:?}");
+    }
+}
+
+#[test]
+fn a_site_answers_about_no_other_side_than_the_one_that_the_holders_signed() {
+    for side in [Some(wardround_secagg::Side::Plus), None] {
+        let (mut play, _, asked) = asked_in(Play::private(8.0, 10));
+        let seal = Arc::new(SealSummary { side, ..(*asked.seal).clone() });
+        let lie = replies(&mut play, vec![SiteQuestion { seal, ..asked.clone() }]).unwrap_err();
+        assert!(matches!(lie, Misbehaviour::ForgedConfirmation { .. }), "{lie:?}");
+    }
 }
 
 /// A round in which the victim has proven its upload, and a true question about it.

@@ -8,7 +8,7 @@ use crate::coordinator::{Coordinator, VICTIM, all};
 use crate::play::*;
 
 /// Plans under which the updates below wrap many times, are rounded away, need further digits, or are clipped.
-fn lying_plans() -> Vec<Plan> {
+pub fn lying_plans() -> Vec<Plan> {
     let span = |error: f64, peak: f64| {
         Some(Span { error: Size::at_least(error * LIFT), peak: Size::at_least(peak * LIFT) })
     };

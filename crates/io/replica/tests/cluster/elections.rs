@@ -158,3 +158,21 @@ async fn queues_that_grow_to_two_seconds_cause_no_election() {
     cluster.commit(b, 1).await;
     assert_eq!([leader, b].map(|id| cluster.status(id).term), [term; 2]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: queues-pause-the-log")]
+async fn the_log_goes_on_behind_queues_of_two_seconds() {
+    let cluster = Cluster::running(3).await;
+    let [leader, ..] = cluster.roles::<3>().await;
+    for step in 1..=100 {
+        *cluster.network.one_way_delay.lock().unwrap() = Duration::from_millis(20 * step.min(50));
+        sleep(Duration::from_millis(100)).await;
+    }
+    let commit = async {
+        while cluster.replica(leader).propose(Command::new(1)).await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let is_committed = tokio::time::timeout(Duration::from_secs(20), commit).await.is_ok();
+    assert!(is_committed, "known issue: queues-pause-the-log: nothing was committed in ten round trips");
+}
