@@ -33,6 +33,8 @@ def read(folder: Path) -> tuple[list[dict], dict]:
 
 def row(attempt: dict, following: dict, steps: dict) -> str:
     counted = [site for site in steps["upload"] if site in steps["trained"]]
+    # A quick study's upload goes without an offer.
+    steps["offer"] = steps["upload"] | steps["offer"]
 
     def times(step: str, end: int, sites=counted) -> list[float]:
         return [steps[step][site][end] - attempt["at"] for site in sites if site in steps[step]]
