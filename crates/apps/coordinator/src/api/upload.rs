@@ -73,6 +73,8 @@ pub async fn receive(
     if let Some(upload) = query.offer_by(site.clone()) {
         note_uploading(&call, &presence, &upload.body);
         if !opens_slot_at_once(&call, &intake, &upload).await? {
+            // The round may have closed meanwhile, and the site is then owed a refusal.
+            admit(&call, &upload).await?;
             return Ok(codec::encode(&Offer::Wait));
         }
     }
