@@ -106,6 +106,7 @@ pub struct Weather {
 }
 
 const DAY: Duration = Duration::from_secs(86_400);
+const FIRST_LONG_SEED: u64 = 1_000_000_000;
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
@@ -163,6 +164,8 @@ impl Plan {
             9 => plan.with_one_sick_node(rng),
             _ => plan,
         };
+        // A study takes its shortcuts only after its first version, so these seeds spend most of their storm on them.
+        let plan = if seed >= FIRST_LONG_SEED { Self { versions: 8, ..plan } } else { plan };
         if Self::has_noise(seed) {
             plan.with_noise(rng)
         } else if Self::has_sums(seed) {

@@ -16,13 +16,18 @@ pub fn part(site: usize, round: u64) -> [f64; 2] {
 }
 
 pub fn check(env: &Env) -> Finding {
-    let mut first_sites = None;
+    let (mut before, mut waived) = (None, Vec::new());
     for event in env.history.events().filter(|_| env.plan.has_sums) {
+        if let Event::RetryAllowed { waiver, .. } = event {
+            waived.extend(&waiver.body.sites);
+        }
         let Event::Saved { round, version, hash, sites, .. } = event else { continue };
-        let are_the_same = *first_sites.get_or_insert(sites) == sites;
+        let (before, waived) = (before.replace(sites).unwrap_or(sites), std::mem::take(&mut waived));
+        let are_the_same = (before.iter().chain(sites.iter()))
+            .all(|site| before.contains(site) == sites.contains(site) || waived.contains(&site));
         ensure!(
             are_the_same || env.plan.accepts_changing_sites,
-            "version {version} has other sites than the first"
+            "version {version} has other sites than the last, and no waiver names them"
         );
 
         let mut expected = [0.0, 0.0, sites.len() as f64];

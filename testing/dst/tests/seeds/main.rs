@@ -40,6 +40,14 @@ fn seed_9728115_refuses_an_overtaken_upload_of_a_site_that_was_revoked_meanwhile
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
+/// In the first two, the root lets a study of sums go on without a site. In the third, a round is sealed while a node makes
+/// room for an upload that came without an offer.
+#[test]
+fn long_seeds_that_once_failed_keep_every_promise() {
+    let summary = runner(None).sweep([1_000_000_068, 1_000_000_393, 1_000_000_109].into_iter(), 1);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let summary = runner(None).sweep(0..300, threads());
