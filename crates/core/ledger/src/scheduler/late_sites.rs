@@ -29,7 +29,7 @@ impl SchedulerContext<'_> {
         let Some(overruns) = late.iter().map(|site| self.study.overruns(site)).max() else { return false };
         // A batch that no node lists has a wait of its own, after which its sites can send their uploads again.
         !intake.accepted.is_empty()
-            && intake.batches.keys().all(|batch| self.liveness.held.contains(batch))
+            && round.batches().all(|(batch, _)| self.liveness.held.contains(batch))
             && (has_waited(1)
                 && (has_waited(1 << overruns.min(MOST_DOUBLINGS)) || self.could_go_on_without(late))
                 || self.has_held_its_quorum_too_long(round, intake, late))

@@ -17,6 +17,16 @@ fn a_hung_trainer_holds_a_round_for_ten_boxes_at_most_while_another_site_stands_
 }
 
 #[test]
+fn a_hung_trainer_holds_a_round_whose_sum_is_in_the_log_for_ten_boxes_at_most() {
+    let mut rig = timed(Rig::sized(QUORUM, QUORUM), TIME_BOX);
+    rig.play_until(Stage::Upload);
+    let mut batch = rig.batch(1..QUORUM);
+    (batch.storing_nodes, batch.sum) = (Vec::new(), Some(vec![7; 100].into()));
+    rig.judge(&batch);
+    assert_ends_within_ten_boxes(&rig);
+}
+
+#[test]
 fn rounds_that_sites_left_at_once_do_not_lengthen_the_wait_for_a_hung_trainer() {
     let wait_after = |aborts| {
         let mut rig = Rig::sized(QUORUM, QUORUM);
