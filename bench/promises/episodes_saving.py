@@ -3,16 +3,22 @@
 As root, their nodes have disk images, so a loss of power drops all that was not synced.
 """
 
+import contextlib
 import shutil
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 from blake3 import blake3
-from episodes import ADAM, episode, go_back, storm, while_the_leader_dies
+from body import Body, with_a_flip
+from episodes import ADAM, Parcel, episode, go_back, storm, while_the_leader_dies
 from episodes_chunks import large, spin
+from OpenSSL import SSL
+from record import now
 from stage import Stage
 from trials import Trial
+from wire import unoffered_request
 
 #: Whom a strike hits, whether they lose power, and whether a minority of them lose their disks.
 STRIKES = [
@@ -218,6 +224,68 @@ def rolling_restart_in_an_upload(stage: Stage) -> None:
     stage.until("it is accepted", lambda: stage.lines("accepted", site="s4", round=number))
     stage.record.add("resumptions", nodes=restarted, body=body, sent=sent.total())
     stage.expect_progress("after the restarts")
+
+
+def send_unoffered(
+    parcel: Parcel, node: int, what: str, body: Body | None = None, signer: str = "", **lie: object
+) -> None:
+    courier, upload, began = parcel.courier(node), parcel.upload | lie, now()
+    kit = Path(signer) if signer else parcel.kit
+    # A node may answer and hang up before it has read the whole request.
+    with contextlib.suppress(SSL.Error):
+        courier.send(unoffered_request(kit, upload, (body or parcel.body).to_bytes()))
+    answer = courier.answer()
+    if (what, answer["verdict"]) == ("again", "wait"):
+        # This answer asks for an offer, which must then get the receipt.
+        parcel.offer(parcel.courier(node), what)
+    else:
+        parcel.write_down(what, parcel.kit, upload, answer, began)
+
+
+@episode
+def uploads_without_an_offer(stage: Stage) -> None:
+    """Uploads in one request come damaged, twice, early, late, falsely proven and after a revocation."""
+    stage.switched = {"s6", "s7"}
+    stage.begin(3, [Trial("mean", 8, 4, box_s=40)])
+    parcel, leader = Parcel(stage, 7), stage.leader()
+    other = replace(parcel.body, words=with_a_flip(parcel.body.words, 100))
+    send_unoffered(parcel, leader, "signed by another", signer="s1")
+    send_unoffered(parcel, leader, "early", round=parcel.upload["round"] + 1)
+    send_unoffered(parcel, leader, "damaged words", other)
+    send_unoffered(parcel, leader, "in time")
+    for node in stage.nodes:
+        send_unoffered(parcel, node, "again")
+        send_unoffered(
+            parcel, node, "other bytes", other.signed_by(parcel.kit), hash=blake3(other.words).hexdigest()
+        )
+    parcel.let_go()
+    parcel.done()
+
+    parcel = Parcel(stage, 7)
+    Path("gate-mean").touch()
+    parcel.let_go()
+    stage.until("the round is sealed", lambda: stage.lines("sealed", round=parcel.upload["round"]))
+    for node in stage.nodes:
+        send_unoffered(parcel, node, "late")
+    Path("gate-mean").unlink()
+    parcel.done()
+    send_unoffered(parcel, leader, "wrong round")
+
+    parcel = Parcel(stage, 7)
+    stage.operate("roster", "revoke", "s7", logs={"kind": "revoked", "site": "s7"})
+    for node in stage.nodes:
+        send_unoffered(parcel, node, "revoked meanwhile")
+    parcel.let_go()
+    stage.expect_progress("after a revocation")
+
+    parcel = Parcel(stage, 6)
+    false = replace(parcel.body, proof=with_a_flip(parcel.body.proof, 100)).signed_by(parcel.kit)
+    stage.record.add(
+        "cheats", what="a false proof", study="mean", site=6, round=parcel.upload["round"], t=now()
+    )
+    send_unoffered(parcel, leader, "a false proof", false)
+    parcel.let_go()
+    stage.expect_progress("after a false proof")
 
 
 def keep_only(stage: Stage, study: str, **rule: int) -> None:
