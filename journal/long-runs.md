@@ -3,6 +3,67 @@
 Most of this ran on one machine of 32 cores that was busy with other work, so times are high and uneven. [bugs.md](bugs.md) has what was found.
 The first long runs led to [bounds on a node's memory and open files](node-bounds.md).
 
+## The sweeps of release 0.4.0
+
+The intake, the save, the site's pipeline, the stages, the scheduler and Raft's appends had all been rewritten side by side.
+These sweeps used test builds on one machine of 32 cores, under a load of 100 to 560. So they are small: the last sweep of 0.3.0 found one failure in 10,000 seeds, and these would mostly miss one so rare.
+All but the second were broken off, and the last ten or so seeds of each did not end.
+
+| Code | Seeds of `wardround-dst` | Ran | Failed |
+|---|---|---|---|
+| A working tree at `b0282948` | 11000000 to 11000320 | 311 | none |
+| A working tree at `bc71a8d4`, with named sums | 11100000 to 11100399 | 400 | none |
+| `52f6d1f2`, with long seeds | 1000000000 to 1000000787 | 776 | 1000000068, 1000000109, 1000000237 and 1000000393 |
+| The same, with the changes below | 1000001000 to 1000001563 | 552 | none |
+| `4d2c83db` | 1000005000 to 1000005894 | 885 | none |
+
+`sim --any` passed 27 worlds of 27 with the first of those builds: 170000 to 170027, without 170002, which was not played.
+
+**Long seeds.** A usual seed saves two or three versions, and a study takes its [shortcuts](few-commits.md) only after the first. So few faults met a quick round.
+Seeds from 1,000,000,000 on now save eight versions. The older seeds keep their plans.
+
+**One bug in the product.** In 1000000109 a round was sealed while a node made room for an upload that had come without an offer. The node answered `Wait` where it owed `late`. No data was at stake.
+The node now asks the ledger again before it answers, as it does for an offer. The seed failed before that change and passed after it, and it is among the tests. No script pins the path, so a later change may lead the seed elsewhere.
+
+**What the seeds missed.** A quick round that needed a hung trainer was not given up after ten time boxes. The check of the promises found that with real processes, and it was mended after `4d2c83db`.
+The intruder's list of routes also lacks the two by which replicas make a version.
+
+The script `forged-shares` was once seen to miss its conviction, on earlier code. With the fourth build, all of its seeds 0 to 159 convicted the holder, so the cause is unknown.
+
+### Changed tests
+
+The other three seeds were studies with named sums in which a site was revoked and the root signed a waiver, as [the manual](../docs/sums.md) describes. The checkers were wrong. Somebody who did not write the changes has read them and found them sound.
+
+| Check | Before | Now | Why |
+|---|---|---|---|
+| `check/sums.rs` | Every version has the first one's sites | Every version has the last one's sites, but for those that a waiver has named since | The old rule forbade the documented waiver. Without a waiver the two are the same |
+| `check/retry.rs` | Only the sums on the newest model count as opened | If the study keeps its sites, the last version's set counts too | In 1000000393 the sets were {0, 1, 3} and {0, 1, 2}, with 2 and 3 waived. The checker allows that within one version, but here it saw only the second set, and called 0 and 1 newly isolated |
+
+### Has a wait after a node's death grown?
+
+One run of `failover.toml` took 89 s against 71 s for 0.3.0. We played both again at the same time, once each: the first test build above, and the release build of 0.3.0. Times are in seconds.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| The whole study | 59.9 | 68.8 |
+| Round 1, which has no fault | 7.3 | 9.5 |
+| From the leader's death to the save | 6.4 | 6.8 |
+| Of that, from the last receipt to the first confirmation | 4.4 | 4.7 |
+| From the leader's pause to the save | 2.1 | 1.2 |
+| From its partition to the save | 1.2 | 1.3 |
+| After a follower's death, from the last receipt to the first confirmation | 4.0 | 3.3 |
+
+None of these waits has grown by more than 0.4 s, so nothing was changed. The extra time is in the deals and uploads of every round, also without a fault. That it comes from the test build is a guess, since no release build was timed. `bench/phases.py` has no row for the last round, in which all nodes lose power.
+
+We also played `far_rounds.toml` once with that build, and with eight outages of 2 s. The target is 3 s beyond the outage.
+
+| Fault | Time from the previous version, with the outage |
+|---|---|
+| The leader is killed at `invited`, `uploads:6`, `unmasking` and `before_saved` | 2.6, 2.3, 2.8 and 2.0 s |
+| A site reboots at `before_keys`, `after_sharing_keys`, `mid_upload` and `after_upload` | 3.2, 3.9, 3.3 and 2.9 s |
+
+The first two reboots each cost an aborted round, as that study needs all its sites.
+
 ## The sweeps of release 0.3.0
 
 These ran on one busy machine of 32 cores, with release builds. A failure was run again only to study it.
