@@ -42,3 +42,8 @@ it keeps a file that any study names, and the chunk store keeps a removed file f
 - A rule keeps at least two versions. A version's figures arrive with the next save, and only then is it known whether it reached the target. `notable_versions` lists what is spared for such reasons.
 - A backup fetches versions after its snapshot. With rounds of a second, a rule would delete the snapshot's newest first, so the backup's entry spares the recent ones.
 - Archived versions are not deleted. The nodes need no right to delete in the archive, and that protects it.
+
+## Eight uploads were too few
+
+The first run of 1.3B parameters stood at three uploads of four, and `status` gave no reason. A node takes an upload only while it has room for seven, and the uploads of a few sites are kept whole and never added up.
+So a round could start with room for eight and then lack room for its third. It now starts only with room for six more than its sites. The guess for a 16-bit model's first round is still half the need, so that round can still stand in this way until the disks grow.

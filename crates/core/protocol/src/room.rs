@@ -25,10 +25,14 @@ pub struct RoomWait {
     pub nodes: Vec<u64>,
 }
 
-/// A node adds its uploads up when room is short, so it can work with the room for this many.
-const UPLOADS_ON_DISK: u64 = 8;
+/// A round of more sites than this is stored as sums, even among five replicas.
+const MOST_UPLOADS_KEPT_WHOLE: u32 = 30;
 
 impl Room {
+    /// A node takes an upload only if that leaves room for this many more. Its batches and the next version cannot wait
+    /// for room, and each is about as long as an upload.
+    pub const SPARE_UPLOADS: u64 = 6;
+
     /// What rounds leave free, for the log and the audit lines. An operator's orders need those.
     pub const SPARE_BYTES: u64 = 256 << 20;
 
@@ -46,12 +50,15 @@ impl Room {
         let upload_bytes = widest.max(upload.map_or(0, |upload| upload.bytes));
         let state_bytes =
             if matches!(settings.optimizer, Optimizer::FedAvg { .. }) { 0 } else { 8 * parameters };
-        Self::of_sizes(version_bytes, upload_bytes, state_bytes)
+        Self::of_sizes(settings.invite, version_bytes, upload_bytes, state_bytes)
     }
 
     /// The scratch files of a sum and its step fit in the room for uploads. The optimizer's state may pass through one too.
-    pub fn of_sizes(version_bytes: u64, upload_bytes: u64, state_bytes: u64) -> Self {
-        Self { version_bytes, round_bytes: UPLOADS_ON_DISK * upload_bytes + version_bytes + 2 * state_bytes }
+    pub fn of_sizes(invite: u32, version_bytes: u64, upload_bytes: u64, state_bytes: u64) -> Self {
+        // One node may get every upload of a few sites, or its copy. Of many sites, it needs an upload and a sum.
+        let kept = if invite <= MOST_UPLOADS_KEPT_WHOLE { invite.into() } else { 2 };
+        let uploads = Self::SPARE_UPLOADS + kept;
+        Self { version_bytes, round_bytes: uploads * upload_bytes + version_bytes + 2 * state_bytes }
     }
 
     /// The free space that it takes to save and keep this many more versions.

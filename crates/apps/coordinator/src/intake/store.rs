@@ -17,16 +17,12 @@ use wardround_identity::Digest;
 use wardround_ledger::{BootId, Ledger};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{RoundId, Stage, Upload};
+use wardround_protocol::{Room, RoundId, Stage, Upload};
 
 use super::blob::{Blob, Checks, FileName};
 use crate::chunk_transfer::chunking;
 use crate::files::is_shortage;
 
-/// What uploads leave free on the disk for the log, beside room for [`SPARE_UPLOADS`].
-const SPARE_BYTES: u64 = 256 << 20;
-/// The batches and the next version cannot wait for room, and each is about as long as an upload.
-const SPARE_UPLOADS: u64 = 6;
 /// The length of the part of an upload's key that names its round and its site.
 const OWNER_BYTES: usize = 16;
 
@@ -150,7 +146,8 @@ impl Store {
     pub async fn has_room_for(&self, len: usize) -> io::Result<bool> {
         let disk = self.disk.clone();
         let free = blocking(move || disk.free_bytes()).await?;
-        Ok(free.saturating_sub(self.unwritten_bytes() + SPARE_BYTES) / (1 + SPARE_UPLOADS) >= len as u64)
+        Ok(free.saturating_sub(self.unwritten_bytes() + Room::SPARE_BYTES) / (1 + Room::SPARE_UPLOADS)
+            >= len as u64)
     }
 
     /// Forgets a loose blob. It stays for as long as it is a batch too.

@@ -28,7 +28,7 @@ impl Machines {
     pub fn of(args: &Args, sizes: &Sizes) -> Self {
         let (model, upload) = (args.model_bytes() as f64, sizes.first_upload);
         let state = args.optimizer.state_len(&args.layout()) as f64;
-        let room = Room::of_sizes(model as u64, upload as u64, state as u64);
+        let room = Room::of_sizes(args.invite, model as u64, upload as u64, state as u64);
         let all_at_once = LEAST_MEMORY + f64::from(args.invite + 4) * upload + 2.0 * (model + state);
         let per_parameter = SITE_MEMORY_PER_PARAMETER * if args.parameter_bytes == 8 { 2.0 } else { 1.0 };
         Self {
