@@ -77,6 +77,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Stepping in ranges](stepping-in-ranges.md)
 - [Uploads and batches as chunks](streamed-uploads.md)
 - [Full disks, and deleting versions](full-disks.md)
+- [A whole pretrained model as an example](vit-example.md)
 - [A returning replica votes before it has copied what it missed](returning-replica.md)
 - [A replica with a thin link steps aside](thin-link.md)
 
