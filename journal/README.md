@@ -75,6 +75,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Two numbers that looked alike](index-types.md)
 - [One store of chunks](chunk-store.md)
 - [Stepping in ranges](stepping-in-ranges.md)
+- [A model of 1.3 billion parameters](billion.md)
 - [Uploads and batches as chunks](streamed-uploads.md)
 - [Full disks, and deleting versions](full-disks.md)
 - [A whole pretrained model as an example](vit-example.md)
@@ -332,6 +333,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
+- [A round can start without the room for its uploads](bug-room-for-uploads.md)
 - [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
 - [A hung trainer holds a round for more than ten time boxes if those are very short](bug-more-than-ten-boxes.md)
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)

@@ -55,7 +55,7 @@ Direct writes were tried apart from the node: 400 MiB took 0.17 to 0.27 s with o
 
 With FedAdam, four sites and 200M parameters, the largest node took 1,018 MB. The last byte was 5.6 and 17.6 s before the save. In the second round, 14 s of that passed between the exchange and the last sync, while another study shared the disk. We did not find the cause.
 
-Two runs gave no result. `billion.toml` filled the machine's 78 GB of disk after 227 s. A study with differential privacy and 60M parameters had not ended when we stopped it after 85 s. With 30M parameters, on a busy machine, one saved its version, and its largest node took 917 MB.
+Two runs gave no result. `billion.toml` filled the machine's 78 GB of disk after 227 s, and later [ran on separate machines](billion.md). A study with differential privacy and 60M parameters had not ended when we stopped it after 85 s. With 30M parameters, on a busy machine, one saved its version, and its largest node took 917 MB.
 
 ## What is left
 
