@@ -158,7 +158,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The final check](final-check.md)
 - [The second review](second-review.md)
 - [Fault tests that were changed](changed-tests.md)
-- [Nine independent checks of the promises, on real processes](promise-check.md)
+- [Ten independent checks of the promises, on real processes](promise-check.md)
 - [Bugs](bugs.md)
 - [What the fixes of release 0.3.0 cost](cost-of-the-fixes.md)
 - [Rerunning the cases that lost data](reruns-of-lost-data.md)

@@ -1,6 +1,6 @@
-# Nine independent checks of the promises, on real processes
+# Ten independent checks of the promises, on real processes
 
-There have been nine such checks. [The ninth](#the-ninth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been ten such checks. [The tenth](#the-tenth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -759,3 +759,72 @@ Every node was a process of its own, from an optimized debug build. The machine 
 So only 16 of the 88 episodes, and no timetable, ran on the final code. On the records of seeds 9001 and 9004, the episodes' 80 rules noticed all 90 spoiled records. On the first timetable's record, its rules noticed all 34.
 
 The check still has no lying coordinator, real trainer or second machine. It ran no world of the simulator, and its largest model has 2.4 million values.
+
+## The tenth check
+
+The tenth check is the first with quick rounds, uploads in chunks, versions made in ranges, deletion and named sums. It adds [seven promises](../bench/promises/PROMISES.md#added-with-quick-rounds-ranges-and-named-sums), N29 to N35. Its maker wrote none of the system and none of the fixes.
+
+**Of the 61 frozen promises, 10 are broken, 43 held, and 8 held as far as a record shows.** All ten were broken in the ninth check, for the same causes. No step or named sum was wrong, and no run lost or changed a saved version unless every copy was destroyed.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B8, B13, B15, R1, R3, D15, D16, D32 | As in [the ninth check](#the-ninth-check). Eleven episodes show them |
+| Newly held | D7 | No cut links among five replicas stalled or aborted a round |
+| Held after a fix | B9, D17 | Only with a spare site. If `quorum` equals `invite`, the documents now let a missing site hold a round for a day, where release 0.3.0 gave up after six boxes or 90 s. No episode has such a study |
+| Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As before |
+| Held | The other 40 | D34 only in the timetable |
+| Held in episodes | N1, N2, N6, N16 to N18, N21, N23 to N26, N29, N30, N32 to N35 | N34 makes a study wait for one missing site, which is one more way to break B15 |
+| Held in part | N19, N20, N22, N31 | Uploads resumed in every run, but N31's rule failed once, as described below |
+| Not played | N3 to N5, N7 to N15, N27, N28 | As before |
+
+### What the tenth check found
+
+Release 0.3.0 passes both episodes.
+
+| Fault | How it showed | What was done |
+|---|---|---|
+| **A quick study did not give up on a hung trainer after ten boxes** (D17) | In `hung-trainer`, a round that needed the site was still open after 15 boxes. The wait required some node to list each batch, and none lists a batch that is in the log. With a larger model the abort came after exactly ten | The wait now ignores such batches |
+| **A round that had lost half of its sites was not aborted** (B9) | `too-many-drop` waited 150 s in vain, since `max_wait_s` was a day by default | That is now the default only if `quorum` equals `invite`. The episode is unchanged |
+
+### What the tenth check added
+
+| Episode | What it plays |
+|---|---|
+| `quick-rounds-of-three`, `quick-rounds-of-five`, `quick-named-sums` | The leader, a follower or all replicas die, lose power or lose a minority's disks. They are struck as a site gets its receipt or a new version, as a file appears, or at random. Their disk images drop all that was not synced |
+| `ranges-of-three`, `ranges-of-five`, `ranges-with-named-sums`, `ranges-of-many-sites` | The same under FedAdam, with five sites and 2.2 million values, or twenty and 1.5 million. Every version is then read from each replica's own folder |
+| `rolling-restart-in-an-upload` | The node that is receiving one upload of 11.9 MB is restarted three times |
+| `deleting` | Two rules delete versions with a shared base amid lost disks. One deleted version has the same file as a kept one |
+| `named-sums-without-a-site` | A spare site is away through lost disks and an aborted round |
+| `uploads-without-an-offer` | Uploads in one request are damaged, repeated, early, late, falsely proven or from a revoked site |
+| `too-many-drop-with-a-short-wait` | The old episode under a signed `max_wait_s` |
+
+When all replicas lose power and a minority their disks, these episodes use `--trust-disk` at once. `power-and-a-lost-disk` still counts the need for that as a broken promise.
+
+### Faults of the tenth check itself
+
+None of these changes had a second reader when this was written. Each episode was played again once it was mended, with the same seed except in the first row.
+
+| What failed | Why | The change |
+|---|---|---|
+| Three episodes with a courier | The request that the switch held back was now a whole upload, and was accepted first | The switch always drops it |
+| Disk images stayed dead after a power cut | Each trainer's mount namespace kept the old file system | A copy of the image is mounted |
+| `ranges-of-many-sites` | The checker ignored the signed cap on weights, which seven sites exceeded | Weights stay within it |
+| `uploads-without-an-offer` | A repeated upload gets `Wait`, which asks for an offer | The courier then offers it, and must get the same receipt |
+| The same, with seed 10011 | One of two sites submitted 20 ms before it was to be held | Both are held between rounds |
+| `rolling-restart-in-an-upload`, with seed 10010 | It counted 3.32 MB as sent again, and allowed 3.15 MB. Starting over would cost 15 MB. In a traced run, 2.6 of 3.1 MB were the switch's buffers, which it emptied into the node after the signal | The replacement leaves those bytes out, and halves the allowance. It counted 0.43 MB. It could miss a loss as large as what a node keeps of those late bytes |
+
+### The runs of the tenth check
+
+Every node was a process of its own, from an optimized debug build, on a machine with up to 17 times more work than cores.
+
+| Commit | Run | Seeds | Faults of nodes | Versions | Result |
+|---|---|---|---|---|---|
+| `fd0ac121` | 51 episodes | 10001, 10002 | 299 kills, 99 freezes, 66 empty disks and 25 old ones | 2,241 | 42 broke no rule. Two showed the new faults, four known ones, and three the check's own |
+| `753a45e1` | 47 runs | 10002 to 10005 | 343 kills, 63 freezes, 75 empty disks and 15 old ones | 1,808 | 43 broke no rule. Two showed known faults, and two the check's own |
+| `84ba0dbe`, with both fixes | 34 runs of 31 episodes | 10010 to 10012 | 303 kills, of which 106 dropped unsynced writes, 33 freezes, 99 empty disks and 3 old ones | 915 | 25 broke no rule. Seven showed known faults, and two the check's own |
+| `84ba0dbe` | A timetable with three replicas, on disk images | 10013 | 33, with 9 power cuts and 3 full disks | 449 | Every rule held. The worst error of a step was 8.1e-4 |
+| **`32fa46c3`** | Five episodes | 10020 | 32 kills and 7 empty disks | 82 | None broke a rule |
+
+Seven spoiled records were each noticed by the rule that they were meant for. The eighth, for N31, was made from the record that already broke that rule, so it showed nothing.
+
+The check has no lying coordinator, real trainer or second machine, and its largest model has four million values, so no node's memory was short. It played neither `study delete` nor the exact copies of `docs/sums.md`.
