@@ -47,3 +47,8 @@ it keeps a file that any study names, and the chunk store keeps a removed file f
 
 The first run of 1.3B parameters stood at three uploads of four, and `status` gave no reason. A node takes an upload only while it has room for seven, and the uploads of a few sites are kept whole and never added up.
 So a round could start with room for eight and then lack room for its third. It now starts only with room for six more than its sites. The guess for a 16-bit model's first round is still half the need, so that round can still stand in this way until the disks grow.
+
+## Quick rounds outran the gauge
+
+Once rounds were faster, the test of pausing timed out once, waiting for the study to go on after four versions were archived. Its logs were not kept, and a run on a busier machine got past that point.
+By reading, the free space was a second old, so a quick study could save several versions beyond its room, and archiving four would then free too little. The leader now counts the versions saved since the checks before last.

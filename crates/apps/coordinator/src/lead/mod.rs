@@ -144,7 +144,7 @@ impl Leader {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
         let study = ledger.studies().get(study).expect("no study is ever removed");
-        if study.round().is_none() && self.space.wait(ledger, study).is_some() {
+        if study.round().is_none() && !self.space.allows_a_round(ledger, study) {
             return Next::LookIn(self.log.timing.report_interval());
         }
         let time_box = Duration::from_millis(study.settings.expected_training_ms);

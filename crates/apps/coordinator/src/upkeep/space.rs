@@ -30,6 +30,8 @@ pub struct Gauge {
     /// The free space as of the last check. Asking each time would let a network volume that hangs stop every report
     /// and health check.
     free_bytes: Mutex<Option<u64>>,
+    /// The bytes of all saved versions at the last three checks, oldest first. Every peer's figure is newer than the oldest.
+    saved_at_checks: Mutex<Option<[u64; 3]>>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +43,8 @@ pub struct Space {
 
 impl Gauge {
     pub fn new(disk: Disk, log: Arc<LogView>, gossip: Arc<Gossip>, warn_below_versions: u64) -> Self {
-        Self { free_bytes: Mutex::new(disk.free_bytes().ok()), disk, log, gossip, warn_below_versions }
+        let (free_bytes, saved_at_checks) = (Mutex::new(disk.free_bytes().ok()), Mutex::default());
+        Self { free_bytes, saved_at_checks, disk, log, gossip, warn_below_versions }
     }
 
     /// `None` if the file system does not say.
@@ -64,12 +67,24 @@ impl Gauge {
 
     /// Set if this study cannot go on, because too few replicas have the room for a round.
     pub fn wait(&self, ledger: &Ledger, study: &Study) -> Option<RoomWait> {
+        self.wait_with_margin(ledger, study, 0)
+    }
+
+    /// Whether a round may start. A quick study saves many versions between two checks, and those take room too.
+    pub fn allows_a_round(&self, ledger: &Ledger, study: &Study) -> bool {
+        let checks = *self.saved_at_checks.lock();
+        let unmeasured = checks.map_or(0, |[oldest, ..]| saved_bytes(ledger).saturating_sub(oldest));
+        self.wait_with_margin(ledger, study, unmeasured).is_none()
+    }
+
+    fn wait_with_margin(&self, ledger: &Ledger, study: &Study, margin: u64) -> Option<RoomWait> {
         if study.finished {
             return None;
         }
         let (needed_bytes, free) = (needed_bytes(ledger, study), self.of_replicas(ledger));
         // A round that is under way has taken some of its room already.
-        let least = if study.round().is_some() { Room::SPARE_BYTES } else { needed_bytes };
+        let least =
+            if study.round().is_some() { Room::SPARE_BYTES } else { needed_bytes.saturating_add(margin) };
         let nodes = Vec::from_iter(free.keys().copied().filter(|node| free[node] < least));
         let has_room = |node| free.get(&node).is_some_and(|&free| free >= least);
         let must_wait = !nodes.is_empty() && !ledger.cluster_config().has_majority_of(has_room);
@@ -105,6 +120,9 @@ impl Gauge {
         let mut next_warning = Instant::now();
         loop {
             sleep(self.log.timing.suspicion()).await;
+            let saved = saved_bytes(&self.log.ledger());
+            let [_, older, newer] = self.saved_at_checks.lock().unwrap_or([saved; 3]);
+            *self.saved_at_checks.lock() = Some([older, newer, saved]);
             let disk = self.disk.clone();
             let free_bytes = blocking(move || reserve::adjust(&disk).ok()).await;
             *self.free_bytes.lock() = free_bytes;
@@ -125,6 +143,12 @@ impl Gauge {
 fn needed_bytes(ledger: &Ledger, study: &Study) -> u64 {
     let at_work = ledger.studies().iter().filter(|it| it.round().is_some() || it.digest == study.digest);
     Room::SPARE_BYTES + at_work.map(|it| room_of(it).round_bytes).sum::<u64>()
+}
+
+/// A count that grows with each saved version, by the room that it takes.
+fn saved_bytes(ledger: &Ledger) -> u64 {
+    let of_study = |study: &Study| study.newest().number.saturating_mul(room_of(study).version_bytes);
+    ledger.studies().iter().map(of_study).fold(0, u64::saturating_add)
 }
 
 fn room_of(study: &Study) -> Room {
