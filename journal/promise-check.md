@@ -811,7 +811,7 @@ None of these changes had a second reader when this was written. Each episode wa
 | `ranges-of-many-sites` | The checker ignored the signed cap on weights, which seven sites exceeded | Weights stay within it |
 | `uploads-without-an-offer` | A repeated upload gets `Wait`, which asks for an offer | The courier then offers it, and must get the same receipt |
 | The same, with seed 10011 | One of two sites submitted 20 ms before it was to be held | Both are held between rounds |
-| `rolling-restart-in-an-upload`, with seed 10010 | It counted 3.32 MB as sent again, and allowed 3.15 MB. Starting over would cost 15 MB. In a traced run, 2.6 of 3.1 MB were the switch's buffers, which it emptied into the node after the signal | The replacement leaves those bytes out, and halves the allowance. It counted 0.43 MB. It could miss a loss as large as what a node keeps of those late bytes |
+| `rolling-restart-in-an-upload`, with seed 10010 | It counted 3.32 MB as sent again, and allowed 3.15 MB. Starting over would cost 15 MB. In a traced run, 2.6 of 3.1 MB were the switch's buffers, which it emptied into the node after the signal | A replacement that left those bytes out and halved the allowance counted 0.43 MB. It could miss a loss as large as what a node keeps of those late bytes, so a second reader refused it as less strict. The rule stands as it was, and can fail |
 
 ### The runs of the tenth check
 
