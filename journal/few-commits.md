@@ -83,3 +83,8 @@ We made two changes, and could not tell either from that noise.
 - That simulation hides the leader from the sites in a third of its seeds, and until a script has struck a slow batch. One of twelve seeds of `CutOffLastBatch` had no batch at a follower otherwise, so its fault never struck.
 - The simulator's moment `before_keys` strikes before the deal of a site whose keys went ahead. Hostile sites in both simulators always offer their uploads first.
 - The test of binding lists `leader` and `model` as harmless. The site's state machine reads only `leader`, to draw its next share key.
+
+## A simulated cheat forgot its update
+
+A test of boosted updates failed because its attack never took place, in 8 of 16 runs of that scenario. A site that moves to the leader can hear its invitation twice. The simulator then began its part again, and dropped the update from which it forges.
+It now begins a part once in a round. The test is unchanged.

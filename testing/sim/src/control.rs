@@ -55,6 +55,7 @@ pub enum SiteOrder {
     /// Drop the agent on the spot. A site with a process to itself is killed instead.
     Stop,
     Play {
+        round: u64,
         part: Part,
     },
     /// Nothing leaves or reaches a silent site, and its connections stay open.

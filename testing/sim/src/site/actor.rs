@@ -55,6 +55,8 @@ pub struct State {
     /// By round, the last few uploads that had garbage under their masks.
     pub forged: BTreeMap<u64, Arc<Forged>>,
     pub newest: Newest,
+    /// The round that `part` is for.
+    playing: u64,
 }
 
 /// The last of each thing that the agent has sent or heard, for mischief to be made from.
@@ -127,7 +129,10 @@ impl Actor {
 
     pub fn obey(&self, order: SiteOrder) {
         self.state.send_modify(|state| match order {
-            SiteOrder::Play { part } => {
+            // A site that moves to the leader can hear its invitation twice, and must keep what it has made since.
+            SiteOrder::Play { round, part } if round == state.playing => state.part = part,
+            SiteOrder::Play { round, part } => {
+                state.playing = round;
                 (state.part, state.newest.update) = (part, None);
                 let replays = self
                     .host

@@ -127,7 +127,11 @@ impl FurtherStudy {
         }
         if let Some((cast, attempt)) = self.playing.as_mut().filter(|_| ask.round == self.round) {
             if let (Point::Invited, Some(part)) = (ask.point, cast.parts.get(&ask.site)) {
-                self.agents.order(self.stage.folder.study, ask.site, SiteOrder::Play { part: part.clone() });
+                self.agents.order(
+                    self.stage.folder.study,
+                    ask.site,
+                    SiteOrder::Play { round: ask.round, part: part.clone() },
+                );
             }
             attempt.reach(ask.site, ask.point).into_iter().for_each(|site| self.drop_out(site));
         }

@@ -215,7 +215,7 @@ impl Director {
         let mut due = Vec::new();
         if let Some(Playing { cast, attempt }) = playing {
             if let (Point::Invited, Some(part)) = (ask.point, cast.parts.get(&ask.site)) {
-                self.sites.order(ask.site, SiteOrder::Play { part: part.clone() });
+                self.sites.order(ask.site, SiteOrder::Play { round: ask.round, part: part.clone() });
             }
             if ask.point == Point::Closed {
                 self.meter.unmasking_begins().await;
