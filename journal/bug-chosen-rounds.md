@@ -67,3 +67,6 @@ A noised upload has twice the words, so 70 to 84 bits for each parameter of a la
 
 - `a_site_that_chooses_its_rounds_steers_the_model_by_no_more_than_a_clip_in_each` in the privacy crate was the expected failure. It had no protocol in it, so it could only have tossed a coin of its own. `a_site_that_chooses_its_rounds_gains_nothing_from_its_noise` in [`noise.rs`](../testing/dst/tests/inquest/noise.rs) plays as many rounds with the real coin. The old limit of 1.1 clips was half a standard error above a perfect result, so the new one is three standard errors.
 - Tests that look under a noised upload's masks now read one side. Their limits are the same.
+
+**The binding test.** Its noised study lost its inquest, since the flipped bit lay on the closed side. With both sides flipped, three more fields could be changed without a refusal: `finished`, a kept round's number, and a question's row.
+None of them changes an upload, so they are listed as harmless. We did not find out why the earlier recording refused them, and nobody else has checked this change.

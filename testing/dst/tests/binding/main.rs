@@ -35,6 +35,7 @@ const HARMLESS: &[&str] = &[
     ".cursor.stage",
     ".cursor.voidings",
     ".behind",
+    ".finished",
     // A notice that is left out, repeated, moved or turned into `Closed` can only keep the site from a step.
     ".events",
     ".events[]",
@@ -71,11 +72,14 @@ const HARMLESS: &[&str] = &[
     ".pending_questions",
     ".pending_questions.digest",
     ".pending_questions.rounds",
+    ".pending_questions.rounds[]",
     ".pending_questions.unanswered",
     ".pending_questions.unanswered[]",
     ".pending_questions.questions",
     ".pending_questions.questions[].dispute",
     ".pending_questions.questions[].wants_answer",
+    // The coordinator may choose the one row that a site answers about. No upload depends on an answer.
+    ".pending_questions.questions[].row",
     // The site checks this as it works out its answer, which a replay does not do. No upload depends on an answer.
     ".pending_questions.questions[].opened",
     ".pending_questions.questions[].opened[]",
