@@ -331,7 +331,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 ## Bugs that are open
 
-[The README](../README.md#known-issues) sorts these by the harm that they do.
+[The README](../docs/known-issues.md) sorts these by the harm that they do.
 
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
 - [A round can start without the room for its uploads](bug-room-for-uploads.md)

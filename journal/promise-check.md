@@ -532,7 +532,7 @@ On that commit no step was wrong, the worst error being 6.1e-5, and no run lost 
 | Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As far as in [the fifth check](#the-verdicts-of-the-fifth-check). For D35, the suspended site was not convicted |
 | Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17, D18, D20, D21, D23 to D31, D34, D36, D37 | D34 only in the timetables, with the hospital as the unit |
 
-*Held* means only that no record broke the promise. [The known issues](../README.md#known-issues) break more of them, in ways that the check does not play.
+*Held* means only that no record broke the promise. [The known issues](../docs/known-issues.md) break more of them, in ways that the check does not play.
 
 ### The runs of the sixth check
 
@@ -588,7 +588,7 @@ No step was wrong, the worst error being 6.1e-5, and no run lost or changed a sa
 | Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As far as in [the fifth check](#the-verdicts-of-the-fifth-check). For D35, no honest site was convicted or suspended |
 | Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17, D18, D20, D21, D23 to D31, D34, D36, D37 | D34 only in the timetables, with the hospital as the unit |
 
-*Held* means only that no record broke the promise. [The known issues](../README.md#known-issues) break more of them, in ways that the check does not play.
+*Held* means only that no record broke the promise. [The known issues](../docs/known-issues.md) break more of them, in ways that the check does not play.
 
 ### The runs of the seventh check
 

@@ -1,4 +1,4 @@
-"""The README's list of open bugs and the tests that are expected to fail name the same bugs."""
+"""The documents' lists of open bugs and the tests that are expected to fail name the same bugs."""
 
 import re
 import subprocess
@@ -34,18 +34,20 @@ def marked() -> set[str]:
 
 
 def listed() -> set[str]:
-    """Without the few bugs that the README says have no test."""
-    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    assert section
-    section = re.sub(r"### Not yet shown by a test\n.*?(?=\n#|\Z)", "", section, flags=re.S)
-    return set(re.findall(r"]\(journal/bug-([\w-]+)\.md[#)]", section))
+    """The known issues, without the few that have no test yet, and the limits that no design can remove."""
+    issues = (ROOT / "docs/known-issues.md").read_text()
+    issues = re.sub(r"## Not yet shown by a test\n.*?(?=\n#|\Z)", "", issues, flags=re.S)
+    limits = (ROOT / "docs/limits.md").read_text()
+    limits = limits.partition("\n## What no design can remove\n")[2].partition("\n## ")[0]
+    assert limits
+    return set(re.findall(r"]\(\.\./journal/bug-([\w-]+)\.md[#)]", issues + limits))
 
 
-def test_the_readme_lists_each_bug_that_has_a_marked_test():
+def test_the_documents_list_each_bug_that_has_a_marked_test():
     assert marked() - listed() == set()
 
 
-def test_each_bug_that_the_readme_lists_has_a_marked_test_and_a_journal_entry():
+def test_each_bug_that_the_documents_list_has_a_marked_test_and_a_journal_entry():
     assert listed() - marked() == set()
     assert [name for name in listed() if not (ROOT / f"journal/bug-{name}.md").exists()] == []
 
