@@ -11,7 +11,7 @@ A replica that starts could not tell whether its disk was an old copy, so it had
 
 ## The fix
 
-A replica can now prove that its disk is current. It is then like a process that was only frozen: it needs a majority of replicas that have lost nothing, itself included, and has no floor ([`proof.rs`](../crates/io/replica/src/recovery/proof.rs)).
+A replica can now prove that its disk is current. It is then like a process that was only frozen: it needs a majority of replicas that have lost nothing, itself included, and has no floor ([`proof.rs`](../crates/io/replica/src/recovery/claim.rs)).
 Both kinds of proof name an incarnation and a hash of the node's id, its vote and its last entry. A witness covers the known incarnations too.
 
 - **The witness** covers a crash. It is a file in the machine's memory, under `$RUNTIME_DIRECTORY` or `/dev/shm`, which must be a tmpfs. No backup or snapshot of a disk has it, and a loss of power erases it.

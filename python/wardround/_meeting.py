@@ -125,7 +125,7 @@ def _through_pytorch() -> Meeting | None:
     host = variables.get("MASTER_ADDR") or socket.gethostname()
     if host == "localhost" or variables.get("LOCAL_WORLD_SIZE") == str(size):
         host = _LOOPBACK
-    return Meeting(rank, size, host, _Store(store)) if size > 1 else None
+    return Meeting(rank, size, host, _TorchStore(store)) if size > 1 else None
 
 
 def _through_slurm() -> Meeting | None:
@@ -139,7 +139,7 @@ def _through_slurm() -> Meeting | None:
     return Meeting(int(variables["SLURM_PROCID"]), size, host, _File(Path.cwd() / f".wardround-ranks-{step}"))
 
 
-class _Store:
+class _TorchStore:
     """PyTorch's own key-value store, which outlives the ranks if `torchrun` restarts them."""
 
     def __init__(self, store: Any) -> None:

@@ -14,7 +14,7 @@ use std::io;
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use parking_lot::{Mutex, MutexGuard};
 use tracing::error;
-use wardround_audit::Store;
+use wardround_audit::AuditStore;
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit, codec};
 use wardround_ledger::NodeId;
@@ -76,7 +76,7 @@ pub fn mend_logs(logs: &[Disk]) -> io::Result<Vec<Mending>> {
 impl ClusterId {
     /// Reads the folder's id, and refuses a folder of another alliance or of two clusters. It writes only to a folder
     /// that holds no data. Call it before the replicated log is opened.
-    pub fn open(disk: &Disk, kit: &Kit, audit: &Store) -> io::Result<Self> {
+    pub fn open(disk: &Disk, kit: &Kit, audit: &AuditStore) -> io::Result<Self> {
         let log = disk.sub("log")?;
         let has_log = log.list()?.iter().any(|name| !name.starts_with(MARK));
         if !has_log && audit.is_empty() && disk.sub("models")?.list()?.is_empty() {

@@ -1,6 +1,6 @@
 //! A file which says that this disk has every model that its node ever promised to keep.
 //!
-//! The log's proof of a disk does not say that. A wiped replica has such a proof as soon as its log has caught up, which
+//! The log's claim about a disk does not say that. A wiped replica has such a claim as soon as its log has caught up, which
 //! may be long before it has its models again. The mark does not say it alone either, since an old copy of the disk has
 //! one too. So each start takes the mark away before the log runs, and only the two together count.
 

@@ -12,7 +12,7 @@ use std::io;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
-use wardround_audit::{Rewound, Store};
+use wardround_audit::{AuditStore, Rewound};
 use wardround_coordinator::seed::{MIGRATING, convert_models, replace_log};
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit, Role, codec};
@@ -104,7 +104,7 @@ impl Folder {
         report.content = Content::Seed(seed.clone());
         self.disk.write_atomically(RESULT, &report.into_file(&self.kit))?;
 
-        let audit = Store::open(self.disk.sub("audit")?)?;
+        let audit = AuditStore::open(self.disk.sub("audit")?)?;
         // A node that lacks earlier lines fetches them all from its peers when it starts.
         if audit.rewind(&seed.audit.start)? == Rewound::Complete {
             audit.append(&seed.audit.lines)?;
@@ -146,7 +146,7 @@ impl Folder {
                 Content::NoLog("its folder is empty".into())
             }
         };
-        let audit = Store::open(self.disk.sub("audit")?)?;
+        let audit = AuditStore::open(self.disk.sub("audit")?)?;
         let (cluster, lines) = (self.old_cluster_id(&audit)?, audit.len());
         Ok(Report {
             node: self.node,
@@ -170,7 +170,7 @@ impl Folder {
 
     /// The id in the folder's mark. Release 0.2.0 made none, so 0.3.0 derived one from the first audit line and the
     /// lines of each restore.
-    fn old_cluster_id(&self, audit: &Store) -> Result<Option<String>> {
+    fn old_cluster_id(&self, audit: &AuditStore) -> Result<Option<String>> {
         let alliance = format!("{:.16}-", Digest::of(&codec::encode(&self.kit.root)).to_string());
         let names = [self.disk.list()?, self.disk.sub("log")?.list()?].concat();
         let mut ids = BTreeSet::from_iter(names.iter().filter_map(|name| name.strip_prefix("cluster-")));

@@ -16,14 +16,14 @@ use wardround_threads::spawn_blocking;
 use crate::Error;
 use crate::error::Failure;
 use crate::machine::{ByteMachine, Place};
-use crate::store::Store;
+use crate::store::LogStore;
 use crate::types::{Entry, LogId, MAX_COMMANDS_PER_ENTRY, Snapshot, SnapshotMeta, Types};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
 
 pub(crate) struct Applier {
     pub machine: Arc<dyn ByteMachine>,
-    pub store: Store,
+    pub store: LogStore,
     /// The owner's runtime, where restores run.
     pub owner: Handle,
     /// What a snapshot taken now would cover.
@@ -35,7 +35,7 @@ pub(crate) struct Applier {
 /// A snapshot that is taken but not yet stored.
 pub(crate) struct Taken {
     snapshot: Option<Snapshot>,
-    store: Store,
+    store: LogStore,
 }
 
 impl RaftStateMachine<Types> for Applier {

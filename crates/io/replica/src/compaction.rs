@@ -6,7 +6,7 @@ use openraft::errors::Fatal;
 use tokio::sync::Notify;
 
 use crate::applier::Raft;
-use crate::store::Store;
+use crate::store::LogStore;
 use crate::timers::Timers;
 use crate::types::Types;
 
@@ -17,7 +17,7 @@ const MAX_LOG_BYTES: usize = 64 << 20;
 
 pub(crate) async fn run(
     raft: Raft,
-    store: Store,
+    store: LogStore,
     requests: &Notify,
     timers: Timers,
 ) -> Result<(), Fatal<Types>> {

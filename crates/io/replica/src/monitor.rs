@@ -8,14 +8,14 @@ use openraft::{RaftMetrics, ServerState};
 
 use crate::applier::Raft;
 use crate::node::Node;
-use crate::store::Store;
+use crate::store::LogStore;
 use crate::types::{NOBODY, Types, lock, term_of};
 use crate::{Error, Members, Status};
 
 /// How often the election timer, the gate and the last contact are looked at while Raft reports no change.
 const TICK: Duration = Duration::from_millis(20);
 
-pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) -> Error {
+pub(crate) async fn run(node: &Node, raft: &Raft, store: &LogStore) -> Error {
     let mut metrics = raft.metrics();
     loop {
         let stand = {
@@ -38,7 +38,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) -> Error {
 
 /// Ends `recovering` at the first barrier, which shows that the machine holds all that was committed before. By then
 /// the disk says so too, so that the next start does not take this node for one that is still making up for a loss.
-pub(crate) async fn finish_recovery(node: Arc<Node>, store: Store) {
+pub(crate) async fn finish_recovery(node: Arc<Node>, store: LogStore) {
     let mut status = node.status.subscribe();
     while status.wait_for(|status| status.in_touch).await.is_ok() && node.barrier().await.is_err() {
         tokio::time::sleep(TICK).await;
@@ -62,7 +62,7 @@ fn keep_or_give_up_lead(node: &Node, metrics: &RaftMetrics<Types>) -> bool {
     may_lead
 }
 
-fn publish(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) {
+fn publish(node: &Node, metrics: &RaftMetrics<Types>, store: &LogStore) {
     let logged = Members::of(metrics.membership_config.membership());
     node.link.set_members(logged.clone());
     let members = node.gate.members_while_behind(store).unwrap_or(logged);
@@ -94,7 +94,7 @@ fn publish(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) {
     });
 }
 
-fn should_stand(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) -> bool {
+fn should_stand(node: &Node, metrics: &RaftMetrics<Types>, store: &LogStore) -> bool {
     let now = Instant::now();
     let mut timer = lock(&node.election_timer);
     if metrics.state == ServerState::Leader {

@@ -4,7 +4,7 @@ use openraft::alias::StoredMembershipOf;
 use wardround_disk::Disk;
 
 use crate::error::Failure;
-use crate::store::Store;
+use crate::store::LogStore;
 use crate::types::{LogId, NOBODY, Snapshot, SnapshotMeta, Types, Vote};
 use crate::{Config, Error};
 
@@ -14,7 +14,7 @@ use crate::{Config, Error};
 /// be given different snapshots, the one with the greatest `age` wins, so equal ages must mean equal snapshots.
 pub async fn seed(config: &Config, disk: Disk, snapshot: Vec<u8>, age: u64) -> Result<(), Error> {
     config.check()?;
-    let (store, writer) = Store::open(disk, None, config, Failure::default()).await?;
+    let (store, writer) = LogStore::open(disk, None, config, Failure::default()).await?;
     if store.durable().last.is_some() || !config.is_voter() {
         return Err(Error::Config("only a voter with an empty folder can start from a snapshot".into()));
     }

@@ -15,7 +15,7 @@ use crate::machine::ByteMachine;
 use crate::node::Node;
 use crate::peers::transport::Transport;
 use crate::proposals::{self, Proposal};
-use crate::store::Store;
+use crate::store::LogStore;
 use crate::timers::Timers;
 use crate::{Error, compaction, monitor};
 
@@ -35,7 +35,7 @@ impl Node {
         tokio::spawn(proposals::run(self.clone(), parts.queue));
         self.config.check()?;
         let (store, _writer) =
-            Store::open(parts.disk, parts.witness, &self.config, self.failure.clone()).await?;
+            LogStore::open(parts.disk, parts.witness, &self.config, self.failure.clone()).await?;
         if let Ok(stored) = decode(&store.incarnations()) {
             self.link.learn(&stored).map_err(|_| Error::Replaced)?;
         }
@@ -55,7 +55,7 @@ impl Node {
         }
     }
 
-    async fn pass_gate(&self, store: &Store, machine: &Arc<dyn ByteMachine>) -> Result<(), Error> {
+    async fn pass_gate(&self, store: &LogStore, machine: &Arc<dyn ByteMachine>) -> Result<(), Error> {
         let waiting_for = |silent| {
             self.status
                 .send_if_modified(|now| std::mem::replace(&mut now.waiting_for, silent) != now.waiting_for);
@@ -65,7 +65,7 @@ impl Node {
 
     async fn start_raft(
         &self,
-        store: &Store,
+        store: &LogStore,
         machine: Arc<dyn ByteMachine>,
         owner: Handle,
     ) -> Result<Raft, Error> {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::LazyLock;
 
-use wardround_audit::Store;
+use wardround_audit::AuditStore;
 use wardround_disk::Disk;
 use wardround_fixtures::{operator, root, signed};
 use wardround_identity::{NodeAddress, codec};
@@ -85,7 +85,7 @@ fn no_command_at_its_largest_stops_a_node() {
             let (Some(long), Some(longer)) = (with_more(100), with_more(200)) else { continue };
             let growth = growth_of_lines(ledger, long, longer.clone());
             let folder = tempfile::tempdir().unwrap();
-            let store = Store::open(Disk::open(folder.path()).unwrap()).unwrap();
+            let store = AuditStore::open(Disk::open(folder.path()).unwrap()).unwrap();
             let mut largest = Some(longer);
             // The full size takes seconds, so it is tried once for each way in which a line grows.
             if let Some((kind, _)) = growth.filter(|growth| tried.insert(growth.clone()))
@@ -134,7 +134,7 @@ fn growth_of_lines(ledger: &Ledger, long: Command, longer: Command) -> Option<(S
 }
 
 /// Does what a node does with an entry. Without a store, it then plays the story on, in case the entry has left a trap.
-fn apply(ledger: &Ledger, command: Command, store: Option<&Store>) -> io::Result<()> {
+fn apply(ledger: &Ledger, command: Command, store: Option<&AuditStore>) -> io::Result<()> {
     let mut ledger = ledger.clone();
     let applied = ledger.apply(&STORY.authority, entry_for(&ledger, command));
     store.map_or(Ok(()), |store| store.append(&applied.lines))?;

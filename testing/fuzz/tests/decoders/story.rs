@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_fixtures::{
-    CurrentStudy, MaskedSum, START, ShareStore, UnmaskAtOnce, admit, authority, define, founding, root,
+    CurrentStudy, MaskedSum, START, SharesInMemory, UnmaskAtOnce, admit, authority, define, founding, root,
     start_study,
 };
 use wardround_identity::{Digest, Name, Role, Signed, SigningKey, Time};
@@ -42,7 +42,7 @@ const BOOT_ID: BootId = BootId { node: 1, nonce: 1 };
 pub struct Story {
     pub authority: Authority,
     pub study: NewStudy,
-    shares: ShareStore,
+    shares: SharesInMemory,
     pub entries: Vec<Entry>,
     /// After each entry.
     pub ledgers: Vec<Ledger>,
@@ -167,7 +167,7 @@ impl Story {
         Self {
             authority: authority(),
             study,
-            shares: ShareStore::default(),
+            shares: SharesInMemory::default(),
             entries,
             ledgers: vec![Ledger::default()],
             lines,

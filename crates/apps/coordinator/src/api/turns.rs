@@ -12,7 +12,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use wardround_audit::Store;
+use wardround_audit::AuditStore;
 use wardround_identity::{Caller, Membership, PublicKey, Role};
 use wardround_protocol::route;
 
@@ -89,11 +89,11 @@ impl AuditReader {
     pub async fn read<T: Send + 'static>(
         &self,
         machine: &Machine,
-        read: impl Fn(&Store) -> io::Result<T> + Clone + Send + 'static,
+        read: impl Fn(&AuditStore) -> io::Result<T> + Clone + Send + 'static,
     ) -> io::Result<T> {
         // The thread stays taken until the work ends, which runs on even if its caller hangs up.
         let thread = Arc::new(self.thread.clone().lock_owned().await);
-        let read = move |store: &Store| {
+        let read = move |store: &AuditStore| {
             let _thread = &thread;
             read(store)
         };

@@ -31,7 +31,7 @@ use self::blob::Checks;
 use self::formats::Formats;
 use self::staging::Rooms;
 use self::staging::Staging;
-use self::store::Store;
+use self::store::BatchStore;
 use self::sum::Adder;
 use crate::budget::Budget;
 use crate::peers::{PartialSum, WantedSum};
@@ -48,7 +48,7 @@ const FEW_SITES_PER_REPLICA: usize = 6;
 
 pub struct Intake {
     pub staging: Staging,
-    pub store: Arc<Store>,
+    pub store: Arc<BatchStore>,
     pub formats: Formats,
     pub effort: Effort,
     pub tap: SumTap,
@@ -93,7 +93,7 @@ impl Intake {
     ) -> io::Result<Self> {
         let effort = Effort::default();
         let checks = Checks { own_faults: effort.own_faults.clone(), tap: tap.clone() };
-        let store = Arc::new(Store::open(disk.sub("batches")?, checks)?);
+        let store = Arc::new(BatchStore::open(disk.sub("batches")?, checks)?);
         let staging = Staging::new(Rooms::new(budget, store.clone(), throttle, timing), store.clone());
         Ok(Self { staging, store, formats, effort, adder: Adder::new(tap.clone()), tap })
     }

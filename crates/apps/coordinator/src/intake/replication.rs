@@ -13,7 +13,7 @@ use wardround_ledger::{BootId, Kept, NodeId, Round};
 use wardround_protocol::{RoundId, Stage};
 
 use super::slot::Slot;
-use super::store::Store;
+use super::store::BatchStore;
 use super::{Intake, transfer, upkeep};
 use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
@@ -215,7 +215,7 @@ impl Storing {
     /// peers and yet be cut off from the log, or have a disk that hangs.
     ///
     /// There is no such time while this node is still writing, since other disks are probably as slow as its own.
-    fn deadline(&mut self, log: &LogView, study: Digest, store: &Store) -> Option<Instant> {
+    fn deadline(&mut self, log: &LogView, study: Digest, store: &BatchStore) -> Option<Instant> {
         let is_writing = !upkeep::unstored(log, study, store).is_empty();
         let ledger = log.ledger();
         let waiting = ledger.round_of(study).filter(|round| round.awaits_seal() && !is_writing);

@@ -26,7 +26,7 @@ use crate::files::is_shortage;
 /// The length of the part of an upload's key that names its round and its site.
 const OWNER_BYTES: usize = 16;
 
-pub struct Store {
+pub struct BatchStore {
     disk: Disk,
     checks: Checks,
     batches: watch::Sender<BTreeMap<Digest, Batch>>,
@@ -65,7 +65,7 @@ pub fn key_of(upload: &Upload) -> Digest {
     key.into()
 }
 
-impl Store {
+impl BatchStore {
     /// Takes over what an earlier boot left. It reads no chunk.
     pub fn open(disk: Disk, checks: Checks) -> io::Result<Self> {
         let ((eraser, unwanted), (batches, loose, begun, failure)) =

@@ -23,8 +23,8 @@ fn round() -> RoundId {
     RoundId { study: Digest::default(), number: 1 }
 }
 
-fn store(folder: &TempDir) -> Arc<Store> {
-    Store::open(Disk::open(folder.path()).unwrap(), Checks::default()).unwrap().into()
+fn store(folder: &TempDir) -> Arc<BatchStore> {
+    BatchStore::open(Disk::open(folder.path()).unwrap(), Checks::default()).unwrap().into()
 }
 
 pub fn staging(folder: &TempDir) -> Staging {
@@ -47,7 +47,7 @@ async fn open(staging: &Staging, site: u8, len: usize, is_stored: bool) -> Optio
     staging.open(&upload(site, &[]), Size { words: len, body: len }, is_stored).await.unwrap()
 }
 
-async fn filled(store: &Store, key: Digest, bytes: &[u8]) -> Arc<Blob> {
+async fn filled(store: &BatchStore, key: Digest, bytes: &[u8]) -> Arc<Blob> {
     let blob = store.begin(round(), key, bytes.len(), false).unwrap();
     for (number, chunk) in bytes.chunks(CHUNK).enumerate() {
         blob.append(number, blob.spool.hashed(number, chunk.to_vec().into()).unwrap()).await.unwrap();

@@ -9,24 +9,24 @@ use tokio::time::sleep;
 use wardround_identity::Digest;
 use wardround_ledger::Command;
 
-use super::store::Store;
+use super::store::BatchStore;
 use crate::log::{Log, LogView};
 use crate::signals::StudySignals;
 
-pub async fn run(log: Arc<Log>, store: Arc<Store>) {
+pub async fn run(log: Arc<Log>, store: Arc<BatchStore>) {
     let tell = log.signals().for_each_study(|signals| tell_the_log(signals, log.clone(), store.clone()));
     tokio::join!(store.erase(), store.check_inherited(), sweep_loose(&log, &store), tell);
 }
 
 /// The batches of a closed round that this node has, and that the log does not know to be on this node's disk.
-pub fn unstored(log: &LogView, study: Digest, store: &Store) -> Vec<Digest> {
+pub fn unstored(log: &LogView, study: Digest, store: &BatchStore) -> Vec<Digest> {
     let ledger = log.ledger();
     let Some(round) = ledger.round_of(study).filter(|round| round.is_closed()) else { return Vec::new() };
     let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.boot_id));
     untold.map(|(id, _)| *id).filter(|id| store.batch(id).is_some()).collect()
 }
 
-async fn sweep_loose(log: &LogView, store: &Store) {
+async fn sweep_loose(log: &LogView, store: &BatchStore) {
     let mut cursors = log.cursors();
     loop {
         store.until_any_is_loose().await;
@@ -38,7 +38,7 @@ async fn sweep_loose(log: &LogView, store: &Store) {
     }
 }
 
-async fn tell_the_log(signals: Arc<StudySignals>, log: Arc<Log>, store: Arc<Store>) {
+async fn tell_the_log(signals: Arc<StudySignals>, log: Arc<Log>, store: Arc<BatchStore>) {
     let (study, mut keeping, mut held) = (signals.study, signals.keeping(), store.changes());
     let is_checked =
         |id: &Digest| store.batch(id).is_some_and(|it| !it.spool.is_inherited() && it.spool.is_whole());

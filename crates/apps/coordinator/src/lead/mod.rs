@@ -20,7 +20,7 @@ use wardround_protocol::{RoundId, Stage};
 
 use self::finish::Finisher;
 use self::watch::Watch;
-use crate::intake::store::Store;
+use crate::intake::store::BatchStore;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
@@ -41,7 +41,7 @@ pub struct Leader {
     pub presence: Arc<Presence>,
     pub watch: Watch,
     pub space: Arc<Gauge>,
-    pub batches: Arc<Store>,
+    pub batches: Arc<BatchStore>,
     pub shares: Arc<Shares>,
     pub finisher: Arc<Finisher>,
     pub reconfiguration: Reconfiguration,

@@ -26,7 +26,7 @@ use wardround_net::blocking;
 use wardround_protocol::{AbortReason, RoundId, SiteEvents, SiteMessage, Stage};
 
 use self::deposit::Deposits;
-pub use self::store::Store;
+pub use self::store::ShareStore;
 use crate::log::LogView;
 use crate::peers::FileLabel;
 use crate::peers::gossip::Gossip;
@@ -40,7 +40,7 @@ const PARALLEL_FETCHES: usize = 8;
 pub struct Shares {
     log: Arc<LogView>,
     gossip: Arc<Gossip>,
-    pub store: Store,
+    pub store: ShareStore,
     deposits: Deposits,
     /// The studies in which the latest search for a file ended with every peer saying that it lacks the file.
     searched_in_vain: Mutex<BTreeSet<Digest>>,
@@ -49,7 +49,7 @@ pub struct Shares {
 impl Shares {
     pub fn open(disk: Disk, log: Arc<LogView>, gossip: Arc<Gossip>) -> io::Result<Self> {
         let (deposits, searched_in_vain) = Default::default();
-        Ok(Self { log, gossip, store: Store::open(disk)?, deposits, searched_in_vain })
+        Ok(Self { log, gossip, store: ShareStore::open(disk)?, deposits, searched_in_vain })
     }
 
     /// Keeps this node's files in step with the ledger, with a task for each study.

@@ -18,7 +18,7 @@ use wardround_protocol::RoundId;
 use crate::files::{checked, is_shortage};
 use crate::peers::FileLabel;
 
-pub struct Store {
+pub struct ShareStore {
     disk: Disk,
     /// The files of shares, by hash.
     files: Arc<Mutex<BTreeMap<Digest, Entry>>>,
@@ -36,7 +36,7 @@ struct Entry {
     is_on_disk: bool,
 }
 
-impl Store {
+impl ShareStore {
     pub(super) fn open(disk: Disk) -> io::Result<Self> {
         let labels = disk.list()?.into_iter().filter_map(|name| parse(&name));
         let files =

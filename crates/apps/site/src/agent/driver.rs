@@ -32,7 +32,7 @@ use super::receipts::{ReceiptChecker, Receipts};
 use super::space::Space;
 use super::spending::Spending;
 use super::stopped::Stopped;
-use super::store::Store;
+use super::store::MemoryFile;
 use super::terms_log::TermsLog;
 use super::training::Training;
 use super::training::uplink::Uplink;
@@ -50,7 +50,7 @@ pub(super) struct Driver<T, L> {
     policy_filter: PolicyFilter,
     terms_log: TermsLog,
     left_out: LeftOut,
-    store: Store,
+    store: MemoryFile,
     kept_upload: KeptUpload,
     receipts: Receipts,
     evidence: Evidence,
@@ -72,7 +72,7 @@ pub(super) struct Driver<T, L> {
 
 /// All that the agent keeps on disk.
 pub(super) struct Records {
-    pub store: Store,
+    pub store: MemoryFile,
     pub kept_upload: KeptUpload,
     pub receipts: Receipts,
     pub evidence: Evidence,

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use serde::de::IgnoredAny;
 use wardround_identity::Digest;
 
-use super::Store;
+use super::AuditStore;
 use super::files::reader;
 use super::index::Position;
 use crate::line::read_line;
@@ -28,7 +28,7 @@ pub struct Forgotten {
     pub hashes: BTreeSet<Digest>,
 }
 
-impl Store {
+impl AuditStore {
     /// Removes each file of lines that were set aside if the log has all of them again, and reports on the others.
     pub fn review_set_aside(&self) -> io::Result<Forgotten> {
         let _alone = self.reviewing.lock();

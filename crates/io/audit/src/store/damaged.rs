@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-/// The cause inside the `io::Error` of a read that met wrong bytes. Follow it with [`super::Store::find_damage`].
+/// The cause inside the `io::Error` of a read that met wrong bytes. Follow it with [`super::AuditStore::find_damage`].
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("this node's copy of the audit log is damaged; read from another node until it is repaired")]
 pub struct Damaged;

@@ -1,7 +1,7 @@
 //! A node's copy of the audit log.
 //!
 //! The replicated log can replay every line since the last snapshot, so appending needs no fsync: it is enough
-//! to [`Store::sync`] before each snapshot and to [`Store::rewind`] to that snapshot at the next start. Only
+//! to [`AuditStore::sync`] before each snapshot and to [`AuditStore::rewind`] to that snapshot at the next start. Only
 //! the tree's right edge is kept in memory, and all that is read from disk is checked before it is served.
 
 mod aside;
@@ -27,7 +27,7 @@ pub use self::rewind::Rewound;
 
 /// The log's lines and hashes on disk, for one writer and any number of readers. Every call may block.
 #[derive(Debug)]
-pub struct Store {
+pub struct AuditStore {
     files: Files,
     /// The end of the log. Readers copy it and stay below it, so they never hold up an append.
     tip: Mutex<Position>,
@@ -38,7 +38,7 @@ pub struct Store {
     disk: Disk,
 }
 
-impl Store {
+impl AuditStore {
     /// Reads and checks the whole log, and goes on from its last sound line.
     pub fn open(disk: Disk) -> io::Result<Self> {
         let files = Files::open(&disk)?;

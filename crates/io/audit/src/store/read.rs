@@ -6,10 +6,10 @@ use wardround_merkle::{Hash, Subtrees, verify_consistency, verify_inclusion};
 
 use super::files::reader;
 use super::index::{Index, Position};
-use super::{Damaged, Store};
+use super::{AuditStore, Damaged};
 use crate::line::read_line;
 
-impl Store {
+impl AuditStore {
     /// Whole lines with their newlines, from `from_seq` up to but not including `until_seq`.
     ///
     /// It stops early at the log's end, at a damaged line, and before exceeding `max_bytes`. The first line is

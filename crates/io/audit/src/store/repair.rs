@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use super::Store;
+use super::AuditStore;
 use super::index::{Index, Position};
 use super::read::leads_to;
 use crate::line::read_line;
@@ -18,7 +18,7 @@ impl Damage {
     }
 }
 
-impl Store {
+impl AuditStore {
     /// Reads and checks the whole log. Appends and reads go on meanwhile.
     pub fn find_damage(&self) -> io::Result<Option<Damage>> {
         let (_reading, tip) = self.begin_reading();
@@ -31,7 +31,7 @@ impl Store {
         })
     }
 
-    /// Durably overwrites the log from the damage on with a peer's [`Store::lines`]. More damage may follow, so
+    /// Durably overwrites the log from the damage on with a peer's [`AuditStore::lines`]. More damage may follow, so
     /// look again.
     ///
     /// Nothing is written unless the lines are proved to belong under the root in memory, which is the

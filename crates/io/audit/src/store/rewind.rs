@@ -5,7 +5,7 @@ use std::io;
 use wardround_merkle::{Frontier, Subtrees};
 
 use super::index::Position;
-use super::{Damaged, Store};
+use super::{AuditStore, Damaged};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[must_use]
@@ -17,7 +17,7 @@ pub enum Rewound {
     Fetch { from_seq: u64 },
 }
 
-impl Store {
+impl AuditStore {
     /// Keeps exactly the lines that a snapshot covers, or says which are missing. Call it at every start, with
     /// the empty frontier if there is no snapshot, and on installing one. It may be repeated at any point.
     ///

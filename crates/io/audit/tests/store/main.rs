@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 use tempfile::TempDir;
-use wardround_audit::{Damaged, Rewound, Store};
+use wardround_audit::{AuditStore, Damaged, Rewound};
 use wardround_disk::Disk;
 use wardround_merkle::{Frontier, Subtrees, Tree};
 
@@ -29,20 +29,20 @@ fn snapshot(size: u64) -> Frontier {
 struct Node {
     folder: TempDir,
     disk: Disk,
-    store: Store,
+    store: AuditStore,
 }
 
 impl Node {
     fn with(lines: &[String]) -> Self {
         let folder = TempDir::new().unwrap();
         let disk = Disk::open(folder.path()).unwrap();
-        let store = Store::open(disk.clone()).unwrap();
+        let store = AuditStore::open(disk.clone()).unwrap();
         store.append(lines).unwrap();
         Self { folder, disk, store }
     }
 
     fn restart(&mut self) {
-        self.store = Store::open(self.disk.clone()).unwrap();
+        self.store = AuditStore::open(self.disk.clone()).unwrap();
     }
 
     fn path(&self, file: &str) -> PathBuf {
@@ -78,7 +78,7 @@ impl Node {
 }
 
 /// Asks all that can be asked of a store of `size` lines. An answer that is neither right nor `Damaged` panics.
-fn count_damaged_answers(store: &Store, size: u64) -> usize {
+fn count_damaged_answers(store: &AuditStore, size: u64) -> usize {
     fn damaged<T: PartialEq + std::fmt::Debug>(answer: io::Result<T>, truth: T) -> usize {
         match answer {
             Ok(answer) => assert_eq!(answer, truth),

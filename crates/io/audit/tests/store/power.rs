@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use proptest::prelude::*;
-use wardround_audit::{Rewound, Store};
+use wardround_audit::{AuditStore, Rewound};
 use wardround_faulty_disk as faulty;
 
 use crate::{log, snapshot, text};
@@ -32,11 +32,11 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
-fn open(path: &Path) -> Store {
-    Store::open(faulty::open(path).unwrap()).unwrap()
+fn open(path: &Path) -> AuditStore {
+    AuditStore::open(faulty::open(path).unwrap()).unwrap()
 }
 
-fn append(store: &Store, count: u64) -> std::io::Result<()> {
+fn append(store: &AuditStore, count: u64) -> std::io::Result<()> {
     store.append(&log(store.len() + count)[store.len() as usize..])
 }
 

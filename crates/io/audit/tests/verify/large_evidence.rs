@@ -1,7 +1,7 @@
 //! A false proof can have megabytes. Evidence up to the limit gets from the log's entry to an auditor, and more is refused.
 
 use tempfile::TempDir;
-use wardround_audit::{Logged, SiteView, Store};
+use wardround_audit::{AuditStore, Logged, SiteView};
 use wardround_disk::Disk;
 use wardround_fixtures::{START, admit, authority, define, founding, root, signed, start_study, zeros};
 use wardround_identity::{Digest, Role, codec};
@@ -46,7 +46,7 @@ fn the_longest_evidence_is_logged_stored_exported_and_verified() {
     let false_proof = Command::FalseProof { id: 1, conviction: of(longest).into() };
     commands.extend([start_study(study, vec![NODE]), false_proof, Command::Checkpoint]);
     let folder = TempDir::new().unwrap();
-    let open = || Store::open(Disk::open(folder.path()).unwrap()).unwrap();
+    let open = || AuditStore::open(Disk::open(folder.path()).unwrap()).unwrap();
     let (mut ledger, authority, store) = (Ledger::default(), authority(), open());
     for command in commands {
         let entry = signed(&ledger, Entry::new(START, command));

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::BufReader;
 use std::time::Instant;
 
-use wardround_audit::{Evidence, Rewound, Store, verify};
+use wardround_audit::{AuditStore, Evidence, Rewound, verify};
 use wardround_disk::Disk;
 use wardround_identity::{Root, Time};
 use wardround_merkle::{Frontier, verify_inclusion};
@@ -20,11 +20,11 @@ const SITES: u32 = 250;
 fn three_thousand_rounds_are_stored_proved_and_verified() {
     let (folder, root) = (tempfile::tempdir().unwrap(), Root::generate(Vec::new()));
     let disk = Disk::open(folder.path()).unwrap();
-    let frontier = write_study(&Store::open(disk.clone()).unwrap(), &root);
+    let frontier = write_study(&AuditStore::open(disk.clone()).unwrap(), &root);
     let (size, path) = (frontier.size(), folder.path().join("audit.jsonl"));
     println!("{size} lines, {} bytes", fs::metadata(&path).unwrap().len());
 
-    let store = timed("open", || Store::open(disk).unwrap());
+    let store = timed("open", || AuditStore::open(disk).unwrap());
     assert_eq!(timed("rewind", || store.rewind(&frontier).unwrap()), Rewound::Complete);
     timed("1,000 inclusion proofs", || {
         for seq in (0..1_000).map(|step| step * size / 1_000) {
@@ -39,7 +39,7 @@ fn three_thousand_rounds_are_stored_proved_and_verified() {
     println!("peak memory {:?}", status.lines().find(|line| line.starts_with("VmHWM")));
 }
 
-fn write_study(store: &Store, root: &Root) -> Frontier {
+fn write_study(store: &AuditStore, root: &Root) -> Frontier {
     let sites: Vec<_> = (0..SITES).map(|site| format!("site-{site}")).collect();
     let enrol = |site: &String| enrolled(root.sign(membership(site)));
     let opening = [founded()]

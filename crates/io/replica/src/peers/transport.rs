@@ -22,7 +22,7 @@ use super::link::Link;
 use super::wire::{Reply, Request, mismatched};
 use crate::NodeId;
 use crate::elections::ElectionTimer;
-use crate::store::Store;
+use crate::store::LogStore;
 use crate::timers::Timers;
 use crate::types::{NOBODY, Snapshot, Types, Vote, lock, term_of, weight_bytes};
 
@@ -36,7 +36,7 @@ type Appended = Result<AppendResult<Types>, RPCError<Types>>;
 #[derive(Clone)]
 pub(crate) struct Transport {
     pub link: Arc<Link>,
-    pub store: Store,
+    pub store: LogStore,
     pub timers: Timers,
     pub election_timer: Arc<Mutex<ElectionTimer>>,
 }

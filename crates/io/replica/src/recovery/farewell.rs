@@ -1,4 +1,4 @@
-//! A voter's last word after a clean stop, with which it can prove its disk after a reboot. See [`super::proof`].
+//! A voter's last word after a clean stop, with which it can vouch for its disk after a reboot. See [`super::claim`].
 
 use std::io;
 
@@ -6,7 +6,7 @@ use futures::future::select_ok;
 
 use crate::peers::link::Link;
 use crate::peers::wire::{self, Farewell, Reply, Request};
-use crate::store::{Claim, Store};
+use crate::store::{Claim, LogStore};
 use crate::{Config, NodeId};
 
 /// The first attempt may meet a connection that ended with Raft's runtime.
@@ -16,7 +16,7 @@ const ATTEMPTS: usize = 3;
 ///
 /// The farewell goes to exactly one peer. If two had it, two copies of this disk could each start with one of them.
 /// That peer is chosen after the stop, so two voters that stop together never wait for each other at their next start.
-pub(crate) async fn say(config: &Config, link: &Link, store: &Store) -> io::Result<()> {
+pub(crate) async fn say(config: &Config, link: &Link, store: &LogStore) -> io::Result<()> {
     let voters = store.durable_with_members().1.unwrap_or_default().voters();
     let claim = store.witness().claim().filter(|claim| claim.farewell_at.is_none());
     let Some(Claim { incarnation, .. }) = claim.filter(|_| voters.contains(&config.id) && voters.len() > 1)

@@ -2,15 +2,15 @@
 //!
 //! - [`gate`] keeps a starting voter silent until its [`survey`] shows the most that it may have promised before;
 //! - [`crate::peers::incarnations`] and [`crate::peers::tally`] keep others from counting on what it said in an earlier incarnation;
-//! - [`proof`] lets a voter start with a bare majority, if its witness or its [`farewell`] shows that it has lost nothing.
+//! - [`claim`] lets a voter start with a bare majority, if its witness or its [`farewell`] shows that it has lost nothing.
 //!
 //! [`progress`] says what a voter may do until it has caught up. The tests in `model` check these rules together, in
 //! every order of events on small clusters.
 
+mod claim;
 pub(crate) mod farewell;
 pub(crate) mod gate;
 #[cfg(test)]
 mod model;
 mod progress;
-mod proof;
 mod survey;

@@ -30,9 +30,9 @@ impl Progress {
         }
     }
 
-    /// Takes in the round of probes with which the voter passes the gate. One that has proved its disk has forgotten nothing.
-    pub fn pass(&mut self, best: Position, has_proof: bool) {
-        if has_proof { *self = Self::CaughtUp } else { self.note_survey(best) }
+    /// Takes in the round of probes with which the voter passes the gate. One with a valid claim has forgotten nothing.
+    pub fn pass(&mut self, best: Position, has_valid_claim: bool) {
+        if has_valid_claim { *self = Self::CaughtUp } else { self.note_survey(best) }
     }
 
     /// Takes in the last entry on the voter's own disk.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_planted::{Bug, is_planted};
 
-use super::proof::Evidence;
+use super::claim::Evidence;
 use crate::peers::wire::Answer;
 use crate::store::{Claim, Position};
 use crate::types::{LogId, first_log_id};
@@ -59,7 +59,7 @@ impl Survey {
         self.members().electorates.iter().all(|voters| self.covers(voters))
     }
 
-    /// The claim that this node's disk is current. It is proved if the survey is complete.
+    /// The claim that this node's disk is current. It is valid if the survey is complete.
     pub fn claim(&self) -> Option<Claim> {
         self.evidence.as_ref()?.claim(&self.answers)
     }

@@ -7,13 +7,13 @@ use std::ops::RangeBounds;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 
-use super::Store;
+use super::LogStore;
 use crate::types::{Entry, LogId, Types, Vote, weight_bytes};
 
 /// An append request takes no more entries once it is this large.
 const FULL_REQUEST_BYTES: usize = 4 << 20;
 
-impl RaftLogReader<Types> for Store {
+impl RaftLogReader<Types> for LogStore {
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
@@ -36,7 +36,7 @@ impl RaftLogReader<Types> for Store {
     }
 }
 
-impl RaftLogStorage<Types> for Store {
+impl RaftLogStorage<Types> for LogStore {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
@@ -57,7 +57,7 @@ impl RaftLogStorage<Types> for Store {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        Store::append(self, entries);
+        LogStore::append(self, entries);
         self.flush_then(|result| flushed.io_completed(result));
         Ok(())
     }

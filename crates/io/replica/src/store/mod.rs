@@ -50,10 +50,10 @@ const WRITES_PER_ELECTION: u32 = 4;
 const MAX_SLACK: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
-pub(crate) struct Store(Arc<Shared>);
+pub(crate) struct LogStore(Arc<Shared>);
 
 /// The writer task runs until this is dropped.
-pub(crate) struct Writer(Store, JoinHandle<()>);
+pub(crate) struct Writer(LogStore, JoinHandle<()>);
 
 struct Shared {
     state: Mutex<State>,
@@ -96,7 +96,7 @@ struct State {
 
 type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 
-impl Store {
+impl LogStore {
     /// A damaged file is set aside, and the store starts empty, unless there is no other voter to refill it.
     pub async fn open(
         disk: Disk,

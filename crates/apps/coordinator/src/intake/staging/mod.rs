@@ -17,7 +17,7 @@ use wardround_protocol::{Cursor, Refusal, RoundId, Stage, Timing, Upload};
 
 pub use self::rooms::Rooms;
 use super::slot::{Ending, Proven, Size, Slot};
-use super::store::Store;
+use super::store::BatchStore;
 use crate::budget::Account;
 
 /// With this many uploads in a batch, its copy costs a sixteenth of what receiving them does.
@@ -25,7 +25,7 @@ const ENOUGH_FOR_A_BATCH: usize = 16;
 
 pub struct Staging {
     pub rooms: Rooms,
-    store: Arc<Store>,
+    store: Arc<BatchStore>,
     slots: Mutex<Slots>,
     /// Notified when a slot is added to [`Slots::new`].
     opened: Notify,
@@ -52,7 +52,7 @@ struct Slots {
 }
 
 impl Staging {
-    pub fn new(rooms: Rooms, store: Arc<Store>) -> Self {
+    pub fn new(rooms: Rooms, store: Arc<BatchStore>) -> Self {
         let (slots, opened, arrivals, last_turned_away) = Default::default();
         Self { rooms, store, slots, opened, arrivals, last_turned_away }
     }

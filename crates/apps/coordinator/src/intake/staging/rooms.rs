@@ -24,7 +24,7 @@ use crate::budget::{Account, Budget, Claim};
 use crate::chunk_transfer::chunking;
 use crate::intake::is_small;
 use crate::intake::slot::{Size, Slot};
-use crate::intake::store::{Store, key_of};
+use crate::intake::store::{BatchStore, key_of};
 use crate::study_queues::StudyQueues;
 use crate::throttle::Throttle;
 
@@ -44,7 +44,7 @@ const LEAST_BYTES_TO_SEND_ON: usize = 32 << 20;
 
 pub struct Rooms {
     pub budget: Budget,
-    store: Arc<Store>,
+    store: Arc<BatchStore>,
     queues: StudyQueues,
     /// The bytes that have gone to memory, and to the disk.
     received: [AtomicU64; 2],
@@ -57,7 +57,7 @@ pub struct Rooms {
 }
 
 impl Rooms {
-    pub fn new(budget: Budget, store: Arc<Store>, throttle: Arc<Throttle>, timing: Timing) -> Self {
+    pub fn new(budget: Budget, store: Arc<BatchStore>, throttle: Arc<Throttle>, timing: Timing) -> Self {
         let (queues, received, wave, turned_away) = Default::default();
         Self { budget, store, queues, received, wave, turned_away, throttle, timing }
     }

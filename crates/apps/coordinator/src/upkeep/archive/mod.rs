@@ -17,7 +17,7 @@ use wardround_identity::Digest;
 use wardround_ledger::NodeId;
 use wardround_protocol::Timing;
 
-use self::store::Store;
+use self::store::ArchiveStore;
 use crate::UpkeepConfig;
 use crate::chunk_transfer::Pieces;
 use crate::files::FromArchive;
@@ -29,7 +29,7 @@ pub struct Archive(Arc<Shared>);
 struct Shared {
     node: NodeId,
     /// Those that this node was started with. Reading needs one, and archiving two.
-    stores: Vec<Store>,
+    stores: Vec<ArchiveStore>,
     /// The store that last gave a sound copy. It is asked first, so that readers need not all wait for one that hangs.
     helpful: AtomicUsize,
     /// One version is mended at a time.
@@ -39,7 +39,7 @@ struct Shared {
 impl Archive {
     pub fn open(config: &UpkeepConfig, node: NodeId, timing: Timing) -> Result<Self> {
         let locations = config.archive.iter().chain(&config.second_archive);
-        let stores = locations.map(|location| Store::open(location, timing)).collect::<Result<_>>()?;
+        let stores = locations.map(|location| ArchiveStore::open(location, timing)).collect::<Result<_>>()?;
         let (helpful, mending) = Default::default();
         Ok(Self(Arc::new(Shared { node, stores, helpful, mending })))
     }
@@ -118,7 +118,7 @@ impl Archive {
     }
 
     /// Tries each store until one has a sound copy.
-    async fn read<'a, T, F>(&'a self, hash: Digest, read: impl Fn(&'a Store) -> F) -> io::Result<T>
+    async fn read<'a, T, F>(&'a self, hash: Digest, read: impl Fn(&'a ArchiveStore) -> F) -> io::Result<T>
     where
         F: Future<Output = io::Result<T>>,
     {
@@ -156,7 +156,7 @@ impl Archive {
         });
     }
 
-    fn both_stores(&self) -> io::Result<&[Store; 2]> {
+    fn both_stores(&self) -> io::Result<&[ArchiveStore; 2]> {
         self.0.stores[..].try_into().map_err(|_| {
             io::Error::other(format!(
                 "node {} does not have two stores; start every node with --archive and --second-archive",

@@ -32,7 +32,7 @@ mod tests {
     use wardround_protocol::release::STATE_FORMATS;
     use wardround_samples::unpack_alliance;
 
-    use super::super::{COPY_BYTES, FILE, Store, body_of, charter_served_by};
+    use super::super::{COPY_BYTES, FILE, MemoryFile, body_of, charter_served_by};
     use super::*;
     use crate::machine::Identity;
 
@@ -51,7 +51,7 @@ mod tests {
             let (_, old): (old::Owner, old::Memory) = codec::decode(body_of(&before[32..]).unwrap()).unwrap();
 
             let disk = Disk::open(folder).unwrap();
-            let (_, memory) = Store::open(&disk, me, charter_served_by(folder).unwrap()).unwrap();
+            let (_, memory) = MemoryFile::open(&disk, me, charter_served_by(folder).unwrap()).unwrap();
 
             let (old_fields, fields) =
                 (serde_json::to_value(&old).unwrap(), serde_json::to_value(memory).unwrap());
@@ -81,7 +81,7 @@ mod tests {
             let mut copy = whole[..COPY_BYTES].to_vec();
             copy[COPY_BYTES / 3] = 1;
             let whole = [Digest::of(&copy[32..]).as_bytes(), &copy[32..]].concat().repeat(2);
-            let (_, expected) = Store::open(&Disk::open(old_folder).unwrap(), me, study).unwrap();
+            let (_, expected) = MemoryFile::open(&Disk::open(old_folder).unwrap(), me, study).unwrap();
             let converted = fs::read(old_folder.join(FILE)).unwrap();
             let cases = [None, Some(0), Some(1)].into_iter().flat_map(|torn| [(torn, false), (torn, true)]);
             for (torn_copy, loses_power) in cases {
@@ -94,7 +94,7 @@ mod tests {
                     fs::write(folder.join("format-1"), []).unwrap();
 
                     let first =
-                        Store::open(&open_failing(&folder, killed_at..usize::MAX).unwrap(), me, study);
+                        MemoryFile::open(&open_failing(&folder, killed_at..usize::MAX).unwrap(), me, study);
                     let has_finished = first.map(drop).is_ok();
                     if loses_power {
                         lose_power(&folder).unwrap();
@@ -103,7 +103,7 @@ mod tests {
                     let keeps_old_agents_out = disk.format(0).unwrap() == STATE_FORMATS.newest;
                     assert!(keeps_old_agents_out || disk.read(FILE).unwrap() == file);
                     let case = format!("{torn_copy:?}, {loses_power}, {killed_at}");
-                    assert_eq!(Store::open(&disk, me, study).expect(&case).1, expected, "{case}");
+                    assert_eq!(MemoryFile::open(&disk, me, study).expect(&case).1, expected, "{case}");
                     assert!(disk.read(FILE).unwrap() == converted, "{case}");
                     forget(&folder).unwrap();
                     if has_finished {

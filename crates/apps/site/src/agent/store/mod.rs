@@ -23,7 +23,7 @@ use super::stopped::Stopped;
 use crate::machine::{Identity, Memory};
 
 #[derive(Clone)]
-pub(super) struct Store {
+pub(super) struct MemoryFile {
     file: Arc<File>,
     owner: Owner,
     /// The number of the last save, which each copy holds.
@@ -71,7 +71,7 @@ pub fn memory_on(disk: &Disk) -> Option<Memory> {
     newest(disk.read(FILE).ok()?).map(|it| it.memory)
 }
 
-impl Store {
+impl MemoryFile {
     pub fn open(disk: &Disk, me: &Identity, study: Digest) -> Result<(Self, Memory), Stopped> {
         let format = disk.format(STATE_FORMATS.newest)?;
         STATE_FORMATS.check(format).map_err(|unknown| Stopped::UnknownFormat(disk.path().into(), unknown))?;
@@ -196,9 +196,9 @@ mod tests {
         for killed_at in 0.. {
             let scratch = tempfile::tempdir().unwrap();
             let (folder, mut saved) = (scratch.path().join("state"), 0);
-            Store::open(&Disk::open(&folder).unwrap(), &me, study).unwrap();
+            MemoryFile::open(&Disk::open(&folder).unwrap(), &me, study).unwrap();
             if let Ok((store, _)) =
-                Store::open(&open_failing(&folder, killed_at..usize::MAX).unwrap(), &me, study)
+                MemoryFile::open(&open_failing(&folder, killed_at..usize::MAX).unwrap(), &me, study)
             {
                 saved = (1..=4).take_while(|&count| store.write_pairs(&memory(count)).is_ok()).count() as u32;
             }

@@ -3,9 +3,9 @@
 //! Raft, the disks and the network are modelled in [`steps`]. The gate's decisions are made by the product's own code,
 //! which [`real`] calls. `docs/model-checking.md` lists the bounds, and says what the model leaves out.
 
+mod claims;
 mod planted;
 mod plot;
-mod proofs;
 mod properties;
 mod real;
 mod search;
@@ -31,7 +31,7 @@ const FIVE: Search = Search::without_leader(5);
 const FIVE_WITH_LEADER: Search = Search::with_leader(5);
 const THREE_BESIDE_A_LOST_DISK: Search = THREE_WITH_LEADER.with_plot(&[&[PowerLoss], &[Wipe], &[Crash]]);
 const FOUR_WITH_A_VOID_WITNESS: Search =
-    FOUR_WITH_LEADER.with_proofs().with_plot(&[&[Move], &[MoveBack, LostData]]);
+    FOUR_WITH_LEADER.with_claims().with_plot(&[&[Move], &[MoveBack, LostData]]);
 
 #[test]
 fn the_gate_holds_for_three_voters() {
@@ -64,9 +64,9 @@ fn the_gate_holds_with_witnesses_and_farewells() {
     check_all(
         MAX_STEPS,
         &[
-            Search { elections: 2, restarts: 1, ..THREE }.with_proofs(),
-            Search { restarts: 2, ..THREE_WITH_LEADER }.with_proofs(),
-            Search { restarts: 1, ..FIVE_WITH_LEADER }.with_proofs(),
+            Search { elections: 2, restarts: 1, ..THREE }.with_claims(),
+            Search { restarts: 2, ..THREE_WITH_LEADER }.with_claims(),
+            Search { restarts: 1, ..FIVE_WITH_LEADER }.with_claims(),
         ],
     );
 }
@@ -88,7 +88,7 @@ fn a_witness_that_was_left_on_another_machine_loses_no_entry_beside_recovering_v
     check_all(
         MAX_STEPS,
         &[
-            THREE_WITH_LEADER.with_proofs().with_plot(&[&[Move], &[MoveBack, PowerLoss, PowerLoss]]),
+            THREE_WITH_LEADER.with_claims().with_plot(&[&[Move], &[MoveBack, PowerLoss, PowerLoss]]),
             FOUR_WITH_A_VOID_WITNESS,
         ],
     );
@@ -97,7 +97,7 @@ fn a_witness_that_was_left_on_another_machine_loses_no_entry_beside_recovering_v
 #[test]
 #[ignore = "takes several minutes"]
 fn a_witness_that_was_left_on_another_machine_loses_no_entry_in_longer_runs() {
-    let (four, five) = (FOUR_WITH_LEADER.with_proofs(), FIVE_WITH_LEADER.with_proofs());
+    let (four, five) = (FOUR_WITH_LEADER.with_claims(), FIVE_WITH_LEADER.with_claims());
     check_all(
         MAX_STEPS_IN_DEEP_SEARCH,
         &[

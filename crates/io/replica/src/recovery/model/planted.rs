@@ -1,4 +1,4 @@
-//! Proof that the model checker can fail: each bug that is planted in the real gate breaks the property that it should.
+//! Shows that the model checker can fail: each bug that is planted in the real gate breaks the property that it should.
 
 use std::process::Command;
 
@@ -27,10 +27,10 @@ const TRIALS: &[(Bug, &str, Search)] = &[
     (Bug::StaleReplyAccepted, NO_ENTRY_LOST, Search { restarts: 1, delays: 1, ..FIVE_WITH_LEADER }),
     (Bug::RecoveringPeersCount, NO_ENTRY_LOST, Search { restarts: 2, ends_runs: false, ..FIVE_WITH_LEADER }),
     (Bug::LostLogCounts, WAITS_AS_LISTED, Search { restarts: 2, ..THREE_WITH_LEADER }),
-    (Bug::WitnessOfAnyDisk, NO_ENTRY_LOST, Search { restarts: 1, ..THREE_WITH_LEADER }.with_proofs()),
-    (Bug::FarewellOfAnyDisk, NO_ENTRY_LOST, Search { restarts: 1, ..THREE_WITH_LEADER }.with_proofs()),
-    (Bug::VoidClaimAccepted, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_proofs()),
-    (Bug::FarewellsHolderNotHeard, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_proofs()),
+    (Bug::WitnessOfAnyDisk, NO_ENTRY_LOST, Search { restarts: 1, ..THREE_WITH_LEADER }.with_claims()),
+    (Bug::FarewellOfAnyDisk, NO_ENTRY_LOST, Search { restarts: 1, ..THREE_WITH_LEADER }.with_claims()),
+    (Bug::VoidClaimAccepted, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_claims()),
+    (Bug::FarewellsHolderNotHeard, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_claims()),
     (Bug::WitnessNeedsACaughtUpMajority, WAITS_AS_LISTED, THREE_BESIDE_A_LOST_DISK),
     (Bug::WitnessNeedsAnyMajority, NO_ENTRY_LOST, FOUR_WITH_A_VOID_WITNESS),
     (Bug::UnconfirmedWitnessCounts, NO_ENTRY_LOST, FOUR_WITH_A_VOID_WITNESS),

@@ -2,7 +2,7 @@
 //!
 //! The checker still tries every voter and every moment for them, and every order of all other steps.
 
-use super::proofs::Handover;
+use super::claims::Handover;
 use super::state::{Disk, Own};
 
 /// A list of *acts*. The restarts of one act happen at the same moment.

@@ -24,13 +24,13 @@ pub fn all(search: &Search) -> Vec<Property<Search>> {
             search.voters == 3 || cluster.each().any(|own| own.given_up)
         }),
     ];
-    if search.has_proofs && search.plot.is_empty() {
+    if search.has_claims && search.plot.is_empty() {
         properties.extend([
             Property::sometimes("a witness lets a voter start unheard by a peer", |_, cluster: &Cluster| {
-                cluster.ids().any(|id| cluster.has_started_on_a_proof(id, false))
+                cluster.ids().any(|id| cluster.has_started_on_a_claim(id, false))
             }),
             Property::sometimes("a farewell lets a voter start unheard by a peer", |_, cluster: &Cluster| {
-                cluster.ids().any(|id| cluster.has_started_on_a_proof(id, true))
+                cluster.ids().any(|id| cluster.has_started_on_a_claim(id, true))
             }),
         ]);
     }
@@ -76,11 +76,11 @@ impl Cluster {
             })
     }
 
-    fn has_started_on_a_proof(&self, id: Id, by_farewell: bool) -> bool {
+    fn has_started_on_a_claim(&self, id: Id, by_farewell: bool) -> bool {
         let (voter, place) = (self.voter(id), usize::from(id));
         let is_unheard =
             self.ids().any(|peer| self.voter(peer).incarnations[place] == 1 << FIRST_INCARNATION);
-        voter.own.has_proof
+        voter.own.has_valid_claim
             && is_unheard
             && voter.peers.iter().any(|peer| peer.farewell.is_held) == by_farewell
     }

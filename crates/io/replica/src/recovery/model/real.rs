@@ -17,8 +17,8 @@ use crate::peers::incarnations::{Incarnations, Starts};
 use crate::peers::link::Known;
 use crate::peers::tally::Tally;
 use crate::peers::wire::{Answer, Farewell, Reply, Request};
+use crate::recovery::claim::Evidence;
 use crate::recovery::progress::{Progress, term_to_enter};
-use crate::recovery::proof::Evidence;
 use crate::recovery::survey::Survey;
 use crate::store::{Claim, Fingerprint, Note, Position};
 use crate::types::{LogId, Vote};
@@ -33,9 +33,9 @@ impl Recovery {
         self.real().may_vote_for(candidate.last_id())
     }
 
-    pub fn after_survey(self, best: Disk, has_proof: bool, history: &History) -> Self {
+    pub fn after_survey(self, best: Disk, has_valid_claim: bool, history: &History) -> Self {
         let mut progress = self.real();
-        progress.pass(best.position(), has_proof);
+        progress.pass(best.position(), has_valid_claim);
         Self::of(progress, history)
     }
 
@@ -80,7 +80,7 @@ impl Disk {
 }
 
 impl Cluster {
-    /// Adds `peer`'s answer to the survey that `me` is making. If it is then complete, returns its proof of the disk, if any.
+    /// Adds `peer`'s answer to the survey that `me` is making. If it is then complete, returns its valid claim, if any.
     pub fn note_answer(&mut self, me: Id, peer: Id) -> Option<Option<Claim>> {
         let (voter, theirs) = (self.voter(me), self.voter(peer));
         let farewell = voter.own.left.map(|(disk, incarnation)| {
@@ -104,7 +104,7 @@ impl Cluster {
             _ => Answered::Recovering,
         };
         let evidence =
-            (self.has_proofs && voter.own.recovery == Recovery::Probing).then(|| voter.evidence(me));
+            (self.has_claims && voter.own.recovery == Recovery::Probing).then(|| voter.evidence(me));
         let mut survey =
             Survey::new(me.into(), answer(voter.own.disk, Answered::Recovering, false), evidence);
         let mut note = |id: Id, answer| survey.note(id.into(), answer).expect("all have the same voters");
@@ -150,10 +150,10 @@ impl Voter {
         }
     }
 
-    /// Makes the proof this incarnation's own, and replaces the earlier ones. Returns whether that takes another round.
-    pub fn take_over(&mut self, me: Id, proof: Option<Claim>) -> bool {
+    /// Makes the claim this incarnation's own, and replaces the earlier ones. Returns whether that takes another round.
+    pub fn take_over(&mut self, me: Id, claim: Option<Claim>) -> bool {
         let incarnation = real_incarnations(self.incarnations).greatest(me.into());
-        self.set_claim(proof.map(|claim| Claim { incarnation, ..claim }));
+        self.set_claim(claim.map(|claim| Claim { incarnation, ..claim }));
         self.with_known(me, |known| known.incarnations.replace_starts_below(me.into(), incarnation))
     }
 

@@ -22,7 +22,7 @@ pub struct Search {
     /// Whether a run may also end in any state with any minority gone, to see whether the rest wait for an operator.
     pub ends_runs: bool,
     /// Whether a process may leave a witness and a farewell behind.
-    pub has_proofs: bool,
+    pub has_claims: bool,
     /// The kinds of the restarts, in order. If it is empty, each restart may be of any kind.
     pub plot: Plot,
 }
@@ -37,7 +37,7 @@ impl Search {
             restarts: 0,
             delays: 0,
             ends_runs: true,
-            has_proofs: false,
+            has_claims: false,
             plot: &[],
         }
     }
@@ -46,14 +46,14 @@ impl Search {
         Self { begins_with_leader: true, ..Self::without_leader(voters) }
     }
 
-    /// The runbook's table is about voters without a proof, so these runs do not end.
-    pub const fn with_proofs(self) -> Self {
-        Self { has_proofs: true, ends_runs: false, ..self }
+    /// The runbook's table is about voters without a valid claim, so these runs do not end.
+    pub const fn with_claims(self) -> Self {
+        Self { has_claims: true, ends_runs: false, ..self }
     }
 
     /// These runs end with nobody gone.
     pub const fn with_plot(self, plot: Plot) -> Self {
-        Self { has_proofs: true, restarts: plot::length(plot), plot, ..self }
+        Self { has_claims: true, restarts: plot::length(plot), plot, ..self }
     }
 }
 
@@ -62,7 +62,7 @@ impl Model for Search {
     type Action = Step;
 
     fn init_states(&self) -> Vec<Cluster> {
-        let mut cluster = Cluster { has_proofs: self.has_proofs, ..Cluster::founded(self.voters) };
+        let mut cluster = Cluster { has_claims: self.has_claims, ..Cluster::founded(self.voters) };
         if self.begins_with_leader {
             cluster.take(Step::Stand(0));
             for to in (1..self.voters).rev() {
@@ -153,7 +153,7 @@ impl Search {
                 let restart =
                     |incarnation_is_higher| Step::Restart { voter, disk, incarnation_is_higher, handover };
                 steps.push(restart(true));
-                steps.extend((!self.has_proofs).then(|| restart(false)));
+                steps.extend((!self.has_claims).then(|| restart(false)));
             }
         }
     }

@@ -22,7 +22,7 @@ pub struct Cluster {
     pub size: u8,
     /// Whether voters have witnesses and say farewell. A start then keeps the incarnations on its disk, and takes a
     /// second round of probes to replace the earlier ones. Other searches leave that out, to reach further.
-    pub has_proofs: bool,
+    pub has_claims: bool,
     pub voters: [Voter; MAX_VOTERS],
     /// The message that the network is holding back, if any.
     pub delayed: Option<Message>,
@@ -69,8 +69,8 @@ pub struct Own {
     pub left: Option<(Disk, u8)>,
     /// Whether that witness is still there. A process that finds it writes its own over it.
     pub has_witness: bool,
-    /// Whether this process passed the gate with a proof.
-    pub has_proof: bool,
+    /// Whether this process passed the gate with a valid claim.
+    pub has_valid_claim: bool,
 }
 
 /// What a voter remembers about one peer.

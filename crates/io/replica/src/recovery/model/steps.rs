@@ -2,7 +2,7 @@
 //!
 //! A voter that is down or cut off needs no step of its own, since it is one that the checker does not pick.
 
-use super::proofs::Handover;
+use super::claims::Handover;
 use super::real::highest_incarnation;
 use super::state::{
     Answered, Cluster, Disk, FIRST_INCARNATION, Farewell, Id, Log, Message, NO_START, Own, Recovery, Role,
@@ -169,24 +169,24 @@ impl Cluster {
         let theirs = self.voter(to).incarnations;
         self.voter_mut(from).learn(from, theirs);
         if theirs == ours
-            && let Some(proof) = self.note_answer(from, to)
+            && let Some(claim) = self.note_answer(from, to)
         {
-            self.finish_probes(from, proof);
+            self.finish_probes(from, claim);
         }
     }
 
     /// This follows `Gate::pass` the first time, and `Gate::keep_watch` afterwards.
-    fn finish_probes(&mut self, id: Id, proof: Option<Claim>) {
-        let Self { history, has_proofs, .. } = *self;
+    fn finish_probes(&mut self, id: Id, claim: Option<Claim>) {
+        let Self { history, has_claims, .. } = *self;
         let voter = self.voter_mut(id);
         let best = voter.own.best_heard;
         if voter.own.recovery == Recovery::Probing {
-            if has_proofs && voter.take_over(id, proof) {
+            if has_claims && voter.take_over(id, claim) {
                 return;
             }
             voter.announce(id);
             voter.set_claim(None);
-            voter.own.has_proof = proof.is_some();
+            voter.own.has_valid_claim = claim.is_some();
         }
         let own = &mut voter.own;
         if own.recovery == Recovery::Probing {
@@ -195,7 +195,7 @@ impl Cluster {
                 own.disk.log = own.disk.log.max(Log::FOUNDED);
             }
         }
-        own.recovery = own.recovery.after_survey(best, proof.is_some(), &history);
+        own.recovery = own.recovery.after_survey(best, claim.is_some(), &history);
         voter.forget_answers();
         self.note_log(id);
     }
@@ -211,7 +211,7 @@ impl Cluster {
 
     fn restart(&mut self, id: Id, disk: Disk, incarnation_is_higher: bool, finds_witness: bool) {
         let Voter { own: before, incarnations, peers } = *self.voter(id);
-        let keeps_incarnations = self.has_proofs && disk == before.disk;
+        let keeps_incarnations = self.has_claims && disk == before.disk;
         let restarts = before.restarts + 1;
         let has_lost_data = before.has_lost_data || disk != before.disk;
         let voter = self.voter_mut(id);

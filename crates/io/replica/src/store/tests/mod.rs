@@ -32,7 +32,7 @@ async fn all_that_was_flushed_survives_power_loss() {
     let (mut store, writer) = open(faulty::open(&path).unwrap(), 3).await.unwrap();
     fill(&mut store).await;
     store.truncate_after(Some(LogId::new_term_index(1, 29))).await.unwrap();
-    Store::append(&store, [entry(2, 30)]);
+    LogStore::append(&store, [entry(2, 30)]);
     store.flush().await.unwrap();
     let flushed = contents(&mut store).await;
 
@@ -117,7 +117,7 @@ async fn a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_d
     fill(&mut store).await;
     let mut states = vec![(read(path), contents(&mut store).await)];
     for first in [40, 44] {
-        Store::append(&store, (first..first + 4).map(|index| entry(1, index)));
+        LogStore::append(&store, (first..first + 4).map(|index| entry(1, index)));
         store.flush().await.unwrap();
         states.push((read(path), contents(&mut store).await));
     }
@@ -186,7 +186,7 @@ async fn damage_under_a_running_store_is_repaired_from_memory() {
     let root = tempfile::tempdir().unwrap();
     let (mut store, writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
     fill(&mut store).await;
-    Store::append(&store, (40..4000).map(|index| entry(1, index)));
+    LogStore::append(&store, (40..4000).map(|index| entry(1, index)));
     store.flush().await.unwrap();
     write(root.path(), [&vec![0x5a; read(root.path()).len()]; 2]);
 
@@ -218,7 +218,7 @@ async fn a_purged_entry_leaves_no_bytes_in_the_file() {
     };
     let (mut store, _writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
     let payload = EntryPayload::Normal(Commands(vec![SHARE.repeat(1000).into()]));
-    Store::append(&store, [Entry { payload, ..entry(1, 0) }, entry(1, 1)]);
+    LogStore::append(&store, [Entry { payload, ..entry(1, 0) }, entry(1, 1)]);
     store.flush().await.unwrap();
     assert!(is_on_disk());
     store.purge(LogId::new_term_index(1, 0)).await.unwrap();
@@ -226,9 +226,9 @@ async fn a_purged_entry_leaves_no_bytes_in_the_file() {
     assert!(!is_on_disk());
 }
 
-async fn open(disk: Disk, voters: usize) -> Result<(Store, Writer), Error> {
+async fn open(disk: Disk, voters: usize) -> Result<(LogStore, Writer), Error> {
     let config = crate::Config { voters: (1..).take(voters).collect(), ..Default::default() };
-    Store::open(disk, None, &config, Failure::default()).await
+    LogStore::open(disk, None, &config, Failure::default()).await
 }
 
 /// Waits until the writer thread has let go of the folder.
@@ -260,7 +260,7 @@ async fn reopened(path: &Path) -> blake3::Hash {
     found
 }
 
-async fn contents(store: &mut Store) -> blake3::Hash {
+async fn contents(store: &mut LogStore) -> blake3::Hash {
     let entries = store.try_get_log_entries(..).await.unwrap();
     let snapshot = store.snapshot().map(|snapshot| (snapshot.meta, snapshot.snapshot));
     blake3::hash(&encode(&(store.vote(), store.purged(), entries, snapshot)).unwrap())
@@ -273,7 +273,7 @@ async fn write_each_kind(disk: Disk, allowed: &mut Vec<blake3::Hash>) -> io::Res
         Snapshot { meta, snapshot: vec![index as u8; 40_000].into() }
     }
     // Each record is too large to be followed by spare zeros, which would take 64 more calls.
-    let writes: [fn(&Store); 7] = [
+    let writes: [fn(&LogStore); 7] = [
         |store| store.append((0..20).map(|index| entry(1, index))),
         |store| {
             store.set_vote(Vote::new(2, 1));
@@ -303,11 +303,11 @@ async fn write_each_kind(disk: Disk, allowed: &mut Vec<blake3::Hash>) -> io::Res
 }
 
 /// A vote, a snapshot, a purge and entries, in one write.
-async fn fill(store: &mut Store) {
+async fn fill(store: &mut LogStore) {
     let covered = LogId::new_term_index(1, 9);
     let meta = SnapshotMeta { last_log_id: Some(covered), ..Default::default() };
     store.set_vote(Vote::new(2, 1));
-    Store::append(store, (0..40).map(|index| entry(1, index)));
+    LogStore::append(store, (0..40).map(|index| entry(1, index)));
     store.keep_snapshot(Snapshot { meta, snapshot: vec![7; 9000].into() });
     store.purge(covered).await.unwrap();
     store.flush().await.unwrap();
@@ -320,8 +320,8 @@ fn entry(term: u64, index: u64) -> Entry {
 
 struct Builder;
 
-impl StoreBuilder<Types, Store, Applier, (Writer, TempDir)> for Builder {
-    async fn build(&self) -> Result<((Writer, TempDir), Store, Applier), StorageError<Types>> {
+impl StoreBuilder<Types, LogStore, Applier, (Writer, TempDir)> for Builder {
+    async fn build(&self) -> Result<((Writer, TempDir), LogStore, Applier), StorageError<Types>> {
         let root = tempfile::tempdir().unwrap();
         let (store, writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
         let applier = Applier {

@@ -43,7 +43,7 @@ const MOST_PARTS: u64 = 10_000;
 const STALLED_BYTES_PER_S: usize = 16 << 10;
 
 #[derive(Clone)]
-pub struct Store {
+pub struct ArchiveStore {
     pub location: String,
     objects: Arc<dyn ObjectStore>,
     /// The same store, with [`PART_RETRY_TIME`].
@@ -56,11 +56,11 @@ pub struct Store {
 
 /// A file of which some parts have been written. Dropping it erases them, since S3 would keep them and charge for them.
 struct Unfinished {
-    store: Store,
+    store: ArchiveStore,
     upload: Option<Box<dyn MultipartUpload>>,
 }
 
-impl Store {
+impl ArchiveStore {
     /// S3's keys, region and endpoint come from the usual `AWS_` variables.
     pub fn open(location: &str, timing: Timing) -> Result<Self> {
         Self::open_with(AmazonS3Builder::from_env(), location, timing).with_context(|| {

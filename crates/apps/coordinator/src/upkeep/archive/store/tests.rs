@@ -17,14 +17,14 @@ fn model() -> (Digest, Bytes) {
     (Digest::of(&bytes), bytes)
 }
 
-async fn put(store: &Store, hash: Digest, bytes: &Bytes) -> io::Result<()> {
+async fn put(store: &ArchiveStore, hash: Digest, bytes: &Bytes) -> io::Result<()> {
     store.put(hash, bytes.len() as u64, stream::iter([Ok(bytes.clone())]).boxed()).await
 }
 
-fn store_whose_writes_take(wait_put_per_call: Duration) -> Store {
+fn store_whose_writes_take(wait_put_per_call: Duration) -> ArchiveStore {
     let config = ThrottleConfig { wait_put_per_call, ..ThrottleConfig::default() };
     let objects = Arc::new(ThrottledStore::new(InMemory::new(), config));
-    Store {
+    ArchiveStore {
         location: "slow".into(),
         for_parts: objects.clone(),
         objects,
@@ -37,7 +37,7 @@ fn store_whose_writes_take(wait_put_per_call: Duration) -> Store {
 #[tokio::test]
 async fn a_file_of_several_parts_is_read_back_from_a_folder_at_any_offset() {
     let (folder, (hash, bytes)) = (tempfile::tempdir().unwrap(), model());
-    let store = Store::open(folder.path().to_str().unwrap(), Timing::default()).unwrap();
+    let store = ArchiveStore::open(folder.path().to_str().unwrap(), Timing::default()).unwrap();
     put(&store, hash, &bytes).await.unwrap();
     for offset in [0, 7] {
         let rest: Vec<_> = store.stream(hash, offset).await.unwrap().try_collect().await.unwrap();
@@ -145,10 +145,10 @@ impl FakeS3 {
         Self { url, state }
     }
 
-    fn store(&self, bucket: &str) -> Store {
+    fn store(&self, bucket: &str) -> ArchiveStore {
         let s3 = AmazonS3Builder::new().with_endpoint(&self.url).with_allow_http(true).with_region("here");
         let s3 = s3.with_access_key_id("key").with_secret_access_key("secret");
-        Store::open_with(s3, &format!("s3://{bucket}"), Timing::default()).unwrap()
+        ArchiveStore::open_with(s3, &format!("s3://{bucket}"), Timing::default()).unwrap()
     }
 }
 

@@ -60,7 +60,7 @@ async fn a_start_makes_a_file_whole_again_that_was_cut_short_or_is_missing() {
 async fn a_file_that_is_whole_but_old_does_not_replace_the_newer_one() {
     let folder = tempfile::tempdir().unwrap();
     let (mut store, writer) = open(Disk::open(folder.path()).unwrap(), 3).await.unwrap();
-    let writes: [fn(&Store); 5] = [
+    let writes: [fn(&LogStore); 5] = [
         |store| store.append((0..6).map(|index| entry(1, index))),
         |store| store.set_vote(Vote::new(2, 1)),
         |store| store.state().image.truncate_from(4),
@@ -90,7 +90,7 @@ async fn an_old_file_does_not_stand_in_for_a_later_one_that_is_damaged() {
     for purges in [false, true] {
         let log = Log::written_by(async |store| {
             for index in 0..4 {
-                Store::append(store, [entry(1, index)]);
+                LogStore::append(store, [entry(1, index)]);
                 store.flush().await.unwrap();
             }
             if purges {
@@ -98,7 +98,7 @@ async fn an_old_file_does_not_stand_in_for_a_later_one_that_is_damaged() {
             }
         })
         .await;
-        let old = Log::written_by(async |store| Store::append(store, [entry(1, 0)])).await.file;
+        let old = Log::written_by(async |store| LogStore::append(store, [entry(1, 0)])).await.file;
         let damaged = erased(&log.file, &[log.page_of(&entry(1, 3))]);
         let unmarked = erased(&damaged, &[0]);
         for files in [[&old, &damaged], [&damaged, &old], [&old, &unmarked], [&unmarked, &old]] {
@@ -245,7 +245,7 @@ async fn records_from_before_and_after_a_purge_are_never_mixed() {
     let folder = tempfile::tempdir().unwrap();
     let (mut store, writer) = open(Disk::open(folder.path()).unwrap(), 3).await.unwrap();
     store.save_vote(&Vote::new(1, 1)).await.unwrap();
-    Store::append(&store, (0..2).map(|index| entry(1, index)));
+    LogStore::append(&store, (0..2).map(|index| entry(1, index)));
     store.flush().await.unwrap();
     let (old, before) = (used(read(folder.path())), contents(&mut store).await);
     store.drop_up_to(LogId::new_term_index(1, 0));
@@ -312,11 +312,11 @@ async fn a_mended_log_keeps_its_own_vote_and_its_own_entries_where_leaders_disag
         [&[(1, 0), (1, 1), (1, 2), (2, 1), (4, 2)], &[(1, 0), (2, 1), (4, 2), (3, 1), (5, 2)]];
     let mut logs = Vec::new();
     for (node, run) in (1..).zip(runs) {
-        let write = async |store: &mut Store| {
+        let write = async |store: &mut LogStore| {
             for &(term, index) in run {
                 store.set_vote(Vote::new(term + 5, node));
                 store.state().image.truncate_from(index);
-                Store::append(store, [entry(term, index)]);
+                LogStore::append(store, [entry(term, index)]);
                 store.flush().await.unwrap();
             }
         };
@@ -448,7 +448,7 @@ struct Log {
 }
 
 impl Log {
-    async fn written_by(write: impl AsyncFnOnce(&mut Store)) -> Self {
+    async fn written_by(write: impl AsyncFnOnce(&mut LogStore)) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (mut store, writer) = open(Disk::open(folder.path()).unwrap(), 3).await.unwrap();
         write(&mut store).await;
@@ -466,7 +466,7 @@ impl Log {
                 store.save_vote(&Vote::new(term, 1)).await.unwrap();
                 store.set_vote(Vote::new_committed(term, 1));
                 for indexes in Vec::from_iter(22 + 6 * term..28 + 6 * term).chunks(batch) {
-                    Store::append(store, indexes.iter().map(|&index| entry(term, index)));
+                    LogStore::append(store, indexes.iter().map(|&index| entry(term, index)));
                     store.flush().await.unwrap();
                 }
             }

@@ -12,9 +12,9 @@ use crate::store::replay::Pair;
 /// The new leader's entries have replaced a longer run of the old leader's, so the later log ends at a lower index.
 #[tokio::test]
 async fn an_old_file_does_not_stand_in_for_a_damaged_one_that_is_later_but_shorter() {
-    let begin = async |store: &mut Store| {
+    let begin = async |store: &mut LogStore| {
         store.set_vote(Vote::new_committed(2, 1));
-        Store::append(store, (0..9).map(|index| entry(1, index)));
+        LogStore::append(store, (0..9).map(|index| entry(1, index)));
         store.flush().await.unwrap();
     };
     let old = Log::written_by(begin).await.file;
@@ -22,7 +22,7 @@ async fn an_old_file_does_not_stand_in_for_a_damaged_one_that_is_later_but_short
         begin(store).await;
         store.truncate_after(Some(LogId::new_term_index(1, 2))).await.unwrap();
         for index in 3..6 {
-            Store::append(store, [entry(2, index)]);
+            LogStore::append(store, [entry(2, index)]);
             store.flush().await.unwrap();
         }
     })
@@ -42,7 +42,7 @@ async fn an_old_file_does_not_stand_in_for_a_later_one_with_a_bad_sector() {
     let appended = async |count| {
         Log::written_by(async |store| {
             for index in 0..count {
-                Store::append(store, [entry(1, index)]);
+                LogStore::append(store, [entry(1, index)]);
                 store.flush().await.unwrap();
             }
         })

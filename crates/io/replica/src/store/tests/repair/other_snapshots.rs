@@ -113,7 +113,7 @@ async fn a_snapshot_is_not_taken_from_a_log_that_has_another_entry_under_the_sam
     let log = node(&ids, 5).await;
     let forked = Log::written_by(async |store| {
         store_all(store, &ids[..8], 8, Vote::new(1, 1)).await;
-        Store::append(store, [Entry { payload: EntryPayload::Blank, ..entry_of(&ids[8]) }]);
+        LogStore::append(store, [Entry { payload: EntryPayload::Blank, ..entry_of(&ids[8]) }]);
     });
     lose_the_snapshot(&log);
     assert_eq!(mend(&[&log, &forked.await])[0], Mending::Failed);
@@ -167,7 +167,7 @@ async fn a_log_is_mended_from_another_snapshot_however_many_terms_and_bytes_foll
         Log::written_by(async |store| {
             store_all(store, &ids, covered, Vote::new(120, 1)).await;
             let payload = EntryPayload::Normal(Commands(vec![vec![1; 16 << 20].into(); 5]));
-            Store::append(store, [Entry { payload, ..entry(120, 120) }]);
+            LogStore::append(store, [Entry { payload, ..entry(120, 120) }]);
         })
         .await
     };
@@ -205,7 +205,7 @@ async fn node_with_vote(ids: &[LogId], covered: usize, vote: Vote) -> Log {
     Log::written_by(async |store| store_all(store, ids, covered, vote).await).await
 }
 
-async fn store_all(store: &Store, ids: &[LogId], covered: usize, vote: Vote) {
+async fn store_all(store: &LogStore, ids: &[LogId], covered: usize, vote: Vote) {
     store.set_vote(vote);
     if let Some(&last) = ids[..covered].last() {
         store.keep_snapshot(snapshot_at(last));

@@ -19,7 +19,7 @@ impl Handover {
 
 impl Cluster {
     pub fn handovers_of(&self, id: Id) -> Vec<Handover> {
-        if !self.has_proofs {
+        if !self.has_claims {
             return vec![Handover::POWER_LOSS];
         }
         let own = self.voter(id).own;

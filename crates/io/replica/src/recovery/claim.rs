@@ -1,8 +1,8 @@
-//! Whether a starting voter can prove that its disk is current.
+//! Whether a starting voter can show that its disk is current.
 //!
-//! The proof is a [`Claim`] of an earlier process about this very disk. It comes from the machine's *witness*, which covers
+//! It needs a valid [`Claim`] of an earlier process about this very disk. It comes from the machine's *witness*, which covers
 //! a crash of the process, or from the *farewell* that a clean stop leaves with one peer, which covers a reboot. A voter
-//! with a proof is like a process that was frozen. It has forgotten nothing, so it has no floor. It needs only
+//! with a valid claim is like a process that was frozen. It has forgotten nothing, so it has no floor. It needs only
 //! a majority that has caught up, or else an answer from every voter.
 //!
 //! A claim is void once a later process has run, as on another machine. Such a start has named the claim's incarnation as
@@ -28,7 +28,7 @@ pub(super) struct Evidence {
 }
 
 impl Evidence {
-    /// The claim that holds by these answers, which all came with the same incarnations. It is a proof once the answers
+    /// The claim that holds by these answers, which all came with the same incarnations. It is valid once the answers
     /// are those of a majority that remembers.
     pub fn claim(&self, answers: &BTreeMap<NodeId, Answer>) -> Option<Claim> {
         let by_farewell = answers.iter().filter_map(|(&peer, answer)| {
