@@ -94,7 +94,7 @@ pytest/%: built tools
 wheel: .venv-wheel/ready
 	PATH="$(CURDIR)/.venv-wheel/bin:$$PATH" maturin build --release --locked --zig --compatibility manylinux_2_28 --out dist
 
-# Writes the samples of the messages and folders that are not released yet. See docs/compatibility.md.
+# Writes the samples of the messages and folders that are not released yet. See testing/samples/README.md.
 samples: .venv/ready
 	WARDROUND_WRITE_SAMPLES=1 $(CARGO_TEST) --quiet --no-fail-fast --lib --test audit_verify -- ::samples
 	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround PYTHONPATH=$(PYTHONPATH):examples/sepsis \

@@ -1,4 +1,4 @@
-"""Plays a scenario such as real_rush.toml with the nodes on separate machines. See docs/machines.md.
+"""Plays a scenario such as real_rush.toml with the nodes on separate machines. See testing/sim/README.md.
 
 The simulator cannot shape or kill a node on another machine. So `prepare` takes the nodes' links and
 the leader's death out of the scenario. You limit the links yourself, and `node` runs one node and

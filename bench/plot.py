@@ -1,4 +1,4 @@
-"""Draws docs/performance/recovery.png from the figures that are kept beside it. It needs matplotlib."""
+"""Draws journal/figures/recovery.png from the figures that are kept beside it. It needs matplotlib."""
 
 import csv
 from itertools import groupby
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-FOLDER = Path(__file__).parent.parent / "docs" / "performance"
+FOLDER = Path(__file__).parent.parent / "journal" / "figures"
 
 
 def main() -> None:

@@ -3,7 +3,7 @@
 
 Start it on every node's machine, as root and with `--me ID`, and on the runner's machine with `--run FOLDER`.
 All follow the same timetable from `--start`, so they need not talk to each other. The nodes must serve on
-port 7001, with `--monitor 0.0.0.0:9464`. See docs/machines.md. The runner prints a Markdown table.
+port 7001, with `--monitor 0.0.0.0:9464`. See testing/sim/README.md. The runner prints a Markdown table.
 
 It changes routing rules and sets the clock, so use machines that you can throw away.
 """

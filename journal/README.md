@@ -121,6 +121,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 
 - [The prover against its roofline](proof-speed.md)
 - [The first version's figures](first-version.md)
+- [The targets up to release 0.3.0, met and missed](targets.md)
+- [Figures from before release 0.4.0](earlier-figures.md)
 - [The benchmark, run by run](benchmark-runs.md)
 - [The baseline for 0.4.0](baseline.md)
 - [What proven uploads cost](cost-of-proofs.md)
@@ -149,6 +151,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Simulating cheats against proven uploads](simulating-proven-uploads.md)
 - [Losing a disk while a majority is down](lost-disks.md)
 - [Testing privacy](privacy-tests.md)
+- [What the attacks on privacy measured](measured-leaks.md)
 - [Attacking the noise: an independent review of differential privacy](attacking-the-noise.md)
 - [Attacking metrics, frozen tensors and a hospital's controls](attacking-the-newest-features.md)
 - [The last attack on privacy before the first release](last-attack.md)
@@ -161,6 +164,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Fault tests that were changed](changed-tests.md)
 - [Ten independent checks of the promises, on real processes](promise-check.md)
 - [Bugs](bugs.md)
+- [What release 0.3.0 changed](release-0.3.0.md)
 - [What the fixes of release 0.3.0 cost](cost-of-the-fixes.md)
 - [Rerunning the cases that lost data](reruns-of-lost-data.md)
 - [Tests that had been loosened, and failures that had no cause](loosened-and-unexplained.md)

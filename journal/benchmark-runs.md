@@ -1,6 +1,6 @@
 # The benchmark, run by run
 
-[The page on targets](../docs/targets.md) has the verdicts. This entry has the single runs of the release, and then two older series.
+[The page on targets](targets.md) has the verdicts. This entry has the single runs of the release, and then two older series.
 
 ## Release 0.2.0
 
@@ -108,7 +108,7 @@ No older commit ran beside these. The first two had an 8-core VM to themselves. 
 
 ### At real speed
 
-This is one run of `real_rush.toml` with its own seed, [played with `bench/leader_dies.py`](../docs/machines.md#running-a-fleet). The nodes were three 3-core VMs limited to 1 Gbit/s, and the sites were on three 7-core VMs.
+This is one run of `real_rush.toml` with its own seed, [played with `bench/leader_dies.py`](../testing/sim/README.md#running-a-fleet). The nodes were three 3-core VMs limited to 1 Gbit/s, and the sites were on three 7-core VMs.
 The leader was killed in round 3, with 160 uploads in, and the next one led 1.2 s later. No round was aborted.
 
 | | Version 1 | Version 2 | Version 3 |
@@ -135,7 +135,7 @@ The next change of the encoding made full-size runs [4 to 8% slower](votes-first
 
 ### Targets
 
-A run's *ideal* is [a yardstick](../docs/simulator.md#the-report) worked out from the scenario, and not a lower bound. The system can beat it, so "wall over ideal" understates the time that is lost.
+A run's *ideal* is [a yardstick](../testing/sim/README.md#the-report) worked out from the scenario, and not a lower bound. The system can beat it, so "wall over ideal" understates the time that is lost.
 
 | What | Target | Now | First version | Ratio of medians | |
 |---|---|---|---|---|---|
@@ -165,7 +165,7 @@ Only four small fixes follow that commit. Under [fifty full-size rounds of fault
 
 The nodes' CPU time was to fall to 0.7 of commit `875819e` at full speed, and to 0.4 at real speed. It is at 1.0 and 0.9, and [the journal](real-speed-cost.md) says where it goes.
 
-The rule that [closes a round](../docs/closing.md) has changed since these runs, and now counts more records for more time. [The journal](closing-rule.md#the-targets) compares it with `7d6f251` in seven scenarios.
+The rule that [closes a round](../docs/scheduling.md) has changed since these runs, and now counts more records for more time. [The journal](closing-rule.md#the-targets) compares it with `7d6f251` in seven scenarios.
 It misses its targets for time in `larkspur`, `brief_dropouts`, `time_boxed` and, narrowly, `long_tail`. The figures for `larkspur` on this page are of rounds that closed at about their quorum.
 
 - **`larkspur`** loses about 3.4 s a round: 1.5 s while 300 sites download on the same 32 cores (2.4 s in the first round, which fetches whole models), 0.5 s to mask and send the last update, and 1.4 s from there to the save.

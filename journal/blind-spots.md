@@ -1,6 +1,6 @@
 # Closing the blind spots of the tests
 
-**The problem.** An independent review planted 16 bugs at `7d6f251` and kept them secret. The first 300 seeds of [the deterministic simulation](../docs/dst.md) caught seven, and four passed every suite.
+**The problem.** An independent review planted 16 bugs at `7d6f251` and kept them secret. The first 300 seeds of [the deterministic simulation](../testing/dst/README.md) caught seven, and four passed every suite.
 The review named five classes of bug that we would miss. They had one cause: our checks judged what the system reported, in small worlds where everybody was honest and the cluster never changed.
 
 ## What we built for each class
@@ -90,7 +90,7 @@ A holder's polls then failed with "not found" until the check gave up after 90 s
 
 ## Random worlds of real processes
 
-We ran `wardround-sim sim --any N` for 83000 to 83089, and 88 passed. The other two broke no promise, and are of kinds that [the simulator's page](../docs/simulator.md#worlds-that-cannot-end) describes.
+We ran `wardround-sim sim --any N` for 83000 to 83089, and 88 passed. The other two broke no promise, and are of kinds that [the simulator's page](../testing/sim/README.md#worlds-that-cannot-end) describes.
 In 83001, 40% of the sites stay offline until each attempt ends, so the round waits out an outage that cannot end, and the run reaches its time limit. In 83043 the only site of a region was not invited to the round of its event.
 
 ## What else went wrong

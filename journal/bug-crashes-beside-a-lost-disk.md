@@ -21,7 +21,7 @@ Nothing changes for a replica without a proof. [It still waits](bug-power-loss-w
 **The tests.**
 
 - `a_crashed_voter_does_not_wait_for_peers_that_cannot_catch_up_without_it` in [the replica's `proofs.rs`](../crates/io/replica/tests/cluster/proofs.rs), on real Raft. It fails without the fix.
-- [The model checker](../docs/model-checking.md) now has four voters, and searches with fixed kinds of restart. It finds the wait with the old rule, and no lost entry with the new one. Those searches also found [a loss that was possible before](bug-unconfirmed-witness.md).
+- [The model checker](../crates/io/replica/src/recovery/model/README.md) now has four voters, and searches with fixed kinds of restart. It finds the wait with the old rule, and no lost entry with the new one. Those searches also found [a loss that was possible before](bug-unconfirmed-witness.md).
 - Both seeds pass, in `seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise`. A change to the nodes may move them off this path, so the first two tests are the ones that count.
 - With the fix, seeds 9400000 to 9403399 gave one failure, which is [an older bug](bug-replica-without-addresses.md). The wait had shown in only two seeds of 44,000, so this sweep says more about safety than about the wait.
 

@@ -20,7 +20,7 @@ The same record closes two related holes:
 **The tests** are in `python/tests/test_late_answers.py`. They cover threads, forked and spawned children, and pools.
 
 **The cost** is a few system calls for each message. The fix is in the Python package, so a site must upgrade that too. A trainer in another language that shares the socket between threads must
-[keep the same rule](../docs/guides/data-scientist.md#other-languages).
+[keep the same rule](../docs/trainer.md#other-languages).
 
 **The independent attack** ran the review's three cases again, and 25 rounds in which a thread and a forked child raced the loop with updates of 800 kB. Each step was within 3e-5 of its own round's.
 A script that itself hands old weights to a new task, such as through a closure over the loop's variable, cannot be told from one that trained.

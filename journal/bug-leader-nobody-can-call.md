@@ -9,7 +9,7 @@ A follower that it could not call got no entries, and so was just as late. The l
 **The fix.** A leader that has lacked working links with a majority for 5 s [hands over](../crates/apps/coordinator/src/sickness/mod.rs) to any peer that is late with nothing. The followers then catch up, and the usual rule applies to the former leader.
 It does not step aside for this, so the rule still cannot take a majority out of work.
 
-**The tests.** The script `uncallable-leader` of [the deterministic simulation](../docs/dst.md#scripted-runs) stalled in 24 seeds of 24 without the fix, and in none of 200 with it.
+**The tests.** The script `uncallable-leader` of [the deterministic simulation](../testing/dst/README.md#scripted-runs) stalled in 24 seeds of 24 without the fix, and in none of 200 with it.
 The episodes `one-way-partition-of-three` and `one-way-partition-of-five` of the promise check play the same cuts on real processes.
 
 **An independent review** played twelve sets of cuts among three real replicas and 80 random sets among three or five in the simulation, and found no stall among three and no lead that changed more than once, but [some cuts among five still stall a study](bug-three-late-replicas.md).

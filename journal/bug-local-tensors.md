@@ -11,4 +11,4 @@ The Python package now sends the bytes of the local tensors, and refuses a value
 
 **The cost.** The list needs format 7, and has only the restores made since. The trainer has a new message, `local`. One that does not send it, such as the package of 0.2.0, still works and still loses digits.
 
-**An independent review** restored one backup three times on real processes, and no trainer was given a tensor from a lost history. A site keeps two files, so one that has trained twice since the backup starts again from the first model's values, as [the guide](../docs/guides/data-scientist.md#tensors-that-stay-at-a-site) says. The tests fail with each part of the fix switched off.
+**An independent review** restored one backup three times on real processes, and no trainer was given a tensor from a lost history. A site keeps two files, so one that has trained twice since the backup starts again from the first model's values, as [the guide](../docs/guides/models.md#tensors-that-stay-at-a-site) says. The tests fail with each part of the fix switched off.

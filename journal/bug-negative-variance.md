@@ -6,7 +6,7 @@ All 14 saved versions predicted only NaN, with `running_var` as low as −0.0039
 **The cause.** A large model's tensors are packed into one word for each element. That is accurate for a tensor as a whole, but the error in one element can be far above a small variance and the layer's epsilon.
 Nothing kept the result at zero or above. Statistics were also known only by their names. Under Flower, whose tensors have numbers for names, a server optimizer with momentum could therefore carry a variance below zero even in a small model.
 
-**The fix** is in [`statistics.rs`](../crates/core/model/src/statistics.rs), and [the page on the study file](../docs/study-file.md#running-statistics) has the rules.
+**The fix** is in [`statistics.rs`](../crates/core/model/src/statistics.rs), and [the page on the study file](../docs/guides/models.md#running-statistics) has the rules.
 
 - When a study is signed, the first model's statistics are found by their names, or by their order, shapes and values. What the names do not say is noted in the file's header, which the charter signs.
 - A noted variance keeps two words, and is not rounded for a compact step. No variance is taken below zero.

@@ -17,7 +17,7 @@
 - By default at most a third of the quorum may collude.
 
 A cluster in format 6 logs both aborts as `too_few_uploads`, and holds no inquest. The rules bound the leak and do not end it: a site with 85% of the weight is still most of its sum, and a tiny update counts as a move.
-They are the leader's rules. A coordinator that lies [has better attacks](../docs/threat-model.md#what-sums-reveal) anyway.
+They are the leader's rules. A coordinator that lies [has better attacks](../docs/threat-model.md#what-several-sums-reveal) anyway.
 
 **The tests.** [`test_one_sum.py`](../python/tests/test_one_sum.py) on real processes, `a_site_that_makes_it_seem_that_too_few_moved_costs_one_round_and_is_convicted` in the `inquest` suite, and the last test of [`closing.rs`](../crates/core/ledger/tests/ledger/closing.rs).
 

@@ -10,7 +10,7 @@ So a repeated step differs from the first time in three whole updates, and can s
 A waiver must name all the sites of such a set, since the change can be at any of them. A site that is left out hides nothing from itself: it could subtract its own update. A waiver also ends when the step is saved, so that a second restore needs another.
 
 The retry of an aborted sum may still count the same sites, which is [an open bug](bug-retry-shows-records.md). Forbidding that would stop every study whose quorum is all its sites at its first aborted sum. Only the nodes and the operator see the aborted sum,
-and what they learn from it is what [two consecutive versions](../docs/threat-model.md#what-sums-reveal) show to every reader when a record changes between them.
+and what they learn from it is what [two consecutive versions](../docs/threat-model.md#what-several-sums-reveal) show to every reader when a record changes between them.
 
 **The tests.** `repeated_steps` in `--test ledger`, first of all `a_saved_set_is_not_opened_again`. In `--test verify`, `a_saved_set_is_sealed_again_only_if_a_waiver_names_all_its_sites`.
 

@@ -27,7 +27,7 @@ No replica is voted out automatically.
 
 - `test_two_replicas_of_three_need_no_operator_after_one_of_them_restarts` in [`test_waiting.py`](../python/tests/test_waiting.py) has a crash, a clean stop and a reboot, on real processes.
 - `cargo test --workspace --test cluster proofs` has those on real Raft, and old disks with a witness or a farewell, which must wait.
-- [The model checker](../docs/model-checking.md) covers both proofs, with machines that a node leaves and comes back to. It catches four bugs that are planted in them.
+- [The model checker](../crates/io/replica/src/recovery/model/README.md) covers both proofs, with machines that a node leaves and comes back to. It catches four bugs that are planted in them.
 - In the deterministic simulation, a node keeps its witness through a crash of the program, also if its disk is put back, and loses it in a power cut.
 
 ## What stays

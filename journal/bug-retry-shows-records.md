@@ -9,7 +9,7 @@ The same holds for any change at a site whose weight is capped. The nodes see bo
 
 **What was tried.** We had the ledger count every opened sum as outdated at once, so that no set is opened twice. That closes the leak, and the test below passes.
 But a study with fewer than three sites to spare then waits for the root at its first aborted sum, though its records have hardly ever changed by then. Six tests of the `seeds` suite failed with studies that stood still, among them the ordinary seeds with random faults, and so did over twenty of the ledger's tests of retries and progress.
-It was not kept. The root's key would be needed after ordinary failures, to hide from the nodes what [two consecutive versions](../docs/threat-model.md#what-sums-reveal) show to every reader.
+It was not kept. The root's key would be needed after ordinary failures, to hide from the nodes what [two consecutive versions](../docs/threat-model.md#what-several-sums-reveal) show to every reader.
 
 **What is left.** A site could keep its update until the step is saved, and send that same update in every retry on that version. One that has lost it would say so, and the rule would treat its set as outdated. This has not been built, and it has three costs to weigh.
 

@@ -13,6 +13,6 @@ Among an odd number of voters that is safe, because C must also hear some other 
 One that has a proof still does, since it remembers what it was told.
 
 **The tests.** `an_old_disk_among_six_does_not_rely_on_a_witness_that_it_once_knew_to_be_void` in [the replica's `proofs.rs`](../crates/io/replica/tests/cluster/proofs.rs). Without the fix, the laggards commit.
-[The model checker](../docs/model-checking.md) loses an entry among four voters with the old rule, which is now a planted bug.
+[The model checker](../crates/io/replica/src/recovery/model/README.md) loses an entry among four voters with the old rule, which is now a planted bug.
 
 **The cost.** An answer to a probe has one more byte. If one replica of four is gone, and a second loses power while a third crashes, the cluster waits for `--trust-disk`. Before, it went on if the second had every entry.

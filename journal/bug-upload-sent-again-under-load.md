@@ -12,7 +12,7 @@
 1. The wait ends when the peer has the upload accepted, falls silent, [steps aside](sick-nodes.md) or [has not been ready for 2 s](bug-sick-leader-holds-a-round.md). The deadline that remains is the 20 s for which any node may let a whole upload wait.
 2. A node answers no offer while its report of a replica is more than 1.5 s old. It first gets a new one, or passes that replica over. It counts a peer's silence in steps of one round trip, so a pause of its own counts as one step.
 
-**The tests.** The scripts `slow-batch` and `slow-batch-after-a-pause` of [the deterministic simulation](../docs/dst.md#scripted-runs), in [`scripted.rs`](../testing/dst/tests/seeds/scripted.rs).
+**The tests.** The scripts `slow-batch` and `slow-batch-after-a-pause` of [the deterministic simulation](../testing/dst/README.md#scripted-runs), in [`scripted.rs`](../testing/dst/tests/seeds/scripted.rs).
 Without the fix, each sent the upload again in 12 seeds of 12. With the first part alone, the second script did so in 3 of 24. The counting in steps has no test of its own. The test on real processes is unchanged.
 
 We could not make the scenario itself fail again. Before the fix it sent nothing again in 17 runs on a fraction of one core, so runs on real processes do not show that it fails less often now. The causes come from the two earlier failures and from the scripts.

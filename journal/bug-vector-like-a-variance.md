@@ -7,7 +7,7 @@ When the server's optimizer would take one of its elements below zero and the si
 
 **The cause.** The first model and the updates can be the very same bytes as those of a pretrained Keras layer's mean and variance, for which the optimizer's step gives a model that predicts only NaN.
 
-**The fix.** Nothing in the file settles it, so the study's author has to. If the first model has such a vector, and the study has noise or any optimizer but plain FedAvg, it is not signed until [`running_variances`](../docs/study-file.md#running-statistics) names the variances.
+**The fix.** Nothing in the file settles it, so the study's author has to. If the first model has such a vector, and the study has noise or any optimizer but plain FedAvg, it is not signed until [`running_variances`](../docs/guides/models.md#running-statistics) names the variances.
 The message lists the vectors in doubt. The answer goes into the notes in the first model's header, so the charter's format is the same.
 
 **The test.** `test_a_numbered_scale_that_looks_like_a_variance_gets_the_optimizers_step`, in `make pytest/batch_norm`.

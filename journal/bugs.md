@@ -309,7 +309,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** worlds written by hand, and `--any` 10164 and 10237.
 - **Cause.** A delay was dropped if its site was too slow to reach its moment. A small `fraction` picked nobody, and a large one left nobody for a `count`. And a sender of bad shares whose
   event had a late moment was not on record when it was convicted, so it was called honest.
-- **Fix.** See [the simulator](../docs/simulator.md#events). `scenarios/near_misses.toml` has all four.
+- **Fix.** See [the simulator](../testing/sim/README.md#events). `scenarios/near_misses.toml` has all four.
 
 ## After a cold start, the wait for deals still ran out before the sites were back
 
@@ -332,7 +332,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 - **Found by** `--any 1133`, with an error of 2.5e-2, and traced by a review.
 - **Cause.** Nothing was recorded of the flipped word, so its sender did not enter with what it really encoded. The check was wrong, not the system.
-- **Fix.** The flip is recorded, and enters [only where no coordinator could have told](../docs/simulator.md#garbage). Entering it always would have excused the noise that `--any 10224` once saved.
+- **Fix.** The flip is recorded, and enters [only where no coordinator could have told](../testing/sim/README.md#garbage). Entering it always would have excused the noise that `--any 10224` once saved.
   All nine runs of 1133 then passed: five saved both flips, with errors below 3e-7, and four aborted that round. 10224 still passes, with its sender convicted.
   Test: `a_flip_is_still_a_violation_under_bounds_or_a_guard_beyond_the_limit_or_as_noise`, which fails if any of the three conditions is taken out.
 
@@ -347,7 +347,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 - **Found by** the same check.
 - **Cause.** Bad trainers and senders of bad shares act through the agent's own messages, so `at` has no effect on them.
-- **Fix.** The report's `notes` and [the simulator's page](../docs/simulator.md#garbage) say so. Test: `a_moment_that_has_no_effect_is_noted`.
+- **Fix.** The report's `notes` and [the simulator's page](../testing/sim/README.md#garbage) say so. Test: `a_moment_that_has_no_effect_is_noted`.
 
 ## A random world had an event with nobody to hit
 
@@ -375,7 +375,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Seen again** in six rounds of that scenario, with twelve nodes on ten small VMs and the sites on six hosts. Of 1,800 requests with keys, the median took 0.2 to 0.6 s by round, two took 2.25 s and one took 4.1 s.
 - **Cause, as far as we can tell:** lost packets, and not the node. The same node had answered all its 33 other sites' keys within 0.8 s, through the same log. A site sends its keys, a poll and its request for the model at the same instant,
   so one of them often needs a new connection, just as 300 downloads fill the links. Each host had sent 300 to 600 connection requests again since it started, and TCP waits a second or more before each. We did not capture the packets of that request.
-- **What changed.** The delay remains, and no longer costs a round. A site that misses the committee [can still deal](../docs/closing.md), and the cohort waits for it. All six rounds were saved with the 270 sites that the quorum needs.
+- **What changed.** The delay remains, and no longer costs a round. A site that misses the committee [can still deal](../docs/scheduling.md), and the cohort waits for it. All six rounds were saved with the 270 sites that the quorum needs.
   That run broke `versions.saved_first`, which compares times from different machines; [their clocks were up to 79 ms apart](sick-nodes.md#the-healthy-case).
 
 ## A boost in round 1 led to a repaired step
@@ -397,7 +397,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 ## A wait that safety did not need
 
-- **Found by** [the model checker](../docs/model-checking.md): a replica of five waited for an operator if it restarted twice, only one peer knew of its first start, and two others were then lost.
+- **Found by** [the model checker](../crates/io/replica/src/recovery/model/README.md): a replica of five waited for an operator if it restarted twice, only one peer knew of its first start, and two others were then lost.
   We first added that case to the runbook and to the checked property. An independent check judged this a weakening, and was right.
 - **Cause.** Peers kept one number for each replica's latest start. A start that ended before enough peers knew of it could have a higher number than the next, and so hide it.
   The running replica then had to announce itself again, and too few were left to hear it.

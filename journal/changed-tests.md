@@ -75,7 +75,7 @@ Each bug in the last column was put into the code for one run, and then taken ou
 | Finding | The mend | With the bug put in |
 |---|---|---|
 | `one_site_that_stays_out_of_every_retry_…` | It asserts that the leader leaves out sites 9 and 10, that it then closes the round, and that round 2 is sealed with the other nine. | A leader that aborts in place of leaving sites out fails it. |
-| Seed 2756 | The test's name moved to the [script](../docs/dst.md#scripted-runs) `wiped-debtor`, and each of four seeds must reach `inquest: a silent site was excused`. Its inquest is a spot check, where the seed's was opened by an outlier. Seed 2756 still runs, under a name that claims less. | A node that never proposes to invite a suspended site breaks `Progress` in all four seeds. Seed 2756 still passes. |
+| Seed 2756 | The test's name moved to the [script](../testing/dst/README.md#scripted-runs) `wiped-debtor`, and each of four seeds must reach `inquest: a silent site was excused`. Its inquest is a spot check, where the seed's was opened by an outlier. Seed 2756 still runs, under a name that claims less. | A node that never proposes to invite a suspended site breaks `Progress` in all four seeds. Seed 2756 still passes. |
 | `aborted: BatchLost` | Each of four seeds of the script `lost-sealed-batch` must reach it. The script takes one file from every disk, which is more than a storm may do. | A node that never proposes to void a sealed batch breaks `Progress` in all four. |
 | Accusations are read from a site's error log | The agent names those log events, and the simulation listens for that name at every level, as well as for any error. `a_site_that_refuses_a_seal_below_the_quorum_is_heard` fails if it hears none. | As a named warning the accusation is still heard. As a warning without the name it is not, and that test fails. |
 | The checker ignores `retry_deadline_restarted` | That line ends the deadline's exemptions, and no waiver. | A checker that ignores the line fails `a_restart_of_the_deadline_ends_its_exemptions_but_no_waiver`. |
@@ -235,7 +235,7 @@ It now finds the leader by its id, and expects what it did before.
 |---|---|
 | Every test that restores a version | The root signs the restore first. Nothing else changed. The operator's guide no longer has `study restore` among the commands that its test types. |
 | The tests of the waiver after a backup, in `ledger`, `audit` and `operations/backup.rs` | The waiver names the restore. The audit test has one more case, a waiver for another restore. |
-| An independent review's three attacks with `study restore` | They restored with an operator's kit and required a low cosine. That restore is now refused, which `steering.rs` checks. With the root's signature the cosines would be as before, and [the threat model](../docs/threat-model.md#what-an-operator-can-learn) gives them. |
+| An independent review's three attacks with `study restore` | They restored with an operator's kit and required a low cosine. That restore is now refused, which `steering.rs` checks. With the root's signature the cosines would be as before, and [the threat model](measured-leaks.md#an-operator) gives them. |
 | The same review's three moves | Ported from Python to `operations/nodes.rs`. The revocations have that suite's patience of 180 s instead of 15 s. The fault was permanent. |
 
 ## Anchored rotations, and other findings of the second review
@@ -374,7 +374,7 @@ No limit, timing or seed was changed.
 
 ## Waiting for sites that are at work or may return
 
-Three of the ledger's tests pinned waits that [the new rules](../docs/closing.md#giving-up) lengthen on purpose. Each still pins its wait to the millisecond.
+Three of the ledger's tests pinned waits that [the new rules](../docs/scheduling.md#giving-up) lengthen on purpose. Each still pins its wait to the millisecond.
 
 | Test | Change |
 |---|---|
@@ -686,7 +686,7 @@ Both were changed before [the check](promise-check.md#the-third-check) was first
 
 | Change | Reason |
 |---|---|
-| During a failure of nodes, `counted.healthy_site` lets a site miss the cohort once a quarter of the time box has passed, and not half. The report counts each such case | [Joining](../docs/closing.md#joining) gives a site a quarter of the box to answer its invitation. The list of promises had left that limit out, and now states it. |
+| During a failure of nodes, `counted.healthy_site` lets a site miss the cohort once a quarter of the time box has passed, and not half. The report counts each such case | [Joining](../docs/scheduling.md#joining) gives a site a quarter of the box to answer its invitation. The list of promises had left that limit out, and now states it. |
 | `kept.outlasts_minority` counts the nodes that a fault struck, and not the machines | While a node is replaced, the driver runs the old and the new one on one machine. It had killed both, which is two nodes of four. |
 
 An independent check read both. The first is **less strict** than its first form. But that form asked for more than the rule which `docs/closing.md` already gave at `a00fa4a9`, and the new one asks for exactly that rule.

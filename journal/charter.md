@@ -52,7 +52,7 @@ A restore and then a shorter time box gave the slowest site's update with a cosi
 
 We then ran both attacks without a restore, on consecutive versions, once each. With the review's logistic trainer, whose model barely moves in a step, they still gave 0.9997 (time box) and 0.9999 (revoking the victim alone), against 0.82 from one sum.
 On the sepsis example, revoking gave 0.43, and 0.47 from seven steps on each side, against 0.24. The script was the review's with the restore taken out, and was not kept.
-So the signature takes away the operator's way to hold a model still, but a recipe that moves the model slowly is open to the attack anyway. Only noise at the sites would bound that. The [threat model](../docs/threat-model.md#what-an-operator-can-learn) says so.
+So the signature takes away the operator's way to hold a model still, but a recipe that moves the model slowly is open to the attack anyway. Only noise at the sites would bound that. The [threat model](measured-leaks.md#an-operator) says so.
 
 Only numbers can be amendable. A list of allowed strings would be easy to add, but no study has needed one. The check compares the text of the settings, not parsed values, because JSON parsers disagree about repeated keys.
 
@@ -61,7 +61,7 @@ Only numbers can be amendable. A list of allowed strings would be easy to add, b
 The agent used to keep a quarter of the time box for training, but the coordinator chose the box. The floor is now the charter's, and is counted from the moment at which the trainer takes the task. So neither a delayed download nor a trainer kept busy by an aborted round shortens it.
 
 The default is a quarter of `expected_training_s`. That is the old floor, so with the default every trainer gets at least what it got before and nothing changes on a slow link.
-This is an argument from the code. We did not time `time_boxed.toml` with other values. There, rural sites have [well under a second to spare](../docs/long-tail.md#figures) in a box of 3 s, so we expect a larger floor to make them late.
+This is an argument from the code. We did not time `time_boxed.toml` with other values. There, rural sites have [well under a second to spare](earlier-figures.md#slow-hospitals) in a box of 3 s, so we expect a larger floor to make them late.
 `long_tail.toml` is not affected, because its trainers never stop early. `wardround sim --set least_training_s=N` tries another value.
 
 A coordinator that delays the downloads of all sites but one can still make that site train up to four times as long as the others. A study with good links should sign a larger value.

@@ -91,7 +91,7 @@ This commit has the tuned prover. The scenarios ran one after the other, and `fl
 ## What explains the figures
 
 - The time of `flat_out` is the sites' work. 300 sites at 5.4 to 6.1 s each keep 32 cores busy for 51 to 57 s. Real hospitals prove on their own machines.
-- We had guessed 3 s for proving 20M values, and it took 4.4 to 4.9 s for each invited site. [The prover alone](../docs/proofs.md#costs) takes 2.8 to 3.6 s with AVX2 on another machine. Here every virtual core was busy, which may be the rest.
+- We had guessed 3 s for proving 20M values, and it took 4.4 to 4.9 s for each invited site. [The prover alone](../docs/performance.md#proofs) takes 2.8 to 3.6 s with AVX2 on another machine. Here every virtual core was busy, which may be the rest.
 - The error grew tenfold in `flat_out` by design, since a step may now use all of its `precision` of 1e-3.
 
 ## What they do not explain

@@ -17,7 +17,7 @@ It raised one false alarm. In `--any 78203` it took a site to be counted 0.87 ti
 
 ## Separate machines
 
-Six studies, [as fleets](../docs/machines.md). The replicas were on five 4-core virtual machines, which up to four studies shared, so each fault hit them all. The sites were on six of 8 cores. Clocks agreed to 1 ms.
+Six studies, [as fleets](../testing/sim/README.md#running-a-fleet). The replicas were on five 4-core virtual machines, which up to four studies shared, so each fault hit them all. The sites were on six of 8 cores. Clocks agreed to 1 ms.
 In every study 8% of the invited dropped out, uploads were delayed into the next round, certificates expired, two sites were revoked, and six kinds of garbage were sent in each round.
 
 | Study | Replicas | Entries in the record | Faults | Versions | Rounds lost | Largest error |
@@ -67,7 +67,7 @@ While a minority was down, the longest gap between two steps of a round was 2.5 
 
 | Run | Why |
 |---|---|
-| `--any 78201` | **It stalled,** with 1 version of 4. The quorum is 18 of 19, one site drops in each attempt, and a sum was opened to recalibrate. The retry rule then refuses the sets that are left: [a world that cannot end](../docs/simulator.md#worlds-that-cannot-end). |
+| `--any 78201` | **It stalled,** with 1 version of 4. The quorum is 18 of 19, one site drops in each attempt, and a sum was opened to recalibrate. The retry rule then refuses the sets that are left: [a world that cannot end](../testing/sim/README.md#worlds-that-cannot-end). |
 | Seed 77105 | `durability.served`, in both checkers. The check's own error: the study ended 26 s before the last fault was healed, so four replicas were asked for version 1 too early. They gave the right bytes then, and all five did when asked afterwards. |
 | Seed 77109 | The runner knows only the first replicas, and asked the removed one. So the three final replicas were asked with `model get` and `audit export`, and their answers added to the record, as one reader for each (as a single reader, they seemed to go backwards). All had the same 240 versions and log, and both checkers passed it. The float64 mean was not checked. |
 | Both runs with replacements on one machine | No violation, but `not_run`: a partition does not cut a new replica's links. |

@@ -1,6 +1,6 @@
 # Runs on separate machines, one by one
 
-[The page on separate machines](../docs/machines.md) has the newest figures, and says how to repeat these runs.
+[The page on separate machines](../testing/sim/README.md#running-a-fleet) has the newest figures, and says how to repeat these runs.
 
 All on AMD EPYC virtual machines with 4 GiB a core, 2 ms apart. Their traffic goes through tunnels that use their own cores, so a 4-core node takes in only about 330 MB/s
 and sends 700 to 1,000. Speeds differ by up to a factor of two between machines. [Another entry](scale-out.md) has the runs between the first design and this one.

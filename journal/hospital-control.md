@@ -41,7 +41,7 @@ The policy is judged against the charter's least quorum, and not against an invi
 All studies share one Merkle tree. A tree for each study would have changed every receipt and checkpoint. Inclusion proofs for the shown lines would not show that none is missing, and cost about twenty hashes a line.
 So a node replaces each other line by its leaf hash, and the verifier checks the same checkpoints as an auditor. The leaves had no salt at first, and [got one after an attack](attacking-the-newest-features.md).
 
-The larger cost is that a site now learns the counted set of every round, and it already has the versions. So [any hospital in a study](../docs/threat-model.md#what-many-rounds-reveal) can now estimate updates as an operator can.
+The larger cost is that a site now learns the counted set of every round, and it already has the versions. So [any hospital in a study](measured-leaks.md#several-sums) can now estimate updates as an operator can.
 Checking that one was counted with a quorum of real hospitals needs exactly those lines.
 
 The record of bytes sent is kept by a wrapper around the agent's links, so it counts repeats and broken uploads, and the agent itself is unchanged.

@@ -88,7 +88,7 @@ The simulated operator does not vouch for such a replica, so the wait counts as 
 | `c613cdbf` | 120000 to 120081 | 79 | Three of the same kind |
 | `64f3fcc7` | 130000 to 130299 | 289 | The eleven below |
 
-None of them saved a wrong model. Ten of the eleven stalled, and all are of [kinds that cannot end or be played](../docs/simulator.md#worlds-that-cannot-end).
+None of them saved a wrong model. Ten of the eleven stalled, and all are of [kinds that cannot end or be played](../testing/sim/README.md#worlds-that-cannot-end).
 
 - **130116, 130183, 130275, 130281, 130291 and 130295** have giants beside too few other sites, so [their sums stay closed](bug-one-site-sum.md). Release 0.2.0 would have opened them.
 - **130112 and 130192** multiply a tensor by 20, which takes most of its values to `max_abs_update`. The sites then [withdraw](bug-few-values.md), since that leaves few distinct values.
@@ -107,7 +107,7 @@ At `cde4e625`, 284 of the 300 worlds from 150000 to 150299 passed.
 - **150065** saved two versions with [a hidden boost](bug-hidden-boost.md), which is an open bug.
 - **Ten stalled on the refusals that protect a site's update.** Rounds were aborted as `one_site_outweighs` in 150142, 150150, 150153, 150237, 150244, 150261, 150266 and 150281, and as `too_few_moved` in 150096. In 150097, sites withdrew as `few_values`.
 - **150292** wipes 40% of the sites just before an inquest into garbage, and [the quorum needs them](bug-suspect-without-state.md). **150296** wipes as many in every attempt, which leaves no quorum.
-- **150209** holds back the upload of a site with 77% of the records. The round waited for it ten times as long as its quorum had taken, as [the rules say](../docs/closing.md), and the world's 150 s ran out first. It does so at `9dd5e728` too.
+- **150209** holds back the upload of a site with 77% of the records. The round waited for it ten times as long as its quorum had taken, as [the rules say](../docs/scheduling.md), and the world's 150 s ran out first. It does so at `9dd5e728` too.
 - **150234** saved every version, but dated 13 audit lines wrongly. It has two replicas, and moves the leader's clock by 13 hours, so [no majority has the right time](../docs/operations.md#clocks).
 - **150208** saved its version, but one of its events was never played.
 
@@ -186,11 +186,11 @@ Rarer forms are drawn only from seed 10,000 on, so the seeds below keep their wo
 
 Of 25 worlds written by hand, two more cannot end as written: the same clipping, and a replica that restarts while another of three is gone for good. It cannot tell that its disk is not old, so it [waits](recovery-gate.md).
 One expected no save while three of five replicas were cut off together, but those are a majority.
-About 80 more found several of the faults in [bugs.md](bugs.md), and the [worlds that cannot end](../docs/simulator.md#worlds-that-cannot-end).
+About 80 more found several of the faults in [bugs.md](bugs.md), and the [worlds that cannot end](../testing/sim/README.md#worlds-that-cannot-end).
 
 ## Random worlds that cannot pass
 
-When dropouts leave no quorum online, a round [waits as for an outage](../docs/simulator.md#worlds-that-cannot-end), for at least 105 s.
+When dropouts leave no quorum online, a round [waits as for an outage](../testing/sim/README.md#worlds-that-cannot-end), for at least 105 s.
 In `--any 50147`, a study of four sites, that happens for both versions, so the run reaches its limit of 210 s and is reported as stalled. So does `--any 83001`.
 
 `--any 10491` ends, but cannot pass: it draws an event for a region none of whose free sites is invited in round 2. Nothing is

@@ -7,7 +7,7 @@ The review also doctored a record so that a node back on an old disk called vers
 ## What was added
 
 - `disk_lost = "leader"` stops all nodes, which empties their memory, and wipes the leader's disk.
-- `target = "all_but_laggards"` keeps a minority of followers behind for a round. It then stops the others, and brings one back at once on an old disk. [The simulator's page](../docs/simulator.md#losing-a-disk-while-a-majority-is-down) has the details.
+- `target = "all_but_laggards"` keeps a minority of followers behind for a round. It then stops the others, and brings one back at once on an old disk. [The simulator's page](../testing/sim/README.md#losing-a-disk-while-a-majority-is-down) has the details.
 - `versions.node_goes_forward` no longer excuses a restart. The new rule `versions.restart_catches_up` requires a restarted node to have every version that any node had shown before it started.
 
 | Choice | The other option | Why |

@@ -4,7 +4,7 @@
 Nothing showed that a vote from a voter's earlier life is handled, or that the runbook's list of waits is complete.
 An earlier experiment with Stateright checked a copy of the gate's logic with five voters and one restart. It took 2.4 million states, and gave no verdict for two restarts.
 
-[The document](../docs/model-checking.md) has the properties, the bounds and what is left out.
+[The document](../crates/io/replica/src/recovery/model/README.md) has the properties, the bounds and what is left out.
 
 ## Options
 
@@ -71,3 +71,50 @@ Each is a fail point in the product's code. The steps are those of one run's cou
 - That demand then failed on the correct gate, because the fault-free ending let the last voter pass the gate and never sent it the log. The ending now does.
 - The model's stand-in for the random step between lives could land below the life that it was meant to pass. A counterexample showed it.
 - The bug in which the floor never falls needs three restarts. With two, the other voters commit without the one that is stuck, and it catches up from them.
+
+## The searches of release 0.4.0
+
+A restart can be onto the voter's own disk, an empty one, or any old copy. Any request or reply can be lost, and a request can be repeated or arrive at any time while its sender is still asking.
+A *delayed* message is a reply that arrives at any later time, or a request that arrives after its sender has moved on or restarted.
+Each search runs to its end. It fails if it reaches its limit on steps, and it has no limit on time. States that differ only in how the voters are numbered count as one.
+
+| Voters | Begins with a leader | Elections after that | Restarts | Delayed messages | States | Runs in |
+|---|---|---|---|---|---|---|
+| 3 | no | 3 | 1 | 0 | 327,064 | `make test` |
+| 3 | no | 2 | 2 | 0 | 885,525 | `make test` |
+| 3 | no | 2 | 1 | 1 | 340,256 | `make test` |
+| 3 | yes | 0 | 2 | 1 | 232,809 | `make test` |
+| 3 | yes | 0 | 3 | 0 | 411,136 | `make test` |
+| 5 | no | 1 | 1 | 0 | 36,359 | `make test` |
+| 5 | yes | 0 | 1 | 1 | 105,976 | `make test` |
+| 5 | yes | 0 | 2 | 0 | 3,773,248 | `make test` |
+| 3 | yes | 1 | 2 | 1 | over 5 million | `--ignored` |
+| 3 | yes | 1 | 3 | 0 | over 5 million | `--ignored` |
+| 5 | yes | 1 | 1 | 0 | over 1 million | `--ignored` |
+| 5 | no | 2 | 1 | 0 | over 1 million | `--ignored`, without the third property |
+
+In those searches no restart has a proof of its disk. In the next ones a process may leave [a witness or a farewell](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator), and the next one may or may not find the witness.
+One that is not found stays, as on a machine that the voter has left and may come back to. A start keeps the incarnations on its disk, and takes its second round of probes. They check the first two properties,
+and that each kind of proof lets a voter start while a peer has not heard of it.
+
+| Voters | Begins with a leader | Elections after that | Restarts | States |
+|---|---|---|---|---|
+| 3 | no | 2 | 1 | 289,757 |
+| 3 | yes | 0 | 2 | 1,179,071 |
+| 5 | yes | 0 | 1 | 283,313 |
+
+These run in `make test`. A search with three restarts found nothing in 25 minutes on a busy machine, and did not end.
+
+To reach further, the last searches follow a *plot*, which fixes the kind of each restart. The checker still tries every voter and every moment for them. They all begin with a leader, and have no further election.
+A voter that *moves* goes on with its disk on another machine. One that *moves back* starts on the old disk and the witness that it left behind. Restarts that are joined by "and" happen at the same moment.
+
+| Voters | Plot | States | Runs in |
+|---|---|---|---|
+| 3 | A loss of power, then a wiped disk, then a crash | 34,861 | `make test`, with the third property and nobody gone |
+| 3 | A crash, then a loss of power, then a wiped disk | 75,666 | The same |
+| 4 | A loss of power and a wiped disk and a crash | 299,379 | The same |
+| 3 | A move, then a move back and two losses of power | 20,164 | `make test` |
+| 4 | A move, then a move back and an old or empty disk | 514,884 | `make test` |
+| 4 | The same, and a loss of power | 4,531,810 | `--ignored` |
+| 4 | The same, and a crash in place of the loss of power | 3,921,082 | `--ignored` |
+| 5 | A move, then a move back and a wiped disk | 2,197,730 | `--ignored` |

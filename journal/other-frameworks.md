@@ -16,7 +16,7 @@ The quick starts themselves download CIFAR-10, which tests must not do.
 
 ## A FLARE script is run anew in each round
 
-`hello-pt` builds SGD with momentum before its loop. [A crafted model can steer such state](../docs/guides/data-scientist.md#pytorch), and the user who brings that script will not have read our warning.
+`hello-pt` builds SGD with momentum before its loop. [A crafted model can steer such state](../docs/guides/models.md#pytorch), and the user who brings that script will not have read our warning.
 We built both ways, and gave `python/tests/clients/flare_client.py` a model multiplied by 1,000 and then the genuine one:
 
 | | L2 norm of the genuine round's update | The same after the crafted round | Median time of a round |

@@ -120,7 +120,7 @@ The retry rule is needless with noise for hospitals, and still applies.
 
 At first no seed had a study with noise, because OpenDP takes no seed. A seam for a seeded sampler would have put a way to predict the noise into the product. But its generator gets its key through the C library's `syscall`,
 so the simulation replaces that function too, as it already did `getrandom`, and the real sampler follows the seed. The first thousand seeds keep their plans.
-[The checks](../docs/dst.md#studies-with-noise) catch four planted bugs: an upload that is not paid for, a refund, an ignored limit, and half the noise.
+[The checks](../testing/dst/README.md) catch four planted bugs: an upload that is not paid for, a refund, an ignored limit, and half the noise.
 
 `wardround-dst --only-noise --seeds 1000..53000` ran 4,000 such seeds on two 8-core VMs. None broke the budget or the mean. In 1,817 a site sent noise alone, in 1,302 one stopped at its hospital's limit, and in 102 one went on after paying for an upload that never left.
 One seed stalled, for [a reason that has nothing to do with noise](changing-nodes.md#addresses), which is mended.

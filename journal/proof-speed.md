@@ -12,7 +12,7 @@ So it commits at the width of its *public bound*. We measure at 32 bits, which i
 
 The figures before [the second pass](#the-second-pass-real-uploads) are from a Xeon (Sapphire Rapids) at 2.5 GHz, in a virtual machine of 32 hardware threads. Unless we say otherwise, all of those were busy with other work, so each core was shared by two threads.
 A core did a 512-bit operation in 0.21 ns, IFMA included, and a 256-bit one in 0.14 ns. There, 20M values of 32 bits took 3.3 s with IFMA and 6.2 s with AVX2, and 0.096 s to verify. For 2,000 values it was 6.1 and 2.9 ms, and 1.3B took 273 s.
-[The page on proofs](../docs/proofs.md#costs) has today's figures.
+[The page on proofs](../docs/performance.md#proofs) has today's figures.
 
 ## The roofline
 

@@ -14,7 +14,7 @@ scripts/remove_fixes.py "check words"      # one
 | Option | Why not |
 |---|---|
 | A build for each removal, as `cargo mutants` makes | A build of these tests takes minutes, and there are over a hundred removals. |
-| Switches in the product, like the [planted bugs](../docs/dst.md) | The code that a site's safety rests on would have a way around each of its checks. |
+| Switches in the product, like the [planted bugs](../testing/dst/README.md) | The code that a site's safety rests on would have a way around each of its checks. |
 | **Switches that are edited into a copy, and one build** | Chosen. The cost is that the list goes stale when code moves. The script then stops, and names the entry. |
 
 It is not part of `make test`, because a test that waits in vain for a cluster takes three minutes to fail.

@@ -50,7 +50,7 @@ A study with three sites to spare does not have this problem. The other remedy i
 
 **Three sites, not `c + 3`.** The review pointed out that colluders can be among the three sites. Asking for `c + 3` is the last column above, at `c = 1`: a study of 12 with a quorum of 9 would lose 26% of its retries instead of 0.9%.
 At larger `c` the test is a search for a sparse vector in a subspace, which has no cheap exact method. And the gain is small: the sum of an aborted round is seen only by the nodes, and nodes that conspire with sites
-can ignore the rule. So it stays at three, and the [threat model](../docs/threat-model.md#what-sums-reveal) says so. Large studies get more anyway, since a retry first invites the sites that no opened sum holds.
+can ignore the rule. So it stays at three, and the [threat model](../docs/threat-model.md#what-several-sums-reveal) says so. Large studies get more anyway, since a retry first invites the sites that no opened sum holds.
 
 ## Who can get past the rule
 

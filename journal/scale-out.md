@@ -2,7 +2,7 @@
 
 **The problem.** Twelve nodes carried only 1.9 times the bytes a second of three. The target is three times.
 
-All figures are from a fleet ([how, and on what](../docs/machines.md)): `flat_out.toml` for five rounds on twelve 4-core nodes, with whole models and not compact steps. Each row adds to the one above,
+All figures are from a fleet ([how, and on what](../testing/sim/README.md#running-a-fleet)): `flat_out.toml` for five rounds on twelve 4-core nodes, with whole models and not compact steps. Each row adds to the one above,
 and is one run. Rounds of one run differ by up to 3 s, and other changes landed between rows, so the smaller steps are suggestive and no more.
 
 | Change | Commit | A round | Shares in to saved | Uploads at the emptiest and fullest node |

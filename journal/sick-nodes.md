@@ -95,7 +95,7 @@ The promise checker first failed both runs, for two reasons:
 - `one_log.dated` named the lines that were written while all clocks were wrong. The checker allows for that if the record says by how much, and `wardround fleet fault` had no way to say it. It now has `--hours`.
   With the hours added to the same records, the run of three keeps every promise.
 - The run of five still breaks `versions.saved_first` 24 times, from the first version with the leader's clock wrong. That rule compares a line's date with a reader's clock, and the differences that we looked at were 3 ms or less.
-  We had not set these machines' clocks to within a millisecond, as [the guide](../docs/machines.md) demands, and an overruled node goes by its peers' clocks. We did not repeat the run.
+  We had not set these machines' clocks to within a millisecond, as [the guide](../testing/sim/README.md#running-a-fleet) demands, and an overruled node goes by its peers' clocks. We did not repeat the run.
 
 ## The healthy case
 

@@ -47,7 +47,7 @@ We did not run that at real speed, where the grace after the box is 12 s and not
 
 ## The results
 
-Three runs of `real_rush.toml` at real speed, on the code of `e67cded`, near enough. Each had three 3-core VMs as nodes, limited to 1 Gbit/s, and three 6-core VMs for the sites ([how](../docs/machines.md#running-a-fleet)).
+Three runs of `real_rush.toml` at real speed, on the code of `e67cded`, near enough. Each had three 3-core VMs as nodes, limited to 1 Gbit/s, and three 6-core VMs for the sites ([how](../testing/sim/README.md#running-a-fleet)).
 The first is the scenario as it is. The others have other seeds and links. None had a violation or an aborted round.
 
 | | Target | Seed 4127 | Seed 5 | Seed 77 |

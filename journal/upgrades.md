@@ -64,7 +64,7 @@ It passed with an alliance that was stored with the clock set fifteen years back
 
 ## Two real builds
 
-We played the next release in a throwaway commit of 69 added lines, following [the procedure](../docs/compatibility.md#changing-a-message-or-a-format). The numbers were still 5 at the time. We froze the samples, and then made these changes:
+We played the next release in a throwaway commit of 69 added lines, following [the procedure](../testing/samples/README.md#changing-a-message-or-a-format). The numbers were still 5 at the time. We froze the samples, and then made these changes:
 
 - **Format 6:** a new entry in which each node notes its release, proposed only once `Ledger::format` is 6; a new kind of audit line for it; and a table of those releases, which follows the rest of the snapshot from format 6 on.
 - **Protocol 6:** the answer to an offer begins with the node's release, but only if the request's header names protocol 6. The reply then has the header too.

@@ -2,7 +2,7 @@
 """Records what real clients see while nodes fail under load, and checks the record against the promises.
 
 It was written from the documents, and shares no code with the system but the trainer's Python package.
-`docs/promises.md` says how to run it, under "Repeating the independent check".
+The README in this folder says how to run it.
 """
 
 import argparse

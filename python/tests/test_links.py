@@ -5,7 +5,7 @@ from pathlib import Path
 
 from agent import ROOT
 
-FOLDERS = ("deploy", "docs", "examples", "journal")
+FOLDERS = ("bench", "crates", "deploy", "docs", "examples", "journal", "testing")
 
 
 def anchors(document: Path) -> set[str]:
@@ -39,7 +39,7 @@ def test_the_documentations_index_names_every_page():
 
 
 def test_the_simulators_page_says_why_each_scenario_is_kept():
-    page = (ROOT / "docs/simulator.md").read_text()
+    page = (ROOT / "testing/sim/README.md").read_text()
     table = page.partition("## The scenarios that we keep")[2].partition("\n## ")[0]
     listed = set(re.findall(r"`(\w+)`(?=,| \|)", table))
     assert listed == {path.stem for path in (ROOT / "scenarios").glob("*.toml")}

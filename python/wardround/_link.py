@@ -1,4 +1,4 @@
-"""The link to the site agent. docs/guides/data-scientist.md specifies the messages."""
+"""The link to the site agent. docs/trainer.md specifies the messages."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-//! What the other machines of a fleet do, and how their faults get into the record. See `docs/machines.md`.
+//! What the other machines of a fleet do, and how their faults get into the record. See `testing/sim/README.md`.
 
 use std::fs;
 use std::io::{BufRead, BufReader};

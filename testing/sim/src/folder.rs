@@ -1,4 +1,4 @@
-//! Where everything of one run lies. `docs/simulator.md` describes the files.
+//! Where everything of one run lies. `testing/sim/README.md` describes the files.
 
 use std::fs;
 use std::path::{Path, PathBuf};

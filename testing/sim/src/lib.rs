@@ -1,4 +1,4 @@
-//! Plays a scenario against real coordinator and site processes, and judges the result. See `docs/simulator.md`.
+//! Plays a scenario against real coordinator and site processes, and judges the result. See `testing/sim/README.md`.
 //!
 //! [`scenario`] parses the file and [`world`] makes its draws. The runner starts the nodes and the sites' hosts, follows
 //! the study, injects each event at its moment and writes the [`record`]. The verdict is worked out afterwards.

@@ -20,13 +20,13 @@ fn the_page_on_the_audit_log_has_a_row_for_each_kind_of_line() {
 }
 
 #[test]
-fn the_page_on_policy_and_the_api_list_every_standing_in_order() {
+fn the_page_on_scheduling_and_the_api_list_every_standing_in_order() {
     let source = read("crates/core/protocol/src/standing.rs");
     let variants = between(&source, "pub enum Standing {", "\n}");
     let standings: Vec<_> = variants.lines().filter_map(kind_of_variant).collect();
-    let (page, api) = (read("docs/policy.md"), read("docs/openapi.yaml"));
+    let (page, api) = (read("docs/scheduling.md"), read("docs/openapi.yaml"));
     let rows: Vec<_> = in_first_column(between(&page, "## A site's standing", "\n#")).collect();
-    assert_eq!(rows, standings, "the table of standings in docs/policy.md");
+    assert_eq!(rows, standings, "the table of standings in docs/scheduling.md");
     let words = between(between(&api, "\n    Standing:", "]"), "enum: [", "]");
     assert_eq!(words, standings.join(", "), "`Standing` in docs/openapi.yaml");
 }

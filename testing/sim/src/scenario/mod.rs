@@ -1,4 +1,4 @@
-//! A scenario file, parsed. It describes the world, never the system's settings. See `docs/simulator.md`.
+//! A scenario file, parsed. It describes the world, never the system's settings. See `testing/sim/README.md`.
 
 mod events;
 mod fields;

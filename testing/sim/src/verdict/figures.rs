@@ -1,4 +1,4 @@
-//! The report's figures. `docs/simulator.md` defines each.
+//! The report's figures. `testing/sim/README.md` defines each.
 
 use std::collections::{BTreeMap, BTreeSet};
 

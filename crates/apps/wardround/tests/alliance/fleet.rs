@@ -1,4 +1,4 @@
-//! The commands of `docs/machines.md`, with this machine as every one of the fleet.
+//! The commands of `testing/sim/README.md`, with this machine as every one of the fleet.
 
 use std::fs;
 

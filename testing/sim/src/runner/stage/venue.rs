@@ -1,4 +1,4 @@
-//! Where a run takes place: all on this machine, or on a fleet of them. See `docs/machines.md`.
+//! Where a run takes place: all on this machine, or on a fleet of them. See `testing/sim/README.md`.
 
 use std::collections::BTreeMap;
 use std::fs;

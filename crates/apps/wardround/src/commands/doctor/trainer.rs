@@ -85,7 +85,7 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
             return vec![Finding::problem(
                 "trainer_fails",
                 failure,
-                "Mend the script; docs/guides/data-scientist.md says what it must do.",
+                "Mend the script; docs/trainer.md says what it must do.",
             )];
         }
     };

@@ -1,4 +1,4 @@
-//! Plays many rounds on paper, with the protocol's real ring, threshold and closing rule. `docs/long-tail.md` compares
+//! Plays many rounds on paper, with the protocol's real ring, threshold and closing rule. `journal/earlier-figures.md` compares
 //! it with the simulator.
 
 use std::time::Duration;

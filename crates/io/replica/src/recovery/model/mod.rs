@@ -1,7 +1,7 @@
 //! Checks the recovery gate in every order of events on small clusters, with the Stateright model checker.
 //!
 //! Raft, the disks and the network are modelled in [`steps`]. The gate's decisions are made by the product's own code,
-//! which [`real`] calls. `docs/model-checking.md` lists the bounds, and says what the model leaves out.
+//! which [`real`] calls. The README here gives the bounds, and says what the model leaves out.
 
 mod claims;
 mod planted;

@@ -16,7 +16,7 @@ use wardround_sim::{Fleet, Launcher, RandomScenario, Report, StudyReport, Venue,
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario file; docs/simulator.md describes its words
+    /// The scenario file; testing/sim/README.md describes its words
     #[arg(required_unless_present_any = ["random", "any", "check"], conflicts_with_all = ["random", "any", "replicas", "faults", "print"])]
     scenario: Option<PathBuf>,
     /// Write the report here, as JSON
@@ -46,7 +46,7 @@ pub struct Args {
     /// Print the random scenario instead of playing it
     #[arg(long)]
     print: bool,
-    /// Start no nodes, and play against the running ones of this new alliance; see docs/machines.md
+    /// Start no nodes, and play against the running ones of this new alliance; see testing/sim/README.md
     #[arg(long, value_name = "DIR", requires = "listen")]
     root: Option<PathBuf>,
     /// With --root: where to wait for `wardround fleet host`. Whoever connects is given sites' keys
@@ -120,7 +120,7 @@ fn check(folder: &Path, output: Output) -> Result<()> {
     let text =
         if broken.is_empty() { "the record keeps every promise".into() } else { violations.join("\n") };
     output.print(json!({ "violations": broken }), text)?;
-    ensure!(broken.is_empty(), "the run broke promises; docs/promises.md explains each rule");
+    ensure!(broken.is_empty(), "the run broke promises; docs/promises.md lists them");
     Ok(())
 }
 
