@@ -158,6 +158,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Checking that each test of an attack can fail](removing-fixes.md)
 - [Where `make test` spends its time](test-time.md)
 - [Following the guides](following-the-guides.md)
+- [Making the documents a manual](manual.md)
 - [Trials and readings by newcomers](newcomers.md)
 - [The final check](final-check.md)
 - [The second review](second-review.md)
