@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Fails if modules of a product crate import each other in a cycle.
+"""Fails if modules of a crate, of the product or of a test rig, import each other in a cycle.
 
 Cargo forbids cycles between crates, and this forbids them between sibling modules. A module counts together
 with all that is inside it. A module may use its parent, as each phase of a round adds methods to the parent's
@@ -11,7 +11,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterator
 
-from rust_source import code_only, product_crates
+from rust_source import code_only, product_crates, rig_crates
 
 Path = tuple[str, ...]
 
@@ -106,7 +106,8 @@ def reachable(start: Path, edges: dict) -> set[Path]:
 
 
 def main() -> int:
-    found = [(name, cycle) for name, files in product_crates().items() for cycle in cycles(files)]
+    crates = product_crates() | rig_crates()
+    found = [(name, cycle) for name, files in crates.items() for cycle in cycles(files)]
     for name, imports in found:
         print(f"error: modules of the crate {name} import each other in a cycle:", *imports, sep="\n  ")
     if found:

@@ -14,7 +14,7 @@ ROOT = Path(__file__).resolve().parent.parent
 # Before the crates were sorted into folders, these test rigs lay in `crates/` beside the product.
 OLD_RIGS = {"checker", "dst", "fixtures", "fuzz", "sim", "yardstick"}
 
-SOURCE_PATH = re.compile(r"crates/(?:[\w-]+/)?([\w-]+)/src/(.+)\.rs")
+SOURCE_PATH = re.compile(r"\w+/(?:[\w-]+/)?([\w-]+)/src/(.+)\.rs")
 INLINE_TESTS = re.compile(r"^#\[cfg\((?:all\()?test\b[^\n]*\n(?:pub\S* )?mod \w+ \{$.*?^\}\n", re.M | re.S)
 TEST_MODULE = re.compile(r"^#\[cfg\(test\)\]\n(?:pub\S* )?mod (\w+);", re.M)
 COMMENT_OR_TEXT = re.compile(r'//[^\n]*|r#".*?"#|\'(?:\\.|[^\\\'])\'|"(?:\\.|[^\\"])*"', re.S)
@@ -25,12 +25,21 @@ def product_crates(commit: str | None = None) -> dict[str, dict[str, str]]:
 
     It reads the working tree unless it is given a commit.
     """
+    return {name: files for name, files in _crates("crates", commit).items() if name not in OLD_RIGS}
+
+
+def rig_crates() -> dict[str, dict[str, str]]:
+    """The same for the test rigs in the working tree."""
+    return _crates("testing", None)
+
+
+def _crates(folder: str, commit: str | None) -> dict[str, dict[str, str]]:
     crates: dict[str, dict[str, str]] = {}
-    files = _files(commit)
+    files = _files(folder, commit)
     tests = tuple(start for path, text in files.items() for start in _test_modules(path, text))
     for path, text in sorted(files.items()):
         found = SOURCE_PATH.fullmatch(path)
-        if found and found[1] not in OLD_RIGS and not path.startswith(tests):
+        if found and not path.startswith(tests):
             crates.setdefault(found[1], {})[found[2]] = INLINE_TESTS.sub("", text)
     return crates
 
@@ -46,9 +55,9 @@ def _test_modules(path: str, text: str) -> list[str]:
     return [f"{folder}/{name}{end}" for name in TEST_MODULE.findall(text) for end in (".rs", "/")]
 
 
-def _files(commit: str | None) -> dict[str, str]:
+def _files(folder: str, commit: str | None) -> dict[str, str]:
     if commit is None:
-        return {str(path.relative_to(ROOT)): path.read_text() for path in (ROOT / "crates").rglob("*.rs")}
-    archive = subprocess.check_output(["git", "archive", commit, "crates"], cwd=ROOT)
+        return {str(path.relative_to(ROOT)): path.read_text() for path in (ROOT / folder).rglob("*.rs")}
+    archive = subprocess.check_output(["git", "archive", commit, folder], cwd=ROOT)
     with tarfile.open(fileobj=BytesIO(archive)) as tar:
         return {file.name: tar.extractfile(file).read().decode() for file in tar if file.name.endswith(".rs")}

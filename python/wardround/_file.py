@@ -19,8 +19,7 @@ from numpy.typing import NDArray
 
 from . import _checkpoint, _opaque
 from ._sums import Pooled, is_pooled, pooled_from
-from ._tensors import NARROW, Weights, is_bfloat16, is_narrow, to_array, widen
-from ._ties import find_ties
+from ._tensors import NARROW, Weights, find_ties, is_bfloat16, is_narrow, to_array, widen
 
 
 def load_model(path: str | os.PathLike[str]) -> Weights:

@@ -100,3 +100,27 @@ def _with_masks(value: Any) -> Any:
 def is_torch(value: Any) -> bool:
     torch = sys.modules.get("torch")
     return torch is not None and isinstance(value, torch.Tensor)
+
+
+def find_ties(weights: Mapping[str, Any]) -> dict[str, str]:
+    """For each name whose memory an earlier name has too, that earlier name."""
+    # A mapping such as an `.npz` file makes a new array at each access. Addresses can be compared only while
+    # all the arrays are alive, since a new one may otherwise get the memory of one that was freed.
+    alive = list(weights.items())
+    first: dict[object, str] = {}
+    places = {name: place for name, value in alive if (place := _place(value))}
+    sources = {name: first.setdefault(place, name) for name, place in places.items()}
+    return {name: source for name, source in sources.items() if name != source}
+
+
+def _place(value: Any) -> tuple[object, ...] | None:
+    if is_torch(value) and not value.is_sparse and value.numel():
+        return value.device, value.data_ptr(), value.shape, value.stride(), value.dtype
+    # A script may well use one NumPy array of zeros as the first value of several tensors.
+    if (
+        isinstance(value, np.ndarray)
+        and value.size
+        and (is_torch(value.base) or (value != value.flat[0]).any())
+    ):
+        return value.ctypes.data, value.shape, value.strides, value.dtype
+    return None

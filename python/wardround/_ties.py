@@ -7,23 +7,12 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from ._tensors import Weights, is_torch, number_type, to_array, widen
+from ._tensors import Weights, find_ties, number_type, to_array, widen
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
     from ._file import Model
-
-
-def find_ties(weights: Mapping[str, Any]) -> dict[str, str]:
-    """For each name whose memory an earlier name has too, that earlier name."""
-    # A mapping such as an `.npz` file makes a new array at each access. Addresses can be compared only while
-    # all the arrays are alive, since a new one may otherwise get the memory of one that was freed.
-    alive = list(weights.items())
-    first: dict[object, str] = {}
-    places = {name: place for name, value in alive if (place := _place(value))}
-    sources = {name: first.setdefault(place, name) for name, place in places.items()}
-    return {name: source for name, source in sources.items() if name != source}
 
 
 def aliases(model: Weights, weights: Mapping[str, Any]) -> dict[str, str]:
@@ -95,16 +84,3 @@ def _number_format(model: Model, name: str) -> tuple[float, float]:
     """The relative and the least distance between neighbouring values of a tensor in the file."""
     info = np.finfo(number_type(model.tensors[name]))
     return _BFLOAT16_EPSILON if name in model.bfloat16 else float(info.eps), float(info.smallest_subnormal)
-
-
-def _place(value: Any) -> tuple[object, ...] | None:
-    if is_torch(value) and not value.is_sparse and value.numel():
-        return value.device, value.data_ptr(), value.shape, value.stride(), value.dtype
-    # A script may well use one NumPy array of zeros as the first value of several tensors.
-    if (
-        isinstance(value, np.ndarray)
-        and value.size
-        and (is_torch(value.base) or (value != value.flat[0]).any())
-    ):
-        return value.ctypes.data, value.shape, value.strides, value.dtype
-    return None

@@ -3,6 +3,7 @@
 use serde::Deserialize;
 use serde_json::Value;
 
+pub use crate::signatures::Upload;
 use crate::signatures::{Checkpoint, Membership, Signed};
 
 #[derive(Deserialize)]
@@ -190,14 +191,6 @@ pub enum Reply {
     },
     #[serde(other)]
     Other,
-}
-
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-pub struct Upload {
-    pub round: u64,
-    pub site: String,
-    pub context: String,
-    pub hash: String,
 }
 
 #[derive(Deserialize)]

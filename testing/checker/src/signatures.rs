@@ -4,8 +4,6 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::record::Upload;
-
 #[derive(PartialEq, Eq, Deserialize)]
 pub struct Signed<T> {
     pub body: T,
@@ -68,6 +66,14 @@ impl Signed<Checkpoint> {
         signer.is_cluster(root)
             && verify(&signer.body.key, &self.signature, "wardround checkpoint v1", &encoded)
     }
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Upload {
+    pub round: u64,
+    pub site: String,
+    pub context: String,
+    pub hash: String,
 }
 
 impl Upload {

@@ -2,6 +2,8 @@
 //!
 //! What sites sent includes all that any node received, so privacy that holds here holds against every node at once.
 
+mod requests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -14,9 +16,8 @@ use wardround_protocol::{
 };
 use wardround_secagg::RingIndex;
 
+pub use self::requests::{Answer, Answered, Probe, Requests, Subject};
 use crate::Violation;
-use crate::intruder::{Probe, Requests};
-use crate::wiretap::Answered;
 
 #[derive(Default)]
 pub struct History {

@@ -2,57 +2,16 @@
 //!
 //! Each entry also goes to a ledger of the simulation's own, which is never restored. Every node must agree with that.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use wardround_identity::{Digest, Name, codec};
+use wardround_identity::{Digest, codec};
 use wardround_ledger::{
     Applied, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, ProvenUpload, Round, Study, Verdict,
 };
-use wardround_protocol::{AbortReason, Cursor, Line};
+use wardround_protocol::{AbortReason, Line};
 
 use crate::Promise;
-use crate::check::{Boots, judge_entry};
+use crate::check::judge_entry;
 use crate::env::Env;
-
-#[derive(Default)]
-pub struct Log {
-    /// By index.
-    pub entries: BTreeMap<u64, Committed>,
-    pub ledger: Ledger,
-    pub in_view: Option<Name>,
-    /// The batch that was last proposed, and the node that made it.
-    pub last_batch: Option<(Digest, NodeId)>,
-    /// Every node that has been an aggregator.
-    pub aggregators: BTreeSet<NodeId>,
-    boots: Boots,
-}
-
-/// Digests of an entry, and of all that came of it.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Committed {
-    pub entry: Digest,
-    outcome_and_lines: Digest,
-    pub ledger: Digest,
-}
-
-/// These are about the study in view.
-impl Log {
-    pub fn of(study: &Name) -> Self {
-        Self { in_view: Some(study.clone()), ..Self::default() }
-    }
-
-    pub fn study(&self) -> Option<&Study> {
-        self.ledger.studies().named(self.in_view.as_ref()?)
-    }
-
-    pub fn round(&self) -> Option<&Round> {
-        self.study()?.round()
-    }
-
-    pub fn cursor(&self) -> Cursor {
-        self.study().map(Study::cursor).unwrap_or_default()
-    }
-}
+use crate::env::log::Committed;
 
 impl Env {
     pub fn node_applied(

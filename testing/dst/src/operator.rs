@@ -12,9 +12,9 @@ use wardround_identity::Digest;
 use wardround_protocol::{AuditQuery, ModelQuery, NewStudy, Operation, Stage, Steering};
 
 use crate::cast::address;
+use crate::env::studies::{StudyNumber, about};
 use crate::env::{self, Phase, STEP};
 use crate::history::Export;
-use crate::studies::{StudyNumber, about};
 
 const LOOKS_FOR_A_PAUSE: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(2);

@@ -3,6 +3,8 @@
 //! Each seed turns on its own few kinds of fault, and hard (swarm testing: Groce et al., 2012). With all kinds on at
 //! once, the commonest would end every round before a rare one could matter.
 
+mod troubles;
+
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -12,11 +14,9 @@ use wardround_planted::Bug;
 use wardround_protocol::Stage;
 use wardround_protocol::privacy::{Request, Unit};
 
+pub use self::troubles::{Fault, Lie, SICKNESS_LASTS, Sickness, Target};
 use crate::Script;
-use crate::cast::TRAINING_MS;
-use crate::env::Ms;
-use crate::faults::{Fault, SICKNESS_LASTS, Sickness, Target};
-use crate::site::Lie;
+use crate::time::{Ms, TRAINING_MS};
 
 #[derive(Clone, Debug)]
 pub struct Plan {

@@ -11,9 +11,8 @@ use wardround_protocol::{Event, Operation, RoundId, Stage};
 use crate::Plan;
 use crate::cast::address;
 use crate::env::{Env, Ms, Party, Phase, TICK};
-use crate::faults::{Aftermath, Fault};
-use crate::plan::{Links, Storm};
-use crate::site::Lie;
+use crate::faults::Aftermath;
+use crate::plan::{Fault, Lie, Links, Storm};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Script {

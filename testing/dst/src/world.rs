@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
 
 use crate::check::{self, Watch};
-use crate::env::{self, Env, Ms, Party, Phase, STEP, TICK};
+use crate::env::{self, Env, Ms, Party, Phase, STEP, TICK, network};
 use crate::faults::Aftermath;
-use crate::platform::machine::{self, Machine};
-use crate::platform::{logging, network, system};
-use crate::{Coverage, Plan, Promise, Violation, intruder, node, operator, site};
+use crate::machine::{self, Machine};
+use crate::platform::system;
+use crate::{Coverage, Plan, Promise, Violation, intruder, logging, node, operator, site};
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {

@@ -13,8 +13,8 @@ use wardround_identity::{Certificate, NodeAddress, Time};
 
 use crate::folder::RunFolder;
 use crate::record::Filed;
-use crate::runner::Usage;
 use crate::scenario::{GarbageKind, Manner};
+use crate::usage::Usage;
 use crate::world::Part;
 
 /// What a child process is, given as its one argument.

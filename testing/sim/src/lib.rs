@@ -18,6 +18,7 @@ mod runner;
 pub mod scenario;
 mod site;
 mod tally;
+mod usage;
 mod verdict;
 pub mod world;
 

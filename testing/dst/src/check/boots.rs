@@ -2,22 +2,13 @@
 //!
 //! A restart seldom loses the bytes, so the other checkers would seldom notice. This one judges each entry by itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use wardround_identity::Digest;
 use wardround_ledger::{BootId, Command, Decision, Ledger, NodeId, Outcome, ShareCheck, Study};
 use wardround_protocol::{ClusterConfig, Event, Line};
 
 use super::{Finding, ensure};
-
-#[derive(Default)]
-pub struct Boots {
-    /// Each node's last boot that the log took, and all that it ever took.
-    current: BTreeMap<NodeId, BootId>,
-    all: BTreeSet<BootId>,
-    /// By batch, the boots that have said that it is on their disk.
-    stored: BTreeMap<Digest, BTreeSet<BootId>>,
-}
+use crate::env::log::Boots;
 
 impl Boots {
     /// `lines` are the entry's own, and `ledger` is as the entry left it.

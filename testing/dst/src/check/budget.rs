@@ -2,24 +2,11 @@
 //!
 //! The checks read the hospital's record as plain JSON, and count for themselves the uploads that have left the site.
 
-use std::collections::BTreeSet;
-
 use serde_json::Value;
 
 use super::{Finding, ensure};
 use crate::env::Env;
-use crate::studies::StudyNumber;
-
-/// What is known of one hospital's spending, over all its boots and studies.
-#[derive(Default)]
-pub struct Spending {
-    /// How many uploads the hospital has added to its first limit.
-    pub raised_by: u64,
-    /// The record when it was last read.
-    record: String,
-    /// The study and the round of each upload with an update that has left the site.
-    sent: BTreeSet<(StudyNumber, u64)>,
-}
+use crate::env::studies::StudyNumber;
 
 /// One line of the record that is about an upload.
 struct Charge {

@@ -6,7 +6,7 @@ use wardround_protocol::{AbortReason, AllianceEvent, Event, Refusal};
 
 use super::{Finding, ensure};
 use crate::env::Env;
-use crate::site::Lie;
+use crate::plan::Lie;
 
 const MOST_LOST_ROUNDS: usize = 2;
 

@@ -4,9 +4,9 @@ use wardround_identity::Name;
 use wardround_protocol::Event;
 
 use super::{Finding, ensure};
-use crate::cast::TRAINING_MS;
 use crate::env::{Env, Ms, Party};
 use crate::plan::Weather;
+use crate::time::TRAINING_MS;
 
 #[derive(Default)]
 pub struct Watch {

@@ -5,7 +5,7 @@ use wardround_protocol::{AbortReason, Event, Refusal};
 
 use super::{Finding, ensure};
 use crate::env::Env;
-use crate::site::Lie;
+use crate::plan::Lie;
 
 pub fn check(env: &Env) -> Finding {
     if let Some((site, lie)) = env.history.accusations.first() {

@@ -13,7 +13,7 @@ use wardround_secagg::{HolderIndex, RingIndex, Secret};
 use super::pool::Pool;
 use super::{Finding, ensure};
 use crate::env::Env;
-use crate::site::Lie;
+use crate::plan::Lie;
 
 /// The coordinator and its colluders, in one round.
 struct Adversary<'a> {

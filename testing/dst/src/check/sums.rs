@@ -1,14 +1,10 @@
 //! Each version's named sums are worked out again from the sites that the log counts.
 
-use wardround_model::{Model, Real, SumArray, SumTerms, is_pooled};
+use wardround_model::{Model, is_pooled};
 use wardround_protocol::Event;
 
 use super::{Finding, ensure};
 use crate::env::Env;
-
-pub fn terms() -> SumTerms {
-    SumTerms([("tally".into(), SumArray { shape: vec![2], limit: Real(1e15) })].into())
-}
 
 /// What a site adds in a round. A total shows which sites are in it, and from which round.
 pub fn part(site: usize, round: u64) -> [f64; 2] {

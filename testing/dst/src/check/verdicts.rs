@@ -10,8 +10,7 @@ use wardround_protocol::{AllianceEvent, Event, Refusal, Upload, UploadQuery};
 
 use super::{Finding, ensure};
 use crate::env::{Env, Party};
-use crate::intruder::Probe;
-use crate::wiretap::{Answer, Answered, Subject};
+use crate::history::{Answer, Answered, Probe, Subject};
 
 /// What the audit log says of uploads. Each number is the line from which a fact holds.
 #[derive(Default)]

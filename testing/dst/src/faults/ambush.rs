@@ -6,77 +6,15 @@
 
 use wardround_identity::Name;
 use wardround_ledger::{BootId, Command, Decision, NodeId, ShareCheck};
-use wardround_protocol::SiteMessage;
 
-use super::slow_batch::WaitingUpload;
 use super::{Aftermath, Fault};
+use crate::env::network::LONGEST_DELAY;
 use crate::env::{Env, Ms};
 use crate::plan::pick;
-use crate::platform::network::LONGEST_DELAY;
-
-/// The proposals that a seed lies in wait for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Target {
-    Batch,
-    Stored,
-    Save,
-    /// The leader's decisions to close a round, to give a batch up and to leave sites out.
-    Closing,
-    /// Any decision of the leader.
-    Decision,
-    /// A site's deal, confirmation, release or withdrawal.
-    SiteMessage,
-    /// A node's new boot, an operator's act, a step in a change of nodes, or a refusal.
-    Other,
-}
-
-#[derive(Default)]
-pub struct Ambushes {
-    /// Proposals that are held, and whose fault has yet to strike.
-    sprung: Vec<(NodeId, Command)>,
-    /// Copies of held proposals, each with the time at which it reaches the log whatever has become of its proposer.
-    /// One comes just before the proposal, and one seconds after it, since every command must be safe to apply twice.
-    in_flight: Vec<(Ms, Command)>,
-    /// No other proposal is held before this, so that the cluster can answer the last fault.
-    next_at: Ms,
-    pub(super) waiting_upload: Option<WaitingUpload>,
-}
 
 /// Long enough for a node to restart and to log its new boot.
 const HOLD: std::ops::Range<Ms> = 1_000..LONGEST_DELAY;
 const CHANCE: f64 = 0.5;
-
-impl Target {
-    /// Batches and saves are listed twice, because most is at stake in them.
-    pub const ALL: [Self; 9] = [
-        Self::Batch,
-        Self::Batch,
-        Self::Stored,
-        Self::Save,
-        Self::Save,
-        Self::Closing,
-        Self::Decision,
-        Self::SiteMessage,
-        Self::Other,
-    ];
-
-    fn matches(self, command: &Command) -> bool {
-        use Decision::{Close, LeaveOut, Save, Void};
-        match command {
-            Command::Batch(_) => self == Self::Batch,
-            Command::Stored { .. } => self == Self::Stored,
-            Command::Decide { decision: Save(_), .. } => matches!(self, Self::Save | Self::Decision),
-            Command::Decide { decision: Close | Void(_) | LeaveOut(_), .. } => {
-                matches!(self, Self::Closing | Self::Decision)
-            }
-            Command::Decide { .. } => self == Self::Decision,
-            Command::Site { message, .. } => {
-                self == Self::SiteMessage && !matches!(message, SiteMessage::Keys(_))
-            }
-            _ => self == Self::Other,
-        }
-    }
-}
 
 impl Env {
     /// For how long the node must hold back this command, which it is about to propose.

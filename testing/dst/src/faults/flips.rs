@@ -1,15 +1,9 @@
 //! Flips bits in the ranges of a sum, as a node's faulty memory would.
 
-use std::collections::BTreeSet;
-
 use wardround_coordinator::SumPlace;
 
 use crate::Script;
 use crate::env::{Env, Party};
-
-/// For each flip before a check, the rounds that were open at that time.
-#[derive(Default)]
-pub struct Flips(BTreeSet<Vec<u64>>);
 
 /// Models as small as the simulation's have words of 64 bits.
 const WORD_BYTES: usize = 8;

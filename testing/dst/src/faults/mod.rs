@@ -17,53 +17,10 @@ use rand::RngExt;
 use wardround_ledger::{Command, NodeId};
 use wardround_protocol::{Cursor, Operation, Stage, Steering};
 
-pub use self::ambush::{Ambushes, Target};
-pub use self::flips::Flips;
-pub use self::node_changes::NodeChanges;
-pub use self::sickness::{SICKNESS_LASTS, Sickness};
+use crate::env::network::LONGEST_DELAY;
 use crate::env::{Ailments, Env, Ms, Party, Phase, TICK};
-use crate::plan::pick;
+use crate::plan::{Fault, pick};
 use crate::platform::disk::MemoryDisk;
-use crate::platform::network::LONGEST_DELAY;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    NodeCrash,
-    DiskWiped,
-    DiskRolledBack,
-    /// All the nodes that keep one batch, which is more than a minority.
-    StoringNodesCrash,
-    PowerLoss,
-    NodeFrozen,
-    NodeCutOff,
-    NodeLagging,
-    /// Raft hears nothing from the leader for a little longer than it waits.
-    Election,
-    SiteCrash,
-    SiteWiped,
-    SiteCutOff,
-    /// About half of the sites, for longer than the scheduler waits.
-    RegionOutage,
-    ClockJump,
-    Revocation,
-    OperatorAborts,
-    OperatorPauses,
-    /// One node misses some entries. Then another comes back with an old disk, while the rest are down.
-    Amnesia,
-    /// The operator aborts a round whose sum is being opened, and in the retry a site loses its state.
-    SpoiledRetry,
-    /// The disk of a node or a site fails at one of its next changes, such as between a write and its sync. The
-    /// machine crashes a moment later.
-    CrashInAWrite,
-    /// Nobody can reach a node although it reaches them, or the other way round.
-    OneWayCut,
-    /// A node reaches some of its peers and not the others.
-    PartialPartition,
-    /// All of a node's blocking work hangs, while it still answers from memory.
-    DiskHung,
-    /// The operator adds, removes, replaces or revokes a node.
-    NodeChange,
-}
 
 /// What the faults of one tick leave to do, since it takes more than the [`Env`].
 #[derive(Default)]
@@ -91,53 +48,6 @@ const BACKUP_INTERVAL: Ms = 2_000;
 /// How long the nodes may take to be themselves again after any trouble.
 const RECOVERY: Ms = LONGEST_DELAY + 1_000;
 const DAY_MS: i64 = 86_400_000;
-
-impl Fault {
-    /// Those that each seed draws with the same chances. [`crate::Plan::draw`] adds the others.
-    pub const SIMPLE: [Self; 17] = [
-        Self::NodeCrash,
-        Self::DiskWiped,
-        Self::DiskRolledBack,
-        Self::StoringNodesCrash,
-        Self::PowerLoss,
-        Self::NodeFrozen,
-        Self::NodeCutOff,
-        Self::NodeLagging,
-        Self::Election,
-        Self::SiteCrash,
-        Self::SiteWiped,
-        Self::SiteCutOff,
-        Self::RegionOutage,
-        Self::ClockJump,
-        Self::Revocation,
-        Self::OperatorAborts,
-        Self::OperatorPauses,
-    ];
-
-    pub fn spares_the_nodes(self) -> bool {
-        use Fault::*;
-        matches!(
-            self,
-            SiteCrash
-                | SiteWiped
-                | SiteCutOff
-                | RegionOutage
-                | Revocation
-                | OperatorAborts
-                | OperatorPauses
-                | SpoiledRetry
-        )
-    }
-
-    /// Those that stop everything for a while must be rare, or no round would get far enough to meet them.
-    fn rarity(self) -> f64 {
-        match self {
-            Self::RegionOutage => 12.0,
-            Self::PowerLoss | Self::OperatorAborts | Self::OperatorPauses | Self::Revocation => 5.0,
-            _ => 1.0,
-        }
-    }
-}
 
 impl Env {
     pub(crate) fn rage(&mut self, aftermath: &mut Aftermath) {

@@ -11,18 +11,8 @@ use self::Kind::{AddAggregator, AddReplica, Remove, Replace, RevokeAndAdd};
 use super::Aftermath;
 use crate::cast::address;
 use crate::env::Env;
+use crate::env::faults::NodeChanges;
 use crate::plan::pick;
-
-/// The operator's work on the cluster, from its first order until the log shows that all are carried out.
-#[derive(Default)]
-pub struct NodeChanges {
-    /// Every set of replicas that the orders under way can lead to. The log may take them in any order.
-    future_replicas: Vec<BTreeSet<NodeId>>,
-    joining: Option<NodeId>,
-    leaving: Option<NodeId>,
-    revoked: BTreeSet<NodeId>,
-    count: usize,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Kind {

@@ -4,9 +4,9 @@ use rand::seq::SliceRandom;
 use wardround_ledger::NodeId;
 use wardround_protocol::Stage;
 
+use crate::env::network::{Cut, Hop};
 use crate::env::{Env, Ms, Party};
 use crate::plan::pick;
-use crate::platform::network::{Cut, Hop};
 
 impl Env {
     /// Cuts the hops that lead to the node, or those that lead from it. Half of the time the sites are cut too.

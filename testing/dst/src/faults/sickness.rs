@@ -2,38 +2,7 @@
 
 use super::{Aftermath, DAY_MS};
 use crate::env::{Env, Ms, Party};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sickness {
-    DiskHung,
-    /// Each piece of blocking work takes a hundred times as long as usual.
-    Slow,
-    /// Half of its blocking work hangs.
-    Lagging,
-    Frozen,
-    CutOffFromPeers,
-    OneWayCut,
-    PartialPartition,
-    WrongClock,
-}
-
-pub const SICKNESS_LASTS: Ms = 60_000;
-
-impl Sickness {
-    /// A one-way cut is listed thrice, because it has eight kinds.
-    pub const ALL: [Self; 10] = [
-        Self::DiskHung,
-        Self::Slow,
-        Self::Lagging,
-        Self::Frozen,
-        Self::CutOffFromPeers,
-        Self::OneWayCut,
-        Self::OneWayCut,
-        Self::OneWayCut,
-        Self::PartialPartition,
-        Self::WrongClock,
-    ];
-}
+use crate::plan::{SICKNESS_LASTS, Sickness};
 
 impl Env {
     /// Strikes once, at some moment of the first rounds at which all nodes are ready.

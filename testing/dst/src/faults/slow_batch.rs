@@ -4,18 +4,8 @@ use wardround_ledger::{Command, NodeId};
 use wardround_protocol::Event;
 
 use crate::Script;
+use crate::env::faults::WaitingUpload;
 use crate::env::{Env, Ms, Party, TICK};
-
-/// The upload that waits, whole, at one node. Its site can no longer reach that node with it.
-#[derive(Clone, Copy)]
-pub struct WaitingUpload {
-    node: NodeId,
-    site: usize,
-    round: u64,
-    since: Ms,
-    /// When the other nodes wake, if they are frozen.
-    thaw_at: Option<Ms>,
-}
 
 const BATCH_DELAY: Ms = 9_000;
 const CUT_OFF: Ms = 30_000;

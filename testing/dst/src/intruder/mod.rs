@@ -11,26 +11,14 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use wardround_client::{Error, Node};
-use wardround_identity::{Kit, Name};
+use wardround_identity::Kit;
 use wardround_ledger::NodeId;
 use wardround_net::reqwest::{Body, Method};
 use wardround_protocol::Refusal;
 
-pub use self::outsiders::{Outsiders, Requests};
 use crate::cast::address;
 use crate::env::{self, Env};
-
-/// A request that was owed a refusal whatever the log says.
-pub struct Probe {
-    pub what: String,
-    pub caller: Name,
-    /// Any one of these will do.
-    pub owed: Vec<Refusal>,
-    pub refusal: Option<Refusal>,
-    /// The request got no answer but "try again", from an aggregator or while some node was unwell. Or a node that lagged
-    /// may have welcomed it.
-    pub is_excused: bool,
-}
+use crate::history::Probe;
 
 /// A request for the intruder to send.
 struct Attempt {

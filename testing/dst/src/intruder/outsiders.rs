@@ -5,34 +5,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use wardround_coordinator::simulation::peer_route;
-use wardround_identity::{Kit, Name, Role, Root, Terms, Time};
+use wardround_identity::Name;
 use wardround_net::reqwest::Method;
 use wardround_protocol::{Refusal, route};
 
 use super::{Attempt, send};
-use crate::cast::{EPOCH, name};
+use crate::cast::Outsiders;
 use crate::env::{self, Env};
-
-pub struct Outsiders {
-    /// A site of another alliance.
-    stranger: Kit,
-    /// A site that the root has admitted, and that no operator has enrolled. The flooder is another.
-    unenrolled: Kit,
-    flooder: Kit,
-    /// An operator whose membership has ended.
-    former: Kit,
-    /// An operator whose certificate has expired.
-    expired: Kit,
-    reader: Kit,
-}
-
-/// How many requests one outsider has made.
-#[derive(Default)]
-pub struct Requests {
-    pub all: u64,
-    /// Those made while all nodes were well, which the log must therefore count.
-    pub in_the_quiet: u64,
-}
 
 type Route = (Method, &'static str);
 
@@ -82,29 +61,6 @@ const FOR_MEMBERS: [Route; 8] = [
 const FLOOD_REQUESTS: u64 = 150;
 /// Longer than the lines of a flood can take to be written.
 const FLOOD_DRAINS_IN: Duration = Duration::from_secs(12);
-
-impl Outsiders {
-    pub fn of(root: &Root) -> Self {
-        let week = Duration::from_secs(7 * 86_400);
-        let (lasting, long_ago) =
-            (Terms { certificate_lifetime: week, ..Terms::default() }, Time(EPOCH.0 / 2));
-        let mut stranger = Root::generate(root.nodes.clone()).kit(name("stranger"), Role::Site, &lasting);
-        stranger.root = root.public();
-        let expired = |caller, terms| {
-            let kit = root.kit(name(caller), Role::Operator, terms);
-            kit.renewed(root.issue(&kit.membership(), long_ago, week)).expect("the root issued it");
-            kit
-        };
-        Self {
-            stranger,
-            unenrolled: root.kit(name("unenrolled"), Role::Site, &lasting),
-            flooder: root.kit(name("flooder"), Role::Site, &lasting),
-            former: expired("former", &Terms { not_after: long_ago + week, ..lasting.clone() }),
-            expired: expired("expired", &lasting),
-            reader: root.kit(name("reader"), Role::Reader, &lasting),
-        }
-    }
-}
 
 pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
     let (kind, site) = (env.draw(0..6), env.some_site());

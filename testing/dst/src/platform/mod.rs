@@ -1,7 +1,4 @@
-//! What the real programs run on here, in place of an operating system.
+//! The disks, clocks and random bytes that the real programs get here.
 
 pub mod disk;
-pub mod logging;
-pub mod machine;
-pub mod network;
 pub mod system;

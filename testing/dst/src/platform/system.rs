@@ -10,8 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use wardround_identity::Time;
 
-use crate::cast::EPOCH;
-use crate::env::Ms;
+use crate::time::{EPOCH, Ms};
 
 struct System {
     now: Ms,

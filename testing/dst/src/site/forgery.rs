@@ -1,35 +1,22 @@
 //! A cheat's upload and its replies to an inquest, made with the secrets on its disk, as a patched agent would make them.
 
-use bytes::Bytes;
 use rand::rngs::StdRng;
 use wardround_encoding::{Contribution, Trained};
 use wardround_fixtures::Cheat;
-use wardround_identity::{Digest, Signed, SigningKey};
+use wardround_identity::{Digest, SigningKey};
 use wardround_model::{Model, Update};
 use wardround_proofs::{Limits, MAX_LIMIT, Proven, Prover, Row, Rows, Statement, Stopped};
 use wardround_protocol::{Charter, Placement, Reply, SiteQuestion, Upload, UploadFormat, metric_row};
 use wardround_secagg::Secrets;
 use wardround_site::machine::Body;
 
-use super::Lie;
+use crate::env::sites::Forgery;
+use crate::plan::Lie;
 
 /// The cheat's update is this many times as large as its size report says.
 const BOOST: i64 = 8;
 /// Half of the largest value that the proofs leave to any site.
 const SPIKE: i64 = 1 << 61;
-
-/// What a cheat has sent in one round.
-pub struct Forgery {
-    pub upload: Signed<Upload>,
-    pub body: Bytes,
-    lie: Lie,
-    key: SigningKey,
-    secrets: Secrets,
-    /// The words that were sent, and those that the commitments are to.
-    words: Bytes,
-    honest_words: Bytes,
-    commitments: Bytes,
-}
 
 /// What the honest agent has for its own upload.
 pub struct Makings<'a> {

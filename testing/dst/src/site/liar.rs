@@ -1,54 +1,19 @@
 //! The lies that a script can have site 0 tell. Its agent stays honest, and what that sends is changed and signed again.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_identity::{Name, Signed};
-use wardround_protocol::{Confirm, Placement, Release, Reply, SiteEvent, SiteEvents, SiteMessage, Upload};
+use wardround_protocol::{Confirm, Release, SiteEvent, SiteEvents, SiteMessage, Upload};
 use wardround_secagg::Share;
 use wardround_site::memory_on;
 
-use super::forgery::{Forgery, Makings};
+use super::forgery::Makings;
 use crate::env::Env;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lie {
-    /// Every share that it releases as a holder is wrong.
-    ForgedShares,
-    /// It masks and commits to a boosted update, and sends the proof of the true one.
-    FalseProof,
-    /// It masks a boosted update behind honest commitments, and answers the inquest as well as it can.
-    Boost,
-    /// The same, but its answer hides the error in its edge with a neighbour.
-    FalseEdge,
-    /// It adds a huge number to one value behind honest commitments, and never replies to an inquest.
-    Spike,
-    /// It masks a smaller size class than it proves, and answers the inquest as well as it can.
-    FalseReport,
-}
-
-/// What the liar keeps beside its agent, through any crash.
-#[derive(Default)]
-pub struct Notebook {
-    placement: Option<Placement>,
-    /// By round.
-    forgeries: BTreeMap<u64, Forgery>,
-    /// Its reply to each round's inquest.
-    answers: BTreeMap<u64, Reply>,
-}
+use crate::env::sites::Forgery;
+use crate::plan::Lie;
 
 const LIAR: usize = 0;
-
-impl Lie {
-    pub const IN_UPLOADS: [Self; 5] =
-        [Self::FalseProof, Self::Boost, Self::FalseEdge, Self::Spike, Self::FalseReport];
-
-    pub fn is_in_uploads(self) -> bool {
-        Self::IN_UPLOADS.contains(&self)
-    }
-}
 
 impl Env {
     pub fn cheats_in_uploads(&self, site: usize) -> bool {

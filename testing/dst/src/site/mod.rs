@@ -5,7 +5,6 @@ mod liar;
 mod tap;
 mod trainer;
 
-use std::collections::BTreeMap;
 use std::io;
 
 use wardround_disk::Disk;
@@ -13,26 +12,13 @@ use wardround_identity::Name;
 use wardround_site::budget::BudgetError;
 use wardround_site::{Agent, Stopped, Storage};
 
-pub use self::liar::Lie;
-use self::liar::Notebook;
 use self::tap::Tap;
 use self::trainer::RandomTrainer;
 use crate::Promise;
-use crate::check::budget::{self, Spending};
+use crate::check::budget;
+use crate::env::sites::Site;
+use crate::env::studies::{StudyNumber, about};
 use crate::env::{self, Env, Ms, Party};
-use crate::platform::disk::MemoryDisk;
-use crate::studies::{StudyNumber, about};
-
-#[derive(Default)]
-pub struct Site {
-    pub disk: MemoryDisk,
-    /// How many of its agents have yet to see their study end.
-    pub agents_at_work: usize,
-    pub spending: Spending,
-    /// The update that it last trained in each round of each study.
-    trained: BTreeMap<(StudyNumber, u64), Vec<f32>>,
-    notebook: Notebook,
-}
 
 /// An agent that the coordinator has shut out stops, and is started again this much later.
 const RESTART_AFTER: Ms = 5_000;

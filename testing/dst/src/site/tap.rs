@@ -19,9 +19,9 @@ use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
 
 use crate::Promise;
 use crate::check::budget;
+use crate::env::studies::{StudyNumber, about};
 use crate::env::{self, Env, TICK};
 use crate::history::Update;
-use crate::studies::{StudyNumber, about};
 
 /// One site's link to one node.
 pub struct Tap {

@@ -6,9 +6,9 @@ use rand::RngExt;
 use wardround_model::Update;
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
-use crate::cast::TRAINING_MS;
+use crate::env::studies::StudyNumber;
 use crate::env::{self, Env};
-use crate::studies::StudyNumber;
+use crate::time::TRAINING_MS;
 
 pub struct RandomTrainer {
     pub site: usize,

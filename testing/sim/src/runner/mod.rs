@@ -6,6 +6,7 @@
 mod director;
 mod inject;
 mod observe;
+mod process;
 mod processes;
 mod stage;
 
@@ -24,15 +25,15 @@ pub use self::observe::footprints::{Footprint, Held};
 use self::observe::load::Load;
 use self::observe::lookout::Lookout;
 use self::observe::{aftermath, readers};
+pub use self::process::{Launcher, MOST_PROCESSES};
 use self::processes::cluster::Cluster;
-pub use self::processes::process::{Launcher, Usage};
-pub use self::processes::sites::MOST_PROCESSES;
 use self::processes::sites::{Ask, Sites};
 use self::stage::Stage;
 pub use self::stage::venue::{Fleet, Venue};
 use crate::folder::RunFolder;
 use crate::own_failures;
 use crate::record::now_us;
+use crate::usage::Usage;
 use crate::world::seconds;
 
 /// What the runner knows that is not in the record.

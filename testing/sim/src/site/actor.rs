@@ -10,10 +10,10 @@ use tokio::sync::watch;
 use wardround_client::Error;
 use wardround_identity::{Certificate, Digest, Kit, Name, Signed, Time};
 use wardround_model::Update;
+use wardround_proofs::Seeds;
 use wardround_protocol::{Charter, Committee, Context, Keys, Placement, Refusal, Upload, UploadFormat};
 
 use super::Host;
-use super::inquest::Forged;
 use super::shape::Shape;
 use crate::control::{Point, SiteOrder};
 use crate::garbage::Signing;
@@ -120,6 +120,17 @@ impl State {
         (self.old_certificate, self.renew_from) = (Some(kit.certificate()), renew_from);
         kit.renewed(certificate).expect("the runner issued it for this kit");
     }
+}
+
+/// What it takes to answer for a forged upload.
+pub struct Forged {
+    pub words: Bytes,
+    pub commitments: Bytes,
+    pub seeds: Seeds,
+    /// What the site has committed to, if that is not the agent's update.
+    pub integers: Option<Vec<i64>>,
+    /// Otherwise the site keeps silent.
+    pub answers: bool,
 }
 
 impl Actor {

@@ -15,8 +15,7 @@ use wardround_protocol::{Placement, Upload, UploadFormat};
 use wardround_secagg::Masks;
 use wardround_words::Words;
 
-use super::actor::Actor;
-use super::inquest::Forged;
+use super::actor::{Actor, Forged};
 use crate::garbage::Signing;
 use crate::record::{Fact, Flaw, Forgery, Spike};
 use crate::scenario::{GarbageKind, Manner};

@@ -9,25 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use wardround_identity::{Digest, Kit};
-use wardround_proofs::Seeds;
 use wardround_protocol::{
     Answer, Edges, FullAnswer, Question, Reply, SiteEvents, SiteMessage, SiteQuestion, Slice,
 };
 use wardround_secagg::mask_words;
 
-use super::actor::Actor;
+use super::actor::{Actor, Forged};
 use crate::garbage::Sender;
-
-/// What it takes to answer for a forged upload.
-pub struct Forged {
-    pub words: Bytes,
-    pub commitments: Bytes,
-    pub seeds: Seeds,
-    /// What the site has committed to, if that is not the agent's update.
-    pub integers: Option<Vec<i64>>,
-    /// Otherwise the site keeps silent.
-    pub answers: bool,
-}
 
 /// Takes the questions about forged uploads out of the agent's site events, and answers them.
 pub fn intercept(actor: &Arc<Actor>, site_events: &mut SiteEvents) {

@@ -10,7 +10,6 @@ mod mischief;
 mod shape;
 mod shares;
 mod trainer;
-mod upload;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -37,7 +36,7 @@ use crate::control::{Order, Point, SiteOrder, Word};
 use crate::folder::RunFolder;
 use crate::own_failures;
 use crate::record::{Fact, Recorder, json_line};
-use crate::runner::Usage;
+use crate::usage::Usage;
 use crate::world::{Updates, World, study_name};
 
 /// What the agents of one study in one process share.

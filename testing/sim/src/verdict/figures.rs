@@ -11,7 +11,7 @@ use super::timeline::{Outage, Saved, Timeline, proposed_us};
 use super::training::{self, Training};
 use super::waste::{self, Finished};
 use crate::record::{Entry, Exchange, Reply, Request};
-use crate::runner::Usage;
+use crate::usage::Usage;
 use crate::world::{World, site_index, site_name};
 
 /// The length of a body, by its round or version and its site.

@@ -1,12 +1,12 @@
 //! What nodes and sites hold as a study goes on, so that a leak shows as a slope.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use crate::runner::processes::process::rss_mb;
+use crate::usage::{Holders, rss_mb};
 
 /// Taken when `version` was saved.
 #[derive(Clone, Debug, Serialize)]
@@ -23,12 +23,6 @@ pub struct Held {
     pub open_files: usize,
     /// Leaves out the models and the audit log, which are meant to grow.
     pub other_disk_mb: f64,
-}
-
-/// The nodes' or the sites' processes, and their disks.
-pub struct Holders {
-    pub processes: Vec<u32>,
-    pub disks: Vec<PathBuf>,
 }
 
 #[derive(Default)]

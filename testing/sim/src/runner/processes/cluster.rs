@@ -10,13 +10,13 @@ use wardround_faulty_disk as faulty;
 use wardround_identity::NodeAddress;
 
 use super::disks;
-use super::process::{Process, Usage, note_if_the_machine_ended};
 use crate::control::Role;
 use crate::record::{Fact, Fault};
-use crate::runner::observe::footprints::Holders;
+use crate::runner::process::{Process, note_if_the_machine_ended};
 use crate::runner::stage::Stage;
 use crate::runner::stage::venue::Venue;
 use crate::scenario::{DiskOnReturn, FaultAction};
+use crate::usage::{Holders, Usage};
 use crate::{clock, flip};
 
 pub struct Cluster {

@@ -2,5 +2,4 @@
 
 pub mod cluster;
 mod disks;
-pub mod process;
 pub mod sites;

@@ -17,18 +17,16 @@ use tokio::time::timeout;
 use wardround_faulty_disk as faulty;
 
 use super::disks;
-use super::process::{Process, Usage, note_if_the_machine_ended};
 use crate::control::{Order, Point, Role, SiteOrder, Word};
 use crate::own_failures;
 use crate::record::{Recorder, json_line};
-use crate::runner::observe::footprints::Holders;
+use crate::runner::process::{MOST_PROCESSES, Process, note_if_the_machine_ended};
 use crate::runner::stage::Stage;
 use crate::runner::stage::venue::{Fleet, Venue};
 use crate::scenario::DiskOnReturn;
+use crate::usage::{Holders, Usage};
 use crate::world::site_name;
 
-/// With more sites than this, several share a process.
-pub const MOST_PROCESSES: usize = 400;
 const SHARED_PROCESSES: usize = 128;
 const WINDING_UP: Duration = Duration::from_secs(20);
 

@@ -12,8 +12,7 @@ use wardround_identity::Root;
 use crate::control::Welcome;
 use crate::folder::RunFolder;
 use crate::record::json_line;
-use crate::runner::processes::process::Launcher;
-use crate::runner::processes::sites::MOST_PROCESSES;
+use crate::runner::process::{Launcher, MOST_PROCESSES};
 use crate::scenario::{CredentialAction, Scenario, SiteAction};
 use crate::world::site_name;
 

@@ -17,8 +17,9 @@ use wardround_coordinator::simulation::peer_route::{RAFT, REPORT};
 use wardround_ledger::NodeId;
 
 use self::handshake::Handshakes;
-pub use self::http::{Incoming, call};
+pub use self::http::call;
 pub use self::links::{Cut, Hop};
+pub use self::pipe::Incoming;
 use self::pipe::{Inbox, Pipe, Segment};
 use crate::env::{Env, Ms, Party};
 use crate::plan::Weather;

@@ -19,19 +19,9 @@ use tokio::task::JoinSet;
 use wardround_coordinator::simulation::peer_route;
 use wardround_net::{Client, reqwest};
 
-use super::pipe::{Inbox, Segment};
+use super::pipe::{Inbox, Incoming, Segment};
 use super::{Direction, ExchangeId, Route, handshake};
-use crate::env::{self, Party, TICK};
-use crate::wiretap;
-
-/// A request whose head has reached its server's machine.
-pub struct Incoming {
-    id: ExchangeId,
-    route: Route,
-    head: request::Parts,
-    len: Option<u64>,
-    inbox: Inbox,
-}
+use crate::env::{self, Party, TICK, wiretap};
 
 /// The writer's end of a pipe. Dropping it closes the connection, so a crash does too.
 struct Outbox {

@@ -1,8 +1,7 @@
-//! Child processes: starting, freezing and killing them, and what they cost.
+//! Child processes: starting, freezing and killing them.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::ops::AddAssign;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
@@ -10,11 +9,14 @@ use std::process::{ExitStatus, Stdio};
 use anyhow::Context;
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::{Deserialize, Serialize};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::control::Role;
 use crate::own_failures;
+use crate::usage::Usage;
+
+/// With more sites than this, several share a process.
+pub const MOST_PROCESSES: usize = 400;
 
 /// A command line that ends up in [`crate::Child::run`], with one more argument appended.
 #[derive(Clone, Debug)]
@@ -25,13 +27,6 @@ pub struct Launcher {
 
 /// Killed when dropped.
 pub struct Process(Child);
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Usage {
-    pub cpu_s: f64,
-    pub peak_rss_mb: f64,
-    pub disk_written_mb: f64,
-}
 
 impl Launcher {
     pub fn spawn(&self, role: &Role, log: &Path) -> anyhow::Result<Process> {
@@ -81,25 +76,6 @@ impl Process {
     }
 }
 
-impl Usage {
-    pub fn of(process: u32) -> Self {
-        let read = |file| fs::read_to_string(format!("/proc/{process}/{file}")).unwrap_or_default();
-        Self {
-            cpu_s: cpu_s(&read("stat")),
-            peak_rss_mb: figure(&read("status"), "VmHWM:") * 1024.0 / 1e6,
-            disk_written_mb: figure(&read("io"), "write_bytes:") / 1e6,
-        }
-    }
-}
-
-impl AddAssign for Usage {
-    fn add_assign(&mut self, other: Self) {
-        self.cpu_s += other.cpu_s;
-        self.peak_rss_mb = self.peak_rss_mb.max(other.peak_rss_mb);
-        self.disk_written_mb += other.disk_written_mb;
-    }
-}
-
 /// Notes a failure of the simulator's own if a process that ended unasked was killed from outside, has a full disk,
 /// or has logged that it met the limit on open files, which it inherits from the simulator.
 pub fn note_if_the_machine_ended(process: &str, status: ExitStatus, log: &Path) {
@@ -120,21 +96,4 @@ pub fn note_if_the_machine_ended(process: &str, status: ExitStatus, log: &Path) 
             Err(error) => _ = own_failures::note_if_shortage("the runner", &error),
         }
     }
-}
-
-pub fn rss_mb(process: u32) -> f64 {
-    let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
-    figure(&status, "VmRSS:") * 1024.0 / 1e6
-}
-
-fn cpu_s(stat: &str) -> f64 {
-    // User and system time are fields 14 and 15. The name, field 2, may hold spaces.
-    let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-    let ticks: f64 = after_name.skip(11).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
-    ticks / rustix::param::clock_ticks_per_second() as f64
-}
-
-fn figure(text: &str, key: &str) -> f64 {
-    let rest = text.lines().find_map(|line| line.strip_prefix(key));
-    rest.and_then(|rest| rest.split_whitespace().next()?.parse().ok()).unwrap_or(0.0)
 }

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use axum::http::response;
+use axum::http::{request, response};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use super::Incoming;
+use super::{ExchangeId, Route};
 use crate::env::Ms;
 
 pub struct Pipe {
@@ -27,6 +27,15 @@ pub enum Segment {
     Data(Bytes, Option<OwnedSemaphorePermit>),
     /// The body is complete.
     End,
+}
+
+/// A request whose head has reached its server's machine.
+pub struct Incoming {
+    pub(super) id: ExchangeId,
+    pub(super) route: Route,
+    pub(super) head: request::Parts,
+    pub(super) len: Option<u64>,
+    pub(super) inbox: Inbox,
 }
 
 /// The reader's end of a pipe.

@@ -1,5 +1,7 @@
 //! An agent's link to one node, through which the simulator sees every request, records it, and can hold it up.
 
+mod upload;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,7 +19,7 @@ use wardround_site::{Link, ModelPieces, UploadPieces};
 
 use super::actor::Actor;
 use super::shape::Shape;
-use super::{inquest, mischief, shares, upload};
+use super::{inquest, mischief, shares};
 use crate::control::Point;
 use crate::record::{Fact, Reply, Request};
 

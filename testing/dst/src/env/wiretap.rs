@@ -11,42 +11,11 @@ use axum::http::{Request, Response, StatusCode};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tower_service::Service;
-use wardround_identity::{Caller, Name, Signed, codec};
-use wardround_protocol::{Offer, Problem, Refusal, Upload, UploadQuery, route};
+use wardround_identity::{Caller, codec};
+use wardround_protocol::{Offer, Problem, route};
 
-use crate::env::{self, Party};
-
-/// An offer or an upload with its answer, or any other request that was refused.
-pub struct Answered {
-    pub node: Party,
-    /// `None` for a stranger.
-    pub caller: Option<Name>,
-    pub subject: Subject,
-    pub answer: Answer,
-    /// How many audit lines the log had when the request arrived.
-    pub lines_before: u64,
-    /// How many audit lines this node knew of when it answered.
-    pub lines_known: u64,
-    /// Whether all nodes were well from the request to the answer, so that nothing excuses the lack of a verdict.
-    pub was_quiet: bool,
-}
-
-#[derive(Debug)]
-pub enum Subject {
-    Offer(Signed<Upload>),
-    /// The bytes of an upload, which name only their round.
-    Bytes(UploadQuery),
-    Other,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Answer {
-    Receipt,
-    /// The node asked for the bytes.
-    Welcome,
-    Refused(Refusal, Option<u64>),
-    NoVerdict(StatusCode),
-}
+use crate::env::{self};
+use crate::history::{Answer, Answered, Subject};
 
 /// Has the node that is running answer the request.
 pub async fn serve(mut router: Router, request: Request<Body>) -> Response<Body> {

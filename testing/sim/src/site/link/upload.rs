@@ -13,11 +13,11 @@ use wardround_identity::Signed;
 use wardround_protocol::{Offer, Refusal, Upload, UploadQuery};
 use wardround_site::{Link, UploadPieces};
 
-use super::actor::Actor;
-use super::link::Watched;
-use super::shape::Shape;
+use super::Watched;
 use crate::control::Point;
 use crate::record::{Reply, Request, now_us};
+use crate::site::actor::Actor;
+use crate::site::shape::Shape;
 
 type Answer = Result<Offer, Error>;
 
