@@ -19,6 +19,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Honest outliers](outliers.md)
 - [One bound on the whole update](one-bound.md)
 - [Does the format's noise harm a model that is tuned in bfloat16?](format-noise.md)
+- [Blurring a tensor with few values](blurring.md)
 - [Forecasting each tensor's unit and width](forecast.md)
 - [Putting the one encoding to work](one-encoding.md)
 - [Adding and masking words without unpacking them](packed-words.md)

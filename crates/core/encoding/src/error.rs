@@ -49,7 +49,7 @@ pub enum UpdateError {
     )]
     FinerThanFile,
     #[error(
-        "tensor {tensor} holds whole numbers in a floating-point format, and the noise that hides them in a sum would \
+        "the tensor holds whole numbers in a floating-point format, and the noise that hides them in a sum would \
          spoil their mean; give it an integer type in the study's `model`, and name it in `max_abs_update`"
     )]
     WholeNumbers { tensor: usize },

@@ -195,7 +195,7 @@ fn pattern_for(tensor: &Tensor) -> String {
 }
 
 /// The first of ..., 0.3, 1, 3, 10, 30, ... that is at least `value`.
-fn round_up(value: f32) -> f32 {
+pub(crate) fn round_up(value: f32) -> f32 {
     let round_numbers =
         (-30..30).flat_map(|power| [1.0, 3.0].map(|digit| (digit * 10f64.powi(power)) as f32));
     round_numbers.into_iter().find(|limit| *limit >= value).unwrap_or(value)

@@ -1,7 +1,7 @@
 //! Each tensor has the limit that the charter gives it, and a site's staff are told what exceeded it.
 
 use wardround_encoding::{Contribution, Encoding, Trained, UpdateError};
-use wardround_model::{DType, Layout, Optimizer, Tensor, Update, UpdateLimits};
+use wardround_model::{Blur, DType, Layout, Optimizer, Tensor, Update, UpdateLimits};
 use wardround_plan::{Plan, Weights};
 
 fn limits(by_name: &[(&str, f32)]) -> UpdateLimits {
@@ -117,6 +117,7 @@ fn a_tensor_that_moves_as_one_is_not_taken_for_few_values_but_one_that_differs_a
 fn has_few_values(name: &str, old: impl Fn(usize) -> f32, step: impl Fn(usize) -> f32) -> bool {
     let old = Vec::from_iter((0..10_000).flat_map(|index| old(index).to_le_bytes()));
     let model = wardround_model::Model::from_tensors([(Tensor::new(name, [10_000], DType::F32), old)]);
-    let update = Update::from_iter([wardround_model::Change::Float32((0..10_000).map(step).collect())]);
-    wardround_model::Base::from(model.unwrap()).few_values(&limits(&[]), &update).is_some()
+    let mut update = Update::from_iter([wardround_model::Change::Float32((0..10_000).map(step).collect())]);
+    let blur = Blur { patterns: &[], limits: &limits(&[]) };
+    blur.apply(&model.unwrap().into(), &mut update, &[0; 32]).left.is_some()
 }

@@ -94,8 +94,8 @@ fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
              accepted_risks = [\"same_model\"]"
         }
         WithdrawalCause::FewValues => {
-            "with an update of only a few distinct values, such as signs; have the trainer take more steps and send \
-             its weights as they are, or sign a study with accepted_risks = [\"few_values\"]"
+            "with an update of only a few distinct values, such as signs or a few steps of Adam; the site's log names \
+             the tensor. Sign a study with blur = [\"*\"], or else with accepted_risks = [\"few_values\"]"
         }
         WithdrawalCause::NoSamples => "because the trainer declared no samples",
     }

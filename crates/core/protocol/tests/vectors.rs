@@ -48,6 +48,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,
+        blur: Vec::new(),
         least_weight_cap: Some(1),
         round_limits: Some(Default::default()),
         limits: UpdateLimits::uniform(1.0),

@@ -52,6 +52,8 @@ pub struct Masked {
 pub enum MaskError {
     #[error(transparent)]
     Update(#[from] UpdateError),
+    #[error("`{}` cannot be sent: {error}", name.escape_debug())]
+    Tensor { name: String, error: UpdateError },
     #[error("the model that was trained on cannot be read: {0}")]
     Unreadable(#[from] io::Error),
 }
@@ -155,7 +157,12 @@ impl Work {
                 let (encoding, contribution) = update.under(format);
                 let upload = encoding.encode(contribution);
                 update.base.check_reads()?;
-                let upload = upload?;
+                let upload = upload.map_err(|error| match error {
+                    UpdateError::WholeNumbers { tensor } => {
+                        MaskError::Tensor { name: update.base.layout().tensors()[tensor].name.clone(), error }
+                    }
+                    error => error.into(),
+                })?;
                 let (marks, clipped, mut measured) =
                     (upload.marks(&mark_key), upload.clipped(), upload.into_measured());
                 let own = Arc::get_mut(&mut measured).expect("nothing shares it yet");
@@ -243,7 +250,7 @@ impl Masked {
             MaskError::Update(UpdateError::NotFinite { .. } | UpdateError::BeyondLimit { .. }) => {
                 WithdrawalCause::OutOfRange
             }
-            MaskError::Update(_) => WithdrawalCause::WrongShape,
+            MaskError::Update(_) | MaskError::Tensor { .. } => WithdrawalCause::WrongShape,
             MaskError::Unreadable(_) => WithdrawalCause::TrainerFailed,
         })
     }

@@ -21,6 +21,7 @@ use wardround_protocol::{
     Work,
 };
 use wardround_trainer::Trainer;
+use zeroize::Zeroizing;
 
 use super::evidence::{ACCUSATION, Evidence};
 use super::history::Seen;
@@ -108,6 +109,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         policy_filter: PolicyFilter,
         records: Records,
         trainer: T,
+        blur_secret: Zeroizing<[u8; 32]>,
     ) -> Self {
         let Records { store, kept_upload, receipts, evidence, spending, used_models, space } = records;
         let uplink = Uplink::default();
@@ -129,6 +131,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 spending.clone(),
                 space,
                 used_models,
+                blur_secret,
             ))),
             jobs: Jobs { workers: Workers::default(), spending, uplink },
             tasks: JoinSet::new(),

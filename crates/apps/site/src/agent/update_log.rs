@@ -2,13 +2,15 @@
 
 use tracing::{info, warn};
 
-use crate::machine::Input;
+use crate::machine::{Input, MaskError};
 
 /// Reports on the result of a job that masked or proved an update.
 pub fn report(result: &Input) {
     match result {
         Input::Masked(masked) => match masked.report() {
-            Err(why) => warn!("withdrawing from the round: {why}"),
+            Err(why @ MaskError::Unreadable(_)) => warn!("withdrawing from the round: {why}"),
+            // `wardround dev` recognizes this cause.
+            Err(why) => warn!(cause = "Unencodable", "withdrawing from the round: {why}"),
             Ok(clipped) if clipped.is_outlier => warn!(
                 "the update was far larger than the other sites' have been, and was scaled down {:.1} times. \
                  Check the trainer and the units of the records. If they are right, tell the alliance",

@@ -19,6 +19,7 @@ pub fn describe(charter: &Charter) -> String {
         first_model,
         model_bytes,
         tensors,
+        blur,
         layout,
         fixed_part,
         least_quorum,
@@ -49,6 +50,7 @@ pub fn describe(charter: &Charter) -> String {
     let round_limits = round_limits.map(describe_round_limits).unwrap_or_default();
     let lowering =
         if charter.forbids_lopsided_sums() { describe_lowering(*least_weight_cap) } else { String::new() };
+    let blur = describe_blur(blur);
     let clipping = describe_clipping(*clip_norm, *colluders);
     let by_name = by_name.iter().map(|(pattern, limit)| format!("{} by {limit}", pattern.escape_debug()));
     let exceptions = match Vec::from_iter(by_name).join("; ") {
@@ -76,7 +78,7 @@ pub fn describe(charter: &Charter) -> String {
                 "- A hospital's update is masked. Within one round, it is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
                  - Within that round, this holds even if the coordinator lies and {colluders} hospital(s) collude with it. Those know their own part of the sum.\n\
                  - The sum still shows weights that only one hospital moves. It would also show an update that has only a few distinct values, such as signs. \
-                 The agent withdraws if it recognizes one, unless that risk is accepted below.\n\
+                 The agent withdraws if it recognizes one, unless that risk is accepted below.{blur}\n\
                  - No sum is opened in which only one or two hospitals moved the model, or in which one could have nine tenths of the weight once another has taken off its own part.\n\
                  - The study adds no noise, so this does not hold across rounds. A coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
                  That can give it the hospital's exact update, and an update can reveal patients' records. \
@@ -151,6 +153,18 @@ fn describe_round_limits(RoundLimits { max_wait_s, max_deadline_boxes }: RoundLi
     format!(
         "\n- If a round has to wait for slow links, trainers may use that time, up to {max_deadline_boxes} times the expected training time.\n\
          - If the study cannot go on without a missing hospital, the round stays open for it for up to {wait}."
+    )
+}
+
+fn describe_blur(patterns: &[String]) -> String {
+    if patterns.is_empty() {
+        return String::new();
+    }
+    let names = Vec::from_iter(patterns.iter().map(|pattern| pattern.escape_debug().to_string())).join(", ");
+    format!(
+        "\n- In place of that, the agent blurs a tensor with few values if it has one of these names, where * is any text: {names}. \
+         It multiplies each value of that tensor's update by a secret factor between 0 and 2. This noise has a mean of zero, \
+         and is 58% of the size of the hospital's update of that tensor. The precision below does not cover it."
     )
 }
 

@@ -14,7 +14,7 @@ use wardround_plan::{LIMIT_TOLERANCE, NamedSum, Tensors};
 use zeroize::Zeroizing;
 
 use self::blinding::words_for;
-use crate::{Base, Change, Header, Layout, ReadRange, Tensor, Trained, Update, UpdateLimits};
+use crate::{Base, Blur, Change, Header, Layout, ReadRange, Tensor, Trained, Update, UpdateLimits};
 
 /// The tensors of which sites send copies.
 #[derive(Clone, Debug, Default)]
@@ -68,12 +68,13 @@ impl Copies {
     /// Appends a site's copies to its sums. `base` is the view of the averaged tensors, and `secret` is new each time.
     ///
     /// A tensor that may not go into a mean, because its values are few or whole, is *held back*: its update becomes zero,
-    /// and only its copy is sent. That shows nothing unless all sites agree on it.
+    /// and only its copy is sent. That shows nothing unless all sites agree on it. A tensor that will be blurred may go
+    /// into the mean, and its copy has no noise.
     pub fn add_to(
         &self,
         trained: &mut Trained,
         base: &Base,
-        limits: &UpdateLimits,
+        blur: Blur,
         accepts_few_values: bool,
         secret: &[u8; 32],
     ) {
@@ -82,7 +83,7 @@ impl Copies {
             Zeroizing::new(given.remove(&it.tensor.name).unwrap_or_else(|| it.after(&trained.update, base)))
         };
         let copies = Vec::from_iter(self.tensors.iter().map(new_bytes));
-        let held_back = self.hold_back(&mut trained.update, base, limits, accepts_few_values);
+        let held_back = self.hold_back(&mut trained.update, base, blur, accepts_few_values);
         let (mut words, mut random) = (Vec::new(), blake3::Hasher::new_keyed(secret).finalize_xof());
         for (it, bytes) in self.tensors.iter().zip(copies) {
             words.push(f64::from(held_back.contains(&it.index)));
@@ -122,13 +123,14 @@ impl Copies {
         &self,
         update: &mut Update,
         base: &Base,
-        limits: &UpdateLimits,
+        blur: Blur,
         accepts_few_values: bool,
     ) -> Vec<usize> {
         let has_copy = |index: &usize| self.may_hold_back && self.tensors.iter().any(|it| it.index == *index);
-        let (extents, mut held_back) = (base.layout().extents(limits), Vec::new());
+        let (extents, mut held_back) = (base.layout().extents(blur.limits), Vec::new());
         if !accepts_few_values {
-            held_back.extend(base.few_valued_tensors(limits, update).into_iter().filter(has_copy));
+            let few_valued = base.few_valued_tensors(blur.limits, update).into_iter().filter(has_copy);
+            held_back.extend(few_valued.filter(|&index| !blur.covers(base, update, index)));
         }
         loop {
             let changes = std::mem::take(update).into_changes().into_iter().enumerate();

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use wardround_encoding::{EncodingError, NoisedEncoding};
 use wardround_identity::{Digest, Name, Signed, Statement, Time};
 use wardround_model::{
-    Disclosure, Layout, MetricTerms, SumTerms, TensorTerms, UpdateLimits, noised_encoding,
+    Blur, Disclosure, Layout, MetricTerms, SumTerms, TensorTerms, UpdateLimits, noised_encoding,
 };
 use wardround_plan::Terms;
 use wardround_privacy::{BadPrivacy, Privacy};
@@ -37,6 +37,8 @@ pub struct Charter {
     pub model_bytes: u64,
     /// Which tensors are frozen or local, and so are not uploaded.
     pub tensors: TensorTerms,
+    /// Patterns of the tensors that a site [blurs](Blur) if its update of them has only a few distinct values.
+    pub blur: Vec<String>,
     /// The [`crate::layout_digest`] of the first model, and so of every version. Without it a coordinator could hand out the
     /// model in a coarser number format, or rename a tensor so that another limit applies to it.
     pub layout: Digest,
@@ -118,6 +120,10 @@ impl Charter {
 
     pub fn accepts(&self, risk: Risk) -> bool {
         self.accepted_risks.contains(&risk)
+    }
+
+    pub fn blur(&self) -> Blur<'_> {
+        Blur { patterns: &self.blur, limits: &self.limits }
     }
 
     /// What decides whether this study may train on the same model as another.

@@ -74,6 +74,7 @@ impl OldCharter {
             accepted_risks: old.accepted_risks.into_iter().map(OldRisk::today).collect(),
             read_from: Some(Arc::new(self.clone())),
 
+            blur: Vec::new(),
             disclosure: Disclosure { least_cell: 5 },
             least_weight_cap: None,
             precision: 0.001,

@@ -30,7 +30,7 @@ impl Charter {
             self.copies(base.layout()).add_to(
                 trained,
                 base,
-                &self.limits,
+                self.blur(),
                 self.accepts(Risk::FewValues),
                 secret,
             );

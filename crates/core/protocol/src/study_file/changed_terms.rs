@@ -17,6 +17,7 @@ impl StudyFile {
         let Charter {
             first_model,
             tensors,
+            blur,
             colluders,
             max_weight,
             least_weight_cap,
@@ -55,6 +56,7 @@ impl StudyFile {
             ("trainable", self.trainable != tensors.trainable),
             ("frozen", self.trains() && self.frozen != tensors.frozen),
             ("local", self.local != tensors.local),
+            ("blur", self.blur != *blur),
             ("colluders", self.colluders.is_some_and(|wanted| wanted != *colluders)),
             ("max_samples", self.max_samples != Some(*max_weight)),
             ("least_weight_cap", wanted_least_cap != *least_weight_cap),

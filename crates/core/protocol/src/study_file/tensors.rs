@@ -10,13 +10,20 @@ const MAX_PATTERNS: usize = 100;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BadTensors {
-    #[error("trainable, frozen and local have over {MAX_PATTERNS} patterns; use `*` to match many tensors")]
+    #[error(
+        "trainable, frozen, local and blur have over {MAX_PATTERNS} patterns; use `*` to match many tensors"
+    )]
     TooManyPatterns,
     #[error(
         "in trainable, frozen or local, `{0}` matches no tensor of the first model; correct it or remove it \
          (a pattern must match a whole name, and `*` matches any text)"
     )]
     UnusedPattern(String),
+    #[error(
+        "in blur, `{0}` matches no tensor of the first model; correct it or remove it \
+         (a pattern must match a whole name, and `*` matches any text)"
+    )]
+    UnusedBlur(String),
     #[error("every tensor is frozen or local, so nothing is left to average; narrow those patterns")]
     NothingAveraged,
     #[error(
@@ -42,7 +49,7 @@ impl StudyFile {
     pub(super) fn tensor_terms(&self, model: Base) -> Result<(TensorTerms, Base), BadTensors> {
         let (trainable, frozen, local) = (self.trainable.clone(), self.frozen.clone(), self.local.clone());
         let mut terms = TensorTerms { trainable, frozen, local, fixed_bytes: 0 };
-        if terms.patterns().count() > MAX_PATTERNS {
+        if terms.patterns().count() + self.blur.len() > MAX_PATTERNS {
             return Err(BadTensors::TooManyPatterns);
         }
         if let Some(pattern) = terms.unused_pattern(model.layout()) {

@@ -96,6 +96,7 @@ impl Play {
             least_quorum: QUORUM,
             colluders: COLLUDERS,
             max_weight: 100,
+            blur: Vec::new(),
             least_weight_cap: Some(1),
             round_limits: Some(Default::default()),
             limits: UpdateLimits::uniform(1.0),

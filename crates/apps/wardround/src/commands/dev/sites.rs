@@ -38,6 +38,8 @@ pub enum Report {
     Ready,
     /// The trainer did not start or gave no usable update. The agent goes on.
     Failed(Failure),
+    /// The study's terms do not let the site send the kind of update that its trainer makes. The text has the remedy.
+    Unsendable(String),
     /// The agent has exited, with this failure unless the study has ended.
     Exited(Option<Failure>),
 }
@@ -192,6 +194,9 @@ impl Agent {
         }
         let details: String = fields.iter().map(|(name, value)| format!(" {name}={value}")).collect();
         let _ = writeln!(self.log, "{timestamp} {level:>5} {message}{details}");
+        if matches!(fields.get("cause").and_then(Value::as_str), Some("FewValues" | "Unencodable")) {
+            return Some(Report::Unsendable(message));
+        }
         if fields.contains_key("cause") {
             return Some(Report::Failed(Failure { message, output: self.take_traceback() }));
         }

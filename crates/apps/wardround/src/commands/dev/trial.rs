@@ -45,6 +45,8 @@ pub struct Trial {
     shown: BTreeSet<String>,
     /// Whether a trainer has failed since the last saved version.
     has_trainer_failed: bool,
+    /// A site that could not send its kind of update since the last saved version, and why.
+    unsendable: Option<(usize, String)>,
     aborts: u32,
 }
 
@@ -77,6 +79,7 @@ impl Trial {
             done: BTreeSet::new(),
             shown: BTreeSet::new(),
             has_trainer_failed: false,
+            unsendable: None,
             aborts: 0,
         }
     }
@@ -169,7 +172,7 @@ impl Trial {
                                 self.study
                             );
                         }
-                        (self.aborts, self.has_trainer_failed) = (0, false);
+                        (self.aborts, self.has_trainer_failed, self.unsendable) = (0, false, None);
                     }
                     Event::Aborted { round, reason, .. } => {
                         would_expose = matches!(
@@ -199,6 +202,9 @@ impl Trial {
                 last_printed = Instant::now();
             }
             self.require_quorum()?;
+            if let Some((site, why)) = self.unsendable.as_ref().filter(|_| self.aborts > 0) {
+                bail!("{} loses rounds as it is set up. site-{site} is {why}", self.study);
+            }
             if self.aborts >= MOST_ABORTS && self.has_trainer_failed {
                 bail!(
                     "{} rounds in a row were aborted while trainers failed; {}",
@@ -258,6 +264,10 @@ impl Trial {
                 self.ready.insert(site);
             }
             Report::Failed(failure) => self.show(site, failure),
+            Report::Unsendable(message) => {
+                self.unsendable = Some((site, message.clone()));
+                self.show(site, Failure { message, output: String::new() });
+            }
             Report::Exited(None) => {
                 self.done.insert(site);
             }

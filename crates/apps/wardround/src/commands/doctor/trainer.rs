@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::time::timeout;
-use wardround_model::{Change, FewValues};
+use wardround_model::{Blurred, Change};
 use wardround_protocol::Definition;
 use wardround_protocol::Risk;
 use wardround_trainer::{ChildTrainer, Task, Timeouts, Trainer};
@@ -92,9 +92,19 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
     charter.tensors.take_local(&unfrozen, &mut trained.update);
     let within = charter.limits.check(first_model.layout(), &trained.update);
     charter.add_copies(&mut trained, &first_model, &[0; 32]);
-    let update = trained.update;
+    let mut update = trained.update;
     let (took, largest) = (began.elapsed(), update.changes().iter().map(Change::peak).fold(0.0, f64::max));
-    let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
+    let largest =
+        if largest == 0.0 || largest >= 0.1 { format!("{largest:.3}") } else { format!("{largest:.2e}") };
+    let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest}");
+    // Differential privacy has noise of its own, in place of these two.
+    let (noise, blurred) = match charter.privacy {
+        Some(_) => (None, Blurred::default()),
+        None => (
+            first_model.relative_noise(&charter.limits, &update),
+            charter.blur().apply(&first_model, &mut update, &[0; 32]),
+        ),
+    };
     let verdict = if charter.privacy.is_some() && time_left.is_some_and(|time_box| took > time_box) {
         let fix = "This site would send zeros in every round. Stop training when `task.should_stop` says so.";
         Finding::problem("trainer_slow", found, fix)
@@ -107,7 +117,7 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
             "this site would withdraw from the round, because of a named sum",
             beyond.to_string(),
         )
-    } else if let (Some(few), None) = (first_model.few_values(&charter.limits, &update), charter.privacy) {
+    } else if let Some(few) = &blurred.left {
         if charter.accepts(Risk::FewValues) {
             Finding::warning(
                 "trainer_few_values",
@@ -118,7 +128,7 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
             Finding::problem(
                 "trainer_few_values",
                 format!("this site would withdraw from the round, because {few}"),
-                FewValues::ADVICE,
+                few.advice(),
             )
         }
     } else if time_left.is_some_and(|expected| took > 2 * expected) {
@@ -131,10 +141,8 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
         Finding::ok("trainer_trains", found)
     };
     let mut findings = vec![verdict];
-    // Differential privacy has noise of its own, in place of this.
-    if charter.privacy.is_none() {
-        findings.extend(first_model.relative_noise(&charter.limits, &update).map(format_noise));
-    }
+    findings.extend(blurred.describe().map(|found| Finding::ok("trainer_blurred", found)));
+    findings.extend(noise.map(format_noise));
     findings
 }
 
