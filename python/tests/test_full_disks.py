@@ -6,13 +6,17 @@ import os
 import subprocess
 import time
 
+import numpy as np
 import pytest
 
+import wardround
 from alliance import NODES
 from cluster import wait_for
 from mishaps import Mishaps
 
 MIB = 2**20
+PARAMETERS = 1_200_000
+UPLOAD = 4 * PARAMETERS
 needs_small_disks = pytest.mark.skipif(
     subprocess.run("unshare -rm mount -t tmpfs none /tmp", shell=True).returncode != 0,
     reason="a small disk needs a mount namespace",
@@ -38,6 +42,32 @@ def fill(mishaps: Mishaps, node: int) -> None:
             filler.write(bytes(MIB))
 
 
+def leave_room(mishaps: Mishaps, node: int, uploads: float) -> None:
+    """Leaves the node room for so many uploads, beside what no round may take."""
+    with open(mishaps.folder / f"disk-{node}/filler", "ab") as filler:
+        disk = os.fstatvfs(filler.fileno())
+        length = filler.tell() + disk.f_bavail * disk.f_frsize - 256 * MIB - int(uploads * UPLOAD)
+        filler.truncate(length)
+        os.posix_fallocate(filler.fileno(), 0, length)
+
+
+def begin_with_16_bits(mishaps: Mishaps, uploads: float) -> None:
+    """Starts a study, after whose first model each node has room for so many uploads."""
+    mount_disks(mishaps, 450)
+    mishaps.start_nodes()
+    mishaps.enrol()
+    mishaps.write_study(rounds=5)
+    wardround.save_model({"w": np.zeros(PARAMETERS, np.float16)}, mishaps.folder / "first.safetensors")
+    mishaps.run("study sign study.toml --root root --out charter.json")
+    reserves = [mishaps.folder / f"data-{node}/reserve" for node in NODES]
+    wait_for(lambda: all(it.exists() and it.stat().st_size == 64 * MIB for it in reserves), "the reserves")
+    for node in NODES:
+        leave_room(mishaps, node, uploads + 0.5)
+    # Each node measures its disk once a second, and remembers three figures.
+    time.sleep(4)
+    mishaps.operate("study start study.toml --charter charter.json")
+
+
 def keep(mishaps: Mishaps, terms: str) -> None:
     mishaps.run(f"study sign-keep charter.json {terms} --root root --out rule.json")
     mishaps.operate("study keep rule.json")
@@ -61,7 +91,7 @@ def test_a_study_pauses_before_it_fills_the_disks_and_goes_on_after_archiving_or
     mishaps.run("study sign study.toml --root root --out charter.json")
     wait_for(lambda: len(list(mishaps.folder.glob("data-?/reserve"))) == 3, "the reserves")
     said = mishaps.attempt("study start study.toml --charter charter.json --kit operator", check=True).stdout
-    assert "needs about 291." in said and "The study pauses when" in said
+    assert "needs about 290." in said and "The study pauses when" in said
     mishaps.start_agents("a", "b", "c")
 
     def pause_beyond(version: int) -> int:
@@ -142,6 +172,41 @@ def test_disks_that_fill_under_a_running_study_stop_each_node_once_at_most(misha
     for node in NODES:
         (mishaps.folder / f"disk-{node}/filler").unlink()
     goes_on()
+
+
+@needs_small_disks
+def test_the_first_round_of_a_16_bit_model_asks_for_the_room_that_it_takes(mishaps):
+    begin_with_16_bits(mishaps, 5.5)
+    mishaps.start_agents("a", "b", "c")
+    status = wait_for(lambda: ((it := mishaps.status())["room_wait"] or it["round"]) and it, "a pause")
+    assert status["round"] == 0
+    # Three uploads, three more for the work on their sum, and a version of half that length.
+    uploads = (status["room_wait"]["needed_bytes"] - 256 * MIB) / UPLOAD
+    assert 6.5 <= uploads < 7
+    for node in NODES:
+        leave_room(mishaps, node, uploads + 0.1)
+    mishaps.wait_for_version(1)
+    assert not any(mishaps.has_exited(f"node-{node}") for node in NODES)
+
+
+@needs_small_disks
+def test_a_node_steps_aside_when_its_disk_is_filled_but_not_for_its_own_rounds_uploads(mishaps):
+    begin_with_16_bits(mishaps, 1)
+    mishaps.write("hold-c")
+    mishaps.start_agents("a", "b", "c")
+    # The nodes read the model meanwhile, and then know what a round needs.
+    time.sleep(4)
+    needed = wait_for(lambda: mishaps.status()["room_wait"], "a pause")["needed_bytes"]
+    leave_room(mishaps, 1, (needed - 256 * MIB) / UPLOAD + 0.2)
+    wait_for(lambda: mishaps.status()["room_wait"]["nodes"] == [2, 3], "node 1 to see its room")
+    for node in (2, 3):
+        (mishaps.folder / f"disk-{node}/filler").unlink()
+    wait_for(lambda: len(mishaps.audit("accepted")) == 2, "two uploads")
+    time.sleep(6)
+    assert os.listdir(mishaps.folder / "data-1/batches")
+    assert "nearly full" not in mishaps.log("node-1")
+    leave_room(mishaps, 1, 1)
+    wait_for(lambda: "nearly full" in mishaps.log("node-1"), "node 1 to step aside")
 
 
 def test_deleted_versions_are_named_as_such_and_missed_by_no_refill_or_backup(mishaps):

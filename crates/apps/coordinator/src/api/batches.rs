@@ -70,7 +70,9 @@ pub async fn keep_copy(State(intake): State<Arc<Intake>>, call: Call, body: Body
     let blob = match label.batch {
         _ if store.is_spoiled(key) => return Err(Failure::Missing),
         Some(id) => store.batch(&id).map_or_else(|| store.begin(round, key, label.len, false), Ok)?,
-        None => store.begin_if_room(round, key, label.len).await?.ok_or(Failure::Missing)?,
+        None => {
+            store.begin_if_room(round, key, label.len, label.is_for_a_batch).await?.ok_or(Failure::Missing)?
+        }
     };
     blob.take_over().await.map_err(Failure::unavailable)?;
     if label.is_for_a_batch {

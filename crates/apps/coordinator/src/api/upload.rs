@@ -25,6 +25,7 @@ use crate::machine::Machine;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
 use crate::signals::StudySignals;
+use crate::upkeep::space::Gauge;
 
 const MAX_OFFER_BYTES: usize = 512;
 
@@ -33,6 +34,7 @@ pub async fn offer(
     State(intake): State<Arc<Intake>>,
     State(gossip): State<Arc<Gossip>>,
     State(presence): State<Arc<Presence>>,
+    State(space): State<Arc<Gauge>>,
     mut call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
@@ -48,7 +50,7 @@ pub async fn offer(
             Offer::Accepted(receipt(&machine, last_line).await?.into())
         }
         Admission::Welcome => {
-            let offer = make_room(&call, &machine, &intake, &gossip, &upload).await;
+            let offer = make_room(&call, &machine, &intake, &space, &gossip, &upload).await;
             if matches!(offer, Ok(Offer::Wait) | Err(Failure::Unavailable(_))) {
                 // The round may have closed while the offer was held, and the site is then owed a refusal.
                 admit(&call, &upload).await?;
@@ -63,6 +65,7 @@ pub async fn receive(
     State(machine): State<Arc<Machine>>,
     State(intake): State<Arc<Intake>>,
     State(presence): State<Arc<Presence>>,
+    State(space): State<Arc<Gauge>>,
     mut call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
@@ -72,7 +75,7 @@ pub async fn receive(
     // This is the upload's first try, so no other node can have it, and no barrier is needed to find that out.
     if let Some(upload) = query.offer_by(site.clone()) {
         note_uploading(&call, &presence, &upload.body);
-        if !opens_slot_at_once(&call, &intake, &upload).await? {
+        if !opens_slot_at_once(&call, &intake, &space, &upload).await? {
             // The round may have closed meanwhile, and the site is then owed a refusal.
             admit(&call, &upload).await?;
             return Ok(codec::encode(&Offer::Wait));
@@ -125,11 +128,16 @@ fn note_uploading(call: &Call, presence: &Presence, upload: &Upload) {
 }
 
 /// Makes room for an upload that comes without an offer. If it returns false, the site must offer it first.
-async fn opens_slot_at_once(call: &Call, intake: &Intake, upload: &Signed<Upload>) -> Reply<bool> {
+async fn opens_slot_at_once(
+    call: &Call,
+    intake: &Intake,
+    space: &Gauge,
+    upload: &Signed<Upload>,
+) -> Reply<bool> {
     if admit(call, upload).await? != Admission::Welcome {
         return Ok(false);
     }
-    let Ok((size, is_stored)) = terms_of(call, intake, &upload.body).await else { return Ok(false) };
+    let Ok((size, is_stored)) = terms_of(call, intake, space, &upload.body).await else { return Ok(false) };
     let slot = unless_cut_off(&call.log, intake.staging.open(upload, size, is_stored)).await??;
     Ok(slot.is_some_and(|slot| slot.upload.body == upload.body))
 }
@@ -150,13 +158,14 @@ async fn make_room(
     call: &Call,
     machine: &Machine,
     intake: &Intake,
+    space: &Gauge,
     gossip: &Arc<Gossip>,
     upload: &Signed<Upload>,
 ) -> Reply<Offer> {
     // A site leaves a node that answers it only after an election's time, so any younger report knows of its upload.
     gossip.until_no_report_is_older_than(call.log.timing.election()).await;
     let staging = &intake.staging;
-    let (size, is_stored) = terms_of(call, intake, &upload.body).await?;
+    let (size, is_stored) = terms_of(call, intake, space, &upload.body).await?;
     let share = is_stored.then(|| share_of_uploads(call, gossip, &upload.body)).flatten();
     if share.is_some_and(|share| intake.staging.rooms.sends_on(&intake.staging, &upload.body, size, share)) {
         return Ok(Offer::Wait);
@@ -190,16 +199,17 @@ fn share_of_uploads(call: &Call, gossip: &Gossip, upload: &Upload) -> Option<usi
 }
 
 /// The upload's size, and whether it is to be stored as it is.
-async fn terms_of(call: &Call, intake: &Intake, upload: &Upload) -> Reply<(Size, bool)> {
+async fn terms_of(call: &Call, intake: &Intake, space: &Gauge, upload: &Upload) -> Reply<(Size, bool)> {
     let format = intake.formats.of_round(upload.round_id()).await?;
     let ledger = call.log.ledger();
     let facts =
         ledger.open_round(upload.round_id()).and_then(|it| Some((it.weight_of(&upload.site)?, it.invited())));
     let (weight, sites) = facts.ok_or_else(|| Failure::unavailable("that round is over"))?;
     let replicas = ledger.cluster_config().replicas.len();
-    drop(ledger);
     let size = Size { words: format.word_bytes() as usize, body: format.body_bytes(weight) as usize };
-    Ok((size, stores_uploads(size.body, sites, replicas)))
+    let is_stored = stores_uploads(size.body, sites, replicas)
+        && space.can_keep_whole(&ledger, upload.round_id(), size.body as u64);
+    Ok((size, is_stored))
 }
 
 /// Judges an offer once no other node is about to have the same upload accepted. Another node may have had it accepted,

@@ -47,7 +47,7 @@ impl Formats {
     }
 
     /// The layout of the study's model. All its versions have the same, so a node reads a model for it only once.
-    async fn layout(&self, study: Digest) -> io::Result<Layout> {
+    pub async fn layout(&self, study: Digest) -> io::Result<Layout> {
         let newest = self.machine.ledger().studies().get(study).map(|study| study.newest());
         let newest = newest.ok_or_else(|| io::Error::other("the study has not started"))?;
         if let Some(layout) = self.layouts.lock().get(&study) {

@@ -135,19 +135,35 @@ impl BatchStore {
         round: RoundId,
         key: Digest,
         len: usize,
+        is_stored: bool,
     ) -> io::Result<Option<Arc<Blob>>> {
         if let Some(blob) = self.loose(key).filter(|blob| blob.len() == len) {
             return Ok(Some(blob));
         }
-        self.has_room_for(len).await?.then(|| self.begin(round, key, len, false)).transpose()
+        self.has_room_for(round, len, is_stored)
+            .await?
+            .then(|| self.begin(round, key, len, false))
+            .transpose()
     }
 
     /// Whether the disk can hold another upload of this length, beside the rest of those that are arriving.
-    pub async fn has_room_for(&self, len: usize) -> io::Result<bool> {
+    pub async fn has_room_for(&self, round: RoundId, len: usize, is_stored: bool) -> io::Result<bool> {
         let disk = self.disk.clone();
-        let free = blocking(move || disk.free_bytes()).await?;
-        Ok(free.saturating_sub(self.unwritten_bytes() + Room::SPARE_BYTES) / (1 + Room::SPARE_UPLOADS)
-            >= len as u64)
+        Ok(blocking(move || disk.free_bytes()).await? >= self.room_needed_for(round, len, is_stored))
+    }
+
+    /// The free space that [`Self::has_room_for`] wants.
+    pub fn room_needed_for(&self, round: RoundId, len: usize, is_stored: bool) -> u64 {
+        let batches = self.batches.borrow().values().filter(|batch| batch.blob.round == round).count();
+        Room::for_an_upload(len as u64, is_stored, batches as u64).saturating_add(self.unwritten_bytes())
+    }
+
+    /// How much of the disk the uploads and batches take now.
+    pub fn bytes_on_disk(&self) -> u64 {
+        let mut blobs = Vec::from_iter(self.batches.borrow().values().map(|batch| batch.blob.clone()));
+        blobs.extend(self.loose.lock().values().filter_map(|loose| loose.blob.clone()));
+        let on_disk = blobs.iter().filter(|blob| !blob.spool.is_in_memory());
+        BTreeMap::from_iter(on_disk.map(|blob| (&blob.file.name, blob.filled() as u64))).values().sum()
     }
 
     /// Forgets a loose blob. It stays for as long as it is a batch too.

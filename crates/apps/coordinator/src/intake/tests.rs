@@ -169,11 +169,26 @@ async fn an_upload_that_is_longer_than_memory_takes_that_of_one_chunk() {
 async fn uploads_are_never_promised_more_than_the_disk_has_and_one_that_is_dropped_makes_room() {
     let folder = tempfile::tempdir().unwrap();
     let (len, store) = (Disk::look_at(folder.path()).free_bytes().unwrap() as usize / 20, store(&folder));
-    let begin = async |site| store.begin_if_room(round(), Digest::of(&[site]), len).await.unwrap();
+    let begin = async |site| store.begin_if_room(round(), Digest::of(&[site]), len, false).await.unwrap();
     let blobs: Vec<_> = stream::iter(0..40).filter_map(begin).collect().await;
     assert!((1..20).contains(&blobs.len()), "{}", blobs.len());
     blobs.iter().for_each(|blob| store.discard(blob));
     assert!(begin(99).await.is_some());
+}
+
+#[tokio::test]
+async fn a_node_says_that_it_has_turned_an_upload_away_for_its_disk_until_it_takes_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let (free, staging) = (Disk::look_at(folder.path()).free_bytes().unwrap(), staging(&folder));
+    // Other studies' uploads have been promised twice the disk.
+    for number in 0..=free >> 32 {
+        let other = Digest::of(&number.to_le_bytes());
+        staging.rooms.store.begin(RoundId { study: other, number: 1 }, other, 1 << 33, false).unwrap();
+    }
+    assert!(open(&staging, 0, 1 << 30, true).await.is_none());
+    assert!(matches!(staging.rooms.lacks()[..], [(it, needed)] if it == round() && needed > free));
+    assert!(open(&staging, 1, CHUNK, false).await.is_some());
+    assert_eq!(staging.rooms.lacks(), []);
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 use wardround_identity::Digest;
 use wardround_ledger::{BootId, NodeId};
-use wardround_protocol::{NodeStatus, Timing};
+use wardround_protocol::{NodeStatus, RoundId, Timing};
 
 use super::failures::Failures;
 use super::vitals::{Probe, Vitals};
@@ -118,6 +118,12 @@ impl Gossip {
         let reports = self.reports.borrow();
         let working = reports.iter().filter(|(_, report)| report.status.sickness.is_none());
         working.filter_map(|(&peer, report)| Some((*report.copies.get(key)?, peer))).collect()
+    }
+
+    /// The peers that turn this round's uploads away for want of disk space, each with the free space that it needs.
+    pub fn lacks_of_room(&self, round: RoundId) -> BTreeMap<NodeId, u64> {
+        let of = |report: &Report| report.lacks_room.iter().find(|it| it.0 == round).map(|it| it.1);
+        self.reports.borrow().iter().filter_map(|(&peer, report)| Some((peer, of(report)?))).collect()
     }
 
     pub fn may_vote(&self, peer: NodeId) -> bool {

@@ -136,6 +136,8 @@ pub struct Report {
     pub uploads: BTreeSet<Digest>,
     /// How many chunks this node has of each upload that is under way, by its key.
     pub copies: BTreeMap<Digest, usize>,
+    /// The rounds whose uploads it turns away for want of disk space, each with the free space that it needs.
+    pub lacks_room: Vec<(RoundId, u64)>,
     pub status: NodeStatus,
     /// Whether it has recovered far enough since its start to stand for election. It need not have heard a leader.
     pub may_vote: bool,
@@ -151,7 +153,7 @@ impl Report {
     /// far they have got.
     pub fn keep_what_is_safe(&mut self, ledger: &Ledger) {
         // No node may wait for an upload or a batch that an aggregator claims to have, or fetch it there.
-        (self.batches, self.uploads, self.copies) = Default::default();
+        (self.batches, self.uploads, self.copies, self.lacks_room) = Default::default();
         // Each study that is named gets a list, which is as long as the greatest number in it.
         let enrolled = ledger.roster().sites().count();
         self.sites.retain(|(study, _)| study.is_none_or(|study| ledger.studies().get(study).is_some()));

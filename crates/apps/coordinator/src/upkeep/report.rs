@@ -39,6 +39,7 @@ impl Reporter {
             batches: self.intake.store.ids(),
             uploads: self.intake.staging.whole_hashes(),
             copies: self.intake.store.resumable().iter().map(|it| (it.key, it.spool.chunks())).collect(),
+            lacks_room: self.intake.staging.rooms.lacks(),
             status: self.status(),
             may_vote: self.lifecycle.votes_with_its_models(&self.log),
             condition: self.gossip.vitals.own(),

@@ -51,6 +51,8 @@ enum Ending {
 const PIECE_BYTES: usize = 64 * 1024;
 /// The words are read this many bytes at a time, while those before them are sent.
 const READ_BYTES: u64 = 1 << 20;
+/// The least rate at which a node checks a whole upload, syncs it and copies it to a peer, which all precede its receipt.
+const ACCEPTED_BYTES_PER_MS: u64 = 10_000;
 
 impl<L: Link> Uploader<L> {
     pub fn new(nodes: Arc<Nodes<L>>, receipts: Receipts, mut outgoing: Outgoing, trailer: Trailer) -> Self {
@@ -168,8 +170,10 @@ impl<L: Link> Uploader<L> {
             true => UploadQuery::offering(upload),
             false => UploadQuery::new(upload.body.study, upload.body.round, offset),
         };
-        let pieces =
-            |activity| words.map_or_else(|| self.no_pieces(), |words| self.pieces(words, offset, activity));
+        let pieces = |activity| match words {
+            Some(words) => self.pieces(words, offset, activity),
+            None => self.no_pieces(&activity),
+        };
         Ok(match route.attempt(|link, activity| link.upload(query, pieces(activity))).await? {
             Outcome::Answered(Offer::Accepted(receipt)) => Some(Ending::Accepted(receipt)),
             Outcome::Answered(Offer::SendFrom(next))
@@ -196,9 +200,13 @@ impl<L: Link> Uploader<L> {
             Ok(trailer.slice(trailer.len().min(offset as usize - skipped)..))
         };
         let (all_sent, mut left) = (self.all_sent.clone(), self.outgoing.size - offset);
+        let time_to_accept = self.time_to_accept();
         let note = move |piece: Bytes| {
             left = left.saturating_sub(piece.len() as u64);
-            all_sent.fetch_or(left == 0, Relaxed);
+            if left == 0 {
+                all_sent.store(true, Relaxed);
+                activity.expect_delay(time_to_accept);
+            }
             activity.sent();
             piece
         };
@@ -212,9 +220,14 @@ impl<L: Link> Uploader<L> {
     }
 
     /// The body of a request that only waits for the verdict on bytes that the node has.
-    fn no_pieces(&self) -> UploadPieces {
+    fn no_pieces(&self, activity: &Activity) -> UploadPieces {
+        activity.expect_delay(self.time_to_accept());
         self.all_sent.store(true, Relaxed);
         stream::empty().boxed()
+    }
+
+    fn time_to_accept(&self) -> Duration {
+        Duration::from_millis(self.outgoing.size / ACCEPTED_BYTES_PER_MS)
     }
 }
 

@@ -5,7 +5,7 @@ use std::fs;
 use bytes::Bytes;
 use wardround_site::Storage;
 
-use crate::fake::PIECE;
+use crate::fake::{PIECE, Request};
 use crate::keeping_up::save;
 use crate::play::Play;
 use crate::rig::*;
@@ -150,5 +150,19 @@ async fn a_spool_that_is_lost_or_spoiled_gives_way_to_masking_the_update_again()
         rig.state().refuses_other_words = len > 0;
         fs::write(rig.path("masked-upload"), vec![0; len]).unwrap();
         rig.until(|_| rig.receipts().len() == 1).await;
+    }
+}
+
+/// The site gives up on a small upload's receipt after 30 s, and allows 2.4 s more for these 24 MB.
+#[tokio::test(start_paused = true)]
+async fn a_site_waits_longer_for_the_receipt_of_a_longer_upload() {
+    for (parameters, is_patient) in [(1_000, false), (6_000_000, true)] {
+        let mut rig = Rig::of(Play::with_parameters(parameters));
+        rig.boot();
+        rig.state().receipt_time = 32 * SECOND;
+        rig.upload().await;
+        rig.until(|_| rig.receipts().len() == 1).await;
+        let offers = rig.state().requests.iter().filter(|(_, request)| *request == Request::Offer).count();
+        assert_eq!(offers == 1, is_patient, "{offers} offers of {parameters} parameters");
     }
 }

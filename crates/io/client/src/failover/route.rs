@@ -56,6 +56,8 @@ struct Signs {
     last: Instant,
     /// The time that it would take to send the same bytes elsewhere.
     at_stake: Duration,
+    /// How much longer than usual this try's answer may take.
+    expected_delay: Duration,
     /// The highest offset that the transfer has reached at this node.
     furthest: Option<u64>,
     /// Whether the transfer has got further since its last failure. If so, the same node gets another try.
@@ -99,6 +101,7 @@ impl<'a, L: Link> Route<'a, L> {
     {
         let Visit { node, activity } = &self.here;
         activity.signs().last = Instant::now();
+        activity.expect_delay(Duration::ZERO);
         let result = tokio::select! {
             biased;
             result = request(self.nodes.link(*node), activity.clone()) => result,
@@ -111,7 +114,7 @@ impl<'a, L: Link> Route<'a, L> {
                 activity.distrust();
                 Err(Error::Unavailable("the node stepped aside".into()))
             }
-            () = activity.quiet_for(self.nodes.timing.give_up() + self.nodes.allowance(), self.nodes.timing) => {
+            () = activity.stalled_for(self.nodes.timing.give_up() + self.nodes.allowance(), self.nodes.timing) => {
                 Err(Error::Unavailable("the connection stalled".into()))
             }
         };
@@ -252,8 +255,13 @@ impl<'a, L: Link> Route<'a, L> {
 
 impl Visit {
     fn to(node: usize) -> Self {
-        let signs =
-            Signs { last: Instant::now(), at_stake: Duration::ZERO, furthest: None, has_progressed: false };
+        let signs = Signs {
+            last: Instant::now(),
+            at_stake: Duration::ZERO,
+            expected_delay: Duration::ZERO,
+            furthest: None,
+            has_progressed: false,
+        };
         Self { node, activity: Activity(Arc::new(Mutex::new(signs))) }
     }
 }
@@ -275,6 +283,11 @@ impl Activity {
         signs.at_stake += took;
     }
 
+    /// The node has this much work to do before it can answer. A node that fails is left as soon as ever.
+    pub fn expect_delay(&self, delay: Duration) {
+        self.signs().expected_delay = delay;
+    }
+
     /// The next try should be at another node, whatever progress this one made.
     pub fn distrust(&self) {
         self.signs().has_progressed = false;
@@ -293,6 +306,13 @@ impl Activity {
         while Instant::now() < deadline() {
             sleep_until(deadline()).await;
         }
+    }
+
+    /// The same, and for the expected delay too.
+    async fn stalled_for(&self, least: Duration, timing: Timing) {
+        self.quiet_for(least, timing).await;
+        let delay = self.signs().expected_delay;
+        self.quiet_for(least + delay, timing).await;
     }
 
     fn signs(&self) -> MutexGuard<'_, Signs> {

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::Verdict;
 use wardround_net::blocking;
-use wardround_protocol::{OFFER_HOLD, Timing, Upload};
+use wardround_protocol::{OFFER_HOLD, RoundId, Timing, Upload};
 
 use super::Staging;
 use crate::budget::{Account, Budget, Claim};
@@ -44,7 +44,7 @@ const LEAST_BYTES_TO_SEND_ON: usize = 32 << 20;
 
 pub struct Rooms {
     pub budget: Budget,
-    store: Arc<BatchStore>,
+    pub store: Arc<BatchStore>,
     queues: StudyQueues,
     /// The bytes that have gone to memory, and to the disk.
     received: [AtomicU64; 2],
@@ -52,14 +52,16 @@ pub struct Rooms {
     wave: parking_lot::Mutex<Vec<tokio::time::Instant>>,
     /// The last round in which each site found no room, by study.
     turned_away: parking_lot::Mutex<BTreeMap<(Digest, Name), u64>>,
+    /// For each study whose last offer found the disk too full: when that was, its round, and the free space that it needed.
+    lacks: parking_lot::Mutex<BTreeMap<Digest, (tokio::time::Instant, RoundId, u64)>>,
     throttle: Arc<Throttle>,
     timing: Timing,
 }
 
 impl Rooms {
     pub fn new(budget: Budget, store: Arc<BatchStore>, throttle: Arc<Throttle>, timing: Timing) -> Self {
-        let (queues, received, wave, turned_away) = Default::default();
-        Self { budget, store, queues, received, wave, turned_away, throttle, timing }
+        let (queues, received, wave, turned_away, lacks) = Default::default();
+        Self { budget, store, queues, received, wave, turned_away, lacks, throttle, timing }
     }
 
     pub fn note_received(&self, slot: &Slot, bytes: usize) {
@@ -76,8 +78,34 @@ impl Rooms {
                 != Some(upload.round)
     }
 
+    /// The rounds whose uploads this node is turning away for want of disk space, each with the free space that it needs.
+    pub fn lacks(&self) -> Vec<(RoundId, u64)> {
+        let lacks = self.lacks.lock();
+        let recent = lacks.values().filter(|(at, ..)| at.elapsed() < self.timing.give_up());
+        recent.map(|&(_, round, needed)| (round, needed)).collect()
+    }
+
     /// A slot for the upload, unless there is no room within [`OFFER_HOLD`].
     pub async fn find(
+        &self,
+        staging: &Staging,
+        upload: &Signed<Upload>,
+        size: Size,
+        is_stored: bool,
+    ) -> io::Result<Option<Slot>> {
+        let (round, slot) = (upload.body.round_id(), self.look(staging, upload, size, is_stored).await?);
+        // Uploads that go into a sum will give their room up.
+        let may_get_room = !is_stored && !staging.of_study(round.study).is_empty();
+        if slot.is_some() || may_get_room || self.store.has_room_for(round, size.body, is_stored).await? {
+            self.lacks.lock().remove(&round.study);
+        } else {
+            let needed = self.store.room_needed_for(round, size.body, is_stored);
+            self.lacks.lock().insert(round.study, (tokio::time::Instant::now(), round, needed));
+        }
+        Ok(slot)
+    }
+
+    async fn look(
         &self,
         staging: &Staging,
         upload: &Signed<Upload>,
@@ -90,7 +118,7 @@ impl Rooms {
         let belongs_on_disk = is_stored
             || self.store.loose(key).is_some()
             || is_long && staging.of_study(study).len() < MOST_UPLOADS_WHILE_BUSY;
-        if belongs_on_disk && let Some(slot) = self.on_disk(staging, upload, size).await? {
+        if belongs_on_disk && let Some(slot) = self.on_disk(staging, upload, size, is_stored).await? {
             return Ok(Some(slot));
         }
         let accounts = &[Account::Uploads, Account::SmallUploads][..if is_small(size.body) { 2 } else { 1 }];
@@ -119,7 +147,7 @@ impl Rooms {
         if (has_use || slots.is_empty())
             && self.joins_the_wave(slots.iter().filter(|slot| !slot.is_in_memory()).count())
         {
-            return self.on_disk(staging, upload, size).await;
+            return self.on_disk(staging, upload, size, is_stored).await;
         }
         self.turned_away.lock().insert(site, round);
         Ok(None)
@@ -140,9 +168,13 @@ impl Rooms {
         staging: &Staging,
         upload: &Signed<Upload>,
         size: Size,
+        is_stored: bool,
     ) -> io::Result<Option<Slot>> {
         let Some(memory) = self.chunk_for(staging, size)? else { return Ok(None) };
-        let blob = self.store.begin_if_room(upload.body.round_id(), key_of(&upload.body), size.body).await?;
+        let blob = self
+            .store
+            .begin_if_room(upload.body.round_id(), key_of(&upload.body), size.body, is_stored)
+            .await?;
         // Another offer may just have begun it in memory.
         let Some(blob) = blob.filter(|it| !it.spool.is_in_memory() || it.spool.chunking().chunks() == 1)
         else {
@@ -174,7 +206,7 @@ impl Rooms {
         };
         let Some(slot) = staging.all().into_iter().find(is_stalled) else { return Ok(()) };
         let Some(chunk) = self.chunk_for(staging, slot.size)? else { return Ok(()) };
-        if self.store.has_room_for(slot.size.body).await? {
+        if self.store.has_room_for(slot.blob.round, slot.size.body, false).await? {
             blocking(move || slot.move_to_disk(chunk)).await?;
         }
         Ok(())
