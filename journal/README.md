@@ -328,6 +328,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Colluding sites could stop a study with noise, and spend its budget](bug-colluders-stop-noised-study.md)
 - [A patched agent could hide poison in its noise](bug-poison-in-noise.md)
 - [With noise, a site that chose its rounds steered the model by more than its clip](bug-chosen-rounds.md)
+- [With noise, a holder that the round needed could choose the side](bug-side-refused.md)
 - [A study whose newest version had no sound copy waited, and `status` did not say why](bug-lost-model-unexplained.md)
 - [A start with most volumes unmounted can give up saved versions](bug-unmounted-volumes.md)
 - [The time that a site took to mask showed how much of the model it left unmoved](bug-masking-time.md)
@@ -351,7 +352,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
-- [With noise, a holder that the round needs can choose the side](bug-side-refused.md)
 - [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
 - [Long queues between the replicas pause the log](bug-queues-pause-the-log.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)

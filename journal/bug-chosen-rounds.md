@@ -61,7 +61,7 @@ One thing is worse. Whoever breaks the masks' own assumptions, with more than `c
 **What it gains and costs.** In 250 rounds with the real ledger and site machines, a site left each round in which its plus side pushed the wrong way. It made 120 uploads. Their plus sides, which is what the old code opened, pushed by 0.89 of its noise's deviation each. The saved models moved by 0.02 for each, where chance alone gives 0.09.
 A noised upload has twice the words, so 70 to 84 bits for each parameter of a large model, and 96 bytes of commitments for each row in place of 64. Masking and adding double. Drawing the noise, proving and verifying, which are most of the work, stay as they were.
 
-**What is left.** Holders see the side before they confirm. Hostile ones can therefore refuse a side, but only if fewer than `t` honest holders answer, and they could abort such a round before too. A site that spoils one side gains once or twice, until that side comes up and it is convicted or suspended.
+**What was left.** Holders saw the side before they confirmed, so hostile ones [could refuse a side](bug-side-refused.md). The seal now hides it. A site that spoils one side gains once or twice, until that side comes up and it is convicted or suspended.
 
 ## Changed tests
 

@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use wardround_fixtures::readings;
 use wardround_identity::{Digest, Name, codec};
-use wardround_ledger::NodeId;
+use wardround_ledger::{Authority, NodeId};
 use wardround_protocol::{
     AllianceEvent, Committee, Confirmation, Deal, Event, Holding, Line, Refusal, Release, Reply, SiteEvent,
     SiteMessage, Upload, Version,
 };
-use wardround_secagg::RingIndex;
+use wardround_secagg::{RingIndex, SideKey};
 
 pub use self::requests::{Answer, Answered, Probe, Requests, Subject};
 use crate::Violation;
@@ -73,6 +74,9 @@ pub struct Transcript {
     /// The sites that have begun to send their upload, or the rest of it, without the storm damaging it.
     pub sent_intact: BTreeSet<Name>,
     pub confirmations: Vec<(Name, Confirmation)>,
+    /// With noise, the nodes' key for the side that the seal hides.
+    pub side_key: Option<SideKey>,
+    /// A locked one is here as whatever the nodes can make of each of its sides.
     pub releases: Vec<(Name, Release)>,
     /// The sites that opened a ciphertext to the public, or their mask with the neighbour at this ring index.
     pub disclosers: Vec<(Name, Option<RingIndex>)>,
@@ -148,6 +152,10 @@ impl History {
                 round.releases.push((site.clone(), confirm.report_seeds.body.clone()));
             }
             SiteMessage::Release(signed) => round.releases.push((site.clone(), signed.body.clone())),
+            SiteMessage::LockedRelease(signed) => {
+                let key = round.side_key.expect("a holder has heard the seal");
+                round.releases.extend(readings(&signed.body, &key).map(|release| (site.clone(), release)));
+            }
             SiteMessage::Complain(_) => round.disclosers.push((site.clone(), None)),
             SiteMessage::Reply(Reply::Disclosure(edge)) => {
                 round.disclosers.push((site.clone(), Some(edge.other)))
@@ -158,15 +166,15 @@ impl History {
         }
     }
 
-    pub fn heard(&mut self, round: u64, event: &SiteEvent) {
+    pub fn heard(&mut self, round: u64, event: &SiteEvent, authority: &Authority) {
         let round = self.round(round);
         match event {
             SiteEvent::Invited(invitation) => round.bases.push(invitation.base),
             SiteEvent::Committee(committee) => round.committee = Some(committee.clone()),
             SiteEvent::Holding(holding) => round.holding = Some(holding.clone()),
+            SiteEvent::Sealed(seal) => round.side_key = seal.side.map(|_| authority.side_key(seal)),
             SiteEvent::Placement(_)
             | SiteEvent::Closed
-            | SiteEvent::Sealed(_)
             | SiteEvent::Endorsed(_)
             | SiteEvent::Opened(_)
             | SiteEvent::KeepUp(_) => {}

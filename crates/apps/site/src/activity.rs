@@ -157,6 +157,7 @@ impl<L: Link> Link for Recorded<L> {
             SiteMessage::Deal(_)
             | SiteMessage::Confirm(_)
             | SiteMessage::Release(_)
+            | SiteMessage::LockedRelease(_)
             | SiteMessage::Complain(_) => Act::Shares,
             SiteMessage::Withdraw(withdrawal) => Act::Withdrew { cause: withdrawal.cause },
             SiteMessage::Reply(_) => Act::Proof,

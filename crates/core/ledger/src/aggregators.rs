@@ -57,9 +57,10 @@ impl Entry {
 #[deny(clippy::wildcard_enum_match_arm)]
 pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, key: PublicKey) -> bool {
     match message {
-        SiteMessage::Keys(_) | SiteMessage::Confirm(_) | SiteMessage::Release(_) => {
-            verified_key(message, key).is_some()
-        }
+        SiteMessage::Keys(_)
+        | SiteMessage::Confirm(_)
+        | SiteMessage::Release(_)
+        | SiteMessage::LockedRelease(_) => verified_key(message, key).is_some(),
         SiteMessage::Deal(_) => {
             matches!(shares, ShareCheck::Stored { .. }) && verified_key(message, key).is_some()
         }

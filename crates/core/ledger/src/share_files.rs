@@ -17,7 +17,8 @@ use wardround_identity::{Digest, Name, codec};
 use wardround_merkle::Tree;
 use wardround_protocol::{Committee, Deal, Dealing, Release, SiteEvent, SiteEvents, SiteMessage};
 use wardround_secagg::{
-    ByHolderIndex, ByRingIndex, Delivery, EncryptedShares, HolderIndex, RingIndex, ShareKey, shares_tree,
+    ByHolderIndex, ByRingIndex, Delivery, EncryptedShares, HolderIndex, RingIndex, ShareKey, SideKey,
+    shares_tree,
 };
 
 use crate::BootId;
@@ -73,6 +74,8 @@ pub struct ShareFile {
 pub struct CohortShares {
     pub(crate) committee: Arc<Committee>,
     pub(crate) by_ring_index: ByRingIndex<Arc<ShareTable>>,
+    /// Known once a noised round is sealed.
+    pub(crate) side_key: Option<SideKey>,
 }
 
 impl ShareTable {
@@ -165,7 +168,13 @@ impl CohortShares {
 
     /// Whether [`Self::check`] must look at this message before it is proposed.
     pub fn are_needed_to_check(message: &SiteMessage) -> bool {
-        matches!(message, SiteMessage::Confirm(_) | SiteMessage::Release(_) | SiteMessage::Complain(_))
+        matches!(
+            message,
+            SiteMessage::Confirm(_)
+                | SiteMessage::Release(_)
+                | SiteMessage::LockedRelease(_)
+                | SiteMessage::Complain(_)
+        )
     }
 
     /// Completes a holder's events with the shares that were dealt to it.
@@ -185,6 +194,10 @@ impl CohortShares {
         let check = match message {
             SiteMessage::Confirm(confirm) => self.check_release(&confirm.report_seeds.body),
             SiteMessage::Release(release) => self.check_release(&release.body),
+            SiteMessage::LockedRelease(locked) => {
+                let release = self.side_key.and_then(|key| locked.body.unlock(&key));
+                release.and_then(|release| self.check_release(&release))
+            }
             SiteMessage::Complain(complaint) => self
                 .delivery(complaint.body.ring_index, complaint.body.holder_index)
                 .map(ShareCheck::Delivered),

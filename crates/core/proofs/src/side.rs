@@ -1,8 +1,8 @@
 //! The two sides of a noised upload.
 //!
 //! A site knows where its noise points before it uploads, so it could drop out whenever that does not suit it. It therefore
-//! masks both its update plus its noise and its update minus its noise. A coin, which is tossed when the site can no longer
-//! drop out, says which side's sum is opened. Both sums together would have no noise, so the other must stay masked for good.
+//! masks both its update plus its noise and its update minus its noise. A coin, which no site sees until the round is
+//! over, says which side's sum is opened. Both sums together would have no noise, so the other must stay masked for good.
 
 use std::ops::Range;
 

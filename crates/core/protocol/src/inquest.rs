@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use wardround_encoding::width_of;
 use wardround_identity::{Digest, Signed, Statement};
 use wardround_proofs::{self as proofs, Edge, Judged, Layout, OpenedMasks, Row};
-use wardround_secagg::{Disclosure, End, RingIndex, Side, mask_words};
+use wardround_secagg::{Disclosure, End, RingIndex, Side, SideKey, mask_words};
 
 use crate::upload_format::{words_in_row, words_of};
 use crate::{Committee, Endorsement, Placed, Placement, SealSummary, Slice};
@@ -37,6 +37,8 @@ pub struct SiteQuestion {
     pub committee: Arc<Committee>,
     pub seal: Arc<SealSummary>,
     pub endorsement: Arc<Endorsement>,
+    /// With differential privacy, it shows which side the seal has hidden.
+    pub side_key: Option<SideKey>,
     /// What the site's upload proved.
     pub statement: proofs::Statement,
     pub row: u32,
@@ -133,7 +135,7 @@ impl SiteQuestion {
             context: context.digest(),
             layout,
             row: self.row,
-            side: self.seal.side,
+            side: self.side_key.map(|key| key.side),
         }
     }
 

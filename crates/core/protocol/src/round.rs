@@ -7,8 +7,8 @@ use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed,
 use wardround_plan::{Plan, Weights};
 use wardround_proofs::NoisePledge;
 use wardround_secagg::{
-    ByHolderIndex, ByRingIndex, DealTerms, EncryptedShares, HolderIndex, KeyProof, MaskKey, Ring, Secret,
-    Share, ShareKey, Side,
+    ByHolderIndex, ByRingIndex, DealTerms, EncryptedShares, HiddenSide, HolderIndex, KeyProof, MaskKey, Ring,
+    Secret, Share, ShareKey,
 };
 
 use crate::{CapPermit, Charter, Version, capped};
@@ -138,8 +138,8 @@ pub struct Upload {
 pub struct Seal {
     #[serde(deserialize_with = "crate::bounded::by_ring_index")]
     pub uploads: ByRingIndex<Option<Signed<Upload>>>,
-    /// With differential privacy: the one side of these uploads that is opened. No site could know it before the seal.
-    pub side: Option<Side>,
+    /// With differential privacy: it fixes the one side of these uploads that can be opened, and does not show which.
+    pub side: Option<HiddenSide>,
 }
 
 /// Enough of a [`Seal`] to check what the holders confirmed, without every site's signature.
@@ -148,7 +148,7 @@ pub struct SealSummary {
     /// Whether each site is counted, by ring index.
     pub counted: ByRingIndex<bool>,
     pub uploads: Digest,
-    pub side: Option<Side>,
+    pub side: Option<HiddenSide>,
 }
 
 /// A holder's word that this is the only counted set that it will help to unmask.
@@ -178,6 +178,7 @@ pub struct Endorsement {
 }
 
 /// A holder's shares of one kind of secret: a seed of each counted site, or the mask key of each absent one.
+/// With differential privacy, the seeds go in a [`LockedRelease`](crate::LockedRelease) instead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Release {
     pub study: Digest,

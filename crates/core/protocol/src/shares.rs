@@ -1,13 +1,16 @@
 //! Evidence about shares. Each piece hangs from a signature by the accused, through Merkle proofs that leave no choice
 //! of ciphertext, so a coordinator that lies to an honest site gains nothing to show against it.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Signed, Statement};
+use wardround_identity::{Digest, Membership, PublicKey, Signed, Statement};
 use wardround_secagg::{
-    Culprit, Dealer, Delivery, Disclosure, HolderIndex, RingIndex, Secret, Share, ShareKey, wrong_dealers,
+    Culprit, Dealer, Delivery, Disclosure, HolderIndex, RingIndex, Secret, Share, ShareKey, SideKey,
+    wrong_dealers,
 };
 
-use crate::{Context, Dealing, Placed, Release};
+use crate::{Context, Dealing, LockedRelease, Placed, Release};
 
 /// A holder's word that the ciphertext which the dealer at `ring_index` made for it does not open.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,10 +33,17 @@ pub struct Exhibit {
     pub delivery: Delivery,
 }
 
+/// A holder's signed shares, with all that is needed to read them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Released {
+    Plain(Signed<Release>),
+    Locked(Signed<LockedRelease>, SideKey),
+}
+
 /// A release with a share that its dealer never dealt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WrongShare {
-    pub release: Signed<Release>,
+    pub release: Released,
     pub exhibit: Exhibit,
 }
 
@@ -73,13 +83,31 @@ impl Exhibit {
     }
 }
 
+impl Released {
+    pub fn is_signed_by(&self, key: &PublicKey) -> bool {
+        match self {
+            Self::Plain(release) => release.verify(key).is_ok(),
+            Self::Locked(release, _) => release.verify(key).is_ok(),
+        }
+    }
+
+    /// The shares, unless they do not [unlock](LockedRelease::unlock). It checks no signature.
+    pub fn read(&self) -> Option<Cow<'_, Release>> {
+        match self {
+            Self::Plain(release) => Some(Cow::Borrowed(&release.body)),
+            Self::Locked(release, key) => release.body.unlock(key).map(Cow::Owned),
+        }
+    }
+}
+
 impl WrongShare {
     /// Whether this holder signed the release, and the share in it is not the one that was dealt.
     pub fn convicts(&self, holder: &Membership) -> bool {
-        let (Ok(release), exhibit) = (self.release.verify(&holder.key), &self.exhibit) else { return false };
+        let (Some(release), exhibit) = (self.release.read(), &self.exhibit) else { return false };
         let Some(Some(share)) = release.shares.get(exhibit.dealer.ring_index) else { return false };
         let binding = exhibit.dealing().body.binding();
-        exhibit.is_traced(release.context, release.holder_index)
+        self.release.is_signed_by(&holder.key)
+            && exhibit.is_traced(release.context, release.holder_index)
             && !exhibit.delivery.ciphertext.commits_to(
                 binding.as_bytes(),
                 release.holder_index,

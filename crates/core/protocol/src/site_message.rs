@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::Signed;
 
-use crate::{Complaint, Confirm, Deal, Keys, Release, Reply, RoundId, Withdrawal};
+use crate::{Complaint, Confirm, Deal, Keys, LockedRelease, Release, Reply, RoundId, Withdrawal};
 
 /// All that a site sends in a round, other than its upload. Sending one twice is harmless.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,7 @@ pub enum SiteMessage {
     /// The only kind that belongs to a round that has ended.
     Reply(Reply),
     Complain(Signed<Complaint>),
+    LockedRelease(Signed<LockedRelease>),
 }
 
 impl SiteMessage {
@@ -25,6 +26,7 @@ impl SiteMessage {
             Self::Deal(deal) => deal.dealing.body.study,
             Self::Confirm(confirm) => confirm.confirmation.body.study,
             Self::Release(release) => release.body.study,
+            Self::LockedRelease(release) => release.body.study,
             Self::Complain(complaint) => complaint.body.study,
             Self::Withdraw(withdrawal) => withdrawal.study,
             Self::Reply(reply) => reply.study(),
@@ -38,6 +40,7 @@ impl SiteMessage {
             Self::Deal(deal) => deal.dealing.body.round,
             Self::Confirm(confirm) => confirm.confirmation.body.round,
             Self::Release(release) => release.body.round,
+            Self::LockedRelease(release) => release.body.round,
             Self::Complain(complaint) => complaint.body.round,
             Self::Withdraw(withdrawal) => withdrawal.round,
             Self::Reply(reply) => reply.round(),

@@ -28,7 +28,7 @@ const METRIC_WIDTH: Width = Width::new(32).unwrap();
 pub struct UploadFormat {
     encoder: Encoder,
     weight_cap: Option<u32>,
-    /// The side that the seal of a noised round has named.
+    /// The side of a noised round that is opened.
     side: Option<Side>,
     parameters: usize,
     marks: usize,
@@ -144,7 +144,7 @@ impl UploadFormat {
         Ok(format)
     }
 
-    /// The format of a round whose seal names this side.
+    /// The format of a round that opens this side.
     pub fn on(self, side: Option<Side>) -> Self {
         Self { side, ..self }
     }
@@ -292,7 +292,7 @@ impl UploadFormat {
     }
 
     /// The bytes of these rows as signed integers, for checking a sum. It stops at any other row.
-    /// With noise, they are those of the side that the seal names.
+    /// With noise, they are those of the side that is opened.
     ///
     /// # Panics
     /// Unless `bytes` are as long as these rows.

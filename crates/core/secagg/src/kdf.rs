@@ -26,6 +26,12 @@ pub(crate) enum Label {
     ProofNonce,
     Possession,
     EdgeOpening,
+    SideCoin,
+    SideSecret,
+    SideKeysSum,
+    LockingKey,
+    SidePads,
+    SharePad,
 }
 
 impl Label {
@@ -72,6 +78,12 @@ impl Label {
             Self::ProofNonce => "wardround secagg v1 proof nonce",
             Self::Possession => "wardround secagg v1 possession",
             Self::EdgeOpening => "wardround secagg v1 edge opening",
+            Self::SideCoin => "wardround secagg v1 side coin",
+            Self::SideSecret => "wardround secagg v1 side secret",
+            Self::SideKeysSum => "wardround secagg v1 sum of side keys",
+            Self::LockingKey => "wardround secagg v1 locking key",
+            Self::SidePads => "wardround secagg v1 side pads",
+            Self::SharePad => "wardround secagg v1 share pad",
         }
     }
 }

@@ -11,6 +11,7 @@
 mod committee;
 mod deal;
 mod encrypted_shares;
+mod hidden_side;
 mod index;
 mod kdf;
 mod keys;
@@ -32,6 +33,7 @@ pub use committee::{
 };
 pub use deal::DealError;
 pub use encrypted_shares::{EncryptedShares, OpenError};
+pub use hidden_side::{HiddenSide, Pads, SideKey};
 pub use index::{ByHolderIndex, ByRingIndex, HolderIndex, Indexed, ListIndex, RingIndex};
 pub use keys::{MaskKey, ShareKey};
 pub use masks::{End, InvalidMaskKey, Masker, Masks, mask_words};

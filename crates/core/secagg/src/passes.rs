@@ -6,7 +6,7 @@ use wardround_proofs::Side;
 /// The three secrets that a site deals. The mask key and a seed together would bare a part of its upload, so a holder
 /// releases either the mask key or the seeds.
 ///
-/// With noise, each seed masks one [`Side`] instead. A holder then releases only the seed of the side that the seal names.
+/// With noise, each seed masks one [`Side`] instead. The coordinator can then [read](crate::SideKey) the shares of only one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Secret {
@@ -32,7 +32,7 @@ impl Secret {
     /// The three secrets, in the order of their indices.
     pub const ALL: [Self; 3] = [Self::SelfSeed, Self::MaskKey, Self::ReportSeed];
 
-    /// Whether this secret of a site may be opened, given whether the seal counts that site and which side it names.
+    /// Whether this secret of a site may be opened, given whether the seal counts that site and which side is opened.
     pub fn may_open(self, counted: bool, side: Option<Side>) -> bool {
         match self {
             Self::SelfSeed => counted && side != Some(Side::Minus),
@@ -61,7 +61,7 @@ impl Pass {
         Secret::ALL.into_iter().filter(move |secret| secret.pass(side) == self)
     }
 
-    /// The secret of a site that this pass opens, given whether the seal counts that site and which side it names.
+    /// The secret of a site that this pass opens, given whether the seal counts that site and which side is opened.
     pub fn secret(self, counted: bool, side: Option<Side>) -> Option<Secret> {
         self.secrets(side).find(|secret| secret.may_open(counted, side))
     }

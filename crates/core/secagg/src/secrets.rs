@@ -11,8 +11,8 @@ use crate::kdf::Label;
 use crate::masks::{End, Mask, MaskSeed};
 use crate::proof::Purpose;
 use crate::{
-    ByHolderIndex, DealError, DealTerms, Disclosure, EncryptedShares, HolderIndex, InvalidMaskKey, KeyProof,
-    MaskKey, Masks, OpenError, RingIndex, Secret, Share, ShareKey,
+    ByHolderIndex, DealError, DealTerms, Disclosure, EncryptedShares, HiddenSide, HolderIndex,
+    InvalidMaskKey, KeyProof, MaskKey, Masks, OpenError, Pads, RingIndex, Secret, Share, ShareKey,
 };
 
 /// One site's secrets for one round. A site that stores them survives a reboot.
@@ -105,6 +105,13 @@ impl Secrets {
     pub fn complain(&self, binding: &[u8; 32], terms: &DealTerms) -> Option<Disclosure> {
         let purpose = Purpose(Label::Complaint, binding);
         Some(Disclosure::new(purpose, &self.share_secret(), terms.owned_key(binding)?))
+    }
+
+    /// As a holder in a noised round: an ephemeral key, and the pads that lock each [side](crate::Side)'s shares. The same
+    /// arguments give the same bytes. There are none unless the hidden side [is valid](HiddenSide::is_valid).
+    pub fn side_pads(&self, context: &[u8; 32], side: &HiddenSide) -> Option<(ShareKey, [Pads; 2])> {
+        let ephemeral = Label::LockingKey.scalar(&[&self.seed, context, side.as_bytes()]);
+        Some((ShareKey::of(&ephemeral), side.pads(context, &ephemeral)?))
     }
 
     /// All the masks of the site at `ring_index`: its self mask, its report mask, and one for each of its neighbours.

@@ -28,7 +28,7 @@ pub struct Unmasker {
     pub context: [u8; 32],
     pub ring: Ring,
     pub threshold: u32,
-    /// With noise, the side that the seal names.
+    /// With noise, the side that is opened.
     pub side: Option<Side>,
 }
 

@@ -54,6 +54,8 @@ impl Case {
         let ring_indices = placement.neighbours.iter().map(|neighbour| neighbour.ring_index);
         require(ring_indices.eq(context.ring.neighbours(own.ring_index)), Misbehaviour::WrongNeighbours)?;
         self.check_endorsement(asked)?;
+        let side = asked.side_key.map(|key| key.hidden(self.context.as_bytes()));
+        require(side == seal.side, Misbehaviour::OtherSide)?;
         require(seal.counted.len() == context.ring.size() as usize, Misbehaviour::SealSize)?;
         require(seal.counted[own.ring_index], Misbehaviour::NotCounted)?;
         require(statement.digest() == *self.statement.as_bytes(), Misbehaviour::OtherStatement)?;

@@ -114,8 +114,10 @@ pub enum Misbehaviour {
 
     #[error("the seal does not have one entry for each place on the ring")]
     SealSize,
-    #[error("the seal must name a side if the study adds noise, and only then")]
+    #[error("the seal must have a valid key for its side if the study adds noise, and only then")]
     SealSide,
+    #[error("an inquest asks about another side than the one that the seal fixed")]
+    OtherSide,
     #[error("the seal counts {counted} sites, which is below the quorum of {quorum}")]
     SealBelowQuorum { counted: usize, quorum: u32 },
     #[error("the seal counts an upload that {site} did not sign in this context")]

@@ -52,7 +52,7 @@ impl ReplyJob {
         let seeds = masks_of(&self.asked.placement, &self.secrets)
             .map_err(|invalid| Misbehaviour::InvalidMaskKey { ring_index: invalid.ring_index })?
             .seeds()
-            .on(self.asked.seal.side);
+            .on(self.asked.question().side);
         let upload = match &self.task {
             Task::Answer(upload) => upload.as_ref().ok_or(NoAnswer::OtherUpload),
             Task::Disclose { other, theirs } => {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_identity::{Name, Signed};
-use wardround_protocol::{Confirm, Release, SiteEvent, SiteEvents, SiteMessage, Upload};
+use wardround_protocol::{Confirm, LockedRelease, Release, SiteEvent, SiteEvents, SiteMessage, Upload};
 use wardround_secagg::Share;
 use wardround_site::memory_on;
 
@@ -73,8 +73,8 @@ impl Env {
 
     /// What a site sends for its agent's message, if it sends anything.
     pub fn forged(&self, site: usize, message: &SiteMessage) -> Option<SiteMessage> {
+        let wrong = |share: &Share| Share::from_bytes(share.as_bytes().map(|byte| !byte));
         let forge = |honest: &Signed<Release>| {
-            let wrong = |share: &Share| Share::from_bytes(share.as_bytes().map(|byte| !byte));
             let shares = honest.body.shares.iter().map(|share| share.as_ref().map(wrong)).collect();
             self.cast.site_kit(site).key.sign(Release { shares, ..honest.body.clone() })
         };
@@ -85,6 +85,13 @@ impl Env {
                 ..confirm.clone()
             }),
             SiteMessage::Release(release) if forges_shares => SiteMessage::Release(forge(release)),
+            SiteMessage::LockedRelease(Signed { body, .. }) if forges_shares => {
+                let shares =
+                    body.shares.iter().map(|both| Some(both.as_ref()?.each_ref().map(wrong))).collect();
+                SiteMessage::LockedRelease(
+                    self.cast.site_kit(site).key.sign(LockedRelease { shares, ..body.clone() }),
+                )
+            }
             SiteMessage::Reply(reply) if self.cheats_in_uploads(site) => {
                 SiteMessage::Reply(self.sites[site].notebook.answers.get(&reply.round())?.clone())
             }

@@ -36,7 +36,10 @@ impl Link for Tap {
         about(self.study, |env| {
             // The sites of a large study stay with the followers, and every simulated study is small.
             site_events.leader.take_if(|_| env.awaits_a_slow_batch() || env.plan.seed.is_multiple_of(3));
-            site_events.events.iter().for_each(|event| env.history.heard(site_events.cursor.round, event));
+            site_events
+                .events
+                .iter()
+                .for_each(|event| env.history.heard(site_events.cursor.round, event, &env.cast.authority));
             if site_events.model.is_some() {
                 env.coverage.reach("quick: a model came with its invitation");
             }

@@ -94,26 +94,3 @@ fn a_site_that_spoils_one_side_is_convicted_when_that_side_is_first_opened() {
         }
     }
 }
-
-/// Three holders have a threshold of three, so the round cannot do without the hostile one.
-#[test]
-#[should_panic(expected = "known issue: side-refused")]
-fn a_holder_cannot_choose_the_side_of_every_saved_version() {
-    let study = format!("invite = 3\nquorum = 3\n{}", PRIVACY.replace("= 10", "= 300"));
-    let mut alliance = Alliance::with_model(3, &study, zeros(100));
-    alliance.plot = Plot::new([0], Garbage::None, Defence::Bluff);
-    alliance.plot.refuses = Some(Side::Minus);
-    let mut last_side_on = std::collections::BTreeMap::new();
-    while alliance.version() < 20 && alliance.convicted().is_empty() {
-        let side = |it: &Alliance| it.ledger.round().and_then(|round| round.side());
-        alliance.run_until(|it| side(it).is_some());
-        last_side_on.insert(alliance.version(), side(&alliance));
-        alliance.run_until(|it| side(it).is_none());
-    }
-    let has_chosen = last_side_on.values().all(|&side| side == Some(Side::Plus));
-    assert!(
-        !has_chosen || alliance.convicted() == [0],
-        "known issue: side-refused: it had its side in 20 versions, and {} rounds aborted",
-        alliance.rounds_lost()
-    );
-}

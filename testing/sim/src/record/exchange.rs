@@ -51,6 +51,7 @@ pub enum Request {
         ring_indices: String,
     },
     /// `shares` names the shares without showing them, so that two different releases can be told apart.
+    /// With noise, the locked shares of both sides count as those of the self seeds, since they too open the updates.
     Release {
         round: u64,
         context: Digest,
@@ -242,6 +243,13 @@ impl From<&SiteMessage> for Request {
                     shares,
                 }
             }
+            SiteMessage::LockedRelease(signed) => Self::Release {
+                round,
+                context: signed.body.context,
+                secret: Secret::SelfSeed,
+                ring_indices: ring_indices_of(&signed.body.shares),
+                shares: Digest::of_value("wardround sim release", &signed.body.shares),
+            },
             SiteMessage::Reply(_) => Self::Answer { round },
             SiteMessage::Complain(signed) => Self::Complain { round, ring_index: signed.body.ring_index },
             SiteMessage::Withdraw(withdrawal) => Self::Withdraw { round, cause: withdrawal.cause },

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wardround_protocol::{Committee, Confirm, Deal, Dealing, Release, SiteMessage};
+use wardround_protocol::{Committee, Confirm, Deal, Dealing, LockedRelease, Release, SiteMessage};
 use wardround_secagg::{ListIndex, Secret, Secrets, Share};
 
 use super::actor::{Actor, State};
@@ -39,6 +39,11 @@ pub fn spoil(state: &State, message: &SiteMessage) -> Option<SiteMessage> {
         (GarbageKind::WrongUnmaskingHelp, SiteMessage::Release(release)) => {
             Some(SiteMessage::Release(key.sign(wrong_release(&release.body)?)))
         }
+        (GarbageKind::WrongUnmaskingHelp, SiteMessage::LockedRelease(release)) => {
+            let shares = release.body.shares.iter().map(|both| Some(both.as_ref()?.each_ref().map(wrong)));
+            let release = LockedRelease { shares: shares.collect(), ..release.body.clone() };
+            Some(SiteMessage::LockedRelease(key.sign(release)))
+        }
         _ => None,
     }
 }
@@ -48,7 +53,10 @@ pub fn spoil(state: &State, message: &SiteMessage) -> Option<SiteMessage> {
 fn wrong_release(honest: &Release) -> Option<Release> {
     let in_order = [Secret::ReportSeed, Secret::MaskKey, Secret::SelfSeed];
     let lies = in_order[honest.holder_index.position() % in_order.len()..].contains(&honest.secret);
-    let wrong = |share: &Share| Share::from_bytes(share.as_bytes().map(|byte| !byte));
     let shares = honest.shares.iter().map(|share| share.as_ref().map(wrong)).collect();
     lies.then(|| Release { shares, ..honest.clone() })
+}
+
+fn wrong(share: &Share) -> Share {
+    Share::from_bytes(share.as_bytes().map(|byte| !byte))
 }

@@ -132,6 +132,7 @@ fn answer_in<'a>(ledger: &'a Ledger, command: &'a Command) -> Option<(&'a Round,
         SiteMessage::Deal(_) => &[Stage::Deal],
         SiteMessage::Confirm(_) => &[Stage::Confirm],
         SiteMessage::Release(_) => &[Stage::Reports, Stage::Unmask],
+        SiteMessage::LockedRelease(_) => &[Stage::Unmask],
         SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::Complain(_) => &[],
     };
     let round = ledger.open_round(message.round_id())?;

@@ -68,9 +68,12 @@ impl Shares {
         if !CohortShares::are_needed_to_check(message) {
             return Ok(ShareCheck::Unchecked);
         }
-        // A new leader may not have applied the cohort yet. The log would take an unchecked message for a malformed one.
-        if !self.log.ledger().studies().cursors().is_past(round, Stage::Deal) {
-            return Err(io::Error::other("this node does not know the round's cohort yet"));
+        // A new leader may not have applied the cohort yet, or the seal whose key unlocks a release. The log would take an
+        // unchecked message for a malformed one.
+        let needed =
+            if matches!(message, SiteMessage::LockedRelease(_)) { Stage::Upload } else { Stage::Deal };
+        if !self.log.ledger().studies().cursors().is_past(round, needed) {
+            return Err(io::Error::other("this node has not got that far in the round yet"));
         }
         Ok(self.of_cohort(round).await?.map(|shares| shares.check(message)).unwrap_or_default())
     }

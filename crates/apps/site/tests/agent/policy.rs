@@ -31,6 +31,7 @@ pub fn question(rig: &Rig, formed: &Formed) -> SiteQuestion {
         committee: Arc::new(play.committee()),
         seal: Arc::new(seal),
         endorsement: Arc::new(Endorsement { signatures: (0..HOLDERS).map(sign).collect() }),
+        side_key: None,
         statement: format.statement(play.sent.deals[&0].dealing.body.weight),
         row: 0,
         opened: row.opened_masks(&own_masks.seeds(), &mask_words).unwrap(),

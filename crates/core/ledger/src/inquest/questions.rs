@@ -70,6 +70,7 @@ impl Duty<'_> {
             committee: record.dealt.holders.committee.clone(),
             seal: record.seal.clone(),
             endorsement: record.endorsement.clone(),
+            side_key: record.side_key,
             statement: record.statement(respondent),
             row: record.question.row,
             opened: respondent.opened,

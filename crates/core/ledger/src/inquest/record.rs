@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, codec};
 use wardround_proofs::{Layout, Limits, OpenedMasks, Statement};
 use wardround_protocol::{Edges, Endorsement, Event, Member, Question, SealSummary};
-use wardround_secagg::{End, RingIndex};
+use wardround_secagg::{End, RingIndex, SideKey};
 
 use crate::audit::Audit;
 use crate::round::{Dealt, Phase, Releasing};
@@ -24,6 +24,7 @@ pub(crate) struct Record {
     pub dealt: Dealt,
     pub seal: Arc<SealSummary>,
     pub endorsement: Arc<Endorsement>,
+    pub side_key: Option<SideKey>,
     /// The counted sites, but for those that were shut out or excused.
     pub respondents: BTreeMap<RingIndex, Respondent>,
     /// The pairs of respondents that signed different points for their edge, in the order in which that was found.
@@ -56,11 +57,11 @@ impl Record {
         may_have_wrapped: bool,
     ) -> Option<Self> {
         let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
+        let (side, side_key) = (sealed.side(), sealed.side_key);
         let (mut dealt, seal, uploads) = (sealed.intake.dealt, sealed.seal.summary(), sealed.intake.accepted);
         (dealt.share_places, dealt.share_files) = Default::default();
         let (study, round, context) = (dealt.context.study, dealt.context.round, dealt.context_digest);
-        let question =
-            Question { study, round, context, layout: *layout.digest(), row, side: sealed.seal.side };
+        let question = Question { study, round, context, layout: *layout.digest(), row, side };
         if !seal.counted.indices_where(|&counted| counted).eq(sites.keys().copied()) {
             return None;
         }
@@ -93,6 +94,7 @@ impl Record {
             dealt,
             seal: Arc::new(seal),
             endorsement,
+            side_key,
             respondents,
             differences: Vec::new(),
         })

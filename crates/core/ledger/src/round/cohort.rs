@@ -60,6 +60,7 @@ impl Round {
         Some(CohortShares {
             committee: dealt.holders.committee.clone(),
             by_ring_index: tables.collect::<Option<_>>()?,
+            side_key: self.sealed().and_then(|sealed| sealed.side_key),
         })
     }
 

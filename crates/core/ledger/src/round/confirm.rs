@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Signature, Signed};
-use wardround_protocol::{Confirm, Endorsement, Event, Refusal};
+use wardround_protocol::{Confirm, Endorsement, Event, Refusal, Released};
 use wardround_secagg::{HolderIndex, Pass, Secret};
 
 use super::{Phase, Releasing, Round, Sealed, require};
@@ -47,7 +47,8 @@ impl Round {
             return Ok(Outcome::Done);
         }
         if has_reports {
-            sealed.take_shares(sender, holder_index, report_seeds, checks, roster, audit)?;
+            let charge = sealed.take_shares(sender, holder_index, Released::Plain(report_seeds), checks)?;
+            charge.into_iter().for_each(|it| roster.convict(it, audit));
         }
         signatures.insert(holder_index, confirmation.signature);
         if signatures.len() >= sealed.intake.dealt.holders.threshold as usize {
@@ -55,7 +56,7 @@ impl Round {
             self.advance(|phase| match phase {
                 Phase::Confirm(Confirming { sealed, signatures }) => {
                     let endorsement = Arc::new(Endorsement { signatures: signatures.into_iter().collect() });
-                    Phase::Unmask(Releasing { sealed, endorsement, pass: Pass::Reports })
+                    Phase::Unmask(Releasing { sealed, endorsement, pass: Pass::Reports, charges: Vec::new() })
                 }
                 other => other,
             });

@@ -4,20 +4,23 @@
 
 use serde::Serialize;
 use wardround_identity::{Digest, Signature, Statement};
-use wardround_secagg::Side;
+use wardround_protocol::{Seal, SealSummary};
+use wardround_secagg::SideKey;
 
 use crate::Authority;
+
+impl Authority {
+    /// Tosses the side that a noised round with this seal opens. It ignores what the seal says of the side.
+    pub fn side_key(&self, seal: &Seal) -> SideKey {
+        let signature = unguessable(SealSummary { side: None, ..seal.summary() }.digest(), self);
+        SideKey::from_seed(Digest::of_value("wardround side v1", &signature).as_bytes())
+    }
+}
 
 /// The seed of the rotation, which no site may know before it has pledged its noise. `context` is the digest of the
 /// context without that seed.
 pub(super) fn rotation(context: Digest, authority: &Authority) -> Digest {
     Digest::of_value("wardround rotation seed v1", &unguessable(context, authority))
-}
-
-/// The side to open, which no site may know while it can still drop out. `seal` is the digest of the seal without it.
-pub(super) fn side(seal: Digest, authority: &Authority) -> Side {
-    let coin = Digest::of_value("wardround side v1", &unguessable(seal, authority));
-    Side::BOTH[usize::from(coin.as_bytes()[0] & 1)]
 }
 
 fn unguessable(subject: Digest, authority: &Authority) -> Signature {

@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, PublicKey, Signed};
-use wardround_protocol::{Charter, Conviction, Endorsement, Offence, Refusal, Release, WrongSecret};
-use wardround_secagg::{HolderIndex, Pass, wrong_dealers};
+use wardround_protocol::{
+    Charter, Conviction, Endorsement, LockedRelease, Offence, Refusal, Release, Released, WrongSecret,
+};
+use wardround_secagg::{HolderIndex, Pass, Secret, SideKey, wrong_dealers};
 
 use super::{Phase, Round, Sealed};
 use crate::audit::Audit;
@@ -21,6 +23,9 @@ pub(crate) struct Releasing {
     pub endorsement: Arc<Endorsement>,
     /// The pass under way.
     pub pass: Pass,
+    /// With noise, the evidence against holders that have released wrong shares. It waits for the end of the round, because a
+    /// conviction for spoiling one side, or the lack of one, would tell the other holders which side is opened.
+    pub charges: Vec<Conviction>,
 }
 
 impl Round {
@@ -35,11 +40,37 @@ impl Round {
         let Phase::Unmask(Releasing { sealed, pass, .. }) = &mut self.phase else { return Ok(Outcome::NoOp) };
         let (holder_index, secret) =
             (sealed.intake.dealt.holders.holder_index_of(&sender.body)?, release.body.secret);
-        if secret.pass(sealed.seal.side) != *pass || !sealed.wants(holder_index, secret) {
+        if !sealed.takes_unlocked(secret)
+            || secret.pass(sealed.side()) != *pass
+            || !sealed.wants(holder_index, secret)
+        {
             return Ok(Outcome::NoOp);
         }
-        sealed.take_shares(sender, holder_index, release, checks, roster, audit)?;
+        let charge = sealed.take_shares(sender, holder_index, Released::Plain(release), checks)?;
+        charge.into_iter().for_each(|it| roster.convict(it, audit));
         Ok(Outcome::Done)
+    }
+
+    pub(super) fn take_locked_release(
+        &mut self,
+        sender: &Signed<Membership>,
+        release: Signed<LockedRelease>,
+        checks: Checks,
+    ) -> Result<Outcome, Refusal> {
+        let Phase::Unmask(releasing) = &mut self.phase else { return Ok(Outcome::NoOp) };
+        let holder_index = releasing.sealed.intake.dealt.holders.holder_index_of(&sender.body)?;
+        let Some(key) = releasing.key_for(holder_index) else { return Ok(Outcome::NoOp) };
+        let charge =
+            releasing.sealed.take_shares(sender, holder_index, Released::Locked(release, key), checks)?;
+        releasing.charges.extend(charge);
+        Ok(Outcome::Done)
+    }
+
+    /// Convicts the holders that were charged in this round, which has just ended.
+    pub(crate) fn convict_charged_holders(&self, roster: &mut Roster, audit: &mut Audit) {
+        if let Phase::Unmask(Releasing { charges, .. }) = &self.phase {
+            charges.iter().for_each(|charge| roster.convict(charge.clone(), audit));
+        }
     }
 
     /// Starts the second pass if the first is complete, and returns the sites whose sum is thereby opened.
@@ -58,7 +89,7 @@ impl Round {
         let wrong = wrong_dealers(
             sealed.intake.dealt.holders.threshold,
             *pass,
-            sealed.seal.side,
+            sealed.side(),
             &sealed.dealers(*pass),
         );
         wrong.into_iter().filter_map(|ring_index| sealed.wrong_secret(ring_index, *pass, shares)).collect()
@@ -111,7 +142,13 @@ impl Releasing {
         self.sealed.has_answered(holder_index, self.pass)
     }
 
+    /// The key that unlocks this holder's shares of the seeds, if the round wants those now.
+    pub fn key_for(&self, holder_index: HolderIndex) -> Option<SideKey> {
+        let seed = Secret::of_updates(self.sealed.side());
+        self.sealed.side_key.filter(|_| self.pass == Pass::Updates && self.sealed.wants(holder_index, seed))
+    }
+
     fn is_complete(&self) -> bool {
-        self.pass.secrets(self.sealed.seal.side).all(|secret| self.sealed.has_enough(secret))
+        self.pass.secrets(self.sealed.side()).all(|secret| self.sealed.has_enough(secret))
     }
 }

@@ -12,9 +12,10 @@ use wardround_identity::{Digest, Name};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{AbortReason, Confirmation, Event, Seal};
 use wardround_secagg::retry::Rule;
+use wardround_secagg::{Side, SideKey};
 
 use self::shares::Shares;
-use super::{Intake, Phase, Round, draws};
+use super::{Intake, Phase, Round};
 use crate::audit::Audit;
 use crate::nodes::Nodes;
 use crate::{Authority, BootId, Outcome};
@@ -25,6 +26,8 @@ pub(crate) struct Sealed {
     pub seal: Arc<Seal>,
     /// What every holder must sign.
     pub confirmation: Confirmation,
+    /// With noise, the key of the side that the seal hides.
+    pub side_key: Option<SideKey>,
     pub shares: Shares,
 }
 
@@ -97,6 +100,10 @@ impl Sealed {
         self.intake.accepted.keys().cloned().collect()
     }
 
+    pub fn side(&self) -> Option<Side> {
+        self.side_key.map(|key| key.side)
+    }
+
     fn new(intake: Intake, authority: &Authority) -> Self {
         let Intake { dealt, accepted, .. } = &intake;
         let mut seal = Seal {
@@ -108,14 +115,15 @@ impl Sealed {
                 .collect(),
             side: None,
         };
-        seal.side = dealt.context.rotation.map(|_| draws::side(seal.digest(), authority));
+        let side_key = dealt.context.rotation.map(|_| authority.side_key(&seal));
+        seal.side = side_key.map(|key| key.hidden(dealt.context_digest.as_bytes()));
         let confirmation = Confirmation {
             study: dealt.context.study,
             round: dealt.context.round,
             context: dealt.context_digest,
             seal: seal.digest(),
         };
-        let shares = Shares::new(dealt, &seal);
-        Self { intake, seal: Arc::new(seal), confirmation, shares }
+        let shares = Shares::new(dealt, &seal, side_key.map(|key| key.side));
+        Self { intake, seal: Arc::new(seal), confirmation, side_key, shares }
     }
 }

@@ -28,6 +28,7 @@ pub fn verified_key(message: &SiteMessage, key: PublicKey) -> Option<PublicKey> 
             confirm.confirmation.verify(&key).is_ok() && confirm.report_seeds.verify(&key).is_ok()
         }
         SiteMessage::Release(release) => release.verify(&key).is_ok(),
+        SiteMessage::LockedRelease(release) => release.verify(&key).is_ok(),
         SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::Complain(_) => false,
     };
     holds.then_some(key)

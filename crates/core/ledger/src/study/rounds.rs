@@ -195,6 +195,7 @@ impl Study {
         let Some(sites) = sites.filter(|_| follows) else { return Outcome::NoOp };
         let Some(kept) = shared.nodes.on_majority(&new.storing_nodes) else { return Outcome::NotKept };
         let Some(ended) = self.round.take() else { return Outcome::NoOp };
+        ended.convict_charged_holders(shared.roster, shared.audit);
         self.note_participation(&ended, &sites, shared);
         self.participation.note_version(&sites, new.version.number);
         self.records_counted_thousandths = ended.records_counted_thousandths();
@@ -212,6 +213,7 @@ impl Study {
         shared: &mut Shared,
     ) -> Outcome {
         let Some(ended) = self.round.take_if(|open| open.number() == round) else { return Outcome::NoOp };
+        ended.convict_charged_holders(shared.roster, shared.audit);
         self.note_participation(&ended, &[], shared);
         if why == AbortReason::OneSiteOutweighs
             && let Some(weights) =

@@ -67,6 +67,12 @@ impl Round {
             {
                 return wants(&releasing.sealed, holder_index()?, &release.body);
             }
+            (SiteMessage::LockedRelease(release), Phase::Unmask(releasing))
+                if releasing.pass == Pass::Updates =>
+            {
+                of_length(&release.body.shares, releasing.sealed.seal.uploads.len())?;
+                return Ok(releasing.key_for(holder_index()?).is_some());
+            }
             (SiteMessage::Reply(_), _) => Stage::Ended,
             (SiteMessage::Complain(complaint), Phase::Upload(_) | Phase::Confirm(_) | Phase::Unmask(_)) => {
                 return Ok(!self.has_upheld(complaint.body.ring_index, holder_index()?));
@@ -78,7 +84,7 @@ impl Round {
             (SiteMessage::Release(release), _) if release.body.secret.pass(self.side()) == Pass::Reports => {
                 Stage::Reports
             }
-            (SiteMessage::Release(_), _) => Stage::Unmask,
+            (SiteMessage::Release(_) | SiteMessage::LockedRelease(_), _) => Stage::Unmask,
         };
         if wanted_in < self.stage() { Ok(false) } else { Err(Refusal::WrongRound) }
     }
@@ -86,7 +92,7 @@ impl Round {
 
 fn wants(sealed: &Sealed, holder_index: HolderIndex, release: &Release) -> Result<bool, Refusal> {
     of_length(&release.shares, sealed.seal.uploads.len())?;
-    Ok(sealed.wants(holder_index, release.secret))
+    Ok(sealed.takes_unlocked(release.secret) && sealed.wants(holder_index, release.secret))
 }
 
 /// Refuses a list of the wrong length, so that no entry in the log is larger than an honest site's.

@@ -105,6 +105,7 @@ fn signed_again(mut command: Command) -> Command {
                 sign(&mut confirm.confirmation, &key_of(sender));
                 sign(&mut confirm.report_seeds, &key_of(sender));
             }
+            SiteMessage::LockedRelease(release) => sign(release, &key_of(sender)),
             SiteMessage::Release(release) => sign(release, &key_of(sender)),
             SiteMessage::Complain(complaint) => sign(complaint, &key_of(sender)),
             SiteMessage::Withdraw(_) => {}

@@ -5,7 +5,7 @@ use wardround_identity::{Signed, codec};
 use wardround_ledger::{Command, Decision, Outcome, ShareCheck};
 use wardround_protocol::{
     AbortReason, Complaint, Confirm, Conviction, Deal, DealtShare, Event, Exhibit, Grievance, Offence,
-    Refusal, SiteMessage, Stage, WrongSecret, WrongShare,
+    Refusal, Released, SiteMessage, Stage, WrongSecret, WrongShare,
 };
 use wardround_secagg::{Delivery, EncryptedShares, HolderIndex, Secret, Share, shares_tree};
 
@@ -163,9 +163,10 @@ fn no_exhibit_makes_an_honest_release_look_wrong() {
     let rig = Rig::at(Stage::Unmask);
     for release in Secret::ALL.map(|secret| rig.release_of(secret, 0, |_| {})) {
         for exhibit in rig.exhibits_true_and_doctored() {
-            assert!(
-                !rig.proves(0, Offence::WrongShare(WrongShare { release: release.clone(), exhibit }.into()))
-            );
+            assert!(!rig.proves(
+                0,
+                Offence::WrongShare(WrongShare { release: Released::Plain(release.clone()), exhibit }.into())
+            ));
         }
     }
 }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use wardround_fixtures::{key_of_side, readings};
 use wardround_identity::Signed;
 use wardround_protocol::{
-    Confirmation, Endorsement, Invitation, Release, Seal, SiteEvent, SiteMessage, Stage,
+    Confirmation, Endorsement, Invitation, LockedRelease, Release, Seal, SiteEvent, SiteMessage, Stage,
 };
-use wardround_secagg::{Secret, Share};
+use wardround_secagg::{Secret, Share, Side};
 use wardround_site_machine::{Effect, Misbehaviour};
 
 use crate::play::*;
@@ -24,6 +25,7 @@ pub struct Coordinator {
     pub play: Play,
     confirmations: Vec<(usize, Signed<Confirmation>)>,
     releases: Vec<(usize, Release)>,
+    pub locked: Vec<(usize, Signed<LockedRelease>)>,
 }
 
 pub fn all(sites: impl IntoIterator<Item = usize>, lie: Misbehaviour) -> Refusals {
@@ -32,7 +34,7 @@ pub fn all(sites: impl IntoIterator<Item = usize>, lie: Misbehaviour) -> Refusal
 
 impl Coordinator {
     pub fn new(play: Play) -> Self {
-        Self { play, confirmations: Vec::new(), releases: Vec::new() }
+        Self { play, confirmations: Vec::new(), releases: Vec::new(), locked: Vec::new() }
     }
 
     pub fn after_uploads() -> (Self, Formed) {
@@ -71,6 +73,12 @@ impl Coordinator {
                         self.releases.push((site, confirm.report_seeds.body));
                     }
                     Effect::Send(SiteMessage::Release(signed)) => self.releases.push((site, signed.body)),
+                    Effect::Send(SiteMessage::LockedRelease(signed)) => {
+                        let keys = Side::BOTH.map(key_of_side);
+                        let key = keys.iter().find(|key| signed.body.unlock(key).is_some()).unwrap();
+                        self.releases.extend(readings(&signed.body, key).map(|release| (site, release)));
+                        self.locked.push((site, signed));
+                    }
                     _ => {}
                 }
             }

@@ -4,13 +4,14 @@
 
 use std::sync::Arc;
 
+use wardround_fixtures::key_of_side;
 use wardround_identity::{Digest, codec};
 use wardround_proofs::NoAnswer;
 use wardround_protocol::{
     Cohort, Confirmation, Context, Cursor, Dealing, Edges, Endorsement, PendingQuestions, Reply, SealSummary,
     SiteEvent, SiteEvents, SiteQuestion, Stage, Trailer, UploadProof,
 };
-use wardround_secagg::{ListIndex, Ring, RingIndex, mask_words};
+use wardround_secagg::{ListIndex, Ring, RingIndex, Side, mask_words};
 use wardround_site_machine::{Effect, Input, Misbehaviour, Replied};
 
 use crate::coordinator::VICTIM;
@@ -130,10 +131,17 @@ fn under_any_plan_a_site_gives_a_true_answer_of_one_length_whatever_the_size_of_
 
 #[test]
 fn a_site_answers_about_no_other_side_than_the_one_that_the_holders_signed() {
-    for side in [Some(wardround_secagg::Side::Plus), None] {
+    let mut turned = key_of_side(Side::Minus);
+    turned.side = Side::Plus;
+    for side_key in [Some(key_of_side(Side::Plus)), Some(turned), None] {
         let (mut play, _, asked) = asked_in(Play::private(8.0, 10));
+        let lie = replies(&mut play, vec![SiteQuestion { side_key, ..asked }]).unwrap_err();
+        assert_eq!(lie, Misbehaviour::OtherSide);
+
+        let (mut play, formed, asked) = asked_in(Play::private(8.0, 10));
+        let side = side_key.map(|key| key.hidden(formed.context.digest().as_bytes()));
         let seal = Arc::new(SealSummary { side, ..(*asked.seal).clone() });
-        let lie = replies(&mut play, vec![SiteQuestion { seal, ..asked.clone() }]).unwrap_err();
+        let lie = replies(&mut play, vec![SiteQuestion { seal, side_key, ..asked }]).unwrap_err();
         assert!(matches!(lie, Misbehaviour::ForgedConfirmation { .. }), "{lie:?}");
     }
 }
@@ -152,8 +160,10 @@ fn asked_in(mut play: Play) -> (Play, Formed, SiteQuestion) {
 
 /// A question to the victim about the first row, and a counted set that every holder has signed.
 fn question(play: &Play, formed: &Formed, counted: Vec<bool>) -> SiteQuestion {
-    let side = formed.context.rotation.map(|_| wardround_secagg::Side::Minus);
-    let seal = SealSummary { counted: counted.into(), uploads: Digest::default(), side };
+    let side_key = formed.context.rotation.map(|_| key_of_side(Side::Minus));
+    let (side, hidden) =
+        side_key.map(|key| (key.side, key.hidden(formed.context.digest().as_bytes()))).unzip();
+    let seal = SealSummary { counted: counted.into(), uploads: Digest::default(), side: hidden };
     let (Context { study, round, .. }, context) = (&formed.context, formed.context.digest());
     let confirmation = Confirmation { study: *study, round: *round, context, seal: seal.digest() };
     let sign =
@@ -168,6 +178,7 @@ fn question(play: &Play, formed: &Formed, counted: Vec<bool>) -> SiteQuestion {
         committee: Arc::new(play.committee()),
         seal: Arc::new(seal),
         endorsement: Arc::new(Endorsement { signatures: (0..HOLDERS).map(sign).collect() }),
+        side_key,
         statement,
         row: 0,
         opened: row.opened_masks(&opened, &mask_words).unwrap(),

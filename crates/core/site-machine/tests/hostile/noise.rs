@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use wardround_identity::{Role, Terms};
+use wardround_fixtures::key_of_side;
+use wardround_identity::{Role, Signed, Terms, codec};
 use wardround_protocol::privacy::{BadPrivacy, Privacy, Rho};
-use wardround_protocol::{Seal, SiteEvent, Stage};
+use wardround_protocol::{Exhibit, Released, Seal, SiteEvent, Stage, WrongShare};
 use wardround_secagg::{Secret, Side};
 use wardround_site_machine::Misbehaviour;
 
@@ -174,8 +175,7 @@ fn a_liar_gets_the_seeds_of_one_side_only_whatever_it_asks_and_whoever_reboots()
     for (side, other) in [(Side::Plus, Side::Minus), (Side::Minus, Side::Plus)] {
         let mut liar = Coordinator::new(Play::private(8.0, 10));
         let formed = upload_all(&mut liar);
-        let [seal, second] =
-            [side, other].map(|side| Seal { side: Some(side), ..liar.play.seal(&formed, &[]) });
+        let [seal, second] = [side, other].map(|side| seal_of(side, &liar, &formed));
         assert!(liar.seal(HONEST_HOLDERS, &seal).is_empty());
         assert_eq!(open_sides(&liar, &formed), []);
         assert!(liar.endorse(HONEST_HOLDERS, &liar.endorsement(&seal)).is_empty());
@@ -192,7 +192,7 @@ fn a_liar_that_tells_each_side_to_some_of_the_holders_opens_at_most_one() {
         let mut liar = Coordinator::new(Play::private(8.0, 10));
         let formed = upload_all(&mut liar);
         for (side, holders) in Side::BOTH.into_iter().zip([HONEST_HOLDERS.start..split, split..HOLDERS]) {
-            let seal = Seal { side: Some(side), ..liar.play.seal(&formed, &[]) };
+            let seal = seal_of(side, &liar, &formed);
             liar.seal(holders.clone(), &seal);
             liar.endorse(holders, &liar.endorsement(&seal));
         }
@@ -202,12 +202,39 @@ fn a_liar_that_tells_each_side_to_some_of_the_holders_opens_at_most_one() {
 
 /// Without a side, a holder would release the report seeds at once and the self seeds later.
 #[test]
-fn holders_refuse_a_noised_seal_that_names_no_side() {
+fn holders_refuse_a_noised_seal_without_a_valid_key_for_its_side() {
+    for side in [None, Some([0; 32]), Some([0xff; 32])] {
+        let mut liar = Coordinator::new(Play::private(8.0, 10));
+        let formed = upload_all(&mut liar);
+        let seal = Seal { side: side.map(|it| codec::decode(&it).unwrap()), ..liar.play.seal(&formed, &[]) };
+        assert_eq!(liar.seal(HONEST_HOLDERS, &seal), all(HONEST_HOLDERS, Misbehaviour::SealSide));
+        assert_eq!(open_sides(&liar, &formed), []);
+    }
+}
+
+#[test]
+fn no_key_makes_an_honest_holders_locked_shares_look_wrong() {
     let mut liar = Coordinator::new(Play::private(8.0, 10));
     let formed = upload_all(&mut liar);
-    let seal = Seal { side: None, ..liar.play.seal(&formed, &[]) };
-    assert_eq!(liar.seal(HONEST_HOLDERS, &seal), all(HONEST_HOLDERS, Misbehaviour::SealSide));
-    assert_eq!(open_sides(&liar, &formed), []);
+    liar.unmask(&seal_of(Side::Plus, &liar, &formed));
+    let ((holder, honest), play) = (&liar.locked[0], &liar.play);
+    let (kit, dealer) = (&play.kits[*holder], play.placement(&formed, VICTIM).own);
+    let exhibit = Exhibit {
+        context: formed.context.clone(),
+        holder: play.committee().share_key(holder_index_of(*holder)),
+        delivery: play.holding(&formed, *holder).encrypted_shares[dealer.ring_index].clone(),
+        dealer,
+    };
+    let convicts = |release: &Signed<_>, key| {
+        WrongShare { release: Released::Locked(release.clone(), key), exhibit: exhibit.clone() }
+            .convicts(&kit.membership().body)
+    };
+    let ([key, other], mut turned) = (Side::BOTH.map(key_of_side), key_of_side(Side::Plus));
+    turned.side = Side::Minus;
+    assert_eq!([key, other, turned].map(|key| convicts(honest, key)), [false; 3]);
+    let mut swapped = honest.clone();
+    swapped.body.shares.iter_mut().flatten().for_each(|both| both.reverse());
+    assert!(!convicts(&swapped, key) && convicts(&kit.key.sign(swapped.body), key));
 }
 
 /// Not even the pairwise masks are left, as in the sum, so only the site's other seed hides that side.
@@ -221,6 +248,11 @@ fn the_masks_of_the_plus_side_leave_the_minus_side_hidden() {
         mean_square(&words).sqrt() / f64::from(liar.play.privacy().noise_steps)
     });
     assert!(plus < 1.5 && minus > 100.0, "{plus}, {minus}");
+}
+
+fn seal_of(side: Side, liar: &Coordinator, formed: &Formed) -> Seal {
+    let side = key_of_side(side).hidden(formed.context.digest().as_bytes());
+    Seal { side: Some(side), ..liar.play.seal(formed, &[]) }
 }
 
 /// The sides whose mask the liar can take off the victim's upload.

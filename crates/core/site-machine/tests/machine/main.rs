@@ -51,7 +51,7 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::Send(SiteMessage::Keys(_)) => "keys",
         Effect::Send(SiteMessage::Deal(_)) => "deal",
         Effect::Send(SiteMessage::Confirm(_)) => "confirm",
-        Effect::Send(SiteMessage::Release(_)) => "release",
+        Effect::Send(SiteMessage::Release(_) | SiteMessage::LockedRelease(_)) => "release",
         Effect::Send(SiteMessage::Withdraw(_)) => "withdraw",
         Effect::Send(SiteMessage::Reply(_)) | Effect::Reply(_) => "reply",
         Effect::CannotAnswer { .. } => "cannot answer",

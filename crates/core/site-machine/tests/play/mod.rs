@@ -428,7 +428,10 @@ impl Play {
             uploads: ring_indices
                 .map(|ring_index| (!absent.contains(&ring_index)).then(|| upload(ring_index)))
                 .collect(),
-            side: formed.context.rotation.map(|_| wardround_secagg::Side::Plus),
+            side: formed.context.rotation.map(|_| {
+                wardround_fixtures::key_of_side(wardround_secagg::Side::Plus)
+                    .hidden(formed.context.digest().as_bytes())
+            }),
         }
     }
 
@@ -463,7 +466,7 @@ impl Sent {
                 self.record(site, SiteMessage::Release(report_seeds));
             }
             SiteMessage::Release(release) => drop(self.releases.insert((site, release.body.secret), release)),
-            SiteMessage::Withdraw(_) | SiteMessage::Reply(_) => {}
+            SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::LockedRelease(_) => {}
             SiteMessage::Complain(complaint) => self.complaints.push(complaint),
         }
     }

@@ -74,7 +74,9 @@ impl Link for Watched {
             SiteMessage::Release(release) if release.body.secret == Secret::MaskKey => {
                 (Some(Point::BeforeMaskKeys), Some(Point::MaskKeysReleased))
             }
-            SiteMessage::Release(_) => (Some(Point::BeforeRelease), Some(Point::Released)),
+            SiteMessage::Release(_) | SiteMessage::LockedRelease(_) => {
+                (Some(Point::BeforeRelease), Some(Point::Released))
+            }
             _ => (None, None),
         };
         if let Some(point) = before {

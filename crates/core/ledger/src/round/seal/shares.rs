@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Signed};
-use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Release, Seal, WrongSecret, WrongShare};
-use wardround_secagg::{ByRingIndex, Dealer, HolderIndex, Pass, RingIndex, Secret, Share};
+use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Released, Seal, WrongSecret, WrongShare};
+use wardround_secagg::{ByRingIndex, Dealer, HolderIndex, Pass, RingIndex, Secret, Share, Side};
 
 use super::Sealed;
-use crate::audit::Audit;
 use crate::round::{Dealt, require};
-use crate::setup::{Checks, body_of};
-use crate::{CohortShares, Roster, ShareCheck};
+use crate::setup::Checks;
+use crate::{CohortShares, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Shares {
@@ -31,10 +30,10 @@ pub(crate) struct Opening {
 }
 
 impl Shares {
-    pub fn new(dealt: &Dealt, seal: &Seal) -> Self {
+    pub fn new(dealt: &Dealt, seal: &Seal, side: Option<Side>) -> Self {
         let counted = seal.counted();
         let opening = |secret: Secret| {
-            let ring_indices = counted.indices_where(|&counted| secret.may_open(counted, seal.side));
+            let ring_indices = counted.indices_where(|&counted| secret.may_open(counted, side));
             Opening {
                 released: BTreeSet::new(),
                 by_ring_index: ring_indices.map(|ring_index| (ring_index, Vec::new())).collect(),
@@ -68,24 +67,29 @@ impl Sealed {
         !self.shares.of(secret).released.contains(&holder_index) && !self.has_enough(secret)
     }
 
+    /// Whether shares of this secret count if they are not locked. With noise a seed's do not, since a holder could then give
+    /// those of one side only, and learn the side from what became of them.
+    pub fn takes_unlocked(&self, secret: Secret) -> bool {
+        self.side_key.is_none() || secret == Secret::MaskKey
+    }
+
     /// Whether this holder has released all that the pass asks of it.
     pub fn has_answered(&self, holder_index: HolderIndex, pass: Pass) -> bool {
-        let mut openings = pass.secrets(self.seal.side).map(|secret| self.shares.of(secret));
+        let mut openings = pass.secrets(self.side()).map(|secret| self.shares.of(secret));
         openings.all(|opening| opening.by_ring_index.is_empty() || opening.released.contains(&holder_index))
     }
 
-    /// Keeps the good shares of a release, and convicts the holder if any was never dealt to it.
+    /// Keeps the good shares of a release, and returns the charge against the holder if any was never dealt to it.
     pub(in crate::round) fn take_shares(
         &mut self,
         holder: &Signed<Membership>,
         holder_index: HolderIndex,
-        release: Signed<Release>,
+        release: Released,
         checks: Checks,
-        roster: &mut Roster,
-        audit: &mut Audit,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Option<Conviction>, Refusal> {
         let dealt = &self.intake.dealt;
-        let body = body_of(&release, &holder.body.key, checks.is_verified)?;
+        require(checks.is_verified || release.is_signed_by(&holder.body.key), Refusal::BadSignature)?;
+        let body = release.read().ok_or(Refusal::WrongContext)?;
         let expected = (dealt.context.study, dealt.context_digest, holder_index);
         require((body.study, body.context, body.holder_index) == expected, Refusal::WrongContext)?;
         require(body.shares.len() == dealt.cohort.members.len(), Refusal::Malformed)?;
@@ -108,10 +112,10 @@ impl Sealed {
             // One node made the check, and a bit may have flipped in it.
             if wrong.convicts(&holder.body) {
                 let (round, offence) = (dealt.context.round, Offence::WrongShare(wrong.into()));
-                roster.convict(Conviction { round, membership: holder.clone(), offence }, audit);
+                return Ok(Some(Conviction { round, membership: holder.clone(), offence }));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// The cohort by ring index, with the shares of one pass.
@@ -123,7 +127,7 @@ impl Sealed {
             binding: *self.shares.bindings[ring_index].as_bytes(),
             counted,
             shares: pass
-                .secret(counted, self.seal.side)
+                .secret(counted, self.side())
                 .map_or_else(Vec::new, |it| self.shares.of(it).by_ring_index[&ring_index].clone()),
         });
         dealers.collect()
@@ -137,7 +141,7 @@ impl Sealed {
         dealt_shares: &CohortShares,
     ) -> Option<WrongSecret> {
         let dealt = &self.intake.dealt;
-        let secret = pass.secret(self.seal.uploads[ring_index].is_some(), self.seal.side)?;
+        let secret = pass.secret(self.seal.uploads[ring_index].is_some(), self.side())?;
         let traced = |(holder_index, share): (HolderIndex, Share)| {
             Some(DealtShare {
                 holder_index,

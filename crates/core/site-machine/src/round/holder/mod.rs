@@ -7,8 +7,10 @@ mod seal;
 
 use std::sync::Arc;
 
-use wardround_protocol::{Cohort, Complaint, Confirmation, Context, Holding, Member, Release, SiteMessage};
-use wardround_secagg::{ByRingIndex, Delivery, HolderIndex, ListIndex, RingIndex, Secret, Share};
+use wardround_protocol::{
+    Cohort, Complaint, Confirmation, Context, Holding, LockedRelease, Member, Release, SiteMessage,
+};
+use wardround_secagg::{ByRingIndex, Delivery, HolderIndex, ListIndex, RingIndex, Secret, Share, Side};
 
 use self::release::Endorsed;
 pub(super) use self::seal::CheckedSeal;
@@ -63,9 +65,32 @@ impl CheckedCohort {
         self.release(seal, Secret::ReportSeed, |counted| counted && seal.side().is_none())
     }
 
-    /// The shares of `secret` for the sites of which the endorsed seal opens it.
-    pub fn shares_for(&self, endorsed: &Endorsed, secret: Secret) -> Release {
-        self.release(endorsed.seal(), secret, |counted| secret.may_open(counted, endorsed.seal().side()))
+    /// The shares of the absent sites' mask keys.
+    pub fn mask_keys(&self, endorsed: &Endorsed) -> Release {
+        self.release(endorsed.seal(), Secret::MaskKey, |counted| !counted)
+    }
+
+    /// The signed shares of the seeds that mask the counted sites' updates.
+    pub fn update_seeds(&self, endorsed: &Endorsed, turn: &Turn) -> Result<SiteMessage, Misbehaviour> {
+        let (seal, key) = (endorsed.seal(), &turn.me.key);
+        let Some(side) = seal.side() else {
+            return Ok(SiteMessage::Release(
+                key.sign(self.release(seal, Secret::SelfSeed, |counted| counted)),
+            ));
+        };
+        let Confirmation { study, round, context, .. } = *seal.confirmation();
+        let (ephemeral_key, pads) =
+            turn.write_ahead.secrets.side_pads(context.as_bytes(), &side).ok_or(Misbehaviour::SealSide)?;
+        let lock = |dealer, shares: &[Share; 3]| {
+            Side::BOTH
+                .map(|it| pads[it as usize].apply(dealer, &shares[Secret::of_updates(Some(it)) as usize]))
+        };
+        let shares = (self.shares.indexed().zip(seal.counted()))
+            .map(|((dealer, shares), &counted)| Some(lock(dealer, shares.as_ref().filter(|_| counted)?)))
+            .collect();
+        let holder_index = self.holder_index;
+        let release = LockedRelease { study, round, context, holder_index, side, ephemeral_key, shares };
+        Ok(SiteMessage::LockedRelease(key.sign(release)))
     }
 
     fn release(&self, seal: &CheckedSeal, secret: Secret, opens: impl Fn(bool) -> bool) -> Release {

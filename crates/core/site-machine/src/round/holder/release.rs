@@ -2,14 +2,14 @@
 //!
 //! Two such thresholds overlap in an honest holder, so no other set can ever be endorsed in this round. The coordinator
 //! asks first for the absent sites' mask keys, and for the counted sites' self seeds only if the size reports let it go on.
-//! With noise, the seeds are those of the side in the seal, so nothing that the coordinator says later can change it.
+//! With noise, it gets both sides' seeds locked to the keys in the seal, of which it can know only one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wardround_identity::Signed;
 use wardround_protocol::{Endorsement, SiteMessage};
-use wardround_secagg::{Pass, Secret};
+use wardround_secagg::Pass;
 
 use super::seal::CheckedSeal;
 use crate::Misbehaviour;
@@ -40,11 +40,11 @@ impl Round {
             let needed_cap = self.invited.charter().needed_cap(cohort.context().weight_cap, weights);
             require(needed_cap.is_none(), Misbehaviour::LopsidedSum)?;
         }
-        let secret = match pass {
-            Pass::Reports => Secret::MaskKey,
-            Pass::Updates => Secret::of_updates(seal.side()),
+        let message = match pass {
+            Pass::Reports => SiteMessage::Release(turn.me.key.sign(cohort.mask_keys(&endorsed))),
+            Pass::Updates => cohort.update_seeds(&endorsed, turn)?,
         };
-        turn.send(SiteMessage::Release(turn.me.key.sign(cohort.shares_for(&endorsed, secret))));
+        turn.send(message);
         self.endorsement = Some(endorsement);
         Ok(())
     }

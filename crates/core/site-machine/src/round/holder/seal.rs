@@ -4,7 +4,7 @@
 
 use wardround_identity::Signed;
 use wardround_protocol::{Confirm, Confirmation, Member, Seal, SiteMessage, Upload};
-use wardround_secagg::{ByRingIndex, Side};
+use wardround_secagg::{ByRingIndex, HiddenSide};
 
 use super::CheckedCohort;
 use crate::Misbehaviour;
@@ -16,7 +16,7 @@ use crate::round::{Round, Turn};
 pub(crate) struct CheckedSeal {
     confirmation: Confirmation,
     counted: ByRingIndex<bool>,
-    side: Option<Side>,
+    side: Option<HiddenSide>,
 }
 
 impl Round {
@@ -30,6 +30,7 @@ impl Round {
         };
         require(only(&mut turn.write_ahead.confirmation, &confirmation), Misbehaviour::SecondSeal)?;
         require(seal.side.is_some() == self.invited.charter().privacy.is_some(), Misbehaviour::SealSide)?;
+        require(seal.side.is_none_or(|side| side.is_valid()), Misbehaviour::SealSide)?;
         let counted = seal.counted();
         check_set(&counted, cohort, self.invited.charter().colluders)?;
         check_uploads(seal, cohort, &confirmation)?;
@@ -47,8 +48,8 @@ impl CheckedSeal {
         &self.confirmation
     }
 
-    /// With noise, the only side whose seeds this holder releases.
-    pub fn side(&self) -> Option<Side> {
+    /// With noise, the keys to which this holder locks its shares of the seeds.
+    pub fn side(&self) -> Option<HiddenSide> {
         self.side
     }
 
