@@ -133,7 +133,7 @@ impl Fault {
             "partition" | "partition_one_way" => hits_a != hits_b,
             "refuse_connections" | "block_outgoing" => a != b && hits_a && hits_b,
             "partition_from_followers" | "partition_from_sites" | "drop_new_connections" => false,
-            "hang_disk" | "slow" | "shift_clock" | "flip_a_bit" => false,
+            "hang_disk" | "fill_disk" | "slow" | "shift_clock" | "flip_a_bit" => false,
             _ => hits_a || hits_b,
         }
     }

@@ -5,6 +5,7 @@
 //! begins, so the journal is right wherever the process is killed, and another process can then play it back.
 
 mod bytes;
+mod capacity;
 mod failing;
 mod hindrance;
 mod names;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use wardround_disk::{Device, Disk, Explain, Plain};
 
 use self::bytes::ByteJournal;
+use self::capacity::Capacity;
 use self::failing::Failing;
 pub use self::hindrance::Hindrance;
 use self::hindrance::{Marker, QUICKEST_SYNC, Target};
@@ -59,6 +61,13 @@ pub fn set_full(path: impl AsRef<Path>, full: bool) -> io::Result<()> {
         .explain("set", &marker)
 }
 
+/// Shrinks the disk until it has this many bytes free, or with `None` gives it its real size again. Files then grow only
+/// as far as there is room, and removing one makes room. It is set, and lasts, like [`set_full`].
+pub fn leave_free(path: impl AsRef<Path>, bytes: Option<u64>) -> io::Result<()> {
+    let capacity = Faulty::beside(path.as_ref())?.capacity;
+    capacity.leave_free(bytes).explain("set", &capacity.marker)
+}
+
 /// Makes every sync take this much longer. It is set, and lasts, like [`set_full`].
 pub fn set_slow(path: impl AsRef<Path>, delay: Duration) -> io::Result<()> {
     let marker = Faulty::beside(path.as_ref())?.slow_marker;
@@ -84,6 +93,7 @@ struct Faulty {
     full_marker: PathBuf,
     slow_marker: PathBuf,
     hindrance: Marker,
+    capacity: Capacity,
 }
 
 impl Faulty {
@@ -95,6 +105,7 @@ impl Faulty {
             full_marker: journal.join("full"),
             slow_marker: journal.join("slow"),
             hindrance: Marker { file: journal.join("hindrance") },
+            capacity: Capacity::new(path, journal.join("capacity")),
         })
     }
 
@@ -134,6 +145,7 @@ impl Device for Faulty {
     fn write_at(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.hindrance.wait_while_hanging(Target::File(file));
         self.check_space()?;
+        self.capacity.grow(file, offset + bytes.len() as u64)?;
         let write = || self.hindrance.slowly(Duration::ZERO, || Plain.write_at(file, offset, bytes));
         self.bytes.change(file, offset..offset + bytes.len() as u64, write)
     }
@@ -142,6 +154,7 @@ impl Device for Faulty {
         self.hindrance.wait_while_hanging(Target::File(file));
         if len > file.metadata()?.len() {
             self.check_space()?;
+            self.capacity.grow(file, len)?;
         }
         self.bytes.change(file, len..u64::MAX, || Plain.set_len(file, len))
     }
@@ -168,6 +181,10 @@ impl Device for Faulty {
         self.begin_sync()?;
         self.hindrance.slowly(QUICKEST_SYNC, || Plain.sync_dir(folder))?;
         self.names.forget(folder)
+    }
+
+    fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
+        self.capacity.free_bytes().map_or_else(|| Plain.free_bytes(folder), Ok)
     }
 }
 

@@ -30,7 +30,8 @@ pub use folder::RunFolder;
 pub use random::{RandomScenario, any_scenario};
 pub use runner::{Fleet, Footprint, Held, Launcher, Venue};
 pub use verdict::{
-    Auroc, CoordinatorReport, FaultReport, Report, SiteReport, StudyReport, VersionReport, broken_promises,
+    Auroc, CoordinatorReport, FaultReport, Growth, KindCost, Report, SiteReport, StudyReport, VersionReport,
+    broken_promises,
 };
 
 /// Plays the scenario in `text`. All that the run leaves behind is in `folder`, which must be new or empty.

@@ -15,6 +15,11 @@ pub trait Device: Debug + Send + Sync {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn sync_dir(&self, folder: &Path) -> io::Result<()>;
+
+    fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
+        let stats = rustix::fs::statvfs(folder)?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
 }
 
 /// The operating system's file system, as it is.

@@ -89,8 +89,7 @@ impl Volume for Local {
     }
 
     fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
-        let stats = rustix::fs::statvfs(folder)?;
-        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+        self.device.free_bytes(folder)
     }
 }
 

@@ -204,6 +204,9 @@ pub struct Fault {
     /// As in the scenario.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sum: Option<Sum>,
+    /// As in the scenario.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub free_mb: Option<f64>,
 }
 
 impl Fact {
@@ -234,7 +237,8 @@ impl Fault {
     /// A fault with no details, which no event of the scenario has caused.
     pub fn by_hand(action: FaultAction, nodes: Vec<u64>) -> Self {
         let (event, moment, disk) = ("by hand".into(), "any".into(), DiskOnReturn::Kept);
-        let (fault, round, version, disk_lost, leader, factor, folder, hours, sum) = Default::default();
+        let (fault, round, version, disk_lost, leader, factor, folder, hours, sum, free_mb) =
+            Default::default();
         Self {
             fault,
             event,
@@ -250,6 +254,7 @@ impl Fault {
             folder,
             hours,
             sum,
+            free_mb,
         }
     }
 }

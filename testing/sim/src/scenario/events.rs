@@ -23,6 +23,8 @@ pub struct CoordinatorFault {
     pub hours: Option<f64>,
     /// For `flip_a_bit`: the kind of sum, if it is not to be the next one that the target uses.
     pub sum: Option<Sum>,
+    /// For `fill_disk`: the room that is left at first.
+    pub free_mb: Option<f64>,
 }
 
 /// The sums that a node holds in memory.
@@ -81,6 +83,8 @@ pub enum FaultAction {
     BlockOutgoing,
     /// The target's writes do not return until the fault ends.
     HangDisk,
+    /// Something else takes nearly all the room on the target's disk.
+    FillDisk,
     /// The target's links and disk are slower.
     Slow,
     /// The target's wall clock is wrong.
@@ -125,7 +129,7 @@ impl FaultAction {
 
     /// Whether the fault needs the faulty disk.
     pub fn affects_disk(self) -> bool {
-        matches!(self, Self::PowerLoss | Self::HangDisk | Self::Slow)
+        matches!(self, Self::PowerLoss | Self::HangDisk | Self::FillDisk | Self::Slow)
     }
 }
 
@@ -229,7 +233,12 @@ impl CoordinatorFault {
             return Err(table.bad("folder", &format!("must be one of {FOLDERS:?}")));
         }
         let sum = if action == FaultAction::FlipABit { table.optional("sum")? } else { None };
-        Ok(Self { when, target, action, disk, only_leader_loses_disk, factor, folder, hours, sum })
+        let mut free_mb = None;
+        if action == FaultAction::FillDisk {
+            let given = table.within("free_mb", 0.0, 1e9)?;
+            free_mb = Some(given.ok_or_else(|| table.bad("free_mb", "is missing"))?);
+        }
+        Ok(Self { when, target, action, disk, only_leader_loses_disk, factor, folder, hours, sum, free_mb })
     }
 }
 

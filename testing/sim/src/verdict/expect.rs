@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::growth::Growth;
 use super::timeline::Timeline;
 use crate::record::{Entry, Fact};
 use crate::scenario::{Expect, Scenario, SiteEvent};
@@ -15,6 +16,17 @@ pub fn unmet(scenario: &Scenario, timeline: &Timeline, record: &[Entry]) -> Vec<
 pub fn saved_versions(expect: &Expect, saved: u64) -> Option<String> {
     let expected = expect.saved_versions.filter(|expected| *expected != saved)?;
     Some(format!("{saved} versions were saved, not {expected}"))
+}
+
+pub fn trainings_lost(expect: &Expect, lost_to_nodes: usize) -> Option<String> {
+    let limit = expect.max_trainings_lost_to_nodes.filter(|limit| lost_to_nodes > *limit)?;
+    Some(format!("{lost_to_nodes} finished trainings were lost to the nodes' faults (limit {limit})"))
+}
+
+pub fn node_growth(expect: &Expect, growth: Option<Growth>) -> Option<String> {
+    let limit = expect.max_node_growth?;
+    let Some(growth) = growth else { return Some("too few versions were saved to show growth".into()) };
+    (growth.factor() > limit).then(|| format!("{growth} (limit {limit} times)"))
 }
 
 /// A round's fault is its coordinator faults, or failing those, the events that take its sites away.

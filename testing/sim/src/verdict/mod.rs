@@ -3,9 +3,11 @@
 mod averages;
 mod clipping;
 mod contributions;
+mod costs;
 mod elections;
 mod expect;
 mod figures;
+mod growth;
 mod optimizer;
 mod records;
 mod replay;
@@ -22,6 +24,9 @@ use wardround_identity::Name;
 use wardround_protocol::Event;
 
 use self::contributions::Contributions;
+use self::costs::Costs;
+pub use self::costs::KindCost;
+pub use self::growth::Growth;
 use self::records::Records;
 pub use self::replay::Auroc;
 pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, StudyReport, VersionReport};
@@ -38,9 +43,14 @@ use crate::world::{World, study_name};
 
 pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     let whole = folder.whole_scenario()?;
-    let of_studies = (0..whole.studies().count()).map(|study| judge_study(&folder.of_study(study), &outcome));
+    let mut costs = Costs::default();
+    let of_studies =
+        (0..whole.studies().count()).map(|study| judge_study(&folder.of_study(study), &outcome, &mut costs));
     let mut report = studies::in_one(of_studies.collect::<anyhow::Result<_>>()?);
     report.violations.extend(expect::saved_versions(&whole.expect, report.saved_versions));
+    (report.fault_costs, report.node_growth) = (costs.by_kind(), Growth::of(&outcome.footprints));
+    report.violations.extend(expect::trainings_lost(&whole.expect, costs.trainings_lost_to_nodes()));
+    report.violations.extend(expect::node_growth(&whole.expect, report.node_growth));
     report.violations.splice(..0, [broken_promises(&folder.root)?, outcome.violations].concat());
     report.notes.splice(..0, outcome.notes);
     report.not_run = outcome.not_run;
@@ -55,7 +65,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
 }
 
 /// The report of one study. It leaves out the checker's findings and the runner's, which cover the whole run.
-fn judge_study(folder: &RunFolder, outcome: &Outcome) -> anyhow::Result<Report> {
+fn judge_study(folder: &RunFolder, outcome: &Outcome, costs: &mut Costs) -> anyhow::Result<Report> {
     let name = study_name(folder.study);
     let (world, record) = (folder.world()?, record::read(&folder.record(), &name)?);
     let timeline = Timeline::of_study(name, &record);
@@ -73,6 +83,7 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome) -> anyhow::Result<Report> 
     let training = Training::of(&world, &record, &timeline.saved);
     let records = Records::of(&world, &record, &timeline.saved);
     let versions = figures::versions(&world, &record, &timeline, &training, &records);
+    costs.add(&record, &timeline, &Vec::from_iter(versions.iter().map(|version| version.overhead_s)));
     let last_stall_s = figures::last_stall_s(&timeline, outcome.broke_off_us);
     let wall_s = versions.iter().map(|version| version.seconds).sum::<f64>() + last_stall_s;
     Ok(Report {
@@ -103,6 +114,8 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome) -> anyhow::Result<Report> 
         elections: elections::unexplained(&world.scenario, &timeline, &record),
         site: figures::site(&timeline, outcome.sites, Tally::ProvingMicroseconds.millions(folder)),
         footprints: Vec::new(),
+        node_growth: None,
+        fault_costs: Default::default(),
         records_counted: records.counted(),
         heaviest_counted: records.heaviest_counted(),
         counted_share_by_region: figures::counted_share_by_region(&world, &timeline),

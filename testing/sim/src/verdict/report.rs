@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use wardround_protocol::Sickness;
 
-use super::Auroc;
+use super::{Auroc, Growth, KindCost};
 use crate::runner::{Footprint, Outcome};
 use crate::scenario::FaultAction;
 
@@ -41,6 +41,8 @@ pub struct Report {
     /// Of the first study. The others' are in `by_study`.
     pub versions: Vec<VersionReport>,
     pub faults: Vec<FaultReport>,
+    /// By the action of a coordinator fault, or the blow to a site.
+    pub fault_costs: BTreeMap<String, KindCost>,
     /// The changes of leader that no injected fault explains.
     pub elections: usize,
     /// Each time that a node stepped aside, in order.
@@ -48,6 +50,7 @@ pub struct Report {
     pub coordinator: CoordinatorReport,
     pub site: SiteReport,
     pub footprints: Vec<Footprint>,
+    pub node_growth: Option<Growth>,
     pub records_counted: f64,
     pub heaviest_counted: Vec<Option<f64>>,
     pub counted_share_by_region: BTreeMap<String, f64>,

@@ -190,9 +190,21 @@ impl Faults {
 
 /// The event's fault on these nodes, as the record will have it once it has a number.
 fn describe(event: &CoordinatorFault, round: u64, cast: &Cast, nodes: Vec<u64>) -> Fault {
-    let CoordinatorFault { when, action, disk, factor, folder, hours, sum, .. } = event.clone();
+    let CoordinatorFault { when, action, disk, factor, folder, hours, sum, free_mb, .. } = event.clone();
     let (event, moment, version) = (when.label, when.at.to_string(), cast.version);
-    Fault { event, round, version, moment, disk, factor, folder, hours, sum, ..Fault::by_hand(action, nodes) }
+    Fault {
+        event,
+        round,
+        version,
+        moment,
+        disk,
+        factor,
+        folder,
+        hours,
+        sum,
+        free_mb,
+        ..Fault::by_hand(action, nodes)
+    }
 }
 
 /// Takes nodes in `order`, and those that are `whole` first, so that overlapping faults add up.

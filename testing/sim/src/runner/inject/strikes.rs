@@ -90,10 +90,16 @@ impl Strikes {
     }
 
     pub fn recover(&self, sites: &mut Sites, strike: &Strike) -> anyhow::Result<()> {
-        self.stage.recorder.note(Fact::Recovered { site: site_name(strike.site) });
+        let recovered = Fact::Recovered { site: site_name(strike.site) };
         match strike.blow {
-            Blow::Reboot(disk) => sites.power_on(strike.site, disk)?,
-            _ => strike.set_silent(sites, false),
+            Blow::Reboot(disk) => {
+                self.stage.all().for_each(|stage| stage.recorder.note(recovered.clone()));
+                sites.power_on(strike.site, disk)?;
+            }
+            _ => {
+                self.stage.recorder.note(recovered);
+                strike.set_silent(sites, false);
+            }
         }
         Ok(())
     }

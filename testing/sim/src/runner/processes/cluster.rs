@@ -81,6 +81,9 @@ impl Cluster {
             node.faults.push(fault.clone());
             node.freeze_as_needed();
             self.hamper_disk(*id, node)?;
+            if let Some(free_mb) = fault.free_mb {
+                faulty::leave_free(self.stage.folder.node_data(*id), Some((free_mb * 1e6) as u64))?;
+            }
             self.set_clock(*id, node)?;
             if fault.action == FaultAction::FlipABit {
                 flip::order(&self.stage.folder, *id, fault)?;
@@ -227,8 +230,10 @@ fn spawn(stage: &Stage, id: u64) -> anyhow::Result<Option<Process>> {
 }
 
 fn damage(disk: &std::path::Path, action: FaultAction, on_return: DiskOnReturn) -> anyhow::Result<()> {
-    if action == FaultAction::PowerLoss {
-        faulty::lose_power(disk)?;
+    match action {
+        FaultAction::PowerLoss => faulty::lose_power(disk)?,
+        FaultAction::FillDisk => faulty::leave_free(disk, None)?,
+        _ => {}
     }
     disks::swap(disk, on_return)
 }

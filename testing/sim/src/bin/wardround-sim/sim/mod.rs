@@ -12,7 +12,7 @@ use serde_json::json;
 use wardround_identity::Root;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_sim::{Fleet, Launcher, RandomScenario, Report, StudyReport, Venue, VersionReport};
+use wardround_sim::{Fleet, KindCost, Launcher, RandomScenario, Report, StudyReport, Venue, VersionReport};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -147,6 +147,13 @@ fn summary(report: &Report) -> String {
         report.repeated_rounds.iter().map(|(cause, rounds)| format!("{rounds} rounds repeated: {cause}")),
     );
     lines.extend(report.training_kept.map(|kept| format!("{:.0}% of the training was kept", 100.0 * kept)));
+    for (kind, KindCost { faults, median_s, worst_s, trainings_lost }) in &report.fault_costs {
+        lines.push(format!(
+            "{kind}, {faults} times: cost {median_s:.1} s in the median and {worst_s:.1} s at worst, and \
+             {trainings_lost} finished trainings"
+        ));
+    }
+    lines.extend(report.node_growth.map(|growth| growth.to_string()));
     lines.extend(report.violations.iter().map(|violation| format!("violation: {violation}")));
     lines.extend(report.not_run.iter().map(|item| format!("not run: {item}")));
     lines.extend(

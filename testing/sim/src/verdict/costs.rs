@@ -1,0 +1,235 @@
+//! What each kind of fault cost the studies, in time and in finished training.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::Serialize;
+use wardround_identity::Name;
+use wardround_protocol::Event;
+
+use super::timeline::{Timeline, proposed_us};
+use crate::record::{Entry, Fact};
+
+/// The costs of all faults of one kind.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct KindCost {
+    pub faults: usize,
+    pub median_s: f64,
+    pub worst_s: f64,
+    pub trainings_lost: usize,
+}
+
+/// What each fault cost, in the studies that have been added.
+#[derive(Default)]
+pub struct Costs {
+    /// By the time at which the fault began, and its kind.
+    faults: BTreeMap<(u64, String), Cost>,
+    convicted: BTreeSet<Name>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    is_of_nodes: bool,
+    seconds: f64,
+    trainings_lost: usize,
+}
+
+/// A coordinator fault, or a blow to one site.
+struct Incident<'a> {
+    kind: String,
+    site: Option<&'a Name>,
+    during_us: Range<u64>,
+}
+
+/// How a round went.
+#[derive(Default)]
+struct Round<'a> {
+    during_us: Range<u64>,
+    invited: &'a [Name],
+    /// `None` if it was aborted.
+    counted: Option<&'a [Name]>,
+    is_repeated: bool,
+}
+
+impl Costs {
+    /// Adds one study, whose versions had these overheads. A fault's time is the longest in any study.
+    pub fn add(&mut self, record: &[Entry], timeline: &Timeline, overheads_s: &[f64]) {
+        let incidents = incidents(record, timeline);
+        incidents.iter().for_each(|incident| _ = self.of(incident));
+        self.charge_time(&incidents, timeline, overheads_s);
+        self.convicted.extend(timeline.lines.iter().filter_map(|(_, line)| match &line.event {
+            Event::Convicted { site, .. } => Some(site.clone()),
+            _ => None,
+        }));
+        self.charge_trainings(&incidents, record, &rounds(timeline));
+    }
+
+    pub fn by_kind(&self) -> BTreeMap<String, KindCost> {
+        let summary = |kind: &String| {
+            let costs = self.faults.iter().filter(|((_, of), _)| of == kind).map(|(_, cost)| cost);
+            let seconds = costs.clone().map(|cost| cost.seconds);
+            KindCost {
+                faults: costs.clone().count(),
+                median_s: median(seconds.clone()).unwrap_or(0.0),
+                worst_s: seconds.fold(0.0, f64::max),
+                trainings_lost: costs.map(|cost| cost.trainings_lost).sum(),
+            }
+        };
+        let kinds = BTreeSet::from_iter(self.faults.keys().map(|(_, kind)| kind));
+        kinds.into_iter().map(|kind| (kind.clone(), summary(kind))).collect()
+    }
+
+    pub fn trainings_lost_to_nodes(&self) -> usize {
+        self.faults.values().filter(|cost| cost.is_of_nodes).map(|cost| cost.trainings_lost).sum()
+    }
+
+    /// A version is charged to the first fault that began while it was made, or else to the last one before it. A fault
+    /// costs what the slowest of its versions took beyond the study's median overhead.
+    fn charge_time(&mut self, incidents: &[Incident], timeline: &Timeline, overheads_s: &[f64]) {
+        let version_us = median_gap_us(timeline.saved.iter().map(|saved| saved.seen_us).collect());
+        let fault_us = median_gap_us(timeline.faults.iter().map(|outage| outage.from_us).collect());
+        // If most versions meet several faults, their times say nothing about any one of them.
+        if version_us.zip(fault_us).is_some_and(|(version_us, fault_us)| version_us > fault_us) {
+            return;
+        }
+        let (usual_s, mut began_us) = (median(overheads_s.iter().copied()).unwrap_or(0.0), 0);
+        for (saved, overhead_s) in timeline.saved.iter().zip(overheads_s) {
+            let (before, after) =
+                incidents.split_at(incidents.partition_point(|it| it.during_us.start < began_us));
+            let first = after.first().filter(|it| it.during_us.start < saved.seen_us);
+            if let Some(cost) = first.or(before.last()).map(|incident| self.of(incident)) {
+                cost.seconds = cost.seconds.max(overhead_s - usual_s);
+            }
+            began_us = saved.seen_us;
+        }
+    }
+
+    /// A training that no version counts is charged to a blow that its site suffered in that round, or any invited site
+    /// if the round was aborted. Otherwise the nodes' last fault is blamed, unless the round was repeated for its encoding.
+    /// The trainings of a site that was convicted are left out, since every study refuses them.
+    fn charge_trainings(&mut self, incidents: &[Incident], record: &[Entry], rounds: &BTreeMap<u64, Round>) {
+        for entry in record {
+            let Fact::Trained { site, round } = &entry.fact else { continue };
+            let is_lost = |round: &&Round| {
+                !self.convicted.contains(site) && round.counted.is_none_or(|sites| !sites.contains(site))
+            };
+            let Some(round) = rounds.get(round).filter(is_lost) else { continue };
+            let mut earlier = incidents.iter().rev().filter(|it| it.during_us.start < round.during_us.end);
+            let matters = |hit: &Name| hit == site || round.counted.is_none() && round.invited.contains(hit);
+            let blow = earlier
+                .clone()
+                .find(|it| it.during_us.end >= round.during_us.start && it.site.is_some_and(matters));
+            if let Some(incident) = blow.or(earlier.find(|it| it.site.is_none() && !round.is_repeated)) {
+                self.of(incident).trainings_lost += 1;
+            }
+        }
+    }
+
+    fn of(&mut self, incident: &Incident) -> &mut Cost {
+        let key = (incident.during_us.start, incident.kind.clone());
+        self.faults.entry(key).or_insert(Cost { is_of_nodes: incident.site.is_none(), ..Cost::default() })
+    }
+}
+
+/// Of an even number of values, it is the higher of the two in the middle.
+pub fn median(values: impl IntoIterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
+}
+
+fn median_gap_us(times_us: Vec<u64>) -> Option<f64> {
+    median(times_us.windows(2).map(|pair| pair[1].saturating_sub(pair[0]) as f64))
+}
+
+/// In the order in which they began.
+fn incidents<'a>(record: &'a [Entry], timeline: &Timeline) -> Vec<Incident<'a>> {
+    let mut all = Vec::<Incident>::new();
+    for Entry { at_us, fact } in record {
+        match fact {
+            Fact::Struck { site, blow, .. } => {
+                all.push(Incident { kind: blow.clone(), site: Some(site), during_us: *at_us..*at_us });
+            }
+            Fact::Recovered { site } => {
+                let last = all.iter_mut().rfind(|incident| incident.site == Some(site));
+                last.into_iter().for_each(|incident| incident.during_us.end = *at_us);
+            }
+            _ => {}
+        }
+    }
+    all.extend(timeline.faults.iter().map(|outage| Incident {
+        kind: serde_json::json!(outage.fault.action).as_str().unwrap_or_default().into(),
+        site: None,
+        during_us: outage.from_us..outage.until_us,
+    }));
+    all.sort_by_key(|incident| incident.during_us.start);
+    all
+}
+
+/// The rounds that have ended, by number.
+fn rounds<'a>(timeline: &'a Timeline) -> BTreeMap<u64, Round<'a>> {
+    let mut rounds = BTreeMap::<u64, Round>::new();
+    for (seen_us, line) in &timeline.lines {
+        match &line.event {
+            Event::Invited { round, sites, .. } => {
+                let round = rounds.entry(*round).or_default();
+                (round.during_us.start, round.invited) = (proposed_us(line), sites);
+            }
+            Event::Saved { round, sites, .. } => {
+                let round = rounds.entry(*round).or_default();
+                (round.during_us.end, round.counted) = (*seen_us, Some(&sites[..]));
+            }
+            Event::Aborted { round, .. } => rounds.entry(*round).or_default().during_us.end = *seen_us,
+            Event::Recalibrated { round, .. } => rounds.entry(*round).or_default().is_repeated = true,
+            _ => {}
+        }
+    }
+    rounds.retain(|_, round| round.during_us.end > 0);
+    rounds
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Fault;
+    use crate::scenario::FaultAction;
+    use crate::verdict::timeline::Saved;
+    use crate::world::site_name;
+
+    fn record(facts: impl IntoIterator<Item = (u64, Fact)>) -> Vec<Entry> {
+        facts.into_iter().map(|(at_s, fact)| Entry { at_us: at_s * 1_000_000, fact }).collect()
+    }
+
+    fn kill() -> Fact {
+        Fact::Fault(Fault::by_hand(FaultAction::Kill, vec![1]))
+    }
+
+    fn reboot(site: usize) -> Fact {
+        Fact::Struck { site: site_name(site), round: 0, event: String::new(), blow: "reboot".into() }
+    }
+
+    #[test]
+    fn a_fault_costs_what_its_slowest_version_took_beyond_the_usual_in_any_study() {
+        let (record, mut costs) = (record([(15, kill()), (35, reboot(0))]), Costs::default());
+        for overheads_s in [[1.0, 4.0, 1.0, 1.5, 1.0], [2.0, 2.0, 7.0, 2.0, 2.0]] {
+            let mut timeline = Timeline::of(&record);
+            timeline.saved.extend((1..=5).map(|it| Saved { seen_us: it * 10_000_000, ..Saved::default() }));
+            costs.add(&record, &timeline, &overheads_s);
+        }
+        assert_eq!(["kill", "reboot"].map(|kind| costs.by_kind()[kind].worst_s), [5.0, 0.5]);
+    }
+
+    #[test]
+    fn an_aborted_round_is_blamed_on_the_nodes_unless_one_of_its_own_sites_was_struck() {
+        let lost_to_nodes = |rebooted| {
+            let trained = Fact::Trained { site: site_name(0), round: 1 };
+            let record = record([(11, trained), (12, kill()), (13, reboot(rebooted))]);
+            let timeline = Timeline::of(&record);
+            let (invited, mut costs) = ([0, 1].map(site_name), Costs::default());
+            let round = Round { during_us: 10_000_000..20_000_000, invited: &invited, ..Round::default() };
+            costs.charge_trainings(&incidents(&record, &timeline), &record, &[(1, round)].into());
+            costs.trainings_lost_to_nodes()
+        };
+        assert_eq!([lost_to_nodes(1), lost_to_nodes(2)], [0, 1]);
+    }
+}
