@@ -77,6 +77,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One store of chunks](chunk-store.md)
 - [Stepping in ranges](stepping-in-ranges.md)
 - [A model of 1.3 billion parameters](billion.md)
+- [The chunk store under real power cuts](real-power-cuts.md)
 - [Uploads and batches as chunks](streamed-uploads.md)
 - [Full disks, and deleting versions](full-disks.md)
 - [A whole pretrained model as an example](vit-example.md)
@@ -144,6 +145,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Folders that show the architecture, and the checks that keep them](layout.md)
 - [The simulator: making a fault hit its moment](simulator.md)
 - [Random worlds and long studies](long-runs.md)
+- [The soak test](soak.md)
 - [The first deterministic simulation modelled the shells, and kept the cryptography real](deterministic-simulation.md)
 - [The deterministic simulation runs the real node and the real agent](simulating-the-real-node.md)
 - [Closing the blind spots of the tests](blind-spots.md)
