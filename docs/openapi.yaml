@@ -787,6 +787,16 @@ components:
         coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
         encoding: {$ref: "#/components/schemas/EncodingStatus"}
         target_reached_by: {$ref: "#/components/schemas/MaybeCount"}
+        best:
+          description: The best version so far, if the charter has a rule for that. `site` is set if the figure is one site's own.
+          type: [object, "null"]
+          properties:
+            version: {$ref: "#/components/schemas/Count"}
+            metric: {type: string}
+            site: {type: [string, "null"]}
+            value: {type: number}
+        patience_ran_out: {type: boolean}
+        scoring: {description: All that is left is the round that scores the last version., type: boolean}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
         spoiled:
@@ -983,6 +993,10 @@ components:
             errors: {type: object, additionalProperties: {type: number}}
             blurred: {type: boolean}
             hidden: {description: The figures that could reveal a few records or one site, type: array, items: {type: string}}
+        by_site:
+          description: The own `records`, `loss`, `auroc`, `auprc`, `named` and `provenance` of each site that the charter shows. Those sites are in no pooled figure.
+          type: object
+          additionalProperties: {type: object}
         named:
           description: >-
             Each metric that the charter names, or null if too few sites reported it or it is hidden. A hidden cell, mean or variance is null too. A figure has one key, which is its kind:

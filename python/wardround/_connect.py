@@ -69,6 +69,7 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
     metrics = from_agent(message.get("metrics", {}))
     task = Task(turn, model, study, version, round, settings, deadline, privacy, metrics, samples)
     task.sums, task.pooled = message.get("sums", {}), pooled_from(model.pooled)
+    task.scoring = message.get("scoring", False)
     task._copied = message.get("copied", ())
     return task
 

@@ -37,9 +37,14 @@ class Result:
     `records` are the sites' evaluation of the model that the round started from, or else `None`. So is
     each of the study's `[metrics]`, under its name. `provenance` has the `evaluated_version`, each figure's
     number of `sites`, and the `errors` of the two areas. `wardround.export` writes the rows to other tools.
+
+    A round that scores the last version adds a row whose `version` is `None`, with a `scored_version`.
+    `by_site` has the figures of any sites that show their own.
     """
     pooled: Pooled | None = field(default=None, repr=False)
     """The named sums of the round that made `model`, if the study has `[sums]`."""
+    best: Weights | None = field(default=None, repr=False)
+    """The best version, if the study has `[best]` and some version had that figure."""
 
 
 class SimulationError(RuntimeError):
@@ -76,10 +81,13 @@ def simulate(
         command = _copy_function(trainer, Path(inputs)) if callable(trainer) else trainer
         options = [] if sites is None else ["--sites", str(sites)]
         _run([_program(), "dev", "--dir", folder, "--study", study_file, *options, "--", *command], quiet)
-    name = json.loads((folder / "charter.json").read_text())["body"]["name"]
+    charter = json.loads((folder / "charter.json").read_text())["body"]
+    name = charter["name"]
     history = (folder / f"{name}.history.jsonl").read_text().splitlines()
     last = folder / f"{name}.safetensors"
-    result = Result(load_model(last), [json.loads(row) for row in history], load_sums(last))
+    best_file = folder / f"{name}.best.safetensors"
+    best = load_model(best_file) if charter["best"] and best_file.exists() else None
+    result = Result(load_model(last), [json.loads(row) for row in history], load_sums(last), best)
     if dir is None:
         shutil.rmtree(folder, ignore_errors=True)
         if not quiet:

@@ -4,7 +4,8 @@
     wardround metrics --kit KIT --json | python -m wardround.export - --tensorboard runs/sepsis
 
 The functions take the same rows, such as the `history` that `wardround.simulate` returns. A round evaluates
-the version that it started from, so the step of a row's figures is its version less 1.
+the version that it started from, so the step of a row's figures is its version less 1, or its
+`scored_version`.
 """
 
 from __future__ import annotations
@@ -95,9 +96,10 @@ def _cells(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
 
 def _points(history: History) -> Iterator[tuple[str, float, int]]:
     for row in history:
+        step = row["scored_version"] if row["version"] is None else row["version"] - 1
         for name, value in _cells(row):
-            if name not in ("study", "version") and not name.startswith("provenance/"):
-                yield name, float(value), row["version"] - 1
+            if name not in ("study", "version", "scored_version") and not name.startswith("provenance/"):
+                yield name, float(value), step
 
 
 def _optional(module: str, package: str) -> Any:

@@ -44,6 +44,7 @@ impl Coverage {
             Event::Voided { .. } => self.reach("round: batch voided"),
             Event::RetryAllowed { .. } => self.reach("study: the root waived the retry rule"),
             Event::LeftOut { .. } => self.reach("round: sites left out"),
+            Event::Scored { .. } => self.reach("round: scored"),
             Event::Saved { clipped_sites: 0, .. } => self.reach("round: saved"),
             Event::Saved { .. } => self.reach("round: saved with clipping"),
             _ => {}

@@ -44,6 +44,8 @@ pub struct Plan {
     pub has_two_studies: bool,
     pub noise: Option<Noise>,
     pub has_sums: bool,
+    /// Whether the study ends with a round that only scores its last version.
+    pub scores_last: bool,
     /// Whether the charter lets the sites in its named sums change.
     pub accepts_changing_sites: bool,
     pub storm: Storm,
@@ -133,6 +135,7 @@ impl Plan {
             has_two_studies: seed % 7 == 4,
             noise: None,
             has_sums: false,
+            scores_last: Self::scores_last(seed),
             accepts_changing_sites: false,
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
@@ -180,6 +183,11 @@ impl Plan {
         seed >= 1_000 && seed % 13 == 2
     }
 
+    /// Whether this seed's study scores its last version. Other seeds were pinned before that, and keep their plans.
+    pub fn scores_last(seed: u64) -> bool {
+        (1_000_000..2_000_000).contains(&seed) && matches!(seed % 13, 2 | 3)
+    }
+
     /// Most such studies keep their sites, and need a waiver if one is revoked.
     fn with_sums(self, rng: &mut StdRng) -> Self {
         Self {
@@ -214,6 +222,7 @@ impl Plan {
             lie,
             noise: None,
             has_sums: false,
+            scores_last: false,
             has_two_studies: false,
             drift: false,
             ..self

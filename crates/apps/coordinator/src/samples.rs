@@ -195,6 +195,8 @@ fn documents() -> Samples {
         Excused { round, site },
         InquestClosed { round, node_at_fault },
         TargetReached { version },
+        Scored { round, version, sites, metrics },
+        PatienceRanOut { version },
         StudyFinished { version },
         Archived { from, before, location, by },
         DeletionAllowed { rule, by },

@@ -130,10 +130,14 @@ impl History {
             Event::Invited { round, quorum, ref sites, .. } => {
                 self.begin(Round { round, began: at, quorum, invited: sites.len(), ..Round::default() })
             }
-            Event::Saved { version, ref metrics, .. } => {
+            Event::Saved { version, ref metrics, .. } | Event::Scored { version, ref metrics, .. } => {
                 let Some(metrics) = metrics else { return };
                 self.curve.push(Point {
-                    version: version.saturating_sub(1),
+                    version: if matches!(event, Event::Saved { .. }) {
+                        version.saturating_sub(1)
+                    } else {
+                        version
+                    },
                     auroc: metrics.auroc(),
                     auprc: metrics.auprc(),
                     loss: metrics.loss(),
@@ -172,6 +176,7 @@ impl History {
                 (round.ended_ms, round.version, round.clipped_sites) =
                     (Some(age_ms), Some(version), clipped_sites)
             }
+            Event::Scored { .. } => round.ended_ms = Some(age_ms),
             Event::Recalibrated { cause, .. } => round.repeated = Some(cause.to_string()),
             Event::Aborted { reason, .. } => (round.ended_ms, round.aborted) = (Some(age_ms), Some(reason)),
             _ => {}

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use chrono::{Local, NaiveTime};
 use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
 use wardround_protocol::Charter;
 use wardround_protocol::privacy::Unit;
 
@@ -23,6 +24,8 @@ pub struct Policy {
     pub least_cell: u32,
     /// Whether a study may have named sums. By default it may, unless `least_cell` is set, which does not cover them.
     pub allow_sums: Option<bool>,
+    /// Whether a study may show this hospital's own figures. By default it may, once the hospital has approved its charter.
+    pub allow_own_figures: Option<bool>,
     /// The study must have differential privacy.
     pub require_privacy: bool,
     /// The study must have differential privacy that hides this unit. One that hides the hospital hides its patients.
@@ -103,7 +106,7 @@ impl Policy {
     }
 
     /// Judges the signed terms alone. The state machine holds every invitation to those.
-    pub fn check(&self, charter: &Charter) -> Result<(), AgainstPolicy> {
+    pub fn check(&self, charter: &Charter, site: &Name) -> Result<(), AgainstPolicy> {
         let mut broken = Vec::new();
         if charter.least_quorum < self.least_quorum {
             broken.push(format!(
@@ -123,6 +126,9 @@ impl Policy {
                 "it shows counts of only {} record(s), and least_cell is {}",
                 charter.disclosure.least_cell, self.least_cell
             ));
+        }
+        if self.allow_own_figures == Some(false) && charter.shown_sites.contains(site) {
+            broken.push("it shows this hospital's own figures, and allow_own_figures is false".into());
         }
         match self.allow_sums {
             _ if charter.sums.is_empty() => {}
@@ -162,6 +168,7 @@ impl fmt::Display for Policy {
             least_colluders,
             least_cell,
             allow_sums,
+            allow_own_figures,
             require_privacy,
             privacy_unit,
             hours: _,
@@ -175,6 +182,8 @@ impl fmt::Display for Policy {
             (*least_colluders > 0).then(|| format!("safe against {least_colluders} colluder(s)")),
             (*least_cell > 0).then(|| format!("no counts of fewer than {least_cell} records")),
             allow_sums.map(|may| if may { "named sums are allowed" } else { "no named sums" }.into()),
+            allow_own_figures
+                .map(|may| if may { "own figures may be shown" } else { "no own figures are shown" }.into()),
             privacy_unit
                 .map(|unit| format!("differential privacy for the {unit}"))
                 .or(require_privacy.then(|| "differential privacy".into())),

@@ -83,6 +83,12 @@ impl Optimizer {
                     *mean = rate * *velocity;
                 }
             }
+            Self::Nesterov { learning_rate: Real(rate), momentum: Real(momentum) } => {
+                for (mean, velocity) in change.iter_mut().zip(moments) {
+                    *velocity = momentum * *velocity + *mean;
+                    *mean = rate * (*mean + momentum * *velocity);
+                }
+            }
             Self::FedAdam(adaptive) => adaptive.advance(change, moments, |second, square| second - square),
             Self::FedYogi(adaptive) => adaptive.advance(change, moments, |second, square| {
                 if second == square { 0.0 } else { square.copysign(second - square) }
@@ -105,6 +111,13 @@ impl Optimizer {
                 let elements = mean.iter().zip(moments);
                 elements.map(|(&mean, &velocity)| of_element(mean, error, velocity)).sum()
             }
+            Self::Nesterov { momentum: Real(momentum), .. } => {
+                // This round's error counts 1 + m times, and that of k rounds ago m^(k + 1) times.
+                let (newest, square) = (1.0 + momentum, momentum * momentum);
+                let error = (newest * newest + square * square / (1.0 - square)).sqrt();
+                let elements = mean.iter().zip(moments);
+                elements.map(|(&mean, &velocity)| of_element(mean, error, mean + momentum * velocity)).sum()
+            }
             Self::FedAdam(adaptive) | Self::FedYogi(adaptive) => {
                 let Adaptive { beta1: Real(beta1), tau: Real(tau), .. } = adaptive;
                 let error = ((1.0 - beta1) / (1.0 + beta1)).sqrt();
@@ -120,7 +133,7 @@ impl Optimizer {
     fn moments(&self) -> usize {
         match self {
             Self::FedAvg { .. } => 0,
-            Self::FedAvgM { .. } => 1,
+            Self::FedAvgM { .. } | Self::Nesterov { .. } => 1,
             Self::FedAdam(_) | Self::FedYogi(_) => 2,
         }
     }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Decay, Schedule};
+
 /// How the mean update becomes the next version. Build one from [`OptimizerSettings`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Optimizer {
@@ -13,6 +15,8 @@ pub enum Optimizer {
     FedAdam(Adaptive),
     /// As `FedAdam`, with a second moment that changes additively.
     FedYogi(Adaptive),
+    /// `FedAvgM` with Nesterov's look ahead, in the form that PyTorch's SGD has.
+    Nesterov { learning_rate: Real, momentum: Real },
 }
 
 /// The hyperparameters that FedAdam and FedYogi share.
@@ -39,12 +43,22 @@ pub struct OptimizerSettings {
     pub learning_rate: Option<f64>,
     /// FedAvgM only. Default 0.9.
     pub momentum: Option<f64>,
+    /// FedAvgM only. Default false.
+    pub nesterov: bool,
     /// FedAdam and FedYogi only. Default 0.9.
     pub beta1: Option<f64>,
     /// FedAdam and FedYogi only. Default 0.99.
     pub beta2: Option<f64>,
     /// FedAdam and FedYogi only. Default 0.001; smaller is more adaptive.
     pub tau: Option<f64>,
+    /// How the learning rate falls. Default: it does not.
+    pub schedule: Option<Decay>,
+    /// Default 0.
+    pub warmup_rounds: u64,
+    /// Default: all the rounds after the warm-up.
+    pub decay_rounds: Option<u64>,
+    /// The share of the learning rate to which it falls. Default 0.
+    pub final_factor: Option<f64>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -55,6 +69,10 @@ pub enum OptimizerError {
     OutOfRange { key: &'static str, value: f64, allowed: &'static str },
     #[error("{optimizer} has no `{key}`; remove it, or name an optimizer that has one")]
     Unused { optimizer: &'static str, key: &'static str },
+    #[error(
+        "decay_rounds and final_factor need a schedule; set it to \"cosine\", \"linear\" or \"exponential\""
+    )]
+    NoDecay,
 }
 
 impl Optimizer {
@@ -64,14 +82,26 @@ impl Optimizer {
             Self::FedAvgM { .. } => "FedAvgM",
             Self::FedAdam(_) => "FedAdam",
             Self::FedYogi(_) => "FedYogi",
+            Self::Nesterov { .. } => "FedAvgM with Nesterov momentum",
         }
+    }
+
+    /// The same optimizer, with its learning rate multiplied by `factor`.
+    pub fn with_rate_times(mut self, factor: f64) -> Self {
+        let (Self::FedAvg { learning_rate }
+        | Self::FedAvgM { learning_rate, .. }
+        | Self::Nesterov { learning_rate, .. }
+        | Self::FedAdam(Adaptive { learning_rate, .. })
+        | Self::FedYogi(Adaptive { learning_rate, .. })) = &mut self;
+        learning_rate.0 *= factor;
+        self
     }
 
     /// Every hyperparameter, by its name in the `[optimizer]` table.
     pub fn settings(&self) -> Vec<(&'static str, Real)> {
         match *self {
             Self::FedAvg { learning_rate } => vec![("learning_rate", learning_rate)],
-            Self::FedAvgM { learning_rate, momentum } => {
+            Self::FedAvgM { learning_rate, momentum } | Self::Nesterov { learning_rate, momentum } => {
                 vec![("learning_rate", learning_rate), ("momentum", momentum)]
             }
             Self::FedAdam(adaptive) | Self::FedYogi(adaptive) => {
@@ -98,20 +128,41 @@ impl OptimizerSettings {
             "fedavg" => {
                 Optimizer::FedAvg { learning_rate: positive("learning_rate", self.learning_rate, 1.0)? }
             }
-            "fedavgm" => Optimizer::FedAvgM {
-                learning_rate: positive("learning_rate", self.learning_rate, 1.0)?,
-                momentum: decay("momentum", unread.momentum.take(), 0.9)?,
-            },
+            "fedavgm" => {
+                let learning_rate = positive("learning_rate", self.learning_rate, 1.0)?;
+                let momentum = decay("momentum", unread.momentum.take(), 0.9)?;
+                if std::mem::take(&mut unread.nesterov) {
+                    Optimizer::Nesterov { learning_rate, momentum }
+                } else {
+                    Optimizer::FedAvgM { learning_rate, momentum }
+                }
+            }
             "fedadam" => Optimizer::FedAdam(unread.take_adaptive()?),
             "fedyogi" => Optimizer::FedYogi(unread.take_adaptive()?),
             _ => return Err(OptimizerError::UnknownName(name.to_owned())),
         };
-        let Self { momentum, beta1, beta2, tau, .. } = unread;
+        let Self { momentum, nesterov, beta1, beta2, tau, .. } = unread;
         let unread = [("momentum", momentum), ("beta1", beta1), ("beta2", beta2), ("tau", tau)];
-        match unread.into_iter().find(|(_, value)| value.is_some()) {
-            Some((key, _)) => Err(OptimizerError::Unused { optimizer: optimizer.name(), key }),
+        match unread
+            .into_iter()
+            .find_map(|(key, value)| value.and(Some(key)))
+            .or(nesterov.then_some("nesterov"))
+        {
+            Some(key) => Err(OptimizerError::Unused { optimizer: optimizer.name(), key }),
             None => Ok(optimizer),
         }
+    }
+
+    /// `None` if the learning rate is the same in every round. [`Schedule::check`] checks the numbers.
+    pub fn schedule(&self) -> Result<Option<Schedule>, OptimizerError> {
+        let &Self { warmup_rounds, decay_rounds, final_factor, .. } = self;
+        let decay = self.schedule.unwrap_or(Decay::Constant);
+        if decay == Decay::Constant && (decay_rounds.is_some() || final_factor.is_some()) {
+            return Err(OptimizerError::NoDecay);
+        }
+        let schedule =
+            Schedule { warmup_rounds, decay, decay_rounds, final_factor: final_factor.unwrap_or(0.0) };
+        Ok((decay != Decay::Constant || warmup_rounds > 0).then_some(schedule))
     }
 
     fn take_adaptive(&mut self) -> Result<Adaptive, OptimizerError> {

@@ -14,6 +14,8 @@ pub struct Task {
     /// The version that `model` is.
     pub version: u64,
     pub round: u64,
+    /// The round only scores the model. The agent sends the evaluation, and drops all else that the trainer gives it.
+    pub is_scoring: bool,
     /// The whole file, in a view of the tensors that the trainer may change. Those that it leaves out are frozen or pooled.
     pub model: Base,
     /// The names of the tensors in `model` that stay at this site.

@@ -113,6 +113,24 @@ fn a_mean_that_nearly_cancels_the_momentum_is_repeated_with_a_finer_unit() {
 }
 
 #[test]
+fn nesterov_keeps_to_the_precision_also_when_a_mean_nearly_cancels_its_momentum() {
+    let mut twins = Twins::new(DType::F32, LEN, "name = 'FedAvgM'\nnesterov = true");
+    for version in 0..8 {
+        twins.step([0, 1, 2].map(|site| normal(3 * version + site, LEN, |_| 1e-3)));
+    }
+    assert!(twins.worst_error < 1e-3 && twins.study.repeats.is_empty(), "{}", twins.worst_error);
+
+    // The second step is 1.5 times its own mean, and 0.25 times the first.
+    let mut twins = Twins::new(DType::F32, LEN, "name = 'FedAvgM'\nnesterov = true\nmomentum = 0.5");
+    let same = |values: Vec<f64>| [values.clone(), values.clone(), values];
+    let first = normal(1, LEN, |_| 1e-2);
+    twins.step(same(first.clone()));
+    twins.step(same(first.iter().zip(normal(2, LEN, |_| 1e-5)).map(|(it, rest)| rest - it / 6.0).collect()));
+    assert!(twins.worst_error < 1e-3, "{}", twins.worst_error);
+    assert_eq!(twins.study.repeats, [RepeatCause::TooCoarse]);
+}
+
+#[test]
 fn float64_steps_far_below_the_range_of_float32_are_saved_and_so_is_their_momentum() {
     for (settings, size, len) in
         [("", 1e-50, 100), ("", 1e-300, 100), ("name = 'FedAvgM'", 1e-60, 100), ("", 1e-50, LEN)]

@@ -110,12 +110,17 @@ impl Hyperparameters {
     pub fn may_magnify_differences(&self) -> bool {
         let range = |key: &str| self.amendable.get(&format!("optimizer.{key}"));
         let least = |key, signed: Real| range(key).map_or(signed, |range| range.min).0;
-        let most_rate = |signed: Real| range("learning_rate").map_or(signed, |range| range.max).0;
+        let most = |key, signed: Real| range(key).map_or(signed, |range| range.max).0;
+        let most_rate = |signed| most("learning_rate", signed);
         // These are the limits within which gradient descent is stable on a quadratic whose curvature is 1.
         match self.optimizer {
             Optimizer::FedAvg { learning_rate } => most_rate(learning_rate) > 2.0,
             Optimizer::FedAvgM { learning_rate, momentum } => {
                 most_rate(learning_rate) > 2.0 * (1.0 + least("momentum", momentum))
+            }
+            Optimizer::Nesterov { learning_rate, momentum } => {
+                let momentum = most("momentum", momentum);
+                most_rate(learning_rate) > 2.0 * (1.0 + momentum) / (1.0 + 2.0 * momentum)
             }
             Optimizer::FedAdam(adaptive) | Optimizer::FedYogi(adaptive) => {
                 let (beta1, tau) = (least("beta1", adaptive.beta1), least("tau", adaptive.tau));

@@ -41,6 +41,8 @@ pub struct Invitation {
     pub trainer_settings: String,
     /// Each time that the study went back, oldest first. A site's local tensors go back with it.
     pub returns: Vec<Return>,
+    /// Sites send only their evaluation of `base`, and no version is saved. The charter must allow that.
+    pub is_scoring: bool,
 }
 
 /// A version that is a copy of an earlier one. It undoes the training between the two.
@@ -120,6 +122,8 @@ pub struct Context {
     pub plan: Plan,
     /// With differential privacy: the seed of the rotation, which nobody could know until the cohort was logged.
     pub rotation: Option<Digest>,
+    /// As in the [`Invitation`]. The uploads of such a round have no place for an update.
+    pub is_scoring: bool,
 }
 
 /// A site's word that the bytes with this hash are its masked update in this context.

@@ -8,7 +8,7 @@ use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
 use crate::{
-    Aborts, CapWait, Coverage, EncodingStatus, RetryWait, RoomWait, SiteWait, Spoiled, Stage, Standing,
+    Aborts, Best, CapWait, Coverage, EncodingStatus, RetryWait, RoomWait, SiteWait, Spoiled, Stage, Standing,
     TimeSpent,
 };
 
@@ -69,7 +69,15 @@ pub struct Status {
     /// The version whose figures met the study's target. The study pauses there.
     #[serde(default)]
     pub target_reached_by: Option<u64>,
-    /// The sites' evaluation in the last saved round. It is of the version before the newest.
+    /// The best version so far, if the charter says how to tell and some version has that figure.
+    pub best: Option<Best>,
+    /// Whether the study has stopped training because that figure no longer improved.
+    #[serde(default)]
+    pub patience_ran_out: bool,
+    /// Whether all that is left is the round that scores the last version.
+    #[serde(default)]
+    pub scoring: bool,
+    /// The sites' latest evaluation. It is of the version before the newest, until a scoring round has ended.
     pub metrics: Option<Metrics>,
     /// The study's sites that are in good standing, and those of them whose agent for this study is polling.
     pub sites_enrolled: u32,
@@ -105,7 +113,7 @@ impl Status {
 
     /// What to tell the operator, if the study is paused at its target.
     pub fn target_wait(&self) -> Option<String> {
-        let version = self.target_reached_by.filter(|_| !self.finished)?;
+        let version = self.target_reached_by.filter(|_| !self.finished && !self.scoring)?;
         Some(format!(
             "version {version} has reached the target, by the sites' own figures. Fetch that version and check it. Then \
              end the study with `wardround study stop`, or go on with `wardround study resume` or an amended [target]"

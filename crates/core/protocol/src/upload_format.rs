@@ -10,8 +10,8 @@ use std::ops::Range;
 use wardround_encoding::estimate::{first_plan, settled_plan, step_bytes};
 use wardround_encoding::{Encoding, EncodingError, MARK_WIDTH, NoisedEncoding, width_of};
 use wardround_identity::Digest;
-use wardround_model::Evaluation;
-use wardround_plan::{Plan, Weights};
+use wardround_model::noised_encoding;
+use wardround_plan::{Plan, Terms, Weights};
 use wardround_proofs::{Layout, Rotation, Row, Rows, Side, Statement};
 use wardround_secagg::{Masker, RingIndex};
 use wardround_words::{Width, Words, add_packed};
@@ -73,7 +73,8 @@ impl Context {
         layout: &wardround_model::Layout,
         charter: &Charter,
     ) -> Result<UploadFormat, FormatError> {
-        let format = UploadFormat::new(layout, charter, &self.plan, self.weights, self.rotation)?;
+        let terms = if self.is_scoring { charter.scoring_terms() } else { charter.terms(layout) };
+        let format = UploadFormat::new(&terms, charter, &self.plan, self.weights, self.rotation)?;
         Ok(UploadFormat { weight_cap: self.weight_cap, ..format })
     }
 }
@@ -86,7 +87,13 @@ impl Charter {
         sites: u32,
     ) -> Result<UploadFormat, FormatError> {
         let weights = Weights { sites, total: sites.into(), heaviest: 1 };
-        UploadFormat::new(layout, self, &first_plan(), weights, self.privacy.map(|_| Digest::of(&[])))
+        UploadFormat::new(
+            &self.terms(layout),
+            self,
+            &first_plan(),
+            weights,
+            self.privacy.map(|_| Digest::of(&[])),
+        )
     }
 
     /// About the lengths of a step and of an upload's body, once the study has learned the size of its steps.
@@ -94,7 +101,7 @@ impl Charter {
         let (terms, sites) = (self.terms(layout), self.least_quorum);
         let weights = Weights { sites, total: sites.into(), heaviest: 1 };
         let plan = settled_plan(&terms, Encoding::new(&terms, &first_plan(), weights).ok()?.bound());
-        let format = UploadFormat::new(layout, self, &plan, weights, None).ok()?;
+        let format = UploadFormat::new(&terms, self, &plan, weights, None).ok()?;
         let value_bytes =
             self.model_bytes.saturating_sub(self.tensors.fixed_bytes) as usize / layout.parameters().max(1);
         Some((step_bytes(&terms, value_bytes.clamp(1, 8)) as u64, format.body_bytes(1)))
@@ -108,26 +115,22 @@ impl Charter {
 
 impl UploadFormat {
     fn new(
-        layout: &wardround_model::Layout,
+        terms: &Terms,
         charter: &Charter,
         plan: &Plan,
         weights: Weights,
         rotation: Option<Digest>,
     ) -> Result<Self, FormatError> {
-        let (encoder, marks, metrics) = match (charter.noised_encoding(layout)?, rotation) {
+        let noised = charter.privacy.map(|privacy| noised_encoding(&privacy, terms)).transpose()?;
+        let (encoder, marks, metrics) = match (noised, rotation) {
             (Some(noised), Some(seed)) => (Encoder::Noised(noised, Rotation::new(*seed.as_bytes())), 0, 0),
             (None, None) => {
-                let terms = charter.terms(layout);
-                let encoding = Encoding::new(&terms, plan, weights)?;
-                (
-                    Encoder::Planned(encoding),
-                    terms.tensors.len(),
-                    Evaluation::WORDS + charter.metrics.named_words(),
-                )
+                let encoding = Encoding::new(terms, plan, weights)?;
+                (Encoder::Planned(encoding), terms.tensors.len(), charter.metric_words())
             }
             _ => return Err(FormatError::Rotation),
         };
-        let parameters = charter.tensors.averaged_layout(layout).parameters();
+        let parameters = terms.tensors.iter().map(|tensor| tensor.len).sum();
         let mut format = UploadFormat {
             encoder,
             weight_cap: None,

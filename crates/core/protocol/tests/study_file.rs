@@ -151,6 +151,51 @@ fn each_mistake_is_named() {
 }
 
 #[test]
+fn each_mistake_in_choosing_a_model_is_told_its_fix() {
+    const PRIVACY: &str = "privacy = { unit = 'hospital', epsilon = 8.0, delta = 1e-6, clip = 1.0 }";
+    for (keys, advice) in [
+        ("optimizer.nesterov = true", "FedAvg has no `nesterov`"),
+        ("optimizer.schedule = 'step'", "expected one of `constant`"),
+        ("optimizer.final_factor = 0.1", "need a schedule"),
+        ("optimizer.warmup_rounds = 100", "fewer than the study's rounds"),
+        ("optimizer.schedule = 'exponential'", "raise optimizer.final_factor"),
+        ("optimizer = { schedule = 'cosine', decay_rounds = 99 }", "raise optimizer.final_factor"),
+        ("optimizer = { schedule = 'cosine', decay_rounds = 0 }", "at least 1"),
+        ("optimizer = { schedule = 'cosine', final_factor = nan }", "from 0 to 1"),
+        ("optimizer.schedule = 'cosine'\nmax_rounds = 200", "set optimizer.decay_rounds"),
+        ("best = 'auroc'", "a table such as"),
+        ("best.patience = 3", "missing field `metric`"),
+        ("best.metric = 'AUC'", "name loss, auroc"),
+        ("best.metric = 'dice'\nmetrics.dice = 'mean'", "best.mode is missing"),
+        (
+            "best = { metric = 'h', mode = 'max' }\nmetrics.h = { kind = 'histogram', shape = [2] }",
+            "a sum or a mean",
+        ),
+        ("best = { metric = 'loss', patience = 0 }", "at least 1"),
+        ("best = { metric = 'loss', patience = 1, min_delta = -1 }", "at least 0"),
+        ("best = { metric = 'loss', min_delta = 0.1 }", "needs best.patience"),
+        ("best = { metric = 'loss', site = 'a' }", "add it to disclosure.shown_sites"),
+        ("disclosure.shown_sites = ['a', 'b', 'c', 'd', 'e', 'f']", "raise quorum to 9"),
+        ("disclosure.shown_sites = ['a', 'b', 'c', 'd', 'e']\ncolluders = 2", "raise quorum to 9"),
+        ("disclosure.shown_sites = ['z']\nsites = ['a', 'b', 'c', 'd', 'e', 'f', 'g', 'h']", "not among"),
+        (&format!("best.metric = 'loss'\n{PRIVACY}"), "remove [best]"),
+        (&format!("score_last = true\n{PRIVACY}"), "remove [best] and score_last"),
+        (&format!("disclosure.shown_sites = ['a']\n{PRIVACY}"), "remove disclosure.shown_sites"),
+    ] {
+        let error = define(&format!("{SMALLEST}{keys}"), 0.0).unwrap_err().to_string();
+        assert!(error.contains(advice), "{keys}: {error}");
+    }
+}
+
+#[test]
+fn a_scoring_round_is_asked_for_and_is_a_second_sum_of_the_same_counts() {
+    let charter = |keys| define(&(SMALLEST.replace("= 100", "= 1") + keys), 0.0).unwrap().charter;
+    let terms = ["", "score_last = true", "best.metric = 'loss'", "best.metric = 'loss'\nscore_last = false"];
+    let terms = terms.map(charter).map(|charter| (charter.scores_last, charter.metrics.exact));
+    assert_eq!(terms, [(false, true), (true, false), (true, false), (false, true)]);
+}
+
+#[test]
 fn the_limits_on_an_update_are_in_the_charter() {
     let limits = |text: &str| {
         let charter = define(&SMALLEST.replace("1.0", text), 0.0).unwrap().charter;

@@ -216,6 +216,7 @@ fn format_of(tables: &str, edit: impl Fn(&mut Context)) -> Result<UploadFormat, 
         cap_permit: None,
         plan: Plan::default(),
         rotation: None,
+        is_scoring: false,
     };
     edit(&mut context);
     context.format(model.layout(), &charter)

@@ -64,6 +64,10 @@ fn vectors() -> BTreeMap<&'static str, String> {
         },
         sums: Default::default(),
         disclosure: Default::default(),
+        shown_sites: Default::default(),
+        schedule: None,
+        best: None,
+        scores_last: false,
         read_from: None,
         accepted_risks: Default::default(),
         members: Default::default(),
@@ -86,6 +90,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         expected_training_ms: 600_000,
         trainer_settings: r#"{"steps":20}"#.into(),
         returns: Vec::new(),
+        is_scoring: false,
     };
     let context = Context {
         study,
@@ -100,6 +105,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         cap_permit: None,
         plan: Default::default(),
         rotation: None,
+        is_scoring: false,
     };
     let by_ring_index =
         || cohort.members.iter().map(|member| committee.holder_index_of(member.site()).unwrap().position());

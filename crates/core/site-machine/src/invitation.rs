@@ -21,6 +21,9 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
     require(quorum >= least, Misbehaviour::QuorumBelowCharter { quorum, least })?;
     require(quorum.saturating_sub(colluders) >= 2, Misbehaviour::QuorumTooSmall { quorum, colluders })?;
     charter.check_privacy().map_err(Misbehaviour::UnsoundPrivacy)?;
+    charter.check_shown_sites().map_err(Misbehaviour::UnsoundDisclosure)?;
+    let may_score = charter.scores_last && charter.privacy.is_none();
+    require(may_score || !invitation.is_scoring, Misbehaviour::UnsignedScoring)?;
     let (told_ms, least_ms) = (invitation.expected_training_ms, charter.least_training_ms);
     require(told_ms >= least_ms, Misbehaviour::TrainingBelowCharter { told_ms, least_ms })?;
     let most_ms = charter.longest_extension(Duration::from_millis(told_ms)).as_millis() as u64;

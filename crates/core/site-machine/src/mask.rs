@@ -12,7 +12,7 @@ use wardround_identity::{Digest, Name};
 use wardround_model::{Base, Change, Reporter, Trained, Update};
 use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
 use wardround_protocol::privacy::{Noise, Privacy};
-use wardround_protocol::{Encoder, UploadFormat, WithdrawalCause, metric_row};
+use wardround_protocol::{Encoder, MetricSlot, UploadFormat, WithdrawalCause, metric_row};
 use wardround_words::Words;
 use zeroize::Zeroizing;
 
@@ -71,7 +71,7 @@ pub(super) struct Witness {
 }
 
 pub(super) enum Work {
-    Planned { update: PlannedUpdate, reporter: Reporter, mark_key: Zeroizing<[u8; 32]> },
+    Planned { update: PlannedUpdate, reporter: Reporter, slot: MetricSlot, mark_key: Zeroizing<[u8; 32]> },
     Unrounded { update: Update, noise: CommittedNoise<Noise>, key: Zeroizing<[u8; 32]> },
     Rounded(Noised<Noise, Rounded>),
 }
@@ -152,8 +152,8 @@ impl MaskJob {
 impl Work {
     fn encode(self, format: &UploadFormat) -> Result<(Integers, Clipped), MaskError> {
         match self {
-            Self::Planned { mut update, reporter, mark_key } => {
-                let metrics = metric_row(&reporter.words(update.trained.evaluation.as_ref()));
+            Self::Planned { mut update, reporter, slot, mark_key } => {
+                let metrics = metric_row(&slot.fill(&reporter.words(update.trained.evaluation.as_ref())));
                 let (encoding, contribution) = update.under(format);
                 let upload = encoding.encode(contribution);
                 update.base.check_reads()?;

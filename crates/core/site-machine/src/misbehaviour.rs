@@ -18,6 +18,10 @@ pub enum Misbehaviour {
     UnsignedCharter,
     #[error("it asked for more than the {max} versions that the charter allows")]
     TooManyVersions { max: u64 },
+    #[error("it asked for a scoring round, which the charter does not have")]
+    UnsignedScoring,
+    #[error("the charter's terms for showing single hospitals' figures are unsound: {0}")]
+    UnsoundDisclosure(wardround_protocol::BadShownSites),
     #[error("the round's quorum of {quorum} is below the charter's least, {least}")]
     QuorumBelowCharter { quorum: u32, least: u32 },
     #[error("a quorum of {quorum} hides nobody from {colluders} colluding site(s)")]

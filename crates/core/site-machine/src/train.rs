@@ -33,6 +33,7 @@ impl TrainJob {
             study: invitation.charter.body.name.to_string(),
             version: invitation.base.number,
             round: invitation.round,
+            is_scoring: invitation.is_scoring,
             settings_json: invitation.trainer_settings,
             time_left,
             least_time: Duration::from_millis(invitation.charter.body.least_training_ms),

@@ -375,6 +375,7 @@ fn task() -> Task {
         sums: Default::default(),
         copied: Vec::new(),
         needs_noted_ties: false,
+        is_scoring: false,
     }
 }
 

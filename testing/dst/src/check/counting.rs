@@ -31,7 +31,7 @@ fn log_adds_up(env: &Env) -> Finding {
                     "round {round} voided the unaccepted"
                 );
             }
-            Event::Saved { round, sites, .. } => {
+            Event::Saved { round, sites, .. } | Event::Scored { round, sites, .. } => {
                 ensure!(
                     sites.iter().eq(accepted.iter().copied()),
                     "round {round} counted {sites:?} of {accepted:?}"

@@ -36,7 +36,7 @@ impl Trainer for RandomTrainer {
             if env.is_stormy() && env.chance(env.plan.storm.trainer_failure) {
                 return Err(Failure::Skipped);
             }
-            let size = update_size(task.version, env);
+            let size = if task.is_scoring { 1.0 } else { update_size(task.version, env) };
             let parameters = 0..task.model.layout().parameters();
             let update: Vec<_> = parameters.map(|_| env.rng.random_range(-size..size)).collect();
             env.sites[self.site].trained.insert((self.study, task.round), update.clone());

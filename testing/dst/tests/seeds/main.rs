@@ -4,6 +4,7 @@
 
 mod noise;
 mod planted;
+mod scoring;
 mod scripted;
 mod sums;
 

@@ -24,7 +24,7 @@ impl Moments {
         let second = match optimizer {
             _ if optimizer == Optimizer::default() => return Vec::new(),
             Optimizer::FedAdam(adaptive) | Optimizer::FedYogi(adaptive) => adaptive.tau.0.powi(2) as f32,
-            Optimizer::FedAvg { .. } | Optimizer::FedAvgM { .. } => 0.0,
+            Optimizer::FedAvg { .. } | Optimizer::FedAvgM { .. } | Optimizer::Nesterov { .. } => 0.0,
         };
         vec![Self { first: 0.0, second, slack: 0.0 }; elements]
     }
@@ -36,6 +36,11 @@ impl Moments {
             Optimizer::FedAvg { learning_rate } => self.follow(mean, 0.0, 1.0).times(learning_rate.0),
             Optimizer::FedAvgM { learning_rate, momentum } => {
                 self.follow(mean, momentum.0, 1.0).times(learning_rate.0)
+            }
+            Optimizer::Nesterov { learning_rate, momentum } => {
+                let ahead = self.follow(mean, momentum.0, 1.0).times(momentum.0);
+                Expected { value: mean.value + ahead.value, slack: mean.slack + ahead.slack }
+                    .times(learning_rate.0)
             }
             Optimizer::FedAdam(adaptive) => self.adapt(adaptive, mean, square - second),
             Optimizer::FedYogi(adaptive) => self.adapt(adaptive, mean, square * (square - second).signum()),

@@ -103,6 +103,8 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
             info!(seq, study, round, weight_cap, "lowered the cap on weights")
         }
         Event::TargetReached { version } => info!(seq, study, version, "a version has reached the target"),
+        Event::Scored { round, version, .. } => info!(seq, study, round, version, "scored the last version"),
+        Event::PatienceRanOut { version } => info!(seq, study, version, "the study's patience has run out"),
         Event::StudyFinished { version } => info!(seq, study, version, "finished the study"),
         Event::StudyStarted { .. }
         | Event::Resumed { .. }

@@ -26,20 +26,27 @@ struct Weights<'a>(&'a Header, Mutex<Option<ModelFile>>);
 impl RangeUnmasker {
     /// Waits until this round is under way. A file that this node lacks is fetched first.
     pub async fn base_of(&self, round: RoundId) -> Result<Arc<Base>, Setback> {
-        let (mut version, state, optimizer, charter) = self
+        let (mut version, state, optimizer, charter, is_scoring) = self
             .until(round, |it| {
-                Some((it.newest(), it.optimizer_state, it.settings.optimizer, it.charter.body.clone()))
+                Some((
+                    it.newest(),
+                    it.optimizer_state,
+                    it.optimizer(),
+                    it.charter.body.clone(),
+                    it.is_scoring(),
+                ))
             })
             .await;
         if is_planted(Bug::StaleBase) {
             version.hash = charter.first_model;
         }
         let (model, header) = self.files.model(version.hash).await?;
-        let state = match state {
+        // A scoring round steps no tensor, so it has no use for the optimizer's state.
+        let state = match state.filter(|_| !is_scoring) {
             Some(hash) => Some(self.files.reader(hash).await?),
             None => None,
         };
-        let header = charter.tensors.stepped_header(header);
+        let header = if is_scoring { header.only(|_| false) } else { charter.tensors.stepped_header(header) };
         let step = ServerStep::new(optimizer, header, state.as_ref().map(ModelFile::len))?;
         Ok(Arc::new(Base { version, step, model, state }))
     }

@@ -6,7 +6,7 @@
 use std::mem;
 
 use tracing::{info, warn};
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Name};
 use wardround_protocol::{Charter, SiteEvent, SiteEvents};
 
 use super::stopped::Stopped;
@@ -15,14 +15,15 @@ use crate::policy::{AgainstPolicy, Policy};
 
 pub(super) struct PolicyFilter {
     policy: Policy,
+    me: Name,
     approved: Digest,
     refusal: Option<AgainstPolicy>,
     was_resting: bool,
 }
 
 impl PolicyFilter {
-    pub fn new(policy: Policy, approved: Digest) -> Self {
-        Self { policy, approved, refusal: None, was_resting: false }
+    pub fn new(policy: Policy, me: Name, approved: Digest) -> Self {
+        Self { policy, me, approved, refusal: None, was_resting: false }
     }
 
     /// Drops a forbidden invitation. A round that the site joined within its hours is finished, also after a reboot.
@@ -31,7 +32,7 @@ impl PolicyFilter {
             let SiteEvent::Invited(invitation) = event else { return true };
             let charter = &invitation.charter.body;
             // The state machine deals with any other charter.
-            if let Err(refusal) = self.policy.check(charter)
+            if let Err(refusal) = self.policy.check(charter, &self.me)
                 && charter.digest() == self.approved
             {
                 if self.refusal.replace(refusal.clone()).is_none() && site.may_owe_answers() {
@@ -44,7 +45,7 @@ impl PolicyFilter {
     }
 
     pub fn allows(&self, charter: &Charter) -> bool {
-        self.policy.check(charter).is_ok()
+        self.policy.check(charter, &self.me).is_ok()
     }
 
     /// Whether the site can tell now that it will join the next round, and so may send its key ahead.

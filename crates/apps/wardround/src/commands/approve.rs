@@ -49,7 +49,7 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output:
     // An unreadable approval counts as none, so that approving again mends it.
     let before = approvals.get(study).ok().flatten().map(|approval| approval.charter);
     let policy = Policy::in_kit(&kit_dir)?;
-    let verdict = policy.check(charter);
+    let verdict = policy.check(charter, &kit.name());
     let outcome = if show {
         match before {
             _ if let Err(refusal) = &verdict => format!("Nothing was approved, and {refusal}."),
@@ -82,11 +82,16 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output:
         };
         approved + &charged[0]
     };
+    let consent = if kit.role() == Role::Site && charter.shown_sites.contains(&kit.name()) {
+        format!("{}\n\n", plain_words::choosing::consent(&kit.name()))
+    } else {
+        String::new()
+    };
     let approved = !show || before == Some(digest);
     output.print(
-        json!({ "study": study, "digest": digest, "approved": approved, "terms": charter }),
+        json!({ "study": study, "digest": digest, "approved": approved, "shows_own_figures": !consent.is_empty(), "terms": charter }),
         format!(
-            "{}\n\nYour policy ({}): {policy}.\n\n{outcome}",
+            "{}\n\nYour policy ({}): {policy}.\n\n{consent}{outcome}",
             plain_words::charter::describe(charter),
             kit_dir.join(Policy::FILE).display()
         ),

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use wardround_audit::Logged;
 use wardround_identity::Name;
-use wardround_model::{Figure, Metrics, Provenance, short_figure};
+use wardround_model::{Figure, Provenance, SiteMetrics, short_figure};
 use wardround_program::output::Output;
 use wardround_protocol::Event;
 
@@ -43,18 +43,31 @@ pub async fn run(Args { session }: Args, output: Output) -> Result<()> {
     rows.iter().try_for_each(|row| output.print(row, row))
 }
 
-/// One saved version. It is a line of this command's output, and of the history that `dev` writes.
+/// One saved version, or the round that scored the last. It is a line of this command's output, and of the history that
+/// `dev` writes.
 #[derive(Serialize)]
 pub struct Row {
     study: Name,
-    version: u64,
+    /// The version that the round saved. A scoring round saves none.
+    version: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    scored_version: Option<u64>,
     round: u64,
-    /// The time from the study's start to the saving of this version.
+    /// The time from the study's start to the end of this round.
     seconds: f64,
     /// How many sites' updates were counted, and how many of those were scaled down.
     sites: usize,
     clipped_sites: u32,
-    /// This and all below are about the model that the round started from, which is the version before the row's.
+    /// This and `by_site` are about the model that the round started from, which is the version before the row's.
+    #[serde(flatten)]
+    pooled: Figures,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    by_site: BTreeMap<String, Figures>,
+}
+
+/// The pooled figures of a round, or one site's own. As text, each begins with two spaces.
+#[derive(Serialize)]
+pub struct Figures {
     loss: Option<f64>,
     auroc: Option<f64>,
     auprc: Option<f64>,
@@ -65,50 +78,77 @@ pub struct Row {
 }
 
 impl Row {
-    /// `None` unless the event is the saving of a version.
+    /// `None` unless the event is the saving or the scoring of a version.
     pub fn of(study: &Name, seconds: f64, event: &Event) -> Option<Self> {
-        let &Event::Saved { round, version, ref sites, clipped_sites, ref metrics, .. } = event else {
-            return None;
+        let (round, version, scored_version, sites, clipped_sites, metrics) = match *event {
+            Event::Saved { round, version, ref sites, clipped_sites, ref metrics, .. } => {
+                (round, Some(version), None, sites.len(), clipped_sites, metrics)
+            }
+            Event::Scored { round, version, ref sites, ref metrics } => {
+                (round, None, Some(version), sites.len(), 0, metrics)
+            }
+            _ => return None,
         };
-        let metrics = metrics.as_ref();
-        Some(Self {
-            study: study.clone(),
-            version,
-            round,
-            seconds,
-            sites: sites.len(),
-            clipped_sites,
-            loss: metrics.and_then(Metrics::loss),
-            auroc: metrics.and_then(Metrics::auroc),
-            auprc: metrics.and_then(Metrics::auprc),
-            records: metrics.map(|metrics| metrics.records).filter(|&records| records > 0),
-            provenance: metrics.and_then(|metrics| metrics.provenance.clone()),
-            named: Named(metrics.map(|metrics| metrics.named.clone()).unwrap_or_default()),
-        })
+        let mut metrics = metrics.clone().unwrap_or_default();
+        let by_site =
+            std::mem::take(&mut metrics.by_site).into_iter().map(|(site, own)| (site, own.into())).collect();
+        let (study, pooled) = (study.clone(), SiteMetrics::from(metrics).into());
+        Some(Self { study, version, scored_version, round, seconds, sites, clipped_sites, pooled, by_site })
+    }
+}
+
+impl From<SiteMetrics> for Figures {
+    fn from(SiteMetrics { records, loss, auroc, auprc, named, provenance }: SiteMetrics) -> Self {
+        Self {
+            loss,
+            auroc,
+            auprc,
+            records: (records > 0).then_some(records),
+            provenance,
+            named: Named(named),
+        }
     }
 }
 
 impl fmt::Display for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { study, version, seconds, sites, clipped_sites, .. } = self;
-        write!(f, "{study}: version {version:<3} {seconds:>6.1} s  {sites} sites")?;
-        let provenance = self.provenance.as_ref();
-        for (name, score) in [("loss", self.loss), ("AUROC", self.auroc), ("AUPRC", self.auprc)] {
-            if let Some(text) = describe_score(name, score, provenance) {
-                write!(f, "  {text}")?;
-            }
-        }
-        let is_long = |figure: &Option<Figure>| matches!(figure, Some(Figure::Feature { .. }));
-        for (name, figure) in self.named.0.iter().filter(|(_, figure)| !is_long(figure)) {
-            write!(f, "  {}", describe(name, figure.as_ref(), provenance))?;
-        }
+        let Self { study, seconds, sites, clipped_sites, pooled, .. } = self;
+        let what = if self.version.is_some() { "version" } else { "scored version" };
+        let version = self.version.or(self.scored_version).unwrap_or_default();
+        write!(f, "{study}: {what} {version:<3} {seconds:>6.1} s  {sites} sites")?;
+        pooled.write_numbers(f)?;
         if *clipped_sites > 0 {
             write!(f, "  ({clipped_sites} clipped)")?;
         }
-        for (name, figure) in self.named.0.iter().filter(|(_, figure)| is_long(figure)) {
-            write!(f, "\n  {}", describe(name, figure.as_ref(), provenance))?;
-        }
-        Ok(())
+        pooled.write_features(f)?;
+        self.by_site.iter().try_for_each(|(site, own)| write!(f, "\n  {site} alone:{own}"))
+    }
+}
+
+impl Figures {
+    fn write_numbers(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let provenance = self.provenance.as_ref();
+        let scores = [("loss", self.loss), ("AUROC", self.auroc), ("AUPRC", self.auprc)];
+        let scores = scores.into_iter().filter_map(|(name, score)| describe_score(name, score, provenance));
+        scores.chain(self.describe_named(false)).try_for_each(|text| write!(f, "  {text}"))
+    }
+
+    /// A feature is long, so each has a line of its own.
+    fn write_features(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.describe_named(true).try_for_each(|text| write!(f, "\n  {text}"))
+    }
+
+    fn describe_named(&self, features: bool) -> impl Iterator<Item = String> {
+        let chosen =
+            self.named.0.iter().filter(move |(_, it)| matches!(it, Some(Figure::Feature { .. })) == features);
+        chosen.map(|(name, figure)| describe(name, figure.as_ref(), self.provenance.as_ref()))
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_numbers(f)?;
+        self.write_features(f)
     }
 }
 

@@ -16,6 +16,9 @@ use crate::pretrained::Original;
 use crate::session::StudySession;
 use crate::shown_model::check_and_record;
 
+const NO_BEST: &str = "no version is the best. That takes a [best] table in the signed study file, and a round whose \
+    sites all report its figure; `wardround metrics` shows what they have reported";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// List a study's saved versions, with their hashes
@@ -27,6 +30,9 @@ pub enum Command {
         /// Version 0 is the first model [default: the newest]
         #[arg(long, value_name = "N")]
         version: Option<u64>,
+        /// Fetch the best version so far, by the study's `[best]` table
+        #[arg(long, conflicts_with = "version")]
+        best: bool,
         /// The file to write, or with --like a new folder
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -50,8 +56,8 @@ pub enum Command {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::List(session) => list(session, output).await,
-        Command::Get { session, version, out, like } => {
-            get(session, version, out, like.as_deref().map(Original::at).transpose()?, output).await
+        Command::Get { session, version, best, out, like } => {
+            get(session, version, best, out, like.as_deref().map(Original::at).transpose()?, output).await
         }
         Command::Rescue { data, hash, out } => rescue(&data, hash, &out, output),
     }
@@ -116,12 +122,15 @@ async fn list(session: StudySession, output: Output) -> Result<()> {
 async fn get(
     session: StudySession,
     version: Option<u64>,
+    wants_best: bool,
     out: PathBuf,
     like: Option<Original>,
     output: Output,
 ) -> Result<()> {
     let (study, client) = session.open().await?;
-    let at_target = if version.is_none() { client.status().await?.target_reached_by } else { None };
+    let status = if version.is_none() { Some(client.status().await?) } else { None };
+    let (at_target, best) = status.map(|it| (it.target_reached_by, it.best)).unwrap_or_default();
+    let version = if wants_best { Some(best.as_ref().context(NO_BEST)?.version) } else { version };
     let version = client.version(version).await?;
     check_and_record(session.session.kit_dir(), &study, &client, version).await?;
     let listed = client.versions().await?.into_iter().find(|listed| listed.version == version.number);
@@ -153,6 +162,9 @@ async fn get(
             "version {reached} reached the study's target, and this newer one has not been measured; \
              fetch that one with `--version {reached}`"
         );
+    }
+    if let Some(best) = best.filter(|best| best.version != version.number) {
+        tracing::warn!("this is the newest version, and the best is {best}; fetch that one with `--best`");
     }
     if output.json {
         println!(

@@ -8,7 +8,7 @@ use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
 use wardround_plan::ClipNorm;
 use wardround_protocol::{Charter, Hyperparameters, Members, Risk, RoundLimits, Series};
 
-use super::{privacy, sums};
+use super::{choosing, privacy, sums};
 
 /// Every term of a charter, for a person who must decide whether to agree to it.
 pub fn describe(charter: &Charter) -> String {
@@ -37,6 +37,10 @@ pub fn describe(charter: &Charter) -> String {
         privacy,
         metrics,
         sums: _,
+        schedule,
+        best: _,
+        scores_last: _,
+        shown_sites: _,
         disclosure,
         accepted_risks,
         read_from: _,
@@ -59,6 +63,7 @@ pub fn describe(charter: &Charter) -> String {
     };
     let hyperparameters = optimizer.settings().into_iter().map(|(key, value)| format!("{key} = {}", value.0));
     let (optimizer, hyperparameters) = (optimizer.name(), Vec::from_iter(hyperparameters).join(", "));
+    let schedule = schedule.map(|schedule| format!(" {schedule}")).unwrap_or_default();
     let ranges = amendable.iter().map(|(name, range)| format!("{} {range}", name.escape_debug()));
     let changes = match Vec::from_iter(ranges).join("; ") {
         none if none.is_empty() => "The operator may change none of these settings.".into(),
@@ -123,14 +128,14 @@ pub fn describe(charter: &Charter) -> String {
          {protection}{risks}\n\
          \n\
          Metrics\n\
-         {metrics}{sums}\n\
+         {metrics}{choosing}{sums}\n\
          \n\
          Training\n\
          - It starts from a model of {model_bytes} bytes, with the hash {first_model}.\n\
          - Every version must have the same tensor names, shapes and number formats, whose digest is {layout}.\n\
          {tensors}\
          - Every trainer gets these settings: {trainer_settings}\n\
-         - The average update is applied with {optimizer} ({hyperparameters}).\n\
+         - The average update is applied with {optimizer} ({hyperparameters}).{schedule}\n\
          - Rounding for transport changes each tensor's step by at most {precision} times its size (the precision).\n\
          - {changes}\n\
          - A trainer is given at least {least_training} in each round.{round_limits}\n\
@@ -138,6 +143,7 @@ pub fn describe(charter: &Charter) -> String {
          How far one hospital may move the model\n\
          {movement}",
         digest = charter.digest(),
+        choosing = choosing::describe(charter),
         sums = sums::describe(charter),
         tensors = describe_tensors(tensors, *fixed_part),
     )

@@ -1,6 +1,7 @@
 //! A study's terms and their risks in plain words, for the people who sign, approve or plan it.
 
 pub mod charter;
+pub mod choosing;
 pub mod privacy;
 mod sums;
 pub mod weight_cap;

@@ -194,6 +194,7 @@ impl Dealt {
             cap_permit: cap_permit.map(Box::new),
             plan,
             rotation: None,
+            is_scoring: invitation.is_scoring,
         };
         context.rotation = charter.privacy.map(|_| draws::rotation(context.digest(), authority));
         let sites = || cohort.members.iter().map(Member::site);

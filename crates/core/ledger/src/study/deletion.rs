@@ -94,6 +94,8 @@ impl Study {
     /// The backup's snapshot is taken a moment after this entry, so it may have one more version.
     pub(crate) fn note_backup(&mut self, at: Time) {
         let first = self.first_of_the_last(self.standing_rule().map_or(1, |rule| rule.last));
+        // A better version may come before the backup has fetched the one that its snapshot calls the best.
+        let first = self.notable_versions().fold(first, u64::min);
         self.deletions.backup = Some((at, first..self.newest().number + 2));
     }
 
@@ -101,7 +103,7 @@ impl Study {
     /// deletes the last version too. One that leaves this list is deleted at the next save.
     fn notable_versions(&self) -> impl Iterator<Item = u64> {
         let last_unspoiled = self.spoiled().filter(|it| it.waits).map(|it| it.version.saturating_sub(1));
-        [self.target_reached_by, last_unspoiled].into_iter().flatten()
+        [self.target_reached_by, self.best().map(|best| best.version), last_unspoiled].into_iter().flatten()
     }
 
     fn standing_rule(&self) -> Option<&Retention> {

@@ -66,6 +66,9 @@ impl Study {
         if self.finished || settings.target != self.settings.target {
             self.target_reached_by = None;
         }
+        if self.finished {
+            self.choice.renew_patience();
+        }
         (self.amendment, self.finished) = (Some(settings), false);
         if self.round.is_none() {
             self.between_rounds(audit);
@@ -98,6 +101,10 @@ impl Study {
         }
         if self.is_archived(earlier) {
             return Err(Rejection::Archived(from_version));
+        }
+        // A study that is scoring its last version has no room for another.
+        if self.newest().number >= self.last_version() {
+            return Err(Rejection::Finished);
         }
         self.abort(self.last_round, AbortReason::Operator, shared);
         if self.finished {

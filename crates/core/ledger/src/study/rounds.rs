@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name, PublicKey};
+use wardround_model::Metrics;
 use wardround_plan::{Forecast, RepeatCause};
 use wardround_protocol::{AbortReason, Event, Refusal, SiteMessage};
 
@@ -68,6 +69,7 @@ impl Study {
                 | Decision::Close
                 | Decision::Open(..)
                 | Decision::Save(..)
+                | Decision::Score(..)
                 | Decision::Repeat { .. }
                 | Decision::Abort(..)
                 | Decision::BlameDealers(..)
@@ -102,6 +104,7 @@ impl Study {
             Decision::Close => round.close(&rule),
             Decision::Open(held) => self.open(held, shared),
             Decision::Save(new) => self.save(new, shared),
+            Decision::Score(metrics) => self.score(metrics, shared),
             Decision::Repeat { after, .. } | Decision::Investigate(Inquiry { after, .. })
                 if round.completed_pass() != Some(after) =>
             {
@@ -141,6 +144,7 @@ impl Study {
             return Outcome::NoOp;
         }
         let invitation = self.invitation(number);
+        self.choice.choose_forecast(invitation.is_scoring, &mut self.forecast);
         self.inquests.suspend(self.newest().step(), audit);
         audit.record(Event::Invited {
             round: number,
@@ -178,7 +182,8 @@ impl Study {
     fn open(&mut self, held: Forecast, shared: &mut Shared) -> Outcome {
         let Some(sites) = self.round.as_mut().and_then(Round::open) else { return Outcome::NoOp };
         let cap = self.weight_cap();
-        self.opened_sums.note_opened(&sites, held.plan.clipping, shared.roster);
+        let clipping = (!self.is_scoring()).then_some(held.plan.clipping);
+        self.opened_sums.note_opened(&sites, clipping, shared.roster);
         if let Some(round) = &self.round {
             let weights = round.weights(&sites, shared.roster);
             self.weights.opened.extend(&weights);
@@ -190,7 +195,7 @@ impl Study {
     }
 
     fn save(&mut self, new: NewVersion, shared: &mut Shared) -> Outcome {
-        let follows = new.version.number == self.newest().number + 1;
+        let follows = new.version.number == self.newest().number + 1 && !self.is_scoring();
         let sites = self.round.as_ref().and_then(Round::unmaskable_sites);
         let Some(sites) = sites.filter(|_| follows) else { return Outcome::NoOp };
         let Some(kept) = shared.nodes.on_majority(&new.storing_nodes) else { return Outcome::NotKept };
@@ -202,6 +207,19 @@ impl Study {
         self.note_round_length(shared.audit.at.since(ended.began));
         self.time_record.note_saved(ended.began, shared.audit.at, new.slowest);
         self.add_version(ended.number(), sites, new, kept, shared.audit);
+        self.after_round(shared)
+    }
+
+    fn score(&mut self, metrics: Option<Metrics>, shared: &mut Shared) -> Outcome {
+        let sites = self.round.as_ref().and_then(Round::unmaskable_sites);
+        let Some(sites) = sites.filter(|_| self.is_scoring()) else { return Outcome::NoOp };
+        let Some(ended) = self.round.take() else { return Outcome::NoOp };
+        self.note_participation(&ended, &sites, shared);
+        let (round, version) = (ended.number(), self.newest().number);
+        shared.audit.record(Event::Scored { round, version, sites, metrics: metrics.clone() });
+        (self.metrics, self.attempts) = (metrics, Default::default());
+        self.rank_newest();
+        self.between_rounds(shared.audit);
         self.after_round(shared)
     }
 

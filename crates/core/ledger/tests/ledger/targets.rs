@@ -86,6 +86,7 @@ fn figures(loss: f64, auroc: f64) -> Metrics {
         auroc_millionths: Some((auroc * 1e6).round() as u32),
         auprc_millionths: None,
         named: Default::default(),
+        by_site: Default::default(),
         loss: Some(loss),
         provenance: Some(Provenance {
             evaluated_version: 0,

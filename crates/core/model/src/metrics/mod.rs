@@ -15,7 +15,7 @@ mod terms;
 mod words;
 
 pub use evaluation::{Evaluation, EvaluationError, Measurement};
-pub use pooled::{Figure, Metrics, Provenance, short};
+pub use pooled::{Figure, Metrics, Provenance, SiteMetrics, short};
 pub use pooling::Pooling;
 pub use terms::{BadMetric, Disclosure, MetricKind, MetricTerms};
 pub use words::Reporter;

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// How the version that a round started from did on the counted sites' records.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Metrics {
     /// The sites and the records behind the loss or the scores. Both are 0 if there is neither.
     pub sites: u32,
@@ -23,14 +23,28 @@ pub struct Metrics {
     /// The mean over records. Figures that were migrated from format 6 have neither this nor the provenance.
     pub loss: Option<f64>,
     pub provenance: Option<Provenance>,
+    /// The own figures of the sites that have consented to that. Those sites are in none of the figures above.
+    #[serde(default)]
+    pub by_site: BTreeMap<String, SiteMetrics>,
+}
+
+/// One site's own figures. The fields mean what they do in [`Metrics`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteMetrics {
+    pub records: u64,
+    pub loss: Option<f64>,
+    pub auroc: Option<f64>,
+    pub auprc: Option<f64>,
+    pub named: BTreeMap<String, Option<Figure>>,
+    pub provenance: Option<Provenance>,
 }
 
 /// What a round's figures describe, and how far they can be trusted.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {
     /// The version that the sites evaluated.
     pub evaluated_version: u64,
-    /// The sites whose updates the round counted.
+    /// The sites that the round counted, apart from those whose own figures are shown.
     pub counted_sites: u32,
     /// How many of them are in each figure that is shown, by its name. The names include `loss`, `auroc` and `auprc`.
     pub sites: BTreeMap<String, u32>,
@@ -97,6 +111,26 @@ impl Metrics {
 
     pub fn auprc(&self) -> Option<f64> {
         self.auprc_millionths.map(|auprc| f64::from(auprc) / MILLION)
+    }
+}
+
+impl SiteMetrics {
+    /// The loss, an area, or a named sum or mean, if it is shown.
+    pub fn value(&self, name: &str) -> Option<f64> {
+        match name {
+            "loss" => self.loss,
+            "auroc" => self.auroc,
+            "auprc" => self.auprc,
+            _ => self.named.get(name)?.as_ref()?.value(),
+        }
+    }
+}
+
+impl From<Metrics> for SiteMetrics {
+    fn from(metrics: Metrics) -> Self {
+        let (loss, auroc, auprc) = (metrics.loss(), metrics.auroc(), metrics.auprc());
+        let Metrics { records, named, provenance, .. } = metrics;
+        Self { records, loss, auroc, auprc, named, provenance }
     }
 }
 

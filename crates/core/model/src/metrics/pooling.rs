@@ -1,12 +1,15 @@
 //! Turns the sum of the sites' words into the figures that may be logged and shown.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use super::pooled::MILLION;
 use super::scores::{Areas, Estimate};
 use super::tally::{Part, Tally};
 use super::terms::HEAD_WORDS;
-use super::{Disclosure, Evaluation, Figure, MetricKind, MetricTerms, Metrics, Provenance, disclosure};
+use super::{
+    Disclosure, Evaluation, Figure, MetricKind, MetricTerms, Metrics, Provenance, SiteMetrics, disclosure,
+};
 
 /// One round, as far as its metrics go.
 #[derive(Clone, Copy)]
@@ -21,19 +24,36 @@ pub struct Pooling<'a> {
 
 impl Pooling<'_> {
     /// Reads the sum of the counted sites' words. `None` if there is nothing to show. Metrics never fail a round.
-    pub fn read(self, mut words: &[u32]) -> Option<Metrics> {
-        let mut next = |length: usize| open(words.split_off(..length)?, self.counted_sites);
-        let tally = |kind: &MetricKind, (sites, words)| Some((sites, Tally::read(kind, words)?));
+    pub fn read(self, words: &[u32]) -> Option<Metrics> {
+        self.read_words(words, false)
+    }
+
+    /// Reads the words of one site that lets its own figures be shown. Its counts of few records are still hidden.
+    pub fn read_with_consent(self, words: &[u32]) -> Option<SiteMetrics> {
+        self.read_words(words, true).map(SiteMetrics::from)
+    }
+
+    fn read_words(self, mut words: &[u32], has_consent: bool) -> Option<Metrics> {
+        let least_sites = if has_consent { 1 } else { Metrics::LEAST_SITES };
+        let mut next = |length: usize| open(words.split_off(..length)?, least_sites..=self.counted_sites);
+        let tally = |kind: &MetricKind, (sites, words)| {
+            Tally::read(kind, words).map(|it| (sites, if has_consent { it.with_consent() } else { it }))
+        };
         let loss = next(MetricKind::Mean.words()).and_then(|it| tally(&MetricKind::Mean, it));
-        let scores =
+        let mut scores =
             next(Evaluation::SCORE_WORDS).and_then(|(sites, words)| Some((sites, Areas::read(words)?)));
+        if has_consent && let Some((_, areas)) = &mut scores {
+            areas.classes = areas.classes.map(Part::with_consent);
+        }
         if loss.is_none() && scores.is_none() && self.terms.named.is_empty() {
             return None;
         }
         let mean_loss = loss.as_ref().and_then(|(_, loss)| Some(loss.total?.value / loss.records? as f64));
 
         let mut tallies = Vec::new();
-        tallies.extend(loss.map(|(sites, loss)| (("loss", sites), as_a_loss(loss, sites))));
+        tallies.extend(
+            loss.map(|(sites, loss)| (("loss", sites), as_a_loss(loss, sites.max(Metrics::LEAST_SITES)))),
+        );
         if let Some((sites, areas)) = &scores {
             tallies.push((("auroc", *sites), Tally::of_records(MetricKind::Mean, Some(areas.records))));
         }
@@ -82,6 +102,7 @@ impl Pooling<'_> {
             named,
             loss,
             provenance,
+            by_site: BTreeMap::new(),
         })
     }
 
@@ -133,7 +154,7 @@ fn as_a_loss(loss: Tally, sites: u32) -> Tally {
 
 /// How many sites have records for a metric, and its words after the head. `None` if they are too few, or if a site
 /// has covered the words with random ones, whose two first are almost never equal and small.
-fn open(words: &[u32], counted: u32) -> Option<(u32, &[u32])> {
+fn open(words: &[u32], expected: RangeInclusive<u32>) -> Option<(u32, &[u32])> {
     let (&[sites, again], rest) = words.split_first_chunk::<HEAD_WORDS>()?;
-    (sites == again && (Metrics::LEAST_SITES..=counted).contains(&sites)).then_some((sites, rest))
+    (sites == again && expected.contains(&sites)).then_some((sites, rest))
 }

@@ -1,7 +1,7 @@
 //! One metric as the sum of the sites' words has it. Only the node that unmasks sees this, and it is never stored.
 
-use super::MetricKind;
 use super::limbs::{self, SQUARES_WORDS, TOTAL_WORDS, UNIT_BITS};
+use super::{MetricKind, Metrics};
 
 /// All that the sum says of one metric.
 pub(super) struct Tally {
@@ -53,9 +53,24 @@ impl Tally {
         Some(tally)
     }
 
+    /// The tally of a site that lets its own figures be shown. Nothing in it is then hidden for having too few sites.
+    pub fn with_consent(mut self) -> Self {
+        self.total = self.total.map(Part::with_consent);
+        self.sites_with_misses = self.sites_with_misses.saturating_mul(Metrics::LEAST_SITES);
+        self.cells = self.cells.into_iter().map(Part::with_consent).collect();
+        self
+    }
+
     /// A tally that says nothing but its number of records.
     pub fn of_records(kind: MetricKind, records: Option<u64>) -> Self {
         Self { kind, records, total: None, sites_with_misses: 0, variance: 0.0, cells: Vec::new() }
+    }
+}
+
+impl<T> Part<T> {
+    /// See [`Tally::with_consent`].
+    pub fn with_consent(self) -> Self {
+        Self { sites: self.sites.saturating_mul(Metrics::LEAST_SITES), ..self }
     }
 }
 

@@ -93,11 +93,13 @@ impl MetricTerms {
             }
             kind.check(name, self.exact)?;
         }
-        let cells: usize = self.named.values().map(MetricKind::cells).sum();
-        if self.named.len() > MOST_METRICS || cells > MOST_CELLS_IN_ALL {
-            return Err(BadMetric::TooMany);
-        }
-        Ok(())
+        if self.fit_in_a_line(1) { Ok(()) } else { Err(BadMetric::TooMany) }
+    }
+
+    /// Whether so many sets of these figures keep to the limits together.
+    pub fn fit_in_a_line(&self, sets: usize) -> bool {
+        let cells = self.named.values().map(MetricKind::cells).fold(0, usize::saturating_add);
+        self.named.len() <= MOST_METRICS / sets && cells <= MOST_CELLS_IN_ALL / sets
     }
 }
 

@@ -2,9 +2,11 @@
 //!
 //! A new term is a field of [`Charter`], a value for old charters in [`OldCharter::terms`], and a key of the study file.
 
+mod best;
 mod encoding;
 mod old;
 mod round_limits;
+mod shown_sites;
 mod sums;
 
 use std::collections::BTreeSet;
@@ -14,13 +16,16 @@ use serde::{Deserialize, Serialize};
 use wardround_encoding::{EncodingError, NoisedEncoding};
 use wardround_identity::{Digest, Name, Signed, Statement, Time};
 use wardround_model::{
-    Blur, Disclosure, Layout, MetricTerms, SumTerms, TensorTerms, UpdateLimits, noised_encoding,
+    Blur, Disclosure, Layout, MetricTerms, Optimizer, Schedule, SumTerms, TensorTerms, UpdateLimits,
+    noised_encoding,
 };
-use wardround_plan::Terms;
+use wardround_plan::{ClipNorm, Terms};
 use wardround_privacy::{BadPrivacy, Privacy};
 
+pub use self::best::{BadBest, Best, BestRule, Mode, Patience};
 pub use self::old::OldCharter;
 pub use self::round_limits::RoundLimits;
+pub use self::shown_sites::{BadShownSites, MetricSlot};
 use crate::{FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};
 
 /// The terms of a study, signed by the offline root. The ledger, the sites and `audit verify` all enforce them.
@@ -66,6 +71,12 @@ pub struct Charter {
     /// It is `None` in a charter of an earlier release. Its rounds wait for six time boxes, and their deadline is the box.
     pub round_limits: Option<RoundLimits>,
     pub hyperparameters: Hyperparameters,
+    /// How the server's learning rate changes from round to round, if it does.
+    pub schedule: Option<Schedule>,
+    /// Which version is the best, and when the study stops for want of a better one.
+    pub best: Option<BestRule>,
+    /// Whether the study ends with a *scoring round*, in which sites send only their evaluation of the last version.
+    pub scores_last: bool,
     /// Set if the sites add noise for differential privacy.
     pub privacy: Option<Privacy>,
     pub members: Members,
@@ -77,6 +88,8 @@ pub struct Charter {
     pub sums: SumTerms,
     /// Which pooled figures may be logged and shown.
     pub disclosure: Disclosure,
+    /// The sites whose own figures are logged and shown. Each consents by approving the charter.
+    pub shown_sites: BTreeSet<Name>,
     /// What the alliance allows although it can expose a hospital's update.
     pub accepted_risks: BTreeSet<Risk>,
     /// The charter of an earlier release that these terms were read from. Ask [`Self::as_old`], which also checks that
@@ -158,6 +171,16 @@ impl Charter {
         let terms = averaged.terms(&self.limits, self.precision, &self.hyperparameters.optimizer);
         let sums = self.sums.arrays(self.copies(layout).array());
         Terms { sums, allows_dominant_site: !self.forbids_lopsided_sums(), ..terms }
+    }
+
+    /// The same for a scoring round, whose uploads have no tensors and no named sums.
+    pub(crate) fn scoring_terms(&self) -> Terms {
+        Terms { sums: Vec::new(), clip_norm: ClipNorm::None, ..self.terms(&Layout::default()) }
+    }
+
+    /// The optimizer of the round that follows this many versions. It is the operator's, at the rate that the schedule gives.
+    pub fn scheduled(&self, optimizer: Optimizer, step: u64) -> Optimizer {
+        self.schedule.map_or(optimizer, |it| optimizer.with_rate_times(it.factor(step, self.max_rounds)))
     }
 
     /// The encoding of every round, if the study has differential privacy.

@@ -74,11 +74,15 @@ impl OldCharter {
             accepted_risks: old.accepted_risks.into_iter().map(OldRisk::today).collect(),
             read_from: Some(Arc::new(self.clone())),
 
+            best: None,
             blur: Vec::new(),
             disclosure: Disclosure { least_cell: 5 },
             least_weight_cap: None,
             precision: 0.001,
             round_limits: None,
+            schedule: None,
+            scores_last: false,
+            shown_sites: BTreeSet::new(),
             sums: Default::default(),
         }
     }

@@ -41,6 +41,7 @@ impl Charter {
     pub(crate) fn steps_by_the_plain_mean(&self) -> bool {
         self.hyperparameters.optimizer == Optimizer::default()
             && !self.hyperparameters.amendable.contains_key("optimizer.learning_rate")
+            && self.schedule.is_none()
             && self.privacy.is_none()
     }
 

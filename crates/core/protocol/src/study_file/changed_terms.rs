@@ -27,11 +27,15 @@ impl StudyFile {
             least_training_ms,
             round_limits,
             hyperparameters,
+            schedule,
+            best,
+            scores_last,
             privacy,
             members,
             metrics,
             sums,
             disclosure,
+            shown_sites,
             accepted_risks,
             // These say which study is meant.
             name: _,
@@ -68,11 +72,20 @@ impl StudyFile {
             ("sites", self.sites != members.sites),
             ("readers", self.readers != members.readers),
             ("accepted_risks", self.accepted_risks != *accepted_risks),
-            ("exact_metrics", self.exact_metrics.unwrap_or(*max_rounds == 1) != metrics.exact),
+            (
+                "exact_metrics",
+                self.exact_metrics.unwrap_or(*max_rounds == 1 && !scores_last) != metrics.exact,
+            ),
             ("[metrics]", self.metric_terms()?.named != metrics.named),
             ("[sums]", self.sums != *sums),
             ("[amendable]", self.ranges().as_ref() != Some(&hyperparameters.amendable)),
-            ("[disclosure]", self.disclosure != *disclosure),
+            (
+                "[disclosure]",
+                self.disclosure.rule() != *disclosure || self.disclosure.shown_sites != *shown_sites,
+            ),
+            ("the schedule in [optimizer]", self.optimizer.schedule()? != *schedule),
+            ("[best]", self.best_rule()? != *best),
+            ("score_last", self.scores_last() != *scores_last),
             ("[privacy]", !self.asks_for(privacy.as_ref())),
         ];
         Ok(changes.into_iter().filter_map(|(key, is_changed)| is_changed.then_some(key)).collect())

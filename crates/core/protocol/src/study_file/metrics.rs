@@ -1,10 +1,28 @@
-//! The keys of `study.toml` that say what sites measure: `[metrics]` and `exact_metrics`.
+//! The keys of `study.toml` that say what sites measure, and what is shown: `[metrics]`, `exact_metrics` and `[disclosure]`.
 
-use serde::Deserialize;
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
 use toml::Value;
-use wardround_model::{MetricKind, MetricTerms};
+use wardround_identity::Name;
+use wardround_model::{Disclosure, MetricKind, MetricTerms};
 
 use super::{StudyFile, StudyFileError};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DisclosureTable {
+    /// A count of fewer records than this is hidden. Default: 5.
+    pub least_cell: Option<u32>,
+    /// The sites whose own figures are shown. Default: none.
+    pub shown_sites: BTreeSet<Name>,
+}
+
+impl DisclosureTable {
+    pub(super) fn rule(&self) -> Disclosure {
+        self.least_cell.map(|least_cell| Disclosure { least_cell }).unwrap_or_default()
+    }
+}
 
 impl StudyFile {
     /// The metrics that this file asks for. [`Settings::check`](crate::Settings::check) checks their names and sizes.
@@ -14,7 +32,8 @@ impl StudyFile {
             None => Err(StudyFileError::Metric(name.clone())),
         };
         // The sum of a single round is one equation, which cannot be solved for any site's part.
-        let has_one_round = self.max_rounds.unwrap_or(self.rounds) == 1 && self.runs.is_none();
+        let has_one_round =
+            self.max_rounds.unwrap_or(self.rounds) == 1 && self.runs.is_none() && !self.scores_last();
         Ok(MetricTerms {
             named: self.metrics.iter().map(entry).collect::<Result<_, _>>()?,
             exact: self.exact_metrics.unwrap_or(has_one_round),

@@ -17,6 +17,10 @@ impl Round {
         let Context { study, round, invitation, quorum, ring, weights, .. } = *context;
         require((study, round, invitation, quorum) == invited, Misbehaviour::ContextAgainstInvitation)?;
         require(
+            context.is_scoring == self.invited.invitation().is_scoring,
+            Misbehaviour::ContextAgainstInvitation,
+        )?;
+        require(
             context.committee == self.checked_committee()?.digest(),
             Misbehaviour::ContextAgainstCommittee,
         )?;

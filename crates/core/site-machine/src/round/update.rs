@@ -254,6 +254,12 @@ impl Round {
         let (round, secrets, charter) = (context.round, &turn.write_ahead.secrets, self.invited.charter());
         let job = match (charter.privacy, contents) {
             (None, Contents::Plain(trained)) => {
+                let (base, trained) = if context.is_scoring {
+                    (base.only(|_| false), Trained { evaluation: trained.evaluation, ..Trained::default() })
+                } else {
+                    (base, trained)
+                };
+                let slot = charter.metric_slot(&turn.me.name);
                 let reporter = Reporter {
                     terms: charter.metrics.clone(),
                     honest_sites: charter.least_quorum.saturating_sub(charter.colluders),
@@ -263,7 +269,7 @@ impl Round {
                 let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.step());
                 let update =
                     PlannedUpdate { base, trained, weight: context.capped(turn.write_ahead.weight), seed };
-                let work = Work::Planned { update, reporter, mark_key: secrets.mark_key() };
+                let work = Work::Planned { update, reporter, slot, mark_key: secrets.mark_key() };
                 MaskJob { round, body, work, charge: None, fixed_delay: None }
             }
             (Some(terms), Contents::Noised { update, delay }) => {

@@ -57,6 +57,11 @@ fn a_context_with_a_lowered_quorum_is_refused() {
 }
 
 #[test]
+fn a_context_that_alone_says_that_the_round_only_scores_is_refused() {
+    refuse_context(|context| context.is_scoring = true, Misbehaviour::ContextAgainstInvitation);
+}
+
+#[test]
 fn a_context_for_another_invitation_is_refused() {
     refuse_context(
         |context| context.invitation = Digest::of(b"a trap"),

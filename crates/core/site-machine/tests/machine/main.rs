@@ -10,6 +10,7 @@ mod keys_ahead;
 mod play;
 mod proofs;
 mod reboots;
+mod scoring;
 mod seal_lies;
 mod weight_caps;
 

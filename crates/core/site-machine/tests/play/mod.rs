@@ -113,6 +113,10 @@ impl Play {
             },
             sums: Default::default(),
             disclosure: Default::default(),
+            shown_sites: Default::default(),
+            schedule: None,
+            best: None,
+            scores_last: false,
             read_from: None,
             accepted_risks: Default::default(),
             members: Default::default(),
@@ -128,6 +132,7 @@ impl Play {
             extension_ms: 0,
             trainer_settings,
             returns: Vec::new(),
+            is_scoring: false,
         };
         let approved = invitation.charter.body.digest();
         let sites = kits.iter().map(|kit| boot(kit, approved, Memory::default(), 10)).collect();
@@ -383,6 +388,7 @@ impl Play {
             weight_cap: None,
             cap_permit: None,
             plan: Default::default(),
+            is_scoring: self.invitation.is_scoring,
             rotation: self.invitation.charter.body.privacy.map(|_| Digest::of(b"the rotation's seed")),
         };
         Formed { cohort, context }

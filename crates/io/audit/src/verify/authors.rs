@@ -272,6 +272,8 @@ impl Authors {
             | Event::Excused { .. }
             | Event::InquestClosed { .. }
             | Event::TargetReached { .. }
+            | Event::Scored { .. }
+            | Event::PatienceRanOut { .. }
             | Event::StudyFinished { .. }
             | Event::Alliance(_) => return None,
         };

@@ -129,6 +129,12 @@ pub enum Flaw {
     WrongStudy,
     #[error("a round begins although the study has the {0} versions that its charter allows")]
     TooManyVersions(u64),
+    #[error(
+        "a round only scores a version, but the charter has no such round, or the version is not the newest"
+    )]
+    WrongScoring,
+    #[error("the study trains on although its patience has run out, or says that it has run out too early")]
+    WrongPatience,
     #[error("the privacy budget that the line calls spent is not what the accepted uploads have cost")]
     WrongEpsilon,
     #[error("the study breaks its charter: {0}")]

@@ -7,7 +7,7 @@ use wardround_legacy::audit as old;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
-    AbortReason, CapPermit, Charter, Conviction, Event, Line, PrivacySpent, Restoration, Retention,
+    AbortReason, CapPermit, Charter, Conviction, Event, Line, Patience, PrivacySpent, Restoration, Retention,
     RetryWaiver, Settings, Upload,
 };
 
@@ -53,6 +53,7 @@ pub(super) struct Study {
     cap_permit: Option<CapPermit>,
     /// The root's latest rule for deleting versions.
     retention: Option<Retention>,
+    patience: Patience,
     pub inquests: Inquests,
     pub retries: Retries,
 }
@@ -78,6 +79,7 @@ impl Study {
             uploads: BTreeMap::new(),
             cap_permit: None,
             retention: None,
+            patience: Patience::default(),
             inquests: Inquests::default(),
             retries: Retries::new(),
         }
@@ -157,13 +159,30 @@ impl Study {
                 self.retries.lower_cap(weight_cap)?;
             }
             Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
-            Event::Saved { round, version, hash, parent, sites, weight_cap, epsilon_spent, .. } => {
+            Event::Saved {
+                round, version, hash, parent, sites, weight_cap, epsilon_spent, metrics, ..
+            } => {
+                ensure(!self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
+                if let Some(rule) = &self.charter.best
+                    && let Some(figure) = metrics.and_then(|it| rule.figure(&it))
+                {
+                    self.patience.note(rule, figure);
+                }
                 self.round(round)?.save(&sites)?;
                 ensure(weight_cap == self.retries.weight_cap(), Flaw::WrongCap)?;
                 self.extend_chain(version, hash, parent)?;
                 tally.saved += 1;
                 tally.counted += self.close_round();
                 ensure(epsilon_spent == self.epsilon_spent(), Flaw::WrongEpsilon)?;
+            }
+            Event::Scored { round, version, sites, .. } => {
+                ensure(self.charter.scores_last && version == self.newest().0, Flaw::WrongScoring)?;
+                self.round(round)?.save(&sites)?;
+                tally.counted += self.close_round();
+            }
+            Event::PatienceRanOut { version } => {
+                self.between_rounds(version)?;
+                ensure(self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
             }
             Event::Recalibrated { round, cause } => {
                 self.round(round)?.abort(AbortReason::Recalibrate)?;
@@ -240,7 +259,9 @@ impl Study {
 
     fn amend(&mut self, settings: &Settings) -> Result<(), Flaw> {
         settings.check_amendment(&self.first_settings, &self.charter).map_err(Flaw::InvalidStudy)?;
-        self.quorum = Some(settings.quorum);
+        if self.quorum.replace(settings.quorum).is_none() {
+            self.patience = Patience::default();
+        }
         Ok(())
     }
 
@@ -259,6 +280,7 @@ impl Study {
         ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
         self.models.insert(version, hash);
         self.retries.restore(version, from_version);
+        self.patience = Patience::default();
         Ok(())
     }
 
@@ -289,7 +311,8 @@ impl Study {
         let least = self.between_rounds(base_version)?;
         ensure(quorum >= least, Flaw::QuorumLowered { least, found: quorum })?;
         let max_rounds = self.charter.max_rounds;
-        ensure(step_of(base_version) < max_rounds, Flaw::TooManyVersions(max_rounds))?;
+        let may_score = self.charter.scores_last && step_of(base_version) == max_rounds;
+        ensure(step_of(base_version) < max_rounds || may_score, Flaw::TooManyVersions(max_rounds))?;
         ensure(self.retries.restored_at.is_none(), Flaw::WaiverMissing)?;
         // A number used twice would let the first round's signatures be replayed in the second.
         ensure(self.last_round() < Some(round), Flaw::RoundReused(round))?;
@@ -319,6 +342,7 @@ impl Study {
         let (newest, newest_hash) = self.newest();
         ensure(version == newest + 1, Flaw::WrongVersion { expected: newest + 1, found: version })?;
         ensure(parent == newest_hash, Flaw::WrongParent)?;
+        ensure(step_of(newest) < self.charter.max_rounds, Flaw::TooManyVersions(self.charter.max_rounds))?;
         self.models.insert(version, hash);
         self.retries.save(version);
         Ok(())
@@ -390,6 +414,7 @@ impl TryFrom<old::Study> for Study {
             uploads,
             cap_permit: None,
             retention: None,
+            patience: Patience::default(),
             inquests: inquests.into(),
             retries: retries.into(),
         })

@@ -1,5 +1,6 @@
 //! The verifier accepts a true log and rejects every other, naming the line and the reason.
 
+mod choosing;
 mod deletions;
 mod evidence;
 mod forgeries;

@@ -27,7 +27,7 @@ pub async fn train(
     if charter.tensors.local.is_empty() {
         return trainer.train(task).await;
     }
-    let (version, averaged) = (task.version, task.model.layout().clone());
+    let (version, is_scoring, averaged) = (task.version, task.is_scoring, task.model.layout().clone());
     let (state, terms) = (disk.clone(), charter.tensors.clone());
     let (model, used) = blocking(move || load(&state, whole, version, &returns)).await.map_err(failure)?;
     let local = model.clone().only(|tensor| terms.kind_of(tensor) == TensorKind::Local);
@@ -37,6 +37,9 @@ pub async fn train(
     let names = local.layout().tensors().iter().map(|tensor| tensor.name.clone()).collect();
     let mut trained = trainer.train(Task { model, local: names, ..task }).await?;
     let change = terms.take_local(&unfrozen, &mut trained.update);
+    if is_scoring {
+        return Ok(trained);
+    }
     // The site withdraws an update that is beyond the limits. That training has likely diverged, so none of it is kept.
     if charter.privacy.is_some() || charter.limits.check(&averaged, &trained.update).is_ok() {
         let (state, exact) = (disk.clone(), trained.local.take());

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_local::Plan;
 use wardround_program::files;
+use wardround_protocol::Charter;
 
 use super::own_files::is_wardrounds;
 
@@ -43,7 +44,7 @@ struct Record {
 
 impl Folder {
     /// Makes room for a run of these studies. It changes nothing if a file of the user's is in the way.
-    pub fn claim(path: &Path, plan: &Plan, studies: &[&Name]) -> Result<Self> {
+    pub fn claim(path: &Path, plan: &Plan, charters: &[&Charter]) -> Result<Self> {
         let lock = fs::create_dir_all(path).and_then(|()| File::open(path));
         let lock = lock.with_context(|| format!("cannot use the folder {}", path.display()))?;
         if lock.try_lock().is_err() {
@@ -53,9 +54,14 @@ impl Folder {
             );
         }
         let last = Record::read(&path.join(RECORD))?;
-        let cluster = places_of(plan, studies);
-        let results = studies.iter().flat_map(|study| [results_of(study, ""), results_of(study, EARLIER)]);
-        let results = Vec::from_iter(results.flatten());
+        let studies = Vec::from_iter(charters.iter().map(|charter| &charter.name));
+        let (cluster, mut results) = (places_of(plan, &studies), Vec::new());
+        for (charter, kind) in charters.iter().flat_map(|charter| [(charter, ""), (charter, EARLIER)]) {
+            results.extend(results_of(&charter.name, kind));
+            // Until a study has a rule for its best version, these names are the user's to use.
+            let best = best_of(&charter.name, kind).into_iter();
+            results.extend(best.filter(|name| charter.best.is_some() || last.results.contains(name)));
+        }
         let is_foreign = |name: &&PathBuf| {
             let is_ours = last.cluster.contains(*name) || last.results.contains(*name);
             !is_ours && path.join(name).symlink_metadata().is_ok()
@@ -92,24 +98,36 @@ impl Folder {
     }
 }
 
-/// Returns the places for a study's last version, its history and its Hugging Face folder. Those of the last finished run
-/// get other names, so that a run which fails neither loses the old model nor leaves it beside the new history.
-pub fn make_room_for_results(folder: &Path, study: &Name) -> Result<[PathBuf; 3]> {
-    let [new, earlier] = ["", EARLIER].map(|kind| results_of(study, kind).map(|name| folder.join(name)));
-    if new[0].exists() {
-        // Claiming the folder has set this one aside if it had any file of the user's.
-        if earlier[2].is_dir() {
-            fs::remove_dir_all(&earlier[2])
-                .with_context(|| format!("cannot remove {}", earlier[2].display()))?;
-        }
-        for (from, to) in new.iter().zip(earlier).filter(|(from, _)| from.exists()) {
-            fs::rename(from, to).with_context(|| format!("cannot rename {}", from.display()))?;
+/// Returns the places for a study's last version, its history and its Hugging Face folder, and then the file and the folder
+/// for its best version. Those of the last finished run get other names,
+/// so that a run which fails neither loses the old model nor leaves it beside the new history.
+pub fn make_room_for_results(folder: &Path, study: &Name) -> Result<([PathBuf; 3], [PathBuf; 2])> {
+    let claimed = Record::read(&folder.join(RECORD))?.results;
+    let [new, earlier] = ["", EARLIER].map(|kind| {
+        let names = results_of(study, kind).into_iter().chain(best_of(study, kind));
+        Vec::from_iter(names.filter(|name| claimed.contains(name)).map(|name| folder.join(name)))
+    });
+    if new.first().is_some_and(|model| model.exists()) {
+        for (from, to) in new.iter().zip(earlier) {
+            // Claiming the folder has set this one aside if it had any file of the user's.
+            if to.exists() {
+                let removed = if to.is_dir() { fs::remove_dir_all(&to) } else { fs::remove_file(&to) };
+                removed.with_context(|| format!("cannot remove {}", to.display()))?;
+            }
+            if from.exists() {
+                fs::rename(from, to).with_context(|| format!("cannot rename {}", from.display()))?;
+            }
         }
     }
-    Ok(new)
+    let in_folder = |name| folder.join(name);
+    Ok((results_of(study, "").map(in_folder), best_of(study, "").map(in_folder)))
 }
 
 const EARLIER: &str = ".earlier";
+
+fn best_of(study: &Name, kind: &str) -> [PathBuf; 2] {
+    ["safetensors", "pretrained"].map(|extension| format!("{study}{kind}.best.{extension}").into())
+}
 
 fn results_of(study: &Name, kind: &str) -> [PathBuf; 3] {
     ["safetensors", "history.jsonl", "pretrained"]

@@ -1,4 +1,4 @@
-//! One study with the user's trainer at every site: starts it, shows its progress, and keeps its last version.
+//! One study with the user's trainer at every site: starts it, shows its progress, and keeps its last and its best version.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tokio::time::{Instant, interval, timeout};
+use tokio::time::{Instant, interval, sleep, timeout};
 use wardround_audit::Logged;
 use wardround_client::Client;
 use wardround_identity::Name;
@@ -30,6 +30,7 @@ use crate::pretrained::Original;
 pub struct Trial {
     study: Name,
     quorum: usize,
+    has_best_rule: bool,
     client: Client,
     output: Output,
     sites: Sites,
@@ -71,6 +72,7 @@ impl Trial {
             client: client.about(&name),
             study: name,
             quorum: study.settings.quorum as usize,
+            has_best_rule: study.charter.body.best.is_some(),
             output,
             sites,
             original,
@@ -101,22 +103,25 @@ impl Trial {
 
     /// Follows the running study to its end. Its history and its model go in `folder`, under its name.
     pub async fn finish(mut self, folder: &Path) -> Result<()> {
-        let [model, history, pretrained] = make_room_for_results(folder, &self.study)?;
+        let ([model, history, pretrained], [best_model, best_pretrained]) =
+            make_room_for_results(folder, &self.study)?;
         let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
         let last = self.follow(file).await?;
-        let version = self.client.version(Some(last)).await?;
-        download(&self.client, version, &model, |_| {}).await?;
-        if let Some(original) = &self.original {
-            original.download(&self.client, version, &pretrained, |_| {}).await?;
+        let mut text = format!(
+            "{}: finished. Version {last} is {}",
+            self.study,
+            self.keep(last, &model, &pretrained).await?
+        );
+        let Status { coverage, weight_cap, best, .. } = self.final_status().await?;
+        if let Some(best) = &best {
+            let places = self.keep(best.version, &best_model, &best_pretrained).await?;
+            text += &format!("\nThe best is {best}. It is {places}");
+        } else if self.has_best_rule {
+            text += "\nNo version is the best, because no round had the figure that [best] names from all its sites.";
         }
-        let Status { coverage, weight_cap, .. } = self.client.status().await?;
         // A script may do more after its loop, such as writing a report.
         let _ = timeout(WIND_UP, self.wait_for_agents()).await;
 
-        let mut text = format!("{}: finished. Version {last} is in {}", self.study, model.display());
-        if self.original.is_some() {
-            text += &format!(", and for from_pretrained in {}", pretrained.display());
-        }
         if !self.failed.is_empty() {
             text += &format!(
                 "\n{} of {} sites failed at least once.",
@@ -141,7 +146,31 @@ impl Trial {
         if self.original.is_some() {
             result["pretrained"] = json!(pretrained);
         }
+        if let Some(best) = best {
+            result["best"] = json!(best);
+            result["best"]["model"] = json!(best_model);
+        }
         self.output.print(result, text)
+    }
+
+    /// Writes a version to its file and any Hugging Face folder, and says where it is.
+    async fn keep(&self, number: u64, model: &Path, pretrained: &Path) -> Result<String> {
+        let version = self.client.version(Some(number)).await?;
+        download(&self.client, version, model, |_| {}).await?;
+        let Some(original) = &self.original else { return Ok(format!("in {}", model.display())) };
+        original.download(&self.client, version, pretrained, |_| {}).await?;
+        Ok(format!("in {}, and for from_pretrained in {}", model.display(), pretrained.display()))
+    }
+
+    /// A node that has not heard of the study's end yet could name an earlier version as the best.
+    async fn final_status(&self) -> Result<Status> {
+        loop {
+            let status = self.client.status().await?;
+            if status.finished {
+                return Ok(status);
+            }
+            sleep(Timing::default().retry_pause()).await;
+        }
     }
 
     /// Prints each version as the audit log records it, and returns the number of the last, or of the one that
@@ -160,12 +189,13 @@ impl Trial {
             }
             for event in self.new_events(&mut next_line).await? {
                 match event {
-                    Event::Saved { version, zeroed_variances, .. } => {
+                    Event::Saved { version, .. } | Event::Scored { version, .. } => {
                         let seconds = began.elapsed().as_millis() as f64 / 1e3;
-                        let row = Row::of(&self.study, seconds, &event).expect("it is a saved version");
+                        let row =
+                            Row::of(&self.study, seconds, &event).expect("it is a saved or scored version");
                         writeln!(history, "{}", serde_json::to_string(&row)?)?;
                         self.output.print(&row, &row)?;
-                        if let Some(count) = zeroed_variances {
+                        if let Event::Saved { zeroed_variances: Some(count), .. } = event {
                             eprintln!(
                                 "{}: version {version} has zero for {count} running variance(s) that the sites' mean \
                                  would have made negative",
@@ -195,6 +225,12 @@ impl Trial {
                         reached_target = Some(version);
                         let stop = Operation::Steer { study: self.study.clone(), act: Steering::Stop };
                         self.client.operate(&stop).await?;
+                    }
+                    Event::PatienceRanOut { version } => {
+                        eprintln!(
+                            "{}: the patience has run out, so version {version} is the last",
+                            self.study
+                        )
                     }
                     Event::StudyFinished { version } => return Ok(reached_target.unwrap_or(version)),
                     _ => continue,

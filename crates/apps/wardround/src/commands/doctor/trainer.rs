@@ -62,6 +62,7 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
         round: 0,
         model: charter.tensors.unfrozen(first_model.clone()),
         local: Vec::new(),
+        is_scoring: false,
         needs_noted_ties: charter.needs_noted_ties(),
         settings_json: settings.trainer_settings.clone(),
         time_left,

@@ -66,6 +66,10 @@ pub enum Outcome {
     Counted {
         version: u64,
     },
+    /// The site sent only its evaluation of this version.
+    Scored {
+        version: u64,
+    },
 }
 
 impl Study {
@@ -138,6 +142,9 @@ impl Study {
             }
             Event::Saved { round, version, sites, .. } if sites.contains(me) => {
                 self.round(*round, *at).outcome = Outcome::Counted { version: *version };
+            }
+            Event::Scored { round, version, sites, .. } if sites.contains(me) => {
+                self.round(*round, *at).outcome = Outcome::Scored { version: *version };
             }
             Event::Aborted { round, .. } => {
                 if let Some(round) =

@@ -179,6 +179,8 @@ fn describe(status: &Status) -> String {
         ("aborts", status.aborts.as_ref().filter(|_| !status.finished).map(ToString::to_string)),
         ("model", quality(status)),
         ("metrics", named_metrics(status)),
+        ("by site", own_figures(status)),
+        ("best", status.best.as_ref().map(ToString::to_string)),
         ("privacy", status.privacy.as_ref().map(privacy)),
         ("clipping", status.encoding.describe_clipping()),
         ("repeats", status.encoding.describe_repeats()),
@@ -219,6 +221,11 @@ pub fn activity(status: &Status) -> String {
             };
             format!("round {round}: waiting for {} to come back online. {outlook}", wait.whom())
         }
+        stage if stage != Stage::Ended && status.scoring => {
+            format!(
+                "round {round}: scoring the last version, with {accepted} evaluations from {invited} sites, {quorum} needed"
+            )
+        }
         Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
         Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
         Stage::Confirm | Stage::Reports | Stage::Unmask => status
@@ -238,6 +245,7 @@ pub fn standstill(status: &Status) -> Option<String> {
     Some(match status.stage {
         _ if status.finished => match status.target_reached_by {
             Some(version) => format!("finished; version {version} is the one that reached the target"),
+            None if status.patience_ran_out => "finished, because its patience ran out".into(),
             None => "finished".into(),
         },
         _ if let Some(wait) = status.target_wait() => format!("paused, because {wait}"),
@@ -322,6 +330,16 @@ fn quality(status: &Status) -> Option<String> {
         text += "\n         the sites blur their counts, which moves each figure by about its sampling error";
     }
     Some(text)
+}
+
+fn own_figures(status: &Status) -> Option<String> {
+    let lines = status
+        .metrics
+        .as_ref()?
+        .by_site
+        .iter()
+        .map(|(site, own)| format!("{site}:{}", metrics::Figures::from(own.clone())));
+    lines.reduce(|all, line| all + "\n         " + &line)
 }
 
 fn named_metrics(status: &Status) -> Option<String> {

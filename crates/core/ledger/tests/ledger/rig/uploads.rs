@@ -26,10 +26,11 @@ impl Rig {
     pub fn encode(&self, site: usize) -> (Integers, Words) {
         let (Placement { context, own, .. }, format) = (self.placement(site), self.format());
         let update = self.updates.get(&site).unwrap_or(&self.update);
-        let tensors = self.model.layout().tensors().iter().zip(&self.scales);
+        let model = &self.model.clone().only(|_| !context.is_scoring);
+        let tensors = model.layout().tensors().iter().zip(&self.scales);
         let values =
             Vec::from_iter(tensors.flat_map(|(tensor, scale)| vec![update * scale; tensor.elements()]));
-        let trained = Trained { update: &Update::from_flat(self.model.layout(), &values), base: &self.model };
+        let trained = Trained { update: &Update::from_flat(model.layout(), &values), base: model };
         let weight = context.capped(own.member.dealing.body.weight);
         let contribution = Contribution { trained, sums: &[], weight, seed: site as u32 };
         let upload = format.planned().unwrap().encode(contribution).unwrap();

@@ -1,0 +1,56 @@
+//! A charter's terms for scoring and choosing versions, and for showing single hospitals' figures.
+
+use wardround_identity::Name;
+use wardround_protocol::{BestRule, Charter, Mode};
+
+/// What a hospital must know before it approves a charter that names it among the shown sites.
+pub fn consent(site: &Name) -> String {
+    format!(
+        "THIS HOSPITAL'S OWN FIGURES WILL BE SHOWN. The charter names {site}, so its loss, AUROC, AUPRC, number of records \
+         and named metrics are not pooled with any other hospital's. They appear under its name in each round, to every \
+         member of the study, and stay in the audit log for good. Approving the charter is your consent to that."
+    )
+}
+
+/// Lines that each begin with a line break, or nothing if the charter has none of these terms.
+pub(super) fn describe(charter: &Charter) -> String {
+    let scoring = "After the last version, one more round scores it. A hospital then sends only its metrics, and no update.";
+    let lines = [
+        describe_shown_sites(charter),
+        charter.best.as_ref().map(describe_best),
+        charter.scores_last.then(|| scoring.into()),
+    ];
+    lines.into_iter().flatten().map(|line| format!("\n- {line}")).collect()
+}
+
+fn describe_shown_sites(charter: &Charter) -> Option<String> {
+    let names = Vec::from_iter(charter.shown_sites.iter().map(Name::as_str));
+    let others = if charter.shows_every_site() {
+        "No figure is pooled.".into()
+    } else {
+        let others = (charter.least_quorum as usize).saturating_sub(names.len());
+        format!(
+            "The pooled figures leave them out, and come from rounds with at least {others} other hospitals."
+        )
+    };
+    (!names.is_empty()).then(|| {
+        format!(
+            "NOT POOLED: the figures of these hospitals are logged and shown under their names: {}. {others} \
+             Their updates are masked like any other.",
+            names.join(", ")
+        )
+    })
+}
+
+fn describe_best(BestRule { metric, site, mode, patience, min_delta }: &BestRule) -> String {
+    let (metric, end) = (metric.escape_debug(), if *mode == Mode::Min { "least" } else { "greatest" });
+    let figure = site.as_ref().map_or(format!("pooled `{metric}`"), |site| format!("`{metric}` at {site}"));
+    let margin = if *min_delta > 0.0 { format!(" by more than {min_delta}") } else { String::new() };
+    let patience = patience.map(|count| {
+        format!(" Training ends once {count} version(s) in a row have not improved on it{margin}.")
+    });
+    format!(
+        "The best version is the one with the {end} {figure}.{} A hospital that lies could falsify that figure.",
+        patience.unwrap_or_default()
+    )
+}
