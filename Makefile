@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples services-test
+.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites pure-suites pure-units four-seeds rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples services-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -30,11 +30,11 @@ test:
 	$(MAKE) lint-python
 	$(MAKE) --jobs=$(JOBS) --output-sync=target --keep-going --no-print-directory suites
 
-# What to run after each small change. The seeds play whole studies with the real nodes and agents, under faults.
-# The first `cargo test` only builds that simulation's program, sharing its work with `make test`.
-quick: lint-rust
-	$(CARGO_TEST) --test seeds --no-run
-	$(CARGO_TARGET_DIR)/debug/wardround-dst --seeds 0..4
+# What to run after each small change: the Rust linters, every test of the crates that do no I/O, and four seeds.
+# A seed plays whole studies with the real nodes and agents, under faults.
+quick:
+	$(MAKE) --jobs lint-rust built
+	$(MAKE) --jobs=$(JOBS) --output-sync=target --keep-going --no-print-directory pure-suites
 
 lint: lint-rust lint-python doc
 
@@ -68,11 +68,20 @@ tools: .venv/ready .venv-frameworks/ready .venv-moto/ready .venv-accounting/read
 	scripts/test-tools
 
 # Each is a target of its own, such as `make rust/ledger` or `make pytest/doctor`. The longest come first.
-RUST_SUITES = $(basename $(notdir $(wildcard crates/*/*/tests/*.rs testing/*/tests/*.rs) $(patsubst %/main.rs,%,$(wildcard crates/*/*/tests/*/main.rs testing/*/tests/*/main.rs))))
+suites_of = $(basename $(notdir $(wildcard $(1:%=%/tests/*.rs)) $(patsubst %/main.rs,%,$(wildcard $(1:%=%/tests/*/main.rs)))))
+RUST_SUITES = $(call suites_of,crates/*/* testing/*)
 PYTHON_SUITES = $(patsubst python/tests/test_%.py,%,$(wildcard python/tests/test_*.py))
 SUITES = rust/seeds rust/sim rust/inquest rust-units $(PYTHON_SUITES:%=pytest/%) $(RUST_SUITES:%=rust/%) rust-s3 rust-docs
 
 suites: $(SUITES)
+
+pure-suites: rust/ledger rust/hostile $(addprefix rust/,$(call suites_of,crates/core/*)) pure-units four-seeds
+
+pure-units: built
+	$(CARGO_TEST) --lib --config 'target."cfg(unix)".runner = "$(CURDIR)/scripts/core-only"'
+
+four-seeds: built
+	$(CARGO_TARGET_DIR)/debug/wardround-dst --seeds 0..4
 
 rust/%: built
 	$(CARGO_TEST) --test $*
