@@ -604,6 +604,38 @@ paths:
         "403": {$ref: "#/components/responses/Refused"}
         "404": {$ref: "#/components/responses/Missing"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/relay:
+    get:
+      summary: One row of an aggregator's sum, and that row of each upload in it
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: words, in: query, required: true, description: "The hash of the sum's words.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: row, in: query, required: true, description: "The row's index.", schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: A Bao slice of the sum, and then one of each upload in the order of the sites' names.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      summary: Hand a replica an aggregator's sum of uploads
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: study, in: query, required: true, description: "The digest of its charter.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: round, in: query, required: true, description: "The round's number.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: head_bytes, in: query, required: true, description: "The length of the head.", schema: {$ref: "#/components/schemas/Count"}}
+      requestBody:
+        description: A `SumHead` with each site's signed upload, trailer, marks and metrics, and then the sum's words.
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The log has judged the uploads, or would no longer take them all.
+        "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /peer/copy:
     get:
       summary: The chunks that the node has of a batch, or of an upload that is under way

@@ -79,6 +79,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [A model of 1.3 billion parameters](billion.md)
 - [The chunk store under real power cuts](real-power-cuts.md)
 - [Uploads and batches as chunks](streamed-uploads.md)
+- [Aggregators take uploads](aggregators-take-uploads.md)
+- [A small study beside a large one](beside-a-large-study.md)
 - [Full disks, and deleting versions](full-disks.md)
 - [A whole pretrained model as an example](vit-example.md)
 - [A returning replica votes before it has copied what it missed](returning-replica.md)

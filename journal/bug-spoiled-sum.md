@@ -25,3 +25,5 @@ An aggregator still answers polls, passes on sites' signed messages and serves m
 Only five replicas now take uploads faster than three. A site that is pinned to an aggregator cannot upload. A round that is open during the upgrade loses a batch that only aggregators had.
 
 **An independent review** reran the tests, and read each route and command that an aggregator can still use. It found no way past this fix, but [stopped every replica with a false report](bug-aggregator-reports-lies.md).
+
+**Since release 0.4.0** [aggregators take uploads again](aggregators-take-uploads.md), because commitments check their sums.

@@ -61,7 +61,9 @@ Three changes were timed together on a quiet machine of 32 cores, with one run o
 - We do not know why the first download took longer in one run. None of the changes touches it.
 - **The twelve sites had chosen their nodes as 7, 3 and 2.** Seven uploads need 17.7 s on that link, and four need 10.1 s. So a replica that is taking its share of long uploads now sends a further site on, once. That gave 4, 4 and 4 with a smaller model, and has not been timed. Downloads are still uneven.
 
-## Aggregators that take uploads: not built
+## Aggregators that take uploads: the first plan
+
+[What we built](aggregators-take-uploads.md) finds the culprit in another way.
 
 An aggregator would take uploads as a replica does, and send a replica its sum with each site's signed upload and whole trailer. The replica would verify every proof, write the batch with the commitments from those trailers, copy it and propose it. So only a replica still makes a `ProvenUpload`, and the batch names its aggregator.
 A false sum then fails the commitments, and an inquest that clears the sites must name the aggregator. That is the hard part: the replicas must keep each batch's part of the bad row, and compare it with the sum of its sites' signed rows.

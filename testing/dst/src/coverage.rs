@@ -39,6 +39,11 @@ impl Coverage {
                     offence.as_object().and_then(|it| it.keys().next()).expect("an offence has a name");
                 self.reach(format!("convicted: {kind}"));
             }
+            Event::InquestOpened { .. } => self.reach("round: inquest opened"),
+            Event::AggregatorBarred { false_sum: true, .. } => {
+                self.reach("aggregator: barred for a false sum")
+            }
+            Event::AggregatorBarred { .. } => self.reach("aggregator: barred for showing nothing"),
             Event::Suspended { .. } => self.reach("site: suspended"),
             Event::Recalibrated { cause, .. } => self.reach(format!("repeated: {cause:?}")),
             Event::Voided { .. } => self.reach("round: batch voided"),

@@ -73,6 +73,18 @@ impl Env {
             if batch.sum.is_some() {
                 self.coverage.reach("quick: a sum went in the log");
             }
+            for sum in &batch.relayed {
+                self.coverage.reach("aggregator: its sum joined a batch");
+                if sum.sites.len() > 1 {
+                    self.coverage.reach("aggregator: added several uploads");
+                }
+                if sum.sites.iter().any(|site| self.is_liar(site)) {
+                    self.coverage.reach("aggregator: added a cheat's upload");
+                }
+                if self.aggregator_faults.liar == Some(sum.aggregator) {
+                    self.coverage.reach("aggregator: a false sum joined a batch");
+                }
+            }
             self.log.last_batch = Some((batch.id(), batch.maker.node));
         }
         let is_stale = matches!(command, Command::Decide { term, .. } if self.is_superseded(term));

@@ -22,6 +22,8 @@ use crate::time::{Ms, TRAINING_MS};
 pub struct Plan {
     pub seed: u64,
     pub nodes: u64,
+    /// Further founders, which do not vote. Only scripts have any.
+    pub aggregators: u64,
     pub sites: usize,
     pub invite: u32,
     pub quorum: u32,
@@ -119,6 +121,7 @@ impl Plan {
         let mut plan = Self {
             seed,
             nodes: pick(rng, &[3, 3, 5]),
+            aggregators: 0,
             sites: sites as usize,
             invite: rng.random_range(quorum..=2 * sites).min(sites),
             quorum,
@@ -176,6 +179,11 @@ impl Plan {
         } else {
             plan
         }
+    }
+
+    /// The ids of the nodes with which the cluster forms.
+    pub(crate) fn founders(&self) -> std::ops::RangeInclusive<u64> {
+        1..=self.nodes + self.aggregators
     }
 
     /// Whether this seed's study has named sums.

@@ -90,6 +90,22 @@ pub enum Script {
     OneFullDisk,
     /// The seed's own plan and storm, under a rule that keeps only the last two versions.
     FewVersionsKept,
+    /// One of three aggregators changes a value in each of its sums.
+    LyingAggregator,
+    /// The same, but it changes the metrics, to which nothing commits.
+    FalseMetricsOfAnAggregator,
+    /// An aggregator dies while it hands its first sum to a replica.
+    DyingAggregator,
+    /// Just after an aggregator's sum is accepted, it and the replica that took the sum lose their disks.
+    EmptyAggregator,
+    /// A site masks a boost behind honest commitments, in a cluster with honest aggregators.
+    CheatAmongAggregators,
+    /// The same, but an aggregator loses its disk before it is asked about the bad row.
+    CheatBesideAnEmptyAggregator,
+    /// A site sends a false proof, in a cluster with honest aggregators.
+    FalseProofAmongAggregators,
+    /// The seed's own plan and storm, with two aggregators. One of them lies in every third seed.
+    AggregatorsInAStorm,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -131,7 +147,33 @@ impl Script {
             storm,
             ..drawn
         };
+        // Its uploads take seconds, so that several meet at an aggregator.
+        let links = Links { site_bytes_per_s: vec![8_000], node_bytes_per_s: 500_000 };
+        let with_aggregators = Plan {
+            aggregators: 3,
+            sites: 8,
+            invite: 8,
+            quorum: 7,
+            parameters: 1_500,
+            has_sums: false,
+            time_box: LONG_TIME_BOX,
+            inclusion_hundredths: 100,
+            links,
+            ..plan.clone()
+        };
         match self {
+            Self::LyingAggregator
+            | Self::FalseMetricsOfAnAggregator
+            | Self::DyingAggregator
+            | Self::EmptyAggregator => Plan { quorum: 8, ..with_aggregators },
+            Self::CheatAmongAggregators | Self::CheatBesideAnEmptyAggregator => {
+                Plan { lie: Some(Lie::Boost), ..with_aggregators }
+            }
+            Self::FalseProofAmongAggregators => Plan { lie: Some(Lie::FalseProof), ..with_aggregators },
+            Self::AggregatorsInAStorm => {
+                Plan { script: Some(self), aggregators: 2, parameters: 1_500, ..Plan::draw(seed) }
+                    .with_no_sick_node()
+            }
             Self::WipedDebtor => Plan { lie: Some(Lie::Boost), ..plan },
             Self::LostUpload => Plan { quorum: 4, ..plan },
             Self::UploadsLostInCrashes => Plan { script: Some(self), ..Plan::draw(seed) },
@@ -206,6 +248,16 @@ impl Env {
             Some(Script::FullDisks) => self.fill_every_disk(aftermath),
             Some(Script::OneFullDisk) => self.fill_the_leaders_disk(aftermath),
             Some(Script::FewVersionsKept) => self.keep_few_versions(aftermath),
+            Some(Script::DyingAggregator) => self.kill_an_aggregator(aftermath),
+            Some(Script::EmptyAggregator) => self.wipe_an_aggregator_and_its_replica(aftermath),
+            Some(Script::CheatBesideAnEmptyAggregator) => self.wipe_an_aggregator_after_the_seal(aftermath),
+            // These strike as an aggregator makes a sum, if at all.
+            Some(Script::LyingAggregator | Script::FalseMetricsOfAnAggregator) => None,
+            Some(
+                Script::CheatAmongAggregators
+                | Script::FalseProofAmongAggregators
+                | Script::AggregatorsInAStorm,
+            ) => None,
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::UncallableLeader) => self.cut_calls_around_the_leader(),
             Some(Script::LonelyFollower) => self.cut_calls_around_a_follower(),

@@ -31,6 +31,32 @@ fn a_slow_upload_whose_node_dies_goes_on_at_another_from_where_it_was() {
 }
 
 #[test]
+fn an_aggregator_that_dies_amid_its_uploads_costs_no_round_and_no_accepted_upload() {
+    let (report, record) = pass_and_read("aggregators.toml", "record.jsonl");
+    let mut before_its_death = record.iter().take_while(|entry| entry["fact"] != "fault");
+    assert!(before_its_death.any(|entry| entry["request"]["kind"] == "upload" && entry["node"] == 4));
+    assert_eq!(report["aborted_rounds"], 0);
+    assert!(
+        [0, 1].iter().all(|&fault| report["faults"][fault]["accepted_uploads_resent"] == 0),
+        "{report:#}"
+    );
+}
+
+#[test]
+fn an_aggregator_whose_sum_is_false_is_named_and_no_site_is_asked() {
+    let scenario = fs::read_to_string(Path::new(SCENARIOS).join("aggregators.toml")).unwrap().replace(
+        r#"at = "uploads:2", target = "aggregator", action = "kill", duration_s = 1"#,
+        r#"at = "invited", target = "aggregator", action = "flip_a_bit", sum = "new_batch""#,
+    );
+    let (report, audit) = pass_text_and_read(&scenario, "audit/node-3.jsonl");
+    let lines = |kind: &str| Vec::from_iter(audit.iter().filter(|line| line["kind"] == kind));
+    let [barred] = lines("aggregator_barred")[..] else { panic!("{report:#}") };
+    assert!(barred["false_sum"] == true && barred["node"] == 4, "{barred}");
+    assert!(lines("inquest_opened").is_empty() && lines("voided").is_empty());
+    assert!(lines("aborted").iter().map(|line| &line["round"]).eq([&barred["round"]]));
+}
+
+#[test]
 fn a_study_survives_every_kind_of_fault() {
     let report = pass("every_fault.toml");
     assert_eq!(report["faults"].as_array().unwrap().len(), 8);

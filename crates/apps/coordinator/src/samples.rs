@@ -14,8 +14,8 @@ use crate::chunk_transfer::{ChunkSet, Received};
 use crate::milestone::Milestone;
 use crate::peers::vitals::Condition;
 use crate::peers::{
-    Copied, CopyLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report, Wanted,
-    WantedBytes, WantedChunks, WantedSlices, WantedSum,
+    Copied, CopyLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report, SumHead,
+    SumLabel, Wanted, WantedBytes, WantedChunks, WantedRow, WantedSlices, WantedSum,
 };
 
 const CRATES: &[&str] = &[
@@ -143,6 +143,9 @@ fn peer_messages() -> Samples {
         .json::<FileLabel>("FileLabel")
         .json::<CopyLabel>("CopyLabel")
         .binary::<Copied>("Copied")
+        .json::<SumLabel>("SumLabel")
+        .binary::<SumHead>("SumHead")
+        .json::<WantedRow>("WantedRow")
         .json::<WantedChunks>("WantedChunks");
     samples
 }
@@ -194,6 +197,7 @@ fn documents() -> Samples {
         Suspended { round, site },
         Excused { round, site },
         InquestClosed { round, node_at_fault },
+        AggregatorBarred { round, node, false_sum },
         TargetReached { version },
         Scored { round, version, sites, metrics },
         PatienceRanOut { version },

@@ -3,6 +3,7 @@
 //! A committed entry cannot be skipped. If applying it fails, it stops every node, and again at each restart. These
 //! limits depend on the command alone, so they still hold however the ledger changes before the entry is applied.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use wardround_identity::{NodeAddress, codec};
@@ -40,6 +41,7 @@ impl Command {
             Self::Batch(Batch { sum: Some(sum), .. }) if sum.len() as u64 > MAX_LOGGED_SUM_BYTES => {
                 Err("the sum is too long for the log; store it beside the log".into())
             }
+            Self::Batch(batch) => check_relayed(batch),
             _ => Ok(()),
         }
     }
@@ -73,6 +75,14 @@ impl Command {
             _ => Ok(()),
         }
     }
+}
+
+/// Each relayed site must be another of the batch's, so the ledger keeps no more of them than it accepts.
+fn check_relayed(batch: &Batch) -> Result<(), String> {
+    let mut sites = BTreeSet::from_iter(batch.uploads.iter().map(|upload| upload.site()));
+    let fits =
+        batch.relayed.iter().all(|sum| !sum.sites.is_empty() && sum.sites.iter().all(|it| sites.remove(it)));
+    fits.then_some(()).ok_or_else(|| "an aggregator's sum names a site that its batch lacks".into())
 }
 
 fn check_operation(operation: &Operation) -> Result<(), String> {

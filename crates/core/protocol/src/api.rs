@@ -76,6 +76,9 @@ pub enum Offer {
 
 pub const OFFER_HOLD: Duration = Duration::from_secs(2);
 
+/// An upload of up to this length spends most of its time waiting for round trips, and not for its bytes. No aggregator takes it.
+pub const SMALL_UPLOAD_BYTES: usize = 4 << 20;
+
 /// A header that only makes a poll larger than a packet. The node sends it back with its answer.
 ///
 /// A path can begin to drop large packets alone, and would then carry polls but no update. A padded poll fails there,

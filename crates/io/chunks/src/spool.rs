@@ -169,6 +169,13 @@ impl Spool {
         Ok(root_of(&hashes))
     }
 
+    /// The hash of these bytes as a subtree of BLAKE3, if they are just one of several chunks.
+    pub fn hash_of_subtree(&self, bytes: Range<u64>) -> Option<ChunkHash> {
+        let number = (bytes.start / self.chunking.chunk_bytes()) as usize;
+        let is_a_chunk = self.chunking.chunks() > 1 && self.chunking.bytes_of(number) == bytes;
+        self.index.lock().hashes.get(number).copied().filter(|_| is_a_chunk)
+    }
+
     /// The chunks that hold these bytes, each with the part of it that does.
     pub fn parts_of(&self, bytes: Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
         let size = self.chunking.chunk_bytes() as usize;

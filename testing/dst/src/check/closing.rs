@@ -59,7 +59,9 @@ fn is_owed_the_box(env: &Env, site: &Name, round: u64) -> bool {
     // The usual box is shorter than a site's move to another node, so a site may miss the cohort.
     let has_joined =
         env.plan.time_box > TRAINING_MS || env.log.round().is_some_and(|round| round.has_dealt(site));
+    let convicts_it = |event: &Event| matches!(event, Event::Convicted { site: other, .. } if other == site);
     has_joined
+        && !(env.is_liar(site) && env.history.events().any(convicts_it))
         && env.is_in_good_standing(site)
         && !env.cast.number_of(site).is_some_and(has_had_trouble)
         && !env.history.has_withdrawn(site, round)

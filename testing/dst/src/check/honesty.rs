@@ -1,4 +1,4 @@
-//! No node here lies, and no site but a script's liar. Anyone else who is caught at it shows a bug: a wrong sum, for one,
+//! No site or node here lies but a script's liar. Anyone else who is caught at it shows a bug: a wrong sum, for one,
 //! looks like garbage.
 
 use wardround_protocol::{AbortReason, Event, Refusal};
@@ -16,6 +16,7 @@ pub fn check(env: &Env) -> Finding {
             event,
             Event::Aborted { reason: AbortReason::Garbage | AbortReason::BadShares, .. }
                 | Event::Convicted { .. }
+                | Event::AggregatorBarred { .. }
                 | Event::InquestClosed { node_at_fault: true, .. }
                 | Event::Refused {
                     reason: Refusal::BadSignature
@@ -35,6 +36,11 @@ pub fn check(env: &Env) -> Finding {
             }
             Event::Convicted { site, .. } => env.is_liar(site),
             Event::Aborted { round, reason: AbortReason::Garbage, .. } => counted_garbage(*round, env),
+            Event::AggregatorBarred { node, false_sum: true, .. } => {
+                env.aggregator_faults.liar == Some(*node)
+            }
+            // It could not be asked, about a row that somebody did spoil.
+            Event::AggregatorBarred { round, .. } => counted_garbage(*round, env),
             _ => false,
         };
         ensure!(!accuses || was_provoked, "the log blames honest sites: {event:?}");
@@ -44,5 +50,10 @@ pub fn check(env: &Env) -> Finding {
 
 fn counted_garbage(number: u64, env: &Env) -> bool {
     let counts_the_liar = |event: &Event| matches!(event, Event::Sealed { round, sites } if *round == number && sites.iter().any(|site| env.is_liar(site)));
+    let bars_the_liar = |event: &Event| {
+        matches!(*event, Event::AggregatorBarred { round, node, .. }
+            if round == number && env.aggregator_faults.liar == Some(node))
+    };
     env.plan.lie.is_some_and(Lie::is_in_uploads) && env.history.events().any(counts_the_liar)
+        || env.history.events().any(bars_the_liar)
 }

@@ -119,7 +119,10 @@ impl<'a> Facts<'a> {
 
     fn judge(&self, answered: &Answered, env: &Env) -> Finding {
         let Answered { node, caller, subject, answer, lines_before, lines_known, was_quiet } = answered;
-        if matches!(node, Party::Node(id) if env.log.aggregators.contains(id)) {
+        // An aggregator refuses nobody. Its welcomes and its receipts are judged like a replica's.
+        if matches!(node, Party::Node(id) if env.log.aggregators.contains(id))
+            && !matches!(answer, Answer::Welcome | Answer::Receipt)
+        {
             // It may pass on the log's own verdict on a signed message.
             let gave_none = matches!(answer, Answer::NoVerdict(_)) || matches!(subject, Subject::Other);
             ensure!(gave_none, "the aggregator {node} gave {caller:?} {answer:?}");

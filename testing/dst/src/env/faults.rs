@@ -43,3 +43,11 @@ pub struct NodeChanges {
     pub revoked: BTreeSet<NodeId>,
     pub count: usize,
 }
+
+#[derive(Default)]
+pub struct AggregatorFaults {
+    /// The first aggregator that made a sum, and when it did.
+    pub first_sum: Option<(NodeId, Ms)>,
+    /// The one that changes its sums.
+    pub liar: Option<NodeId>,
+}

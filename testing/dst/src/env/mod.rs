@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use wardround_identity::Time;
 use wardround_ledger::NodeId;
 
-use self::faults::{Ambushes, Flips, NodeChanges};
+use self::faults::{AggregatorFaults, Ambushes, Flips, NodeChanges};
 use self::log::Log;
 use self::network::Network;
 use self::nodes::Node;
@@ -48,6 +48,7 @@ pub struct Env {
     pub ailments: BTreeMap<Party, Ailments>,
     pub ambushes: Ambushes,
     pub flips: Flips,
+    pub aggregator_faults: AggregatorFaults,
     pub node_changes: NodeChanges,
     /// Until then, trouble among the nodes excuses the lack of a verdict.
     pub nodes_unwell_until: Ms,
@@ -93,13 +94,14 @@ pub fn start(plan: Plan, folder: &Path) {
         rng,
         running: Party::Operator,
         phase: Phase::SettingUp,
-        nodes: (1..=plan.nodes).map(|id| (id, Node::default())).collect(),
+        nodes: plan.founders().map(|id| (id, Node::default())).collect(),
         sites: (0..plan.sites).map(|_| Site::default()).collect(),
         intruder_is_at_work: plan.has_intruder,
         plan,
         ailments: BTreeMap::new(),
         ambushes: Ambushes::default(),
         flips: Flips::default(),
+        aggregator_faults: AggregatorFaults::default(),
         node_changes: NodeChanges::default(),
         nodes_unwell_until: 0,
         network: Network::default(),

@@ -11,6 +11,9 @@ const WORD_BYTES: usize = 8;
 impl Env {
     /// Sees some words of a sum at the node that is running.
     pub fn tap_sum(&mut self, place: SumPlace, words: &mut [u8]) {
+        if place == SumPlace::NewBatch {
+            return self.tap_new_sum(words);
+        }
         let is_a_part = words.len() < WORD_BYTES * self.plan.parameters;
         if !is_a_part || !matches!(place, SumPlace::Unmasked | SumPlace::Range) {
             return;

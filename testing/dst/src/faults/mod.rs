@@ -1,6 +1,7 @@
 //! What goes wrong during the storm. Any number of nodes may fail at once, but only a minority lose their disks.
 
 mod absence;
+mod aggregators;
 mod ambush;
 mod flips;
 mod full_disks;

@@ -2,6 +2,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod aggregators;
 mod noise;
 mod planted;
 mod scoring;

@@ -138,6 +138,7 @@ impl Story {
             uploads,
             storing_nodes: vec![BOOT_ID],
             sum: None,
+            relayed: Vec::new(),
         };
         let batches = vec![batch.id()];
         story.apply(Command::Batch(batch));

@@ -23,6 +23,8 @@ const DEALS_PER_SITE: usize = 8;
 const OVERHEAD_BYTES: usize = 128;
 /// How many of one aggregator's bodies of each kind a node holds in memory at once.
 const AT_ONCE: usize = 8;
+/// Each sum also takes an upload's room on the disk.
+const SUMS_AT_ONCE: usize = 2;
 
 /// The kinds of body that take turns. They do so apart, so that no proposal waits for a long transfer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +34,8 @@ pub enum Work {
     Fetch,
     /// An answer with chunks of a model.
     Chunks,
+    /// A sum of uploads.
+    Sum,
 }
 
 /// What each aggregator has had this node keep.
@@ -119,8 +123,9 @@ pub fn share_sizes(log: &Log, round: RoundId) -> Reply<Option<(usize, usize)>> {
 impl Quotas {
     /// Waits until the aggregator has few enough of these under way. It may have thousands of connections.
     pub async fn turn(&self, node: NodeId, work: Work) -> OwnedSemaphorePermit {
+        let at_once = if work == Work::Sum { SUMS_AT_ONCE } else { AT_ONCE };
         let turns =
-            self.turns.lock().entry((node, work)).or_insert_with(|| Semaphore::new(AT_ONCE).into()).clone();
+            self.turns.lock().entry((node, work)).or_insert_with(|| Semaphore::new(at_once).into()).clone();
         turns.acquire_owned().await.expect("the semaphore is never closed")
     }
 

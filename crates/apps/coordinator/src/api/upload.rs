@@ -3,7 +3,7 @@
 //! A site proves while it sends. If its trailer is not ready in time, it ends the request after the words, and sends the
 //! trailer in another. So no request is ever silent for long.
 //!
-//! Only a replica takes uploads. Nothing could show that an aggregator's sum is of the bytes that the sites signed.
+//! An aggregator takes [some uploads](crate::intake::relay) too. Where a replica would refuse one, it sends the site to a replica.
 
 use std::sync::Arc;
 
@@ -19,7 +19,8 @@ use super::call::Call;
 use super::failure::{Failure, Reply};
 use crate::intake::slot::{Ending, Interrupted, Size, Slot};
 use crate::intake::staging::Staging;
-use crate::intake::{Intake, copier, is_small, stores_uploads};
+use crate::intake::store::key_of;
+use crate::intake::{Intake, copier, is_small, relay, stores_uploads};
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::peers::gossip::Gossip;
@@ -38,7 +39,6 @@ pub async fn offer(
     mut call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
-    call.insist_on_being_a_replica()?;
     let (site, upload) =
         call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round_id()).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
@@ -69,7 +69,6 @@ pub async fn receive(
     mut call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
-    call.insist_on_being_a_replica()?;
     let (site, query) = call.site_asking(UploadQuery::round_id).await?;
     let (round, offset) = (query.round_id(), query.offset);
     // This is the upload's first try, so no other node can have it, and no barrier is needed to find that out.
@@ -109,7 +108,12 @@ pub async fn receive(
         Verdict::Accepted { .. } => {
             call.judge(|ledger| ledger.admit_again(&slot.upload.body, call.log.now())).await?
         }
-        Verdict::Refused(reason) => return Err(call.refuse(reason).await),
+        Verdict::Refused(reason) => {
+            if call.is_at_an_aggregator() {
+                intake.turn_away(&slot);
+            }
+            return Err(call.refuse(reason).await);
+        }
         Verdict::Again if is_planted(Bug::LateUploadNotRefused) => return Err(offer_again()),
         Verdict::Again => admit(&call, &slot.upload).await?,
     };
@@ -134,7 +138,7 @@ async fn opens_slot_at_once(
     space: &Gauge,
     upload: &Signed<Upload>,
 ) -> Reply<bool> {
-    if admit(call, upload).await? != Admission::Welcome {
+    if call.is_at_an_aggregator() || admit(call, upload).await? != Admission::Welcome {
         return Ok(false);
     }
     let Ok((size, is_stored)) = terms_of(call, intake, space, &upload.body).await else { return Ok(false) };
@@ -166,11 +170,22 @@ async fn make_room(
     gossip.until_no_report_is_older_than(call.log.timing.election()).await;
     let staging = &intake.staging;
     let (size, is_stored) = terms_of(call, intake, space, &upload.body).await?;
-    let share = is_stored.then(|| share_of_uploads(call, gossip, &upload.body)).flatten();
+    let is_relayed = call.is_at_an_aggregator();
+    if is_relayed && !may_relay(call, intake, gossip, &upload.body).await? {
+        call.insist_on_being_a_replica()?;
+    }
+    let share = (is_stored && !is_relayed).then(|| share_of_uploads(call, gossip, &upload.body)).flatten();
     if share.is_some_and(|share| intake.staging.rooms.sends_on(&intake.staging, &upload.body, size, share)) {
         return Ok(Offer::Wait);
     }
-    let Some(slot) = unless_cut_off(&call.log, staging.open(upload, size, is_stored)).await?? else {
+    let opening = async {
+        if is_relayed {
+            staging.open_on_disk(upload, size).await
+        } else {
+            staging.open(upload, size, is_stored).await
+        }
+    };
+    let Some(slot) = unless_cut_off(&call.log, opening).await?? else {
         return Ok(Offer::Wait);
     };
     // The site has offered other bytes here. Another node may yet take these, so only the log can refuse them.
@@ -188,6 +203,16 @@ async fn make_room(
             Ok(Offer::Accepted(receipt(machine, seq).await?.into()))
         }
     }
+}
+
+/// Whether this aggregator takes the upload. One that has begun at a replica can go on only at a replica.
+async fn may_relay(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Upload) -> Reply<bool> {
+    let format = intake.formats.of_round(upload.round_id()).await?;
+    let has_begun =
+        gossip.is_about_to_be_judged(&upload.hash) || !gossip.copies_of(&key_of(upload)).is_empty();
+    Ok(!has_begun
+        && !intake.relays.has_turned_away(upload)
+        && relay::is_allowed(&call.log.ledger(), call.log.boot_id.node, upload.round_id(), &format))
 }
 
 /// How many of the round's uploads fall to each replica, if all of them are ready for some.

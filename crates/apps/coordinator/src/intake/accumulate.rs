@@ -3,6 +3,7 @@
 //! An upload that was [copied as it arrived](super::copier) is a batch by itself. The others are added to this node's
 //! running sum. A study has one batch under way at a time, and a sum takes all the uploads that were proven during the last.
 //! So sums grow with the load, and each supersedes the one before: what is kept grows with nodes, not with sites.
+//! Aggregators' sums join it too, and an aggregator itself [relays](super::relay) its uploads in place of making batches.
 //!
 //! Copying a sum costs more than receiving an upload. So the node rests between sums:
 //! briefly under load, and for long while sites are still training, when the round could not close anyway.
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -22,6 +24,7 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{OFFER_HOLD, RoundId, Stage, Work};
 
 use super::blob::Blob;
+use super::relay::{self, Delivery};
 use super::slot::Proven;
 use super::sum::SumError;
 use super::{Intake, commitments_of, transfer};
@@ -67,21 +70,36 @@ impl Batcher {
         let (mut last_sum, mut rest, mut rest_until) = (None, Rest::default(), Instant::now());
         for serial in 0.. {
             self.log.gather(signals.study).await;
-            let mut uploads = self.gathered_uploads(&signals, rest_until).await;
-            let (round, began) = (uploads[0].slot.blob.round, Instant::now());
-            let is_sum = !self.keep_one_that_is_copied(&mut uploads);
-            let sum = self.sum_for_the_log(round, &uploads).await;
+            let (mut uploads, deliveries) = self.next_parts(&signals, rest_until).await;
+            let (round, words) = match deliveries.first() {
+                Some(delivery) => (delivery.blob.round, delivery.word_bytes),
+                None => (uploads[0].slot.blob.round, uploads[0].slot.size.words),
+            };
+            if self.log.is_an_aggregator() {
+                drop(uploads);
+                tokio::select! {
+                    () = relay::send(&self.log, &self.gossip, &self.intake, round) => continue,
+                    () = signals.past(round.number, Stage::Upload) => continue,
+                }
+            }
+            let began = Instant::now();
+            let is_sum = !deliveries.is_empty() || !self.keep_one_that_is_copied(&mut uploads);
+            // That stops the copier.
+            uploads.iter().for_each(|it| *it.slot.copied.lock() = None);
+            let sum = if deliveries.is_empty() { self.sum_for_the_log(round, &uploads).await } else { None };
             let is_sum = is_sum && sum.is_none();
             let parent = last_sum.filter(|_| is_sum).and_then(|id| Some((id, self.parent(round, &id)?)));
             // A sum has the commitments of all its sites, so a long line of sums would write them again and again.
-            let parent = parent.filter(|(_, (sum, _))| sum.len() < uploads[0].slot.size.words * 3 / 2);
+            let parent = parent.filter(|(_, (sum, _))| sum.len() < words * 3 / 2);
+            let delivered = deliveries.iter().flat_map(|delivery| &delivery.uploads);
             let batch = Batch {
                 study: round.study,
                 round: round.number,
                 maker: self.log.boot_id,
                 serial,
                 parent: parent.as_ref().map(|(id, _)| *id),
-                uploads: uploads.iter().map(|proven| proven.upload().clone()).collect(),
+                uploads: uploads.iter().map(Proven::upload).chain(delivered).cloned().collect(),
+                relayed: deliveries.iter().map(|delivery| delivery.claim.clone()).collect(),
                 storing_nodes: Vec::new(),
                 sum,
             };
@@ -89,7 +107,7 @@ impl Batcher {
             let making = async {
                 let storing_nodes = match is_sum {
                     _ if batch.sum.is_some() => Vec::new(),
-                    true => self.store_sum(&batch, parent.map(|(_, sum)| sum), &uploads).await?,
+                    true => self.store_sum(&batch, parent.map(|(_, sum)| sum), &uploads, &deliveries).await?,
                     false => self.store(&batch, &uploads[0].slot.blob, async { Ok(()) }).await?,
                 };
                 match self.log.insist(Command::Batch(Batch { storing_nodes, ..batch })).await {
@@ -109,7 +127,7 @@ impl Batcher {
             }
             let pause = if is_sum { rest.after(began.elapsed()) } else { Duration::ZERO };
             rest_until = Instant::now() + if pause < SHORTEST_REST { Duration::ZERO } else { pause };
-            self.settle(uploads, verdicts).await;
+            self.settle(uploads, deliveries, verdicts).await;
             self.rest_while_sites_train(round, pause * REST_PER_BATCH_WHILE_TRAINING).await;
         }
     }
@@ -124,8 +142,6 @@ impl Batcher {
         if pays {
             *uploads = vec![uploads.swap_remove(index)];
         }
-        // That stops the copier.
-        uploads.iter().for_each(|it| *it.slot.copied.lock() = None);
         pays
     }
 
@@ -134,6 +150,7 @@ impl Batcher {
         let (timing, began) = (self.log.timing, Instant::now());
         while let Some(time_box) = self.time_box_while_sites_train(round)
             && !self.lifecycle.is_leaving()
+            && self.intake.deliveries.of_study(round.study).is_empty()
             && !self.intake.staging.has_lacked_room(round.study, began)
         {
             let rest = longest.min(time_box / BOX_PER_REST).min(timing.longest_wait_for_receipt());
@@ -155,6 +172,29 @@ impl Batcher {
         let waits = settings.inclusion_hundredths > 0 && notes.age < time_box;
         let mut owing = ledger.open_round(round)?.owing().filter_map(|site| ledger.roster().get(site));
         (waits && owing.any(|site| is_training(site.number))).then_some(time_box)
+    }
+
+    /// Waits for something to make a batch of: this node's own uploads, aggregators' sums, or both. All are for one round.
+    async fn next_parts(
+        &self,
+        signals: &StudySignals,
+        rest_until: Instant,
+    ) -> (Vec<Proven>, Vec<Arc<Delivery>>) {
+        loop {
+            let delivered = async {
+                self.intake.deliveries.until_any(signals.study).await;
+                _ = signals.keeping().wait_for(|keeping| !keeping.awaits_seal).await;
+            };
+            let uploads = tokio::select! {
+                biased;
+                uploads = self.gathered_uploads(signals, rest_until) => uploads,
+                () = delivered => self.welcome_uploads(signals, Instant::now()).now_or_never().unwrap_or_default(),
+            };
+            let deliveries = self.intake.deliveries.welcome_beside(&uploads, signals.study, &self.log);
+            if !uploads.is_empty() || !deliveries.is_empty() {
+                return (uploads, deliveries);
+            }
+        }
     }
 
     /// Like [`Self::welcome_uploads`], but the leader of a small round waits a moment for the rest of its uploads.
@@ -224,10 +264,14 @@ impl Batcher {
         batch: &Batch,
         parent: Option<(Arc<Blob>, usize)>,
         uploads: &[Proven],
+        deliveries: &[Arc<Delivery>],
     ) -> io::Result<Vec<BootId>> {
-        let (round, store) = (uploads[0].slot.blob.round, &self.intake.store);
+        let (round, store) = (RoundId { study: batch.study, number: batch.round }, &self.intake.store);
         let format = self.intake.formats.of_round(round).await?;
-        let sites = parent.as_ref().map_or(0, |(_, sites)| *sites) + uploads.len();
+        let mut parts = Vec::from_iter(parent);
+        parts.extend(uploads.iter().map(|proven| (proven.slot.blob.clone(), 1)));
+        parts.extend(deliveries.iter().map(|delivery| (delivery.blob.clone(), delivery.uploads.len())));
+        let sites = parts.iter().map(|(_, sites)| sites).sum();
         let sum = store.begin(round, batch.id(), commitments_of(&format, 0..sites).end, false)?;
         // No other batch will have this id, so nothing could go on with an unfinished sum.
         store.discard(&sum);
@@ -238,12 +282,11 @@ impl Batcher {
                 store.drop_damaged(&blob);
                 let lost = uploads.iter().filter(|proven| Arc::ptr_eq(&proven.slot.blob, &blob));
                 lost.for_each(|proven| self.intake.staging.close(&proven.slot, Verdict::Again));
+                deliveries.iter().filter(|it| Arc::ptr_eq(&it.blob, &blob)).for_each(|it| it.settle());
                 io::Error::other("one of its parts is damaged")
             }
         };
-        let making = async {
-            self.intake.adder.make_sum(&format, parent, uploads, sum.clone()).await.map_err(explain)
-        };
+        let making = async { self.intake.adder.make_sum(&format, parts, sum.clone()).await.map_err(explain) };
         self.store(batch, &sum, making).await
     }
 
@@ -295,10 +338,22 @@ impl Batcher {
     }
 
     /// Uploads that got no verdict of their own stay staged for the next batch.
-    async fn settle(&self, uploads: Vec<Proven>, verdicts: io::Result<Vec<Verdict>>) {
+    async fn settle(
+        &self,
+        uploads: Vec<Proven>,
+        deliveries: Vec<Arc<Delivery>>,
+        verdicts: io::Result<Vec<Verdict>>,
+    ) {
         let verdicts =
             verdicts.inspect_err(|error| warn!("a batch is made again: {error}")).unwrap_or_default();
         let is_in_vain = verdicts.iter().all(|verdict| *verdict == Verdict::Again);
+        let mut of_deliveries = verdicts.iter().skip(uploads.len());
+        for delivery in deliveries {
+            let its_own = of_deliveries.by_ref().take(delivery.uploads.len());
+            if its_own.filter(|verdict| **verdict != Verdict::Again).count() > 0 {
+                delivery.settle();
+            }
+        }
         for (proven, verdict) in uploads.into_iter().zip(verdicts).filter(|(_, it)| *it != Verdict::Again) {
             self.intake.staging.close(&proven.slot, verdict);
         }

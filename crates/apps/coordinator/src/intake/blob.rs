@@ -2,6 +2,7 @@
 //!
 //! Both begin with words, and go on with commitments. So an upload as it stands is also the batch of that one site.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,7 +13,8 @@ use tokio::sync::{Notify, mpsc};
 use tracing::error;
 use wardround_chunks::{Chunk, Error, Spool};
 use wardround_identity::Digest;
-use wardround_protocol::RoundId;
+use wardround_model::Stored;
+use wardround_protocol::{RoundId, Slice};
 use wardround_threads::{blocking, spawn_blocking};
 
 use crate::sum_tap::{SumPlace, SumTap};
@@ -124,6 +126,13 @@ impl Blob {
         Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
     }
 
+    /// Shows that a range is part of the blob's first `words` bytes. It reads only that range and the last chunk. It blocks.
+    pub fn slice(&self, words: u64, range: Range<u64>) -> io::Result<Slice> {
+        Slice::cut_knowing(&Start { blob: self, len: words }, range, &|bytes| {
+            self.spool.hash_of_subtree(bytes)
+        })
+    }
+
     /// Whether all its chunks so far still have their hashes.
     pub async fn is_sound(self: &Arc<Self>) -> bool {
         let blob = self.clone();
@@ -144,6 +153,23 @@ impl Blob {
             self.spool.checked_chunk(number)
         };
         Ok(self.spool.checked(number, chunk).or_else(again)?.bytes)
+    }
+}
+
+/// The first bytes of a blob.
+struct Start<'a> {
+    blob: &'a Blob,
+    len: u64,
+}
+
+impl Stored for Start<'_> {
+    fn size(&self) -> u64 {
+        self.len
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        buffer.copy_from_slice(&self.blob.read(offset as usize..offset as usize + buffer.len())?);
+        Ok(())
     }
 }
 

@@ -110,7 +110,22 @@ impl Copier {
         self.intake.staging.close(slot, wardround_ledger::Verdict::Again);
     }
 
+    /// An aggregator makes no copies, so it sends an upload that needs one to the replicas, as early as it can tell.
+    /// None does in a study whose sites get their whole time box again when a node fails.
+    async fn turn_away_if_slow(&self, slot: &Arc<Slot>) {
+        let (timing, time_box) = (self.log.timing, self.time_box(slot));
+        while !slot.has_its_words() {
+            let is_leaving = timeout(timing.suspicion(), self.lifecycle.until_leaving()).await.is_ok();
+            if is_leaving || self.is_slow(slot) && timing.slow_upload(time_box) < time_box {
+                return self.intake.turn_away(slot);
+            }
+        }
+    }
+
     async fn copy(&self, slot: &Arc<Slot>) {
+        if self.log.is_an_aggregator() {
+            return self.turn_away_if_slow(slot).await;
+        }
         let is_stored = slot.copied.lock().is_some();
         while !is_stored
             && timeout(self.log.timing.suspicion(), self.lifecycle.until_leaving()).await.is_err()
@@ -183,9 +198,12 @@ impl Copier {
     }
 
     fn is_slow(&self, slot: &Slot) -> bool {
+        slot.will_take_longer_than(self.log.timing.slow_upload(self.time_box(slot)))
+    }
+
+    fn time_box(&self, slot: &Slot) -> Duration {
         let ledger = self.log.ledger();
-        let Some(study) = ledger.studies().get(slot.upload.body.study) else { return false };
-        let time_box = Duration::from_millis(study.settings.expected_training_ms);
-        slot.will_take_longer_than(self.log.timing.slow_upload(time_box))
+        let study = ledger.studies().get(slot.upload.body.study);
+        Duration::from_millis(study.map_or(0, |study| study.settings.expected_training_ms))
     }
 }

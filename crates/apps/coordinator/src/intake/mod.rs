@@ -5,6 +5,7 @@ mod blob;
 pub mod copier;
 pub mod formats;
 mod logged;
+pub mod relay;
 pub mod replication;
 pub mod slot;
 pub mod staging;
@@ -22,13 +23,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Semaphore;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
-use wardround_protocol::{Timing, UploadFormat};
+use wardround_protocol::{SMALL_UPLOAD_BYTES, Timing, UploadFormat};
 use wardround_threads::{blocking, is_simulated};
 
 use self::blob::Checks;
 use self::formats::Formats;
+use self::relay::{Deliveries, Relays};
 use self::staging::Rooms;
 use self::staging::Staging;
 use self::store::BatchStore;
@@ -38,8 +41,6 @@ use crate::peers::{PartialSum, WantedSum};
 use crate::sum_tap::SumTap;
 use crate::throttle::Throttle;
 
-/// An upload of up to this length spends most of its time waiting for round trips, and not for its bytes.
-const SMALL_BYTES: usize = 4 << 20;
 /// The deterministic simulation's uploads are tiny, and should not all be small.
 const SIMULATED_SMALL_BYTES: usize = 8 << 10;
 /// Uploads are stored as they are in a round with up to this many sites for each replica. `journal/streamed-uploads.md` has
@@ -52,6 +53,13 @@ pub struct Intake {
     pub formats: Formats,
     pub effort: Effort,
     pub tap: SumTap,
+    /// What this node keeps as an aggregator.
+    pub relays: Relays,
+    /// What aggregators have handed to this node as a replica.
+    deliveries: Deliveries,
+    /// The jobs that verify proofs. There are at most half as many as cores, so that the log, the batches and the requests
+    /// always get their turn. Only a job with the largest uploads uses more than one thread.
+    verifying: Arc<Semaphore>,
     adder: Adder,
 }
 
@@ -71,7 +79,7 @@ pub fn commitments_of(format: &UploadFormat, sites: Range<usize>) -> Range<usize
 }
 
 pub fn is_small(upload_bytes: usize) -> bool {
-    upload_bytes <= if is_simulated() { SIMULATED_SMALL_BYTES } else { SMALL_BYTES }
+    upload_bytes <= if is_simulated() { SIMULATED_SMALL_BYTES } else { SMALL_UPLOAD_BYTES }
 }
 
 /// Whether a round's uploads are stored and copied as they arrive, and not only as sums. The simulation mixes both ways.
@@ -80,6 +88,11 @@ pub fn stores_uploads(upload_bytes: usize, sites: usize, replicas: usize) -> boo
         return rand::random_ratio(1, 3);
     }
     !is_small(upload_bytes) && sites <= FEW_SITES_PER_REPLICA * replicas
+}
+
+/// Whether a round's uploads are so long and so many that aggregators' sums spare the replicas' links.
+pub fn suits_aggregators(upload_bytes: usize, sites: usize, replicas: usize) -> bool {
+    !is_small(upload_bytes) && (sites > FEW_SITES_PER_REPLICA * replicas || is_simulated())
 }
 
 impl Intake {
@@ -95,7 +108,19 @@ impl Intake {
         let checks = Checks { own_faults: effort.own_faults.clone(), tap: tap.clone() };
         let store = Arc::new(BatchStore::open(disk.sub("batches")?, checks)?);
         let staging = Staging::new(Rooms::new(budget, store.clone(), throttle, timing), store.clone());
-        Ok(Self { staging, store, formats, effort, adder: Adder::new(tap.clone()), tap })
+        let verifying = Arc::new(Semaphore::new(rayon::current_num_threads().div_ceil(2)));
+        let (relays, deliveries) = Default::default();
+        Ok(Self {
+            staging,
+            store,
+            formats,
+            effort,
+            relays,
+            deliveries,
+            verifying,
+            adder: Adder::new(tap.clone()),
+            tap,
+        })
     }
 
     /// Adds up those of the wanted batches of which this node has a sound copy, if there are any.

@@ -13,7 +13,6 @@ use wardround_protocol::UploadFormat;
 
 use super::blob::Blob;
 use super::commitments_of;
-use super::slot::Proven;
 use crate::pieces::place_of;
 use crate::sum_tap::{SumPlace, SumTap};
 
@@ -63,16 +62,13 @@ impl Adder {
         Self { windows: Arc::new(Semaphore::new(WINDOWS_AT_ONCE)), tap }
     }
 
-    /// Fills `sum` with the batch that supersedes `parent`, which has so many sites, and has these uploads too.
+    /// Fills `sum` with the batch of these uploads and sums, each of which has so many sites.
     pub async fn make_sum(
         &self,
         format: &Arc<UploadFormat>,
-        parent: Option<(Arc<Blob>, usize)>,
-        uploads: &[Proven],
+        parts: Vec<(Arc<Blob>, usize)>,
         sum: Arc<Blob>,
     ) -> Result<(), SumError> {
-        let parts =
-            Vec::from_iter(parent.into_iter().chain(uploads.iter().map(|it| (it.slot.blob.clone(), 1))));
         let again = parts.last().filter(|_| is_planted(Bug::AddedTwice));
         let blobs: Arc<[_]> = parts.iter().chain(again).map(|(blob, _)| blob.clone()).collect();
         let windows = format.split(format.rows(), PIECES_PER_WINDOW * piece_bytes(&sum));

@@ -7,9 +7,10 @@ use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use wardround_fixtures::{define, zeros};
 use wardround_identity::{Signed, SigningKey, Time, codec};
-use wardround_protocol::{RoundId, Upload, UploadProof};
+use wardround_protocol::{RoundId, Slice, Upload, UploadProof};
 
 use super::blob::Blob;
+use super::relay::evidence::{adds_up, most_slice_bytes, uncommitted_rows};
 use super::slot::{Proven, Size, Slot};
 use super::store::key_of;
 use super::*;
@@ -104,7 +105,8 @@ async fn a_sum_has_its_parent_and_uploads_from_memory_and_disk_and_their_commitm
             stream::iter(sites.clone()).then(|site| proven(&staging, &format, site)).collect().await;
         let len = commitments_of(&format, 0..sites.end.into()).end;
         let sum = store.begin(round(), Digest::of(&[sites.end]), len, false).unwrap();
-        assert!(adder.make_sum(&format, parent, &uploads, sum.clone()).await.is_ok() && sum.spool.is_whole());
+        let parts = parent.into_iter().chain(uploads.iter().map(|it| (it.slot.blob.clone(), 1))).collect();
+        assert!(adder.make_sum(&format, parts, sum.clone()).await.is_ok() && sum.spool.is_whole());
         parent = Some((sum, sites.end.into()));
     }
     let (sum, _) = parent.unwrap();
@@ -189,6 +191,48 @@ async fn a_node_says_that_it_has_turned_an_upload_away_for_its_disk_until_it_tak
     assert!(matches!(staging.rooms.lacks()[..], [(it, needed)] if it == round() && needed > free));
     assert!(open(&staging, 1, CHUNK, false).await.is_some());
     assert_eq!(staging.rooms.lacks(), []);
+}
+
+#[tokio::test]
+async fn a_slice_from_a_blobs_known_hashes_is_the_slice_of_its_words() {
+    let (folder, bytes) = (tempfile::tempdir().unwrap(), noise(5 * CHUNK + 700, 0));
+    let blob = filled(&store(&folder), Digest::default(), &bytes).await;
+    for words in [CHUNK - 1, CHUNK, 4 * CHUNK, 4 * CHUNK + 1, 5 * CHUNK + 9, bytes.len()].map(|it| it as u64)
+    {
+        for range in [0..10, words / 2..words / 2 + 3000, words - 2000..words] {
+            let wanted = Slice::of(&bytes[..words as usize], range.clone());
+            assert!(wanted.open(&Digest::of(&bytes[..words as usize]), range.clone()).is_some());
+            assert!(blob.slice(words, range).unwrap() == wanted);
+        }
+    }
+}
+
+#[test]
+fn rows_add_up_only_to_the_sum_of_the_very_words_that_have_the_signed_hashes() {
+    let format = format();
+    let all = [0, 1, 2].map(|site| noise(format.word_bytes() as usize, site));
+    let hashes = all.each_ref().map(|words| Digest::of(words));
+    for rows in [0..1, uncommitted_rows(&format)] {
+        let place = crate::pieces::place_of(&format, 0, rows.clone());
+        let slices = all.each_ref().map(|words| Slice::of(words, format.bytes_of(rows.clone())));
+        let holds = |sum: &[u8], parts: &[(usize, usize)]| {
+            adds_up(
+                &format,
+                rows.clone(),
+                sum,
+                parts.iter().map(|&(hash, slice)| (&hashes[hash], &slices[slice])),
+            )
+        };
+        let mut sum = all[0][place.clone()].to_vec();
+        format.add(rows.clone(), &mut sum, &all[1][place]);
+        assert!(holds(&sum, &[(0, 0), (1, 1)]) && slices[0].size() < most_slice_bytes(&format, rows.clone()));
+        assert!(
+            !holds(&sum, &[(0, 0)]) && !holds(&sum, &[(0, 0), (2, 1)]) && !holds(&sum, &[(0, 0), (2, 2)])
+        );
+        assert!(!holds(&sum[1..], &[(0, 0), (1, 1)]));
+        sum[0] ^= 1;
+        assert!(!holds(&sum, &[(0, 0), (1, 1)]));
+    }
 }
 
 #[tokio::test]

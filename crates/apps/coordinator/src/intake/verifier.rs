@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use tracing::{error, warn};
 use wardround_chunks::Error;
@@ -25,23 +25,19 @@ use crate::study_queues::StudyQueues;
 
 /// The most proofs that are verified together. Each then costs about half as much as alone, and more would only delay the
 /// first one's receipt.
-const MOST_TOGETHER: usize = 8;
+pub const MOST_TOGETHER: usize = 8;
 
 /// Verifies this node's uploads, with a task for each study.
 #[derive(Clone)]
 pub struct Verifier {
     log: Arc<Log>,
     intake: Arc<Intake>,
-    /// There are at most half as many jobs as cores, so that the log, the batches and the requests always get their turn.
-    /// Only a job with the largest uploads uses more than one thread.
-    jobs: Arc<Semaphore>,
     queues: StudyQueues,
 }
 
 impl Verifier {
     pub fn new(log: Arc<Log>, intake: Arc<Intake>) -> Self {
-        let jobs = Arc::new(Semaphore::new(rayon::current_num_threads().div_ceil(2)));
-        Self { log, intake, jobs, queues: StudyQueues::default() }
+        Self { log, intake, queues: StudyQueues::default() }
     }
 
     pub async fn run(self) {
@@ -53,7 +49,7 @@ impl Verifier {
         // The uploads are taken once there is a core for them, so they go together only when they would wait anyway.
         let next_job = || async {
             staging.until_unverified(signals.study).await;
-            let core = queue.then(self.jobs.clone().acquire_owned()).await;
+            let core = queue.then(self.intake.verifying.clone().acquire_owned()).await;
             (staging.take_unverified(signals.study, MOST_TOGETHER), core.expect("it is never closed"))
         };
         let (mut under_way, mut next) = (FuturesUnordered::new(), Box::pin(next_job()));
@@ -113,6 +109,10 @@ impl Verifier {
                 return self.intake.staging.refuse(slot, Refusal::FalseProof);
             }
             Err(BadTrailer::Refused(reason)) => Verdict::Refused(reason).into(),
+            // The site is sent to a replica, which can convict it.
+            Err(BadTrailer::FalseProof(_)) if self.log.is_an_aggregator() => {
+                return self.intake.staging.refuse(slot, Refusal::FalseProof);
+            }
             Err(BadTrailer::FalseProof(conviction)) => {
                 match self.log.insist(Command::FalseProof { id: rand::random(), conviction }).await {
                     Outcome::Refused { reason, seq } => Ending::Logged { reason, seq },

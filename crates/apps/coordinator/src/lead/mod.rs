@@ -2,6 +2,7 @@
 //!
 //! None of it is state that a successor would miss. All that matters is in the log or in other nodes' batches.
 
+mod aggregators;
 pub mod finish;
 mod majority;
 mod next_round;

@@ -53,6 +53,10 @@ impl LogView {
         self.ledger().cluster_config().keeps_versions(self.boot_id.node)
     }
 
+    pub fn is_an_aggregator(&self) -> bool {
+        self.ledger().cluster_config().aggregators.contains(&self.boot_id.node)
+    }
+
     /// Whether the log counts this boot's promises to keep bytes.
     pub fn has_joined(&self) -> bool {
         self.ledger().boot_id_of(self.boot_id.node) == Some(self.boot_id)

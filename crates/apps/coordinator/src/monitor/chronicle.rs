@@ -84,6 +84,13 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
             tallies.note_inquest(study);
             warn!(seq, study, round, row, "opened an inquest");
         }
+        Event::AggregatorBarred { round, node: aggregator, false_sum } => {
+            tallies.note_node_at_fault(study);
+            error!(
+                seq,
+                study, round, aggregator, false_sum, "an aggregator has not shown that its sum was right"
+            );
+        }
         Event::InquestClosed { round, node_at_fault: true } => {
             tallies.note_node_at_fault(study);
             error!(

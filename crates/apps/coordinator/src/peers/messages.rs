@@ -29,6 +29,7 @@ pub mod route {
     pub const SHARES: &str = "/peer/shares";
     pub const BATCH: &str = "/peer/batch";
     pub const COPY: &str = "/peer/copy";
+    pub const RELAY: &str = "/peer/relay";
     pub const UNMASK_RANGE: &str = "/peer/unmask_range";
     pub const SLICES: &str = "/peer/slices";
     pub const MAKE_VERSION: &str = "/peer/make_version";

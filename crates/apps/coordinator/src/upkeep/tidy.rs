@@ -21,6 +21,7 @@ pub async fn run(log: Arc<LogView>, replica: Replica<Machine>, intake: Arc<Intak
         let invited = log.ledger().open_rounds().map(Round::invited).sum();
         _memory_for_sites = intake.staging.rooms.budget.claim_for_sites(invited);
         now.iter().for_each(|(study, cursor)| intake.staging.close_before(study, cursor));
+        intake.relays.forget_ended(&now);
         forget_sums_and_steps(&log, &parts);
         // A whole round may have passed between two looks, so any other round or an end calls for compaction.
         let rounds = |cursors: &Cursors| Vec::from_iter(cursors.open_rounds().map(|(round, _)| round));

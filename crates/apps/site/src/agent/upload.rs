@@ -19,8 +19,10 @@ use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 use wardround_client::failover::{Activity, Link, Nodes, Outcome, Route, UploadPieces};
 use wardround_model::Stored;
-use wardround_protocol::{OFFER_HOLD, Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
-use wardround_threads::spawn_blocking;
+use wardround_protocol::{
+    OFFER_HOLD, Offer, Receipt, Refusal, SMALL_UPLOAD_BYTES, UploadQuery, WithdrawalCause,
+};
+use wardround_threads::{is_simulated, spawn_blocking};
 
 use super::receipts::Receipts;
 use super::stopped::Stopped;
@@ -86,7 +88,12 @@ impl<L: Link> Uploader<L> {
         closed: &CancellationToken,
         stopwatch: Stopwatch,
     ) -> Result<Option<Input>, Stopped> {
-        let (upload, mut route) = (&self.outgoing.upload.body, Route::among_replicas(&self.nodes));
+        let upload = &self.outgoing.upload.body;
+        // The deterministic simulation's uploads are tiny, and should reach its aggregators too.
+        let mut route = match self.outgoing.size > SMALL_UPLOAD_BYTES as u64 || is_simulated() {
+            true => Route::then_among_replicas(&self.nodes),
+            false => Route::among_replicas(&self.nodes),
+        };
         let (round, is_new) = (upload.round, !self.outgoing.predates_boot && self.outgoing.trailer.is_none());
         let mut may_skip_offer = is_new && self.nodes.is_at_the_leader();
         loop {

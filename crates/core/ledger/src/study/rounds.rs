@@ -73,6 +73,7 @@ impl Study {
                 | Decision::Repeat { .. }
                 | Decision::Abort(..)
                 | Decision::BlameDealers(..)
+                | Decision::BarAggregator { .. }
                 | Decision::Investigate(..) => Outcome::NoOp,
             },
             _ => Outcome::NoOp,
@@ -125,6 +126,7 @@ impl Study {
                 round.convict_wrong_dealers(evidence, root, charter, shared.roster, shared.audit);
                 self.abort(number, AbortReason::BadShares, shared)
             }
+            Decision::BarAggregator { node, false_sum } => self.bar_aggregator(node, false_sum, shared.audit),
             Decision::Abort(reason) => self.abort(number, reason, shared),
         }
     }

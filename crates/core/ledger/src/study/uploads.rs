@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use wardround_identity::{Signed, Time};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Refusal, Upload};
+use wardround_protocol::{Event, Refusal, Upload};
 
 use super::{Shared, Study};
+use crate::audit::Audit;
 use crate::round::require;
-use crate::{Admission, Batch, Outcome, ProvenUpload, Roster, Verdict};
+use crate::{Admission, Batch, NodeId, Outcome, ProvenUpload, Roster, Verdict};
 
 impl Study {
     /// Nodes ask this before they take the bytes.
@@ -45,6 +46,23 @@ impl Study {
         }
         self.open_round(site, *round)?.check_upload(upload, key)?;
         Ok(Admission::Welcome)
+    }
+
+    /// Whether this aggregator may no longer take the study's uploads.
+    pub fn has_barred(&self, aggregator: NodeId) -> bool {
+        self.barred_aggregators.contains(&aggregator)
+    }
+
+    pub(super) fn bar_aggregator(&mut self, node: NodeId, false_sum: bool, audit: &mut Audit) -> Outcome {
+        let Some(round) = self.round().filter(|round| round.is_sealed()) else { return Outcome::NoOp };
+        let has_a_part =
+            round.batches().flat_map(|(_, kept)| &kept.relayed).any(|sum| sum.aggregator == node);
+        let round = round.number();
+        if !has_a_part || !self.barred_aggregators.insert(node) {
+            return Outcome::NoOp;
+        }
+        audit.record(Event::AggregatorBarred { round, node, false_sum });
+        Outcome::Done
     }
 
     pub(crate) fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {

@@ -271,6 +271,7 @@ impl Authors {
             | Event::Suspended { .. }
             | Event::Excused { .. }
             | Event::InquestClosed { .. }
+            | Event::AggregatorBarred { .. }
             | Event::TargetReached { .. }
             | Event::Scored { .. }
             | Event::PatienceRanOut { .. }

@@ -202,6 +202,7 @@ impl Study {
             Event::Suspended { round, site } => {
                 self.inquests.suspend(round, site, step_of(self.newest().0))?
             }
+            Event::AggregatorBarred { round, .. } => _ = self.round(round)?,
             Event::InquestClosed { round, node_at_fault } => self.inquests.close(round, node_at_fault)?,
             Event::TargetReached { version } => _ = self.between_rounds(version.saturating_add(1))?,
             Event::StudyFinished { version } => {

@@ -23,7 +23,7 @@ use crate::Error;
 /// The state of one request between its tries.
 pub struct Route<'a, L> {
     nodes: &'a Nodes<L>,
-    /// Whether the request is one that aggregators do not take.
+    /// Whether the request passes over the aggregators when it moves on.
     needs_a_replica: bool,
     here: Visit,
     /// A node that was left with some of an upload's bytes.
@@ -70,9 +70,14 @@ impl<'a, L: Link> Route<'a, L> {
         Self { nodes, needs_a_replica: false, here, left_behind: None, failures: 0, backoff: nodes.backoff() }
     }
 
-    /// A route that passes over the aggregators, as an upload must.
+    /// A route that starts at the caller's node, even if that is an aggregator, and goes on only to replicas.
+    pub fn then_among_replicas(nodes: &'a Nodes<L>) -> Self {
+        Self { needs_a_replica: true, ..Self::new(nodes) }
+    }
+
+    /// A route that passes over the aggregators.
     pub fn among_replicas(nodes: &'a Nodes<L>) -> Self {
-        let route = Self { needs_a_replica: true, ..Self::new(nodes) };
+        let route = Self::then_among_replicas(nodes);
         Self { here: Visit::to(route.first_fit_from(route.here.node)), ..route }
     }
 

@@ -86,9 +86,22 @@ impl Staging {
             *new.copied.lock() = Some(0);
             new.blob.sync_as_it_grows();
         }
+        Ok(self.insert(new))
+    }
+
+    /// Like [`Self::open`], for an aggregator. It keeps its uploads until their round ends, so none may stay in memory.
+    pub async fn open_on_disk(&self, upload: &Signed<Upload>, size: Size) -> io::Result<Option<Arc<Slot>>> {
+        if let Some(slot) = self.slot(&upload.body.site, upload.body.round_id()) {
+            return Ok(Some(slot));
+        }
+        Ok(self.rooms.on_disk(self, upload, size, false).await?.and_then(|new| self.insert(Arc::new(new))))
+    }
+
+    fn insert(&self, new: Arc<Slot>) -> Option<Arc<Slot>> {
+        let (site, round) = (&new.upload.body.site, new.upload.body.round_id());
         let mut slots = self.slots.lock();
         if slots.first_open_rounds.get(&round.study).is_some_and(|&first| round.number < first) {
-            return Ok(None);
+            return None;
         }
         slots.close_before(round);
         let slot = slots.by_site.entry((round.study, site.clone())).or_insert(new.clone()).clone();
@@ -96,7 +109,7 @@ impl Staging {
             slots.new.push(new);
             self.opened.notify_one();
         }
-        Ok(Some(slot))
+        Some(slot)
     }
 
     pub async fn newly_opened(&self) -> Vec<Arc<Slot>> {

@@ -163,7 +163,7 @@ impl Rooms {
         joins
     }
 
-    async fn on_disk(
+    pub async fn on_disk(
         &self,
         staging: &Staging,
         upload: &Signed<Upload>,

@@ -124,6 +124,7 @@ impl Rig {
             uploads,
             storing_nodes,
             sum: None,
+            relayed: Vec::new(),
         }
     }
 
