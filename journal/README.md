@@ -43,6 +43,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Differential privacy that the sites enforce](privacy.md)
 - [A crafted model that makes a trainer late](late-trainers.md)
 - [Any metric, and counts that cannot be solved for](metrics.md)
+- [Choosing a model, and validating it at one hospital](choosing-a-model.md)
 - [Hiding small counts, and what they follow from](small-counts.md)
 - [What the root signs, and what a hospital approves](charter.md)
 - [A charter that can grow, beside the old ones](charter-that-grows.md)
