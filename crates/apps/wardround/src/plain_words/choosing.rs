@@ -28,7 +28,7 @@ fn describe_shown_sites(charter: &Charter) -> Option<String> {
     let others = if charter.shows_every_site() {
         "No figure is pooled.".into()
     } else {
-        let others = (charter.least_quorum as usize).saturating_sub(names.len());
+        let others = charter.least_pooled_sites();
         format!(
             "The pooled figures leave them out, and come from rounds with at least {others} other hospitals."
         )

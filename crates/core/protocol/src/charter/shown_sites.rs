@@ -69,6 +69,11 @@ impl Charter {
         }
     }
 
+    /// The fewest sites in any round whose figures are pooled.
+    pub fn least_pooled_sites(&self) -> u32 {
+        self.least_quorum.saturating_sub(self.shown_sites.len() as u32)
+    }
+
     /// Whether no site is left to be pooled.
     pub fn shows_every_site(&self) -> bool {
         self.members.sites.as_ref().is_some_and(|sites| sites.is_subset(&self.shown_sites))

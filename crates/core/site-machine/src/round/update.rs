@@ -262,7 +262,7 @@ impl Round {
                 let slot = charter.metric_slot(&turn.me.name);
                 let reporter = Reporter {
                     terms: charter.metrics.clone(),
-                    honest_sites: charter.least_quorum.saturating_sub(charter.colluders),
+                    honest_sites: charter.least_pooled_sites().saturating_sub(charter.colluders),
                     site_secret: turn.me.key.derive_secret("wardround metric blur v1"),
                     round_secret: secrets.mark_key(),
                 };

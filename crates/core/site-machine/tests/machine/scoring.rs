@@ -57,3 +57,21 @@ fn only_a_site_that_the_charter_names_fills_a_slot_of_its_own_and_no_update_goes
         assert_eq!(Vec::from_iter(slots), filled);
     }
 }
+
+/// A round may pool only three sites here, so zeros from one of them would leave a figure of two.
+#[test]
+fn a_silent_site_does_not_count_on_the_shown_ones_to_hide_the_pooled_figure() {
+    let mut play = Play::new();
+    let shown = play.kits[..16].iter().map(|kit| kit.name()).collect();
+    play.sign_charter(|charter| {
+        *charter = Charter { shown_sites: shown, least_quorum: 19, scores_last: true, ..charter.clone() }
+    });
+    play.invitation.is_scoring = true;
+    play.invite_and_deal();
+    let formed = play.form();
+    play.upload_all(&formed);
+    for site in 16..SITES {
+        let words = metric_words(play.unmasked_rows(&formed, site, |_| true).last().unwrap());
+        assert!(words[..2].iter().any(|&word| word > 1), "site {site} has left the loss readable");
+    }
+}
