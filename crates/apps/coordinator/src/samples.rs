@@ -233,7 +233,7 @@ fn documents() -> Samples {
             seq: maker.make(),
             at: maker.make(),
             study: maker.make(),
-            proof: maker.make(),
+            authorship: maker.make(),
             salt: maker.make(),
             event: event(maker),
         }

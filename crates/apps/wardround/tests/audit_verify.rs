@@ -19,7 +19,7 @@ fn export(root: &Root, refusals: u64) -> String {
                 signer: root.cluster.membership.clone(),
             }),
         };
-        let line = Line { seq, at: Time(1), study: None, event, proof: None, salt: None }.to_json();
+        let line = Line { seq, at: Time(1), study: None, event, authorship: None, salt: None }.to_json();
         frontier.push(line.as_bytes());
         text += &(line + "\n");
     }

@@ -5,7 +5,7 @@
 //! made or a refusal that it gave, so it makes and gives none.
 
 use wardround_identity::{Name, PublicKey, Signed};
-use wardround_protocol::{Proof, SiteMessage};
+use wardround_protocol::{Authorship, SiteMessage};
 
 use crate::{Command, Entry, NodeId, ShareCheck, verified_key};
 
@@ -23,11 +23,11 @@ impl Entry {
         let is_allowed = match &mut self.command {
             Command::Join { boot_id, .. } => boot_id.node == node,
             Command::Site { sender, message: SiteMessage::Withdraw(withdrawal), .. } => {
-                let Some(Proof::Withdrawal(signature)) = self.proof else { return None };
+                let Some(Authorship::Withdrawal(signature)) = self.authorship else { return None };
                 Signed { body: withdrawal.clone(), signature }.verify(&key_of(sender)?).is_ok()
             }
-            // Nothing else that an aggregator may propose has a proof, so one could only pad the log.
-            _ if self.proof.is_some() => false,
+            // Nothing else that an aggregator may propose has a signature, so one could only pad the log.
+            _ if self.authorship.is_some() => false,
             Command::Site { sender, message, shares, verified_key, .. } => {
                 let key = key_of(sender)?;
                 *verified_key = verified_key.filter(|&claimed| claimed == key);
@@ -65,7 +65,7 @@ pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, k
             matches!(shares, ShareCheck::Stored { .. }) && verified_key(message, key).is_some()
         }
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
-        // A withdrawal passes only with a proof beside it.
+        // A withdrawal passes only with a signature beside it.
         SiteMessage::Withdraw(_) | SiteMessage::Reply(_) => false,
     }
 }

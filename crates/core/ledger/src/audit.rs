@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, SigningKey, Time};
 use wardround_merkle::{Frontier, Hash};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line, Proof, Subject};
+use wardround_protocol::{AllianceEvent, Authorship, Checkpoint, Event, Line, Subject};
 
 /// What all nodes are given alike with an entry. The cluster key is that of [`Ledger::rotation`](crate::Ledger::rotation), or else the first.
 #[derive(Clone, Debug)]
@@ -30,8 +30,8 @@ pub(crate) struct Audit {
     pub at: Time,
     /// The study that is acting, which its lines name.
     study: Option<Name>,
-    /// The proof of who asked for what is recorded next. It goes on that one line.
-    pub proof: Option<Proof>,
+    /// Shows who asked for what is recorded next. It goes on that one line.
+    pub authorship: Option<Authorship>,
     tail: Tail,
     /// Comes from the cluster key, so every node gives a line the same salt.
     salt_key: [u8; 32],
@@ -41,7 +41,7 @@ pub(crate) struct Audit {
 impl Audit {
     pub fn new(tail: Tail, at: Time, authority: &Authority) -> Self {
         let salt_key = *authority.cluster_key.derive_secret("wardround audit salt key v1");
-        Self { at, study: None, proof: None, tail, salt_key, lines: Vec::new() }
+        Self { at, study: None, authorship: None, tail, salt_key, lines: Vec::new() }
     }
 
     /// Has the lines that `act` records name this study.
@@ -97,9 +97,9 @@ impl Audit {
             }
             Subject::Request => self.study.clone(),
         };
-        let mut line = Line { seq, at: self.tail.last_at, study, event, proof: None, salt: None };
+        let mut line = Line { seq, at: self.tail.last_at, study, event, authorship: None, salt: None };
         if !matches!(line.event, Event::Alliance(AllianceEvent::Checkpoint { .. })) {
-            line.proof = self.proof.take().map(Into::into);
+            line.authorship = self.authorship.take().map(Into::into);
             line.salt = Some(self.salt_for(&line));
         }
         let line = line.to_json();

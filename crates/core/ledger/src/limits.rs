@@ -21,15 +21,16 @@ const LINE_FRAME_BYTES: usize = 64 << 10;
 impl Entry {
     /// Rejects an entry that could stop the nodes which apply it.
     pub fn check_limits(&self) -> Result<(), Rejection> {
-        // The line also holds the proof, in hexadecimal.
-        let proof_bytes = self.proof.as_ref().map_or(0, |proof| 2 * codec::encode(proof).len());
-        self.command.check_limits_beside(proof_bytes)
+        // The line also holds the signature, in hexadecimal.
+        let authorship_bytes =
+            self.authorship.as_ref().map_or(0, |authorship| 2 * codec::encode(authorship).len());
+        self.command.check_limits_beside(authorship_bytes)
     }
 }
 
 impl Command {
-    pub(crate) fn check_limits_beside(&self, proof_bytes: usize) -> Result<(), Rejection> {
-        let room = (Line::MAX_BYTES - LINE_FRAME_BYTES).saturating_sub(proof_bytes);
+    pub(crate) fn check_limits_beside(&self, authorship_bytes: usize) -> Result<(), Rejection> {
+        let room = (Line::MAX_BYTES - LINE_FRAME_BYTES).saturating_sub(authorship_bytes);
         self.check_values().and_then(|()| self.check_length(room)).map_err(Rejection::BeyondLimits)
     }
 

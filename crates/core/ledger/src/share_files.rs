@@ -101,7 +101,7 @@ impl ShareTable {
 
     fn delivery(&self, holder_index: HolderIndex) -> Option<Delivery> {
         let ciphertext = *self.by_holder_index.get(holder_index)?;
-        Some(Delivery { ciphertext, proof: self.tree.prove(holder_index.into()) })
+        Some(Delivery { ciphertext, path: self.tree.prove(holder_index.into()) })
     }
 }
 

@@ -1,11 +1,11 @@
-//! Roots and proofs, from wherever the hashes are kept.
+//! Roots and paths, from wherever the hashes are kept.
 
 use std::ops::Range;
 
 use crate::{Frontier, Hash};
 
 /// The hashes of a tree's full subtrees. These never change as the tree grows, and give the roots and the
-/// proofs of every earlier size from O(log n) of them.
+/// paths of every earlier size from O(log n) of them.
 pub trait Subtrees {
     type Error;
 
@@ -18,7 +18,7 @@ pub trait Subtrees {
     }
 
     /// The RFC's `PATH`. It is empty if there is no such leaf.
-    fn inclusion_proof(&self, index: u64, size: u64) -> Result<Vec<Hash>, Self::Error> {
+    fn inclusion_path(&self, index: u64, size: u64) -> Result<Vec<Hash>, Self::Error> {
         if index >= size {
             return Ok(Vec::new());
         }
@@ -27,7 +27,7 @@ pub trait Subtrees {
     }
 
     /// The RFC's `PROOF`. It is empty unless `0 < old_size < new_size`.
-    fn consistency_proof(&self, old_size: u64, new_size: u64) -> Result<Vec<Hash>, Self::Error> {
+    fn consistency_path(&self, old_size: u64, new_size: u64) -> Result<Vec<Hash>, Self::Error> {
         if old_size == 0 || old_size >= new_size {
             return Ok(Vec::new());
         }

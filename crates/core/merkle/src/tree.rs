@@ -6,7 +6,7 @@ use crate::{Hash, Subtrees};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tree {
     /// The nodes of each height, from the leaves up to the root. A node without a sibling is repeated one level up,
-    /// which gives the RFC's tree, and lets a proof be read off without hashing.
+    /// which gives the RFC's tree, and lets a path be read off without hashing.
     levels: Vec<Vec<Hash>>,
 }
 
@@ -30,15 +30,15 @@ impl Tree {
         self.frontier_at(self.size()).expect("a tree has all its subtrees").root()
     }
 
-    /// The proof for [`crate::verify_inclusion`]. It is empty if there is no such leaf.
+    /// The path for [`crate::verify_inclusion`]. It is empty if there is no such leaf.
     pub fn prove(&self, index: u64) -> Vec<Hash> {
-        let mut proof = Vec::with_capacity(self.levels.len());
+        let mut path = Vec::with_capacity(self.levels.len());
         if index < self.size() {
             let siblings =
                 self.levels.iter().zip(0..).map(|(level, height)| level.get((index as usize >> height) ^ 1));
-            proof.extend(siblings.flatten());
+            path.extend(siblings.flatten());
         }
-        proof
+        path
     }
 }
 

@@ -1,10 +1,10 @@
-//! Checking proofs. A root does not state its tree's size, so take both from the same trusted place.
+//! Checking paths. A root does not state its tree's size, so take both from the same trusted place.
 
 use crate::subtrees::descend;
 use crate::{Frontier, Hash};
 
 /// Whether `leaf` is at `index` in the tree of `size` leaves with this root.
-pub fn verify_inclusion(leaf: &[u8], index: u64, size: u64, proof: &[Hash], root: &Hash) -> bool {
+pub fn verify_inclusion(leaf: &[u8], index: u64, size: u64, path: &[Hash], root: &Hash) -> bool {
     if index >= size {
         return false;
     }
@@ -12,8 +12,7 @@ pub fn verify_inclusion(leaf: &[u8], index: u64, size: u64, proof: &[Hash], root
     let climb = |hash, (sibling, &other): (&std::ops::Range<u64>, &Hash)| {
         if sibling.start < index { Hash::of_node(other, hash) } else { Hash::of_node(hash, other) }
     };
-    proof.len() == siblings.len()
-        && siblings.iter().rev().zip(proof).fold(Hash::of_leaf(leaf), climb) == *root
+    path.len() == siblings.len() && siblings.iter().rev().zip(path).fold(Hash::of_leaf(leaf), climb) == *root
 }
 
 /// Whether the new tree is the old one with leaves added, or with none.
@@ -22,29 +21,29 @@ pub fn verify_consistency(
     old_root: &Hash,
     new_size: u64,
     new_root: &Hash,
-    proof: &[Hash],
+    path: &[Hash],
 ) -> bool {
     if old_size > new_size {
         return false;
     }
     if old_size == 0 {
-        return proof.is_empty()
+        return path.is_empty()
             && *old_root == Frontier::default().root()
             && (new_size > 0 || new_root == old_root);
     }
     let (shared, siblings) = descend(new_size, old_size - 1, |node| node.end == old_size);
-    let (first, proof) = match proof.split_first() {
-        _ if shared.start == 0 => (old_root, proof),
+    let (first, path) = match path.split_first() {
+        _ if shared.start == 0 => (old_root, path),
         Some(split) => split,
         None => return false,
     };
     let (mut old, mut new) = (*first, *first);
-    for (sibling, &other) in siblings.iter().rev().zip(proof) {
+    for (sibling, &other) in siblings.iter().rev().zip(path) {
         if sibling.start < old_size {
             (old, new) = (Hash::of_node(other, old), Hash::of_node(other, new));
         } else {
             new = Hash::of_node(new, other);
         }
     }
-    proof.len() == siblings.len() && old == *old_root && new == *new_root
+    path.len() == siblings.len() && old == *old_root && new == *new_root
 }

@@ -61,7 +61,7 @@ fn roots_and_proofs_match_an_independent_implementation() {
         assert_eq!(largest.frontier_at(size).unwrap(), frontier);
         for index in 0..size {
             assert_eq!(bytes(&tree.prove(index)), oracle.prove_inclusion(index as usize).as_bytes());
-            let proof = largest.consistency_proof(size - index, size).unwrap();
+            let proof = largest.consistency_path(size - index, size).unwrap();
             assert_eq!(bytes(&proof), oracle.prove_consistency(index as usize).as_bytes());
         }
     }
@@ -89,7 +89,7 @@ fn only_the_true_roots_and_proof_show_consistency() {
     let root = |size| tree.frontier_at(size).unwrap().root();
     for new in 0..35 {
         for old in 0..=new {
-            let proof = tree.consistency_proof(old, new).unwrap();
+            let proof = tree.consistency_path(old, new).unwrap();
             let holds =
                 |old_root, new_root, proof: &_| verify_consistency(old, &old_root, new, &new_root, proof);
             assert!(holds(root(old), root(new), &proof));
@@ -123,6 +123,6 @@ proptest! {
         prop_assert!(!verify_inclusion(b"", first, second, &proof, &hash));
         prop_assert!(!verify_consistency(first, &hash, second, &Hash([2; 32]), &proof));
         let tree = Tree::new(leaves(second % 4));
-        let _ = (tree.root(), tree.prove(first), tree.consistency_proof(first, second));
+        let _ = (tree.root(), tree.prove(first), tree.consistency_path(first, second));
     }
 }

@@ -25,7 +25,7 @@ pub struct Member {
 pub struct Placed {
     pub ring_index: RingIndex,
     pub member: Member,
-    pub proof: Vec<Hash>,
+    pub path: Vec<Hash>,
 }
 
 /// What a member of the cohort is told of it: its own place on the ring, and its neighbours.
@@ -76,7 +76,7 @@ impl Placed {
             &leaf,
             self.ring_index.into(),
             cohort_size.into(),
-            &self.proof,
+            &self.path,
             root,
         )
     }

@@ -36,7 +36,7 @@ pub enum Act {
 
 /// Shows who asked for a log entry. The audit log has it too.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Proof {
+pub enum Authorship {
     Order {
         operator: Box<Signed<Membership>>,
         order: Box<Signed<Order>>,

@@ -1,4 +1,4 @@
-//! A site's proof that the audit log holds its acceptance.
+//! A site's evidence that the audit log holds its acceptance.
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, PublicKey, Signed};
@@ -9,12 +9,14 @@ use crate::{Checkpoint, Event, Line, Upload};
 /// An `accepted` line is half as long. Sites store it, so a node may not pad it.
 const MAX_LINE_BYTES: usize = 1024;
 
-/// An `accepted` line, proved to be the last under a signed checkpoint. Every node gives the same one, but for
+/// An `accepted` line, shown to be the last under a signed checkpoint. Every node gives the same one, but for
 /// the signature after a rotation of the cluster key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     pub line: String,
-    pub proof: Vec<Hash>,
+    /// The Merkle path from the line to the root. Stored receipts fix its key.
+    #[serde(rename = "proof")]
+    pub path: Vec<Hash>,
     pub checkpoint: Signed<Checkpoint>,
     pub signer: Signed<Membership>,
 }
@@ -24,7 +26,7 @@ pub enum BadReceipt {
     #[error("the checkpoint is not signed by this alliance's cluster key")]
     Signature,
     #[error("the line is not in the tree that the checkpoint signs")]
-    Proof,
+    Path,
     #[error("the line does not accept this upload")]
     OtherUpload,
 }
@@ -48,9 +50,9 @@ impl Receipt {
         }
         let checkpoint = Checkpoint::verify(&self.checkpoint, &self.signer, root_key)?;
         let Checkpoint { size, root } = checkpoint;
-        let seq = size.checked_sub(1).ok_or(BadReceipt::Proof)?;
-        if !wardround_merkle::verify_inclusion(self.line.as_bytes(), seq, *size, &self.proof, root) {
-            return Err(BadReceipt::Proof);
+        let seq = size.checked_sub(1).ok_or(BadReceipt::Path)?;
+        if !wardround_merkle::verify_inclusion(self.line.as_bytes(), seq, *size, &self.path, root) {
+            return Err(BadReceipt::Path);
         }
         // The context is a hash over the study too, so a line of another study has another context.
         match serde_json::from_str(&self.line) {

@@ -72,7 +72,7 @@ fn steps() {
     report("check that terms cover it", best_s(|| terms.covers(&shares_tree(&committee, &encrypted_shares))));
     let delivery = Delivery {
         ciphertext: encrypted_shares[HolderIndex(0)],
-        proof: shares_tree(&committee, &encrypted_shares).prove(0),
+        path: shares_tree(&committee, &encrypted_shares).prove(0),
     };
     report(
         "check one ciphertext's proof",

@@ -27,7 +27,7 @@ pub struct DealTerms {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     pub ciphertext: EncryptedShares,
-    pub proof: Vec<Hash>,
+    pub path: Vec<Hash>,
 }
 
 /// Who is in the wrong when a holder complains of a ciphertext. One of the two always is.
@@ -56,7 +56,7 @@ impl DealTerms {
     /// Whether this is the one ciphertext that the dealer made for `holder_index`, and `holder` the key that it made it for.
     pub fn delivers(&self, holder_index: HolderIndex, holder: &ShareKey, delivery: &Delivery) -> bool {
         let (leaf, size) = (leaf(holder, &delivery.ciphertext), self.holders.into());
-        verify_inclusion(&leaf, holder_index.into(), size, &delivery.proof, &self.shares_root)
+        verify_inclusion(&leaf, holder_index.into(), size, &delivery.path, &self.shares_root)
     }
 
     /// Judges what [`Secrets::complain`](crate::Secrets::complain) made. The terms must [deliver](Self::delivers)

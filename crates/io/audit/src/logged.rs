@@ -50,7 +50,7 @@ impl Logged {
             return Ok(Self::Withheld);
         }
         match serde_json::from_slice::<Line>(text) {
-            Ok(line) => Ok(Self::Line(Box::new(Line { proof: None, ..line }))),
+            Ok(line) => Ok(Self::Line(Box::new(Line { authorship: None, ..line }))),
             Err(error) => translate(serde_json::from_slice(text).or(Err(error))?),
         }
     }
@@ -90,7 +90,7 @@ fn translate(old::Line { seq, at, study, event, salt, proof: _ }: old::Line) -> 
         }
         unchanged => serde_json::from_slice(&serde_json::to_vec(&unchanged)?)?,
     };
-    Ok(Logged::Line(Box::new(Line { seq, at, study, event, proof: None, salt })))
+    Ok(Logged::Line(Box::new(Line { seq, at, study, event, authorship: None, salt })))
 }
 
 #[cfg(test)]

@@ -61,7 +61,7 @@ fn no_changed_receipt_verifies() {
     let root = wardround_merkle::Tree::new([&line]).root();
     let checkpoint = STORY.authority.cluster_key.sign(Checkpoint { size: 1, root });
     let genuine =
-        Receipt { line, proof: Vec::new(), checkpoint, signer: STORY.authority.cluster_membership.clone() };
+        Receipt { line, path: Vec::new(), checkpoint, signer: STORY.authority.cluster_membership.clone() };
     let offers = [Offer::Accepted(genuine.clone().into()), Offer::SendFrom(4096), Offer::Wait];
     fuzz_value("answer to an offer", &offers, |offer| {
         if let Offer::Accepted(receipt) = offer {

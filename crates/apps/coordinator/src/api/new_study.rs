@@ -32,7 +32,7 @@ pub async fn start(
     let ((charter, settings, bytes), pieces) =
         heartbeats.during(call.read_new_study(body, MAX_OPERATION_BYTES)).await?;
     let model = heartbeats.during(take_first_model(&call, &files, &charter.body, bytes, pieces)).await;
-    let (_, proof) =
+    let (_, authorship) =
         call.order(Act::StartStudy { charter: charter.body.digest(), settings: settings.clone() }).await?;
     let model = model?;
     let (tensors, mut file) = (charter.body.tensors.clone(), model.as_model());
@@ -54,7 +54,8 @@ pub async fn start(
     let (label, content) = heartbeats.during(model.keep(charter.body.digest(), 1)).await?;
     let storing_nodes =
         heartbeats.during(cluster::keep_model(&call, &gossip, &files, label, content)).await?;
-    call.propose_with(proof, Command::StartStudy { by, charter, settings, bytes, storing_nodes }).await?;
+    call.propose_with(authorship, Command::StartStudy { by, charter, settings, bytes, storing_nodes })
+        .await?;
     Ok(codec::encode(&()))
 }
 

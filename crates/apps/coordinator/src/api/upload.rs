@@ -324,14 +324,14 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
 /// Proves the line against the tree as it was just after it, so that every node gives the same receipt at any time.
 async fn receipt(machine: &Machine, seq: u64) -> Reply<Receipt> {
     let size = seq + 1;
-    let (line, proof, root) = machine
+    let (line, path, root) = machine
         .read_audit(move |store| {
-            Ok((store.line(seq)?, store.prove_inclusion(seq, size)?, store.root_at(size)?))
+            Ok((store.line(seq)?, store.inclusion_path(seq, size)?, store.root_at(size)?))
         })
         .await?;
     let authority = machine.authority();
     let checkpoint = authority.cluster_key.sign(Checkpoint { size, root });
-    Ok(Receipt { line, proof, checkpoint, signer: authority.cluster_membership.clone() })
+    Ok(Receipt { line, path, checkpoint, signer: authority.cluster_membership.clone() })
 }
 
 async fn unless_cut_off<T>(log: &Log, work: impl Future<Output = T>) -> Reply<T> {

@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use tokio::time::{Instant, sleep, timeout_at};
 use wardround_identity::{Kit, Role};
 use wardround_ledger::{Command, Entry, Ledger, Outcome};
-use wardround_protocol::{Proof, Timing};
+use wardround_protocol::{Authorship, Timing};
 use wardround_replica::{Timers, Unavailable};
 
 pub use self::view::LogView;
@@ -39,9 +39,13 @@ impl Log {
         self.propose_with(None, command).await
     }
 
-    /// Proposes an operator's act or a site's withdrawal, with its proof.
-    pub async fn propose_with(&self, proof: Option<Proof>, command: Command) -> Result<Outcome, Unavailable> {
-        let mut outcomes = self.propose_entries(vec![Entry { at: self.now(), command, proof }]).await?;
+    /// Proposes an operator's act or a site's withdrawal, with its signature.
+    pub async fn propose_with(
+        &self,
+        authorship: Option<Authorship>,
+        command: Command,
+    ) -> Result<Outcome, Unavailable> {
+        let mut outcomes = self.propose_entries(vec![Entry { at: self.now(), command, authorship }]).await?;
         outcomes.pop().ok_or(Unavailable::LeaderLost)
     }
 

@@ -5,7 +5,7 @@ use wardround_identity::{Name, Root, Time};
 use wardround_ledger::{Authority, Command, Decision, Entry, Outcome, Study};
 use wardround_legacy::ledger as old;
 use wardround_plan::{Clipping, Forecast};
-use wardround_protocol::{Act, Operation, Order, Proof, Restoration, RetryWait, Standing, Steering};
+use wardround_protocol::{Act, Authorship, Operation, Order, Restoration, RetryWait, Standing, Steering};
 
 use super::*;
 use crate::convert;
@@ -147,9 +147,11 @@ impl Migrated {
         let operation = Operation::Steer { study: self.study.clone(), act };
         let (origin, id) = (self.ledger.origin().unwrap(), self.ledger.audit_frontier().size());
         let order = operator.key.sign(Order { origin, id, act: Act::of(&operation) });
-        let proof = Some(Proof::Order { operator: operator.membership().into(), order: order.into() });
+        let authorship =
+            Some(Authorship::Order { operator: operator.membership().into(), order: order.into() });
         let command = Command::Operate { id, by: operator.membership().body, operation };
-        let applied = self.ledger.apply(&self.authority, Entry { proof, ..Entry::new(self.at, command) });
+        let applied =
+            self.ledger.apply(&self.authority, Entry { authorship, ..Entry::new(self.at, command) });
         assert_eq!(applied.outcome, Outcome::Done);
     }
 }

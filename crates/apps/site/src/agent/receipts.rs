@@ -44,7 +44,7 @@ struct Book {
     last: Option<Receipt>,
     /// The newest receipt's round, and how many that round has had.
     in_round: (u64, usize),
-    /// Grows by one receipt a round, and only while proofs are not to be had.
+    /// Grows by one receipt a round, and only while paths are not to be had.
     to_checker: mpsc::UnboundedSender<Receipt>,
 }
 
@@ -54,7 +54,7 @@ const RECHECKED: usize = 8;
 /// The most receipts that are kept for one round. Each lost batch brings another receipt. A coordinator that claims
 /// more losses is only filling the disk.
 const MOST_IN_A_ROUND: usize = 16;
-/// A coordinator could hide a fork by withholding proofs, so a long wait for one is reported.
+/// A coordinator could hide a fork by withholding paths, so a long wait for one is reported.
 const OVERDUE: Duration = Duration::from_secs(600);
 
 impl Receipts {
@@ -147,36 +147,40 @@ async fn check(
 ) -> Result<(), Stopped> {
     let (old, new) = (older.checkpoint.body, newer.checkpoint.body);
     let query = ConsistencyQuery { old_size: old.size, new_size: new.size };
-    let proof = if old.size == new.size { Some(Vec::new()) } else { proof(nodes, query).await? };
-    let what = match &proof {
-        Some(proof) if verify_consistency(old.size, &old.root, new.size, &new.root, proof) => return Ok(()),
+    let path = if old.size == new.size { Some(Vec::new()) } else { consistency_path(nodes, query).await? };
+    let what = match &path {
+        Some(path) if verify_consistency(old.size, &old.root, new.size, &new.root, path) => return Ok(()),
         Some(_) => format!(
             "it signed audit logs of {} and {} lines, and neither extends the other",
             old.size, new.size
         ),
         None => format!("it signed an audit log of {} lines, and now has fewer", new.size),
     };
-    Err(evidence.keep(what, serde_json::json!({ "older": older, "newer": newer, "consistency": proof })))
+    Err(evidence.keep(what, serde_json::json!({ "older": older, "newer": newer, "consistency": path })))
 }
 
 /// Stops the site unless the log still has this receipt's line. The line is the last under the receipt's checkpoint, so
-/// the proof that leads there from one line fewer holds its hash.
+/// the path that leads there from one line fewer holds its hash.
 pub(super) async fn check_still_logged(
     receipt: &Receipt,
     nodes: &Nodes<impl Link>,
     evidence: &Evidence,
 ) -> Result<(), Stopped> {
     let size = receipt.checkpoint.body.size;
-    let proof = proof(nodes, ConsistencyQuery { old_size: size.saturating_sub(1), new_size: size }).await?;
-    if proof.as_ref().is_some_and(|proof| proof.contains(&Hash::of_leaf(receipt.line.as_bytes()))) {
+    let path = consistency_path(nodes, ConsistencyQuery { old_size: size.saturating_sub(1), new_size: size })
+        .await?;
+    if path.as_ref().is_some_and(|path| path.contains(&Hash::of_leaf(receipt.line.as_bytes()))) {
         return Ok(());
     }
     let what = format!("it signed an audit log of {size} lines, and no longer has the last of them");
-    Err(evidence.keep(what, serde_json::json!({ "receipt": receipt, "consistency": proof })))
+    Err(evidence.keep(what, serde_json::json!({ "receipt": receipt, "consistency": path })))
 }
 
 /// `None` if a node that is up to date says that the log is not that long. One that lags is merely unavailable.
-async fn proof(nodes: &Nodes<impl Link>, query: ConsistencyQuery) -> Result<Option<Vec<Hash>>, Stopped> {
+async fn consistency_path(
+    nodes: &Nodes<impl Link>,
+    query: ConsistencyQuery,
+) -> Result<Option<Vec<Hash>>, Stopped> {
     let (mut route, mut warn_at) = (Route::new(nodes), Instant::now() + OVERDUE);
     let unless_too_short = |answer| match answer {
         Err(Error::Rejected(_)) => Ok(None),
@@ -184,7 +188,7 @@ async fn proof(nodes: &Nodes<impl Link>, query: ConsistencyQuery) -> Result<Opti
     };
     loop {
         match route.attempt(|link, _| link.consistency(query).map(unless_too_short)).await? {
-            Outcome::Answered(proof) => return Ok(proof),
+            Outcome::Answered(path) => return Ok(path),
             Outcome::Refused(_) => route.try_elsewhere().await,
             Outcome::Again => {}
         }

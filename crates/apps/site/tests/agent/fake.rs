@@ -117,12 +117,13 @@ impl Cluster {
         let seq = state.audit.len() as u64;
         let event = Event::Accepted { round, site, weight: 10, context, hash, signature };
         let line =
-            Line { seq, at: Time(0), study: "sepsis".parse().ok(), event, proof: None, salt: None }.to_json();
+            Line { seq, at: Time(0), study: "sepsis".parse().ok(), event, authorship: None, salt: None }
+                .to_json();
         state.audit.push(line.clone());
         let tree = Tree::new(&state.audit);
         let checkpoint = self.key.key.sign(Checkpoint { size: tree.size(), root: tree.root() });
         let receipt =
-            Receipt { line, proof: tree.prove(seq), checkpoint, signer: self.key.membership.clone() };
+            Receipt { line, path: tree.prove(seq), checkpoint, signer: self.key.membership.clone() };
         state.receipt.insert(receipt).clone()
     }
 }
@@ -300,7 +301,7 @@ impl Link for FakeNode {
         if query.new_size > tree.size() {
             return Err(Error::Rejected("the log is shorter".into()));
         }
-        tree.consistency_proof(query.old_size, query.new_size).map_err(|_| broken())
+        tree.consistency_path(query.old_size, query.new_size).map_err(|_| broken())
     }
 
     async fn version(&self, number: u64) -> Result<Option<Version>, Error> {

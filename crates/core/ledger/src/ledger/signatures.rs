@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time, codec};
 use wardround_merkle::Hash;
-use wardround_protocol::{Act, Order, Proof, SiteMessage, Withdrawal};
+use wardround_protocol::{Act, Authorship, Order, SiteMessage, Withdrawal};
 
 use crate::audit::Audit;
 use crate::{Command, Ledger, Outcome, Rejection, Study};
@@ -30,12 +30,12 @@ impl Ledger {
         self.orders = Orders { origin: Some(audit.root()), spent: BTreeSet::new() };
     }
 
-    /// Lets a command go ahead, and has its proof written with the lines that it makes. The error is its outcome otherwise.
+    /// Lets a command go ahead, and has its signature written with the lines that it makes. The error is its outcome otherwise.
     #[deny(clippy::wildcard_enum_match_arm)]
     pub(super) fn check_signature(
         &mut self,
         command: &Command,
-        proof: Option<Proof>,
+        authorship: Option<Authorship>,
         root: &PublicKey,
         audit: &mut Audit,
     ) -> Result<(), Outcome> {
@@ -43,7 +43,7 @@ impl Ledger {
         match command {
             Command::Operate { id, .. } if self.operations.recall(*id).is_some() => return Ok(()),
             Command::Operate { id, by, operation } => {
-                self.check_order(by, &proof, root, |order| {
+                self.check_order(by, &authorship, root, |order| {
                     order.id == *id && is(&order.act, Act::of(operation))
                 })?;
                 if !self.orders.spent.insert(*id) {
@@ -52,18 +52,18 @@ impl Ledger {
             }
             Command::StartStudy { by, charter, settings, .. } => {
                 let act = Act::StartStudy { charter: charter.body.digest(), settings: settings.clone() };
-                self.check_order(by, &proof, root, |order| is(&order.act, act))?;
+                self.check_order(by, &authorship, root, |order| is(&order.act, act))?;
             }
             Command::Archive { by, study, before, .. } => {
                 // An unknown study is rejected as such.
                 let is_named =
                     |name: &Name| self.studies.get(*study).is_none_or(|study| study.name() == name);
-                self.check_order(by, &proof, root, |order| {
+                self.check_order(by, &authorship, root, |order| {
                     matches!(&order.act, Act::Archive { study, before: limit } if is_named(study) && before <= limit)
                 })?;
             }
             Command::Site { sender, message: SiteMessage::Withdraw(withdrawal), .. } => {
-                return self.check_withdrawal(sender, withdrawal, proof, audit.at);
+                return self.check_withdrawal(sender, withdrawal, authorship, audit.at);
             }
             Command::Site { .. }
             | Command::Join { .. }
@@ -80,18 +80,18 @@ impl Ledger {
             | Command::FinishMove { .. }
             | Command::Recall { .. } => return Ok(()),
         }
-        audit.proof = proof;
+        audit.authorship = authorship;
         Ok(())
     }
 
     fn check_order(
         &self,
         by: &Membership,
-        proof: &Option<Proof>,
+        authorship: &Option<Authorship>,
         root: &PublicKey,
         is_for_this: impl FnOnce(&Order) -> bool,
     ) -> Result<(), Outcome> {
-        let is_signed = matches!(proof, Some(Proof::Order { operator, order })
+        let is_signed = matches!(authorship, Some(Authorship::Order { operator, order })
             if by.role == Role::Operator
                 && operator.verify(root) == Ok(by)
                 && order.verify(&by.key).is_ok_and(|order| Some(order.origin) == self.origin() && is_for_this(order)));
@@ -103,14 +103,14 @@ impl Ledger {
         &mut self,
         site: &Name,
         withdrawal: &Withdrawal,
-        proof: Option<Proof>,
+        authorship: Option<Authorship>,
         now: Time,
     ) -> Result<(), Outcome> {
         // A site that is not in good standing is refused as such.
         let Ok(key) = self.roster.authorize(site, now).map(|enrolled| enrolled.membership.body.key) else {
             return Ok(());
         };
-        let Some(Proof::Withdrawal(signature)) = proof else { return Err(Outcome::NotKept) };
+        let Some(Authorship::Withdrawal(signature)) = authorship else { return Err(Outcome::NotKept) };
         Signed { body: withdrawal.clone(), signature }.verify(&key).or(Err(Outcome::NotKept))?;
         let round = self.studies.get_mut(withdrawal.study).and_then(Study::round_mut);
         if let Some(round) = round.filter(|round| round.number() == withdrawal.round) {

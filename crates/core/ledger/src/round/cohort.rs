@@ -149,7 +149,7 @@ impl Dealt {
         Placed {
             ring_index,
             member: self.cohort.members[ring_index].clone(),
-            proof: tree.prove(ring_index.into()),
+            path: tree.prove(ring_index.into()),
         }
     }
 

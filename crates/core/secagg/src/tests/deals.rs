@@ -84,7 +84,7 @@ fn a_ciphertext_is_delivered_only_to_its_own_holder_index_and_key() {
     let Site { terms, encrypted_shares, .. } = round.site(8);
     let delivery = Delivery {
         ciphertext: encrypted_shares[HolderIndex(2)],
-        proof: shares_tree(&keys, encrypted_shares).prove(2),
+        path: shares_tree(&keys, encrypted_shares).prove(2),
     };
     assert!(terms.delivers(HolderIndex(2), &keys[2], &delivery));
     assert!(!terms.delivers(HolderIndex(3), &keys[2], &delivery));

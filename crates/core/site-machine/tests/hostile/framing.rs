@@ -48,7 +48,7 @@ fn victim_at_opposite_places(play: &Play) -> (Formed, [Placement; 2]) {
     let placed = |ring_index: RingIndex| Placed {
         ring_index,
         member: formed.cohort.members[ring_index].clone(),
-        proof: tree.prove(ring_index.into()),
+        path: tree.prove(ring_index.into()),
     };
     let placements = [own, opposite].map(|place| RingIndex(place as u32)).map(|place| Placement {
         context: formed.context.clone(),

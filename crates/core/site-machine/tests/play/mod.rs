@@ -408,7 +408,7 @@ impl Play {
         let placed = |ring_index: RingIndex| Placed {
             ring_index,
             member: cohort.members[ring_index].clone(),
-            proof: tree.prove(ring_index.into()),
+            path: tree.prove(ring_index.into()),
         };
         let neighbours = context.ring.neighbours(own).map(placed).collect();
         Placement { context: context.clone(), own: placed(own), neighbours }
@@ -420,7 +420,7 @@ impl Play {
             let encrypted_shares = &self.sent.deals[&self.site_at(formed, ring_index)].encrypted_shares;
             Delivery {
                 ciphertext: encrypted_shares[holder_index],
-                proof: shares_tree(&keys, encrypted_shares).prove(holder_index.into()),
+                path: shares_tree(&keys, encrypted_shares).prove(holder_index.into()),
             }
         };
         let encrypted_shares = RingIndex::all().take(formed.cohort.members.len()).map(ciphertext).collect();

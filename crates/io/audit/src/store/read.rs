@@ -1,4 +1,4 @@
-//! Serving lines, roots and proofs. Each fails with [`Damaged`] rather than give a wrong answer.
+//! Serving lines, roots and paths. Each fails with [`Damaged`] rather than give a wrong answer.
 
 use std::io::{self, ErrorKind};
 
@@ -33,21 +33,21 @@ impl AuditStore {
     }
 
     /// Proves that line `seq` is among the first `size`.
-    pub fn prove_inclusion(&self, seq: u64, size: u64) -> io::Result<Vec<Hash>> {
+    pub fn inclusion_path(&self, seq: u64, size: u64) -> io::Result<Vec<Hash>> {
         let (_reading, tip) = self.begin_reading();
         require(seq < size, &tip)?;
         let root = self.checked_root(size, &tip)?;
-        let proof = self.index().inclusion_proof(seq, size)?;
-        sound(verify_inclusion(&self.checked_line(seq)?, seq, size, &proof, &root), proof)
+        let path = self.index().inclusion_path(seq, size)?;
+        sound(verify_inclusion(&self.checked_line(seq)?, seq, size, &path, &root), path)
     }
 
     /// Proves that the first `new_size` lines begin with the first `old_size`.
-    pub fn prove_consistency(&self, old_size: u64, new_size: u64) -> io::Result<Vec<Hash>> {
+    pub fn consistency_path(&self, old_size: u64, new_size: u64) -> io::Result<Vec<Hash>> {
         let (_reading, tip) = self.begin_reading();
         require(old_size <= new_size, &tip)?;
         let (old_root, new_root) = (self.checked_root(old_size, &tip)?, self.checked_root(new_size, &tip)?);
-        let proof = self.index().consistency_proof(old_size, new_size)?;
-        sound(verify_consistency(old_size, &old_root, new_size, &new_root, &proof), proof)
+        let path = self.index().consistency_path(old_size, new_size)?;
+        sound(verify_consistency(old_size, &old_root, new_size, &new_root, &path), path)
     }
 
     pub(super) fn checked_line(&self, seq: u64) -> io::Result<Vec<u8>> {
@@ -84,8 +84,8 @@ impl AuditStore {
 
 /// Whether the index shows the tree with this root to be the beginning of the one that memory holds.
 pub(super) fn leads_to(index: &Index, size: u64, root: &Hash, tip: &Position) -> io::Result<bool> {
-    let proof = index.consistency_proof(size, tip.seq())?;
-    Ok(verify_consistency(size, root, tip.seq(), &tip.frontier.root(), &proof))
+    let path = index.consistency_path(size, tip.seq())?;
+    Ok(verify_consistency(size, root, tip.seq(), &tip.frontier.root(), &path))
 }
 
 fn sound<T>(checked: bool, value: T) -> io::Result<T> {

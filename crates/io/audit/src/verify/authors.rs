@@ -8,7 +8,8 @@ use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signed, Stat
 use wardround_legacy::audit as old;
 use wardround_merkle::Hash;
 use wardround_protocol::{
-    AbortReason, Act, AllianceEvent, Event, Line, NodeChange, Operation, Order, Proof, Steering, Withdrawal,
+    AbortReason, Act, AllianceEvent, Authorship, Event, Line, NodeChange, Operation, Order, Steering,
+    Withdrawal,
 };
 
 use super::flaw::{Flaw, ensure};
@@ -52,8 +53,8 @@ impl Authors {
         root_key: &PublicKey,
         root_after: impl Fn() -> Hash,
     ) -> Result<(), Flaw> {
-        let proof = line.proof.as_ref().map(|packed| &*packed.0);
-        if let Some(Proof::Order { operator, order }) = proof {
+        let authorship = line.authorship.as_ref().map(|packed| &*packed.0);
+        if let Some(Authorship::Order { operator, order }) = authorship {
             self.take_order(operator, order, line.at, root_key)?;
         }
         self.open.take_if(|open| open.at != line.at);
@@ -72,7 +73,7 @@ impl Authors {
             (&Event::Withdrew { round, ref site, cause }, Some(study)) => {
                 let body =
                     Withdrawal { study: self.digests.get(study).copied().unwrap_or_default(), round, cause };
-                let Some(&Proof::Withdrawal(signature)) = proof else {
+                let Some(&Authorship::Withdrawal(signature)) = authorship else {
                     return Err(Flaw::UnsignedWithdrawal(site.clone()));
                 };
                 let (signed, mut keys) =

@@ -76,7 +76,7 @@ impl Evidence {
             let is_last =
                 |line: String| verify_inclusion(line.as_bytes(), size.wrapping_sub(1), size, &proof, &root);
             let receipt = line.as_ref().map(|_| size.wrapping_sub(1));
-            ensure(line.is_none_or(is_last), Flaw::ReceiptProof)?;
+            ensure(line.is_none_or(is_last), Flaw::ReceiptPath)?;
             self.receipts.extend(receipt);
             count += 1;
             ensure(*self.roots.entry((size, epoch)).or_insert(root) == root, Flaw::Forked { size })

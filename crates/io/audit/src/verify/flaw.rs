@@ -78,7 +78,7 @@ pub enum Flaw {
     #[error("the line is withheld, although a receipt shows that it accepts the site's own update")]
     ReceiptWithheld,
     #[error("the receipt's line is not in the tree that its checkpoint signs")]
-    ReceiptProof,
+    ReceiptPath,
     #[error(
         "the coordinator also signed another root for the first {size} lines: the log was rewritten or forked"
     )]

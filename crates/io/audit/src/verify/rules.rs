@@ -61,7 +61,7 @@ impl Rules {
         let line: Box<Line> = serde_json::from_slice(text)?;
         let is_canonical = match line.event {
             Event::Alliance(AllianceEvent::Checkpoint { .. }) => {
-                line.salt.is_none() && line.proof.is_none() && line.to_json().as_bytes() == text
+                line.salt.is_none() && line.authorship.is_none() && line.to_json().as_bytes() == text
             }
             _ => line.is_spelled_as(text),
         };

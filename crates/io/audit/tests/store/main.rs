@@ -98,10 +98,9 @@ fn count_damaged_answers(store: &AuditStore, size: u64) -> usize {
         );
         count += damaged(store.root_at(upper), tree.frontier_at(upper).unwrap().root());
         for lower in 0..upper {
+            count += damaged(store.inclusion_path(lower, upper), tree.inclusion_path(lower, upper).unwrap());
             count +=
-                damaged(store.prove_inclusion(lower, upper), tree.inclusion_proof(lower, upper).unwrap());
-            count +=
-                damaged(store.prove_consistency(lower, upper), tree.consistency_proof(lower, upper).unwrap());
+                damaged(store.consistency_path(lower, upper), tree.consistency_path(lower, upper).unwrap());
         }
     }
     count
@@ -134,10 +133,10 @@ fn asking_beyond_the_end_is_not_damage() {
     let errors = [
         store.line(u64::MAX).err(),
         store.root_at(6).err(),
-        store.prove_inclusion(3, 3).err(),
-        store.prove_inclusion(3, u64::MAX).err(),
-        store.prove_consistency(4, 3).err(),
-        store.prove_consistency(4, 6).err(),
+        store.inclusion_path(3, 3).err(),
+        store.inclusion_path(3, u64::MAX).err(),
+        store.consistency_path(4, 3).err(),
+        store.consistency_path(4, 6).err(),
     ];
     assert_eq!(errors.map(|error| error.unwrap().kind()), [ErrorKind::NotFound; 6]);
 }

@@ -13,8 +13,8 @@ fn receipt(story: &Story, round: u64) -> String {
     let Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) = line.event else {
         unreachable!()
     };
-    let proof = Tree::new(&lines[..size]).prove(size as u64 - 1);
-    serde_json::to_string(&Receipt { line: lines[size - 1].clone(), proof, checkpoint, signer }).unwrap()
+    let path = Tree::new(&lines[..size]).prove(size as u64 - 1);
+    serde_json::to_string(&Receipt { line: lines[size - 1].clone(), path, checkpoint, signer }).unwrap()
 }
 
 fn check(story: &Story, export: &[String], held: &[String]) -> Result<(), (u64, Flaw)> {
@@ -81,7 +81,7 @@ fn a_witness_cannot_frame_the_coordinator() {
     let foreign = receipt(&Story::new(), 2);
     assert_eq!(check(&story, &story.lines(), &[foreign]), Err((1, Flaw::CheckpointSignature)));
     let edited = receipt(&story, 2).replace(":100,", ":999,");
-    assert_eq!(check(&story, &story.lines(), &[edited]), Err((1, Flaw::ReceiptProof)));
+    assert_eq!(check(&story, &story.lines(), &[edited]), Err((1, Flaw::ReceiptPath)));
 }
 
 #[test]

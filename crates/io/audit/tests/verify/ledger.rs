@@ -21,11 +21,13 @@ fn the_ledgers_log_verifies_at_every_entry_though_the_nodes_clocks_disagree() {
 fn an_act_that_its_operator_did_not_sign_is_noticed() {
     let mut story = Story::new();
     let lines = parsed(&write_log(&mut story));
-    let ordered = Vec::from_iter((0..lines.len()).filter(|&seq| lines[seq].proof.is_some()));
+    let ordered = Vec::from_iter((0..lines.len()).filter(|&seq| lines[seq].authorship.is_some()));
     assert_eq!(ordered.len(), 7);
     for seq in ordered {
-        let flaw =
-            flaw_of(&story, lines[..seq].iter().cloned().chain([Line { proof: None, ..lines[seq].clone() }]));
+        let flaw = flaw_of(
+            &story,
+            lines[..seq].iter().cloned().chain([Line { authorship: None, ..lines[seq].clone() }]),
+        );
         assert!(matches!(flaw, Flaw::UnsignedAct(_)), "line {seq}: {flaw}");
     }
 }

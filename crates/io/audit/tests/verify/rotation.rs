@@ -51,7 +51,8 @@ fn against_a_forgery(
     let checkpoint = forger.key.sign(Checkpoint { size, root: Hash::default() });
     let event = Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer: forger.membership.clone() });
     let forgery =
-        Line { seq: size, at: Default::default(), study: None, event, proof: None, salt: None }.to_json();
+        Line { seq: size, at: Default::default(), study: None, event, authorship: None, salt: None }
+            .to_json();
     against(story, &signed_from(story, "new", new), &[forgery], waived)
 }
 

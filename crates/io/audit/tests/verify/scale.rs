@@ -28,7 +28,7 @@ fn three_thousand_rounds_are_stored_proved_and_verified() {
     assert_eq!(timed("rewind", || store.rewind(&frontier).unwrap()), Rewound::Complete);
     timed("1,000 inclusion proofs", || {
         for seq in (0..1_000).map(|step| step * size / 1_000) {
-            let (line, proof) = (store.line(seq).unwrap(), store.prove_inclusion(seq, size).unwrap());
+            let (line, proof) = (store.line(seq).unwrap(), store.inclusion_path(seq, size).unwrap());
             assert!(verify_inclusion(line.as_bytes(), seq, size, &proof, &frontier.root()));
         }
     });
