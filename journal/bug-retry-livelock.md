@@ -6,7 +6,7 @@ A random search over the real scheduler stalled in 45 of 3,000 histories. A site
 **The cause.** The leader took the first set that the retry rule allowed, even if that needed a site which kept failing. It counted such sites as spares, and so benched healthy ones.
 And the ledger gave no *miss*, its mark for a site that has let a round down, for a missing deal, for missing shares or for a gap in the ring.
 
-**The fix.** Every round that fails for want of sites now gives some site a miss (`study/misses.rs`). After four aborted rounds, every other round chooses only among the sites with fewer than two misses, or with the fewest that still hold an allowed set.
+**The fix.** Every round that fails for want of sites now gives some site a miss (`rounds/attempts.rs`). After four aborted rounds, every other round chooses only among the sites with fewer than two misses, or with the fewest that still hold an allowed set.
 Such a round is saved, or gives a miss to a site that it relied on, so a safe set of healthy sites is found if there is one. The rounds in between invite as before, because a site that fails now and then is a useful spare.
 If no such set exists, `status` names the sites: in `retry_wait` if the retry rule needs them, and in `aborts.failing` in any case.
 

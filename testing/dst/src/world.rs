@@ -189,8 +189,8 @@ impl Env {
 
     /// Copies each newly saved file for the checkers, before a fault can take it.
     fn keep_saved_files(&mut self) {
-        let saved = self.log.ledger.studies().iter().flat_map(|study| study.files());
-        if self.log.study().is_some_and(|study| study.is_deleted(0)) {
+        let saved = self.log.ledger.studies().iter().flat_map(|study| study.versions().files());
+        if self.log.study().is_some_and(|study| study.versions().is_deleted(0)) {
             self.coverage.reach("model: deleted");
         }
         for hash in saved {
@@ -229,11 +229,11 @@ impl Env {
     }
 
     pub fn study_has_ended(&self) -> bool {
-        self.log.study().is_some_and(|study| study.finished)
+        self.log.study().is_some_and(|study| study.is_finished())
     }
 
     pub fn all_studies_have_ended(&self) -> bool {
-        self.log.ledger.studies().iter().filter(|study| study.finished).count() == self.studies().len()
+        self.log.ledger.studies().iter().filter(|study| study.is_finished()).count() == self.studies().len()
     }
 
     /// Says which study each violation is of, if there are two.

@@ -59,7 +59,7 @@ impl Signals {
                 all.entry(study.digest)
                     .or_insert_with(|| StudySignals::new(study.digest))
                     .announce(ledger, study);
-                was_finished != Some(study.finished)
+                was_finished != Some(study.is_finished())
             });
         }
     }
@@ -151,7 +151,8 @@ impl StudySignals {
     }
 
     fn announce(&self, ledger: &Ledger, study: &Study) {
-        let (cursor, finished, disputes_raised) = (study.cursor(), study.finished, study.disputes_raised());
+        let (cursor, finished, disputes_raised) =
+            (study.cursor(), study.is_finished(), study.suspicions().disputes_raised());
         send_if_different(&self.keeping, study.round().map(Keeping::of).unwrap_or_default());
         let share_files = |round: &Round| {
             let safe =

@@ -42,7 +42,7 @@ pub struct Roster {
     pub revoked_nodes: BTreeSet<u64>,
 }
 
-/// One study. [`crate::Study`] explains the fields that it has too.
+/// One study. The parts of [`crate::Study`] explain the fields that they have too.
 pub struct Study {
     pub charter: Signed<Charter>,
     /// The settings for the next round.
@@ -98,6 +98,7 @@ pub struct Era {
 }
 
 /// One site's part in a study.
+#[derive(Clone)]
 pub struct SiteRecord {
     pub participation: Participation,
     /// The rounds that have ended with its upload accepted. With differential privacy, each has spent budget.

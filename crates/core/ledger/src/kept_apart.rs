@@ -1,4 +1,10 @@
-//! Which studies may not train on one model. `study/same_model.rs` has the reason, and says what each study trains on.
+//! Keeps two studies from training on one model.
+//!
+//! The retry rule compares only the sums of one study. If two studies each open a sum of updates to the same model, the
+//! difference of the two is the update of a site that is in only one of them.
+//!
+//! The ledger knows models by the hashes of their files. The node that takes an operator's request also compares their
+//! values, and so does every site.
 
 use wardround_identity::Digest;
 use wardround_protocol::Charter;

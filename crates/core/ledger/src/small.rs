@@ -2,8 +2,6 @@
 //!
 //! The stages and the rules are the same for all rounds. `journal/few-commits.md` says what each shortcut gains.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use wardround_identity::Digest;
 use wardround_protocol::Timing;
@@ -42,16 +40,16 @@ impl Study {
     /// Whether a committee of so many invited sites may be formed from keys that were sent before the invitation. Some of
     /// those sites may have gone since, so any quorum must be enough holders.
     pub fn takes_keys_ahead(&self, invited: usize) -> bool {
-        wardround_secagg::threshold(invited as u32, self.charter.body.colluders) <= self.settings.quorum
+        wardround_secagg::threshold(invited as u32, self.charter.body.colluders) <= self.settings().quorum
     }
 
     /// Whether the study's rounds are small, and so short that a few round trips matter. Its sites then talk to the
     /// leader and send their keys ahead, shares and sums go in the log, and each save carries the next invitation.
     pub fn is_quick(&self, timing: Timing) -> bool {
-        let (charter, [one, other]) = (&self.charter.body, self.recent_rounds_ms);
-        self.settings.invite as usize <= MAX_SMALL_SITES
+        let charter = &self.charter.body;
+        self.settings().invite as usize <= MAX_SMALL_SITES
             && charter.model_bytes.saturating_sub(charter.tensors.fixed_bytes) <= MAX_QUICK_MODEL_BYTES
             && self.newest().number > 0
-            && Duration::from_millis(one.min(other)) < timing.silence()
+            && self.rounds().times().usual_round() < timing.silence()
     }
 }

@@ -46,12 +46,14 @@ impl Studies {
     /// The studies whose models are in demand: those that are unfinished, and the one that was started last.
     pub fn in_use(&self) -> impl Iterator<Item = &Study> {
         let last = self.all.last().map(|study| study.digest);
-        self.iter().filter(move |study| !study.finished || (Some(study.digest) == last && !study.is_erased()))
+        self.iter().filter(move |study| {
+            !study.is_finished() || (Some(study.digest) == last && !study.versions().is_erased())
+        })
     }
 
     /// The hashes of all the files that the replicas must keep.
     pub fn files(&self) -> impl Iterator<Item = Digest> {
-        self.iter().flat_map(Study::files)
+        self.iter().flat_map(|study| study.versions().files())
     }
 
     pub fn cursors(&self) -> Cursors {

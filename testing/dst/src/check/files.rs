@@ -4,7 +4,7 @@ use super::{Finding, ensure};
 use crate::env::Env;
 
 pub fn look(env: &Env) -> Finding {
-    for file in env.log.study().into_iter().flat_map(|study| study.files()) {
+    for file in env.log.study().into_iter().flat_map(|study| study.versions().files()) {
         let (having, lacking): (Vec<_>, Vec<_>) = env
             .replicas()
             .iter()

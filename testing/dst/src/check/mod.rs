@@ -62,7 +62,7 @@ pub(crate) fn judge(env: &Env) -> Vec<Violation> {
 impl Watch {
     pub fn look(&mut self, env: &Env) -> Vec<Violation> {
         // Inquests are slow, so a run that holds one for a wrong sum ends at once.
-        let has_suspects = env.log.study().is_some_and(|study| !study.suspended().is_empty());
+        let has_suspects = env.log.study().is_some_and(|study| !study.suspicions().suspended().is_empty());
         violations([
             (Promise::Honesty, if has_suspects { honesty::check(env) } else { Ok(()) }),
             (Promise::BatchesKept, self.batches.look(env)),

@@ -39,7 +39,7 @@ impl Env {
         if paused_at.stage != Stage::Ended || self.log.cursor() != paused_at || self.study_has_ended() {
             self.violate(Promise::Progress, "the study has not paused, although every disk is full".into());
         }
-        let first = self.log.study()?.versions[0].hash;
+        let first = self.log.study()?.versions()[0].hash;
         self.nodes
             .values()
             .all(|node| {

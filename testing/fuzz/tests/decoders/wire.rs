@@ -95,7 +95,7 @@ fn no_reply_in_json_upsets_a_client() {
     fuzz_json("problem", &[problem], drop);
     let rounds = STORY.ledgers.iter().filter_map(|ledger| Some(ledger.round()?.progress()));
     fuzz_json("progress", &Vec::from_iter(rounds), drop);
-    fuzz_json("version", &STORY.ledgers.last().unwrap().study().unwrap().versions, drop);
+    fuzz_json("version", STORY.ledgers.last().unwrap().study().unwrap().versions(), drop);
 }
 
 #[test]

@@ -44,7 +44,8 @@ impl Downloads {
         let (is_archived, is_newest) = {
             let ledger = self.log.ledger();
             let has_it_as_newest = |it: &Study| it.digest == study && it.newest().hash == version.hash;
-            let is_archived = ledger.studies().get(study).is_some_and(|study| study.is_archived(version));
+            let is_archived =
+                ledger.studies().get(study).is_some_and(|study| study.versions().is_archived(version));
             (is_archived, ledger.studies().in_use().any(has_it_as_newest))
         };
         let pieces = if offset == version.bytes {
@@ -63,7 +64,7 @@ impl Downloads {
     /// Steps are not durable, so there may be none to be had. The site then fetches the whole model.
     pub async fn send_compact_step(&self, study: Digest, version: Version, offset: u64) -> Reply<Response> {
         let none = || Failure::Rejected(format!("there is no compact step to version {}", version.number));
-        let step = |study: &Study| study.compact_step.filter(|_| study.newest() == version);
+        let step = |study: &Study| study.versions().compact_step().filter(|_| study.newest() == version);
         let hash = self.log.ledger().studies().get(study).and_then(step);
         let hash = hash.ok_or_else(none)?;
         let (len, pieces) = self.files.stream_step(hash, offset).await.map_err(|_| none())?;

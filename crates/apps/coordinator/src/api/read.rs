@@ -39,7 +39,7 @@ pub async fn model(
     }
     let saved = find(&call, Some(version)).await?;
     let (study, saved) = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
-    if call.log.ledger().studies().get(study).is_some_and(|study| study.is_deleted(version)) {
+    if call.log.ledger().studies().get(study).is_some_and(|study| study.versions().is_deleted(version)) {
         return Err(Failure::Rejected(Rejection::Deleted(version).to_string()));
     }
     call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
@@ -71,7 +71,7 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
     let (ledger, now) = (call.log.ledger(), call.log.now());
     let study = study.and_then(|digest| ledger.studies().get(digest));
     // Between studies, the sites that are online are those that wait for the next.
-    let running = study.filter(|study| !study.finished);
+    let running = study.filter(|study| !study.is_finished());
     let polled_for = running.map(|study| study.digest);
     let online = presence.online(polled_for);
     let absence = |name: &Name, number, standing| {
@@ -115,11 +115,11 @@ pub async fn versions(call: Call) -> Reply<Json<Vec<ListedVersion>>> {
         version: number,
         hash,
         bytes,
-        archived: study.is_in_archive(number),
-        deleted: study.is_deleted(number),
-        spoiled_since: study.spoiled_since(number),
+        archived: study.versions().is_in_archive(number),
+        deleted: study.versions().is_deleted(number),
+        spoiled_since: study.versions().spoiled_since(number),
     };
-    Ok(Json(study.versions.iter().map(list).collect()))
+    Ok(Json(study.versions().iter().map(list).collect()))
 }
 
 pub async fn status(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Status>> {
@@ -163,8 +163,9 @@ async fn find(call: &Call, number: Option<u64>) -> Reply<Option<(Digest, Version
     if let Some(found) = look(call.certain_study().await?) {
         return Ok(Some(found));
     }
-    let is_lost =
-        |(study, number)| call.log.ledger().studies().get(study).is_some_and(|it| it.is_lost(number));
+    let is_lost = |(study, number)| {
+        call.log.ledger().studies().get(study).is_some_and(|it| it.versions().is_lost(number))
+    };
     if let Some((_, number)) = call.certain_study().await?.zip(number).filter(|&asked| is_lost(asked)) {
         return Err(Failure::Rejected(format!(
             "there is no version {number}: if there was one, it was lost when the cluster was restored from a backup. \

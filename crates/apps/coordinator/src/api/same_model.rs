@@ -67,7 +67,7 @@ fn others(call: &Call, charter: &Charter) -> Vec<(Name, Digest)> {
     ledger
         .studies()
         .kept_apart_from(charter)
-        .filter(|study| !study.is_erased())
+        .filter(|study| !study.versions().is_erased())
         .map(|study| (study.name().clone(), study.newest().hash))
         .collect()
 }

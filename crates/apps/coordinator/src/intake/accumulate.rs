@@ -167,7 +167,7 @@ impl Batcher {
             online.get(site as usize) == Some(&true)
                 && matches!(notes.work(site), Work::Fetching | Work::Training)
         };
-        let settings = &ledger.studies().get(round.study)?.settings;
+        let settings = &ledger.studies().get(round.study)?.settings();
         let time_box = Duration::from_millis(settings.expected_training_ms);
         let waits = settings.inclusion_hundredths > 0 && notes.age < time_box;
         let mut owing = ledger.open_round(round)?.owing().filter_map(|site| ledger.roster().get(site));

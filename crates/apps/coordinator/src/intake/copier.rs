@@ -204,6 +204,6 @@ impl Copier {
     fn time_box(&self, slot: &Slot) -> Duration {
         let ledger = self.log.ledger();
         let study = ledger.studies().get(slot.upload.body.study);
-        Duration::from_millis(study.map_or(0, |study| study.settings.expected_training_ms))
+        Duration::from_millis(study.map_or(0, |study| study.settings().expected_training_ms))
     }
 }

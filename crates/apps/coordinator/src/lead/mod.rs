@@ -148,9 +148,9 @@ impl Leader {
         if study.round().is_none() && !self.space.allows_a_round(ledger, study) {
             return Next::LookIn(self.log.timing.report_interval());
         }
-        let time_box = Duration::from_millis(study.settings.expected_training_ms);
-        let time_to_move = self.log.timing.online_after_its_node(time_box, study.settings.quorum);
-        let lost_with_a_node = self.log.timing.lost_with_its_node(time_box, study.settings.quorum);
+        let time_box = Duration::from_millis(study.settings().expected_training_ms);
+        let time_to_move = self.log.timing.online_after_its_node(time_box, study.settings().quorum);
+        let lost_with_a_node = self.log.timing.lost_with_its_node(time_box, study.settings().quorum);
         let (online, first_goes_offline_in) =
             self.presence.online_or_moving(Some(study.digest), lost_with_a_node);
         let blind_for = time_to_move.checked_sub(self.watch.unbroken_for()).filter(|left| !left.is_zero());

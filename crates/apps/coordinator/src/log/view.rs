@@ -67,7 +67,7 @@ impl LogView {
     /// A log entry, a barrier, a file of shares and a batch each cost every node far more than one site's part in them
     /// does. Callers that go on at the same moment share one. In a small study this returns at once.
     pub async fn gather(&self, study: Digest) {
-        let quorum = self.ledger().studies().get(study).map_or(0, |study| study.settings.quorum);
+        let quorum = self.ledger().studies().get(study).map_or(0, |study| study.settings().quorum);
         let period = self.timing.gathering(quorum).as_micros() as u64;
         if let Some(ticks) = (self.started.elapsed().as_micros() as u64).checked_div(period) {
             sleep_until(self.started + Duration::from_micros((ticks + 1) * period)).await;

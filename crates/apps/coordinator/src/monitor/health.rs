@@ -47,7 +47,7 @@ impl Monitor {
         }
         for study in self.log.ledger().studies().of_member(member) {
             status.studies.push(study.name().clone());
-            status.unfinished.extend((!study.finished).then(|| study.name().clone()));
+            status.unfinished.extend((!study.is_finished()).then(|| study.name().clone()));
         }
         status
     }
@@ -80,12 +80,12 @@ impl Monitor {
             stage: cursor.stage,
             invited: round.map_or(0, Round::invited) as u32,
             accepted: round.map_or(0, Round::accepted) as u32,
-            quorum: study.map_or(0, |study| study.settings.quorum),
+            quorum: study.map_or(0, |study| study.settings().quorum),
             least_cell: study.map(|study| study.charter.body.disclosure.least_cell),
             max_samples: study.map(|study| study.charter.body.max_weight),
             limits: study.map(|study| study.charter.body.limits.clone()),
             privacy: study.and_then(Study::privacy_spent),
-            finished: study.is_some_and(|study| study.finished),
+            finished: study.is_some_and(|study| study.is_finished()),
             paused: study.is_some_and(|study| study.paused()),
             aborts: study.and_then(Study::aborts),
             encoding: study.map(Study::encoding_status).unwrap_or_default(),
@@ -102,11 +102,11 @@ impl Monitor {
             site_wait: study.and_then(|study| study.site_wait(ledger.roster(), self.log.now(), is_online)),
             room_wait: study.and_then(|study| self.space.wait(&ledger, study)),
             spoiled: study.and_then(Study::spoiled),
-            target_reached_by: study.and_then(|study| study.target_reached_by),
+            target_reached_by: study.and_then(|study| study.target_reached_by()),
             best: study.and_then(Study::best),
             patience_ran_out: study.is_some_and(Study::has_patience_run_out),
             scoring: study.is_some_and(Study::is_scoring),
-            metrics: study.and_then(|study| study.metrics.clone()),
+            metrics: study.and_then(|study| study.metrics().cloned()),
             sites_enrolled,
             sites_online,
             standings,
@@ -165,7 +165,7 @@ impl Monitor {
         let keeps_all = self.log.keeps_versions();
         let to_come = |study: &Study| study.versions_to_come().saturating_mul(study.newest().bytes);
         let ledger = self.log.ledger();
-        let running = ledger.studies().iter().filter(|study| keeps_all && !study.finished);
+        let running = ledger.studies().iter().filter(|study| keeps_all && !study.is_finished());
         running.map(to_come).fold(0, u64::saturating_add)
     }
 }

@@ -209,7 +209,7 @@ fn register_studies(monitor: &Monitor, tallies: &Tallies, registry: &mut Registr
 
 fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
     let running = !status.finished && !status.paused && !status.retry_blocked;
-    let time_box_ms = study.settings.expected_training_ms;
+    let time_box_ms = study.settings().expected_training_ms;
     let coverage = status.coverage.as_ref();
     let aborts = status.aborts.as_ref().map_or(0, |aborts| aborts.rounds);
     let wait = tallies.waiting_since.lock().get(study.name().as_str()).unwrap_or(&tallies.started).elapsed();
@@ -228,7 +228,11 @@ fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
         ),
         ("sites_enrolled", "The study's sites that are in good standing", status.sites_enrolled.into()),
         ("sites_online", "Those of them that poll any node for it", status.sites_online.into()),
-        ("sites_suspended", "Sites that owe an inquest their answer", study.suspended().len() as f64),
+        (
+            "sites_suspended",
+            "Sites that owe an inquest their answer",
+            study.suspicions().suspended().len() as f64,
+        ),
         (
             "sites_left_out",
             "Online sites that keep being too late to be counted",

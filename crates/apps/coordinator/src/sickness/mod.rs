@@ -132,8 +132,8 @@ impl Watchdog {
     /// and so would its successor, so nothing is gained if it steps aside.
     fn queueing(&self) -> Duration {
         let ledger = self.log.ledger();
-        let running = ledger.studies().iter().filter(|study| !study.finished);
-        self.log.timing.queueing(running.map(|study| study.settings.quorum).sum())
+        let running = ledger.studies().iter().filter(|study| !study.is_finished());
+        self.log.timing.queueing(running.map(|study| study.settings().quorum).sum())
     }
 
     /// The permission to lead is renewed at each look, so a node also loses the lead if this task is stuck.

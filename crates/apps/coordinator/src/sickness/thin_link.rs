@@ -73,9 +73,10 @@ impl LinkTests {
 pub fn large_shares(log: &LogView) -> Vec<Share> {
     let ledger = log.ledger();
     let replicas = ledger.cluster_config().replicas.len().max(1) as u64;
-    let shares = ledger.studies().iter().filter(|study| !study.finished).map(|study| Share {
-        bytes: study.newest().bytes.saturating_mul(study.settings.invite.into()) / replicas,
-        harmless: Duration::from_millis(study.settings.expected_training_ms / 20).max(log.timing.suspicion()),
+    let shares = ledger.studies().iter().filter(|study| !study.is_finished()).map(|study| Share {
+        bytes: study.newest().bytes.saturating_mul(study.settings().invite.into()) / replicas,
+        harmless: Duration::from_millis(study.settings().expected_training_ms / 20)
+            .max(log.timing.suspicion()),
     });
     shares.filter(|share| share.bytes >= LARGE_SHARE_BYTES).collect()
 }

@@ -30,7 +30,7 @@ impl RangeUnmasker {
             .until(round, |it| {
                 Some((
                     it.newest(),
-                    it.optimizer_state,
+                    it.versions().optimizer_state(),
                     it.optimizer(),
                     it.charter.body.clone(),
                     it.is_scoring(),

@@ -130,7 +130,7 @@ impl Gauge {
     }
 
     fn wait_with_margin(&self, ledger: &Ledger, study: &Study, margin: u64) -> Option<RoomWait> {
-        if study.finished {
+        if study.is_finished() {
             return None;
         }
         let (needed_bytes, free) = (self.needed_bytes(ledger, study), self.of_replicas(ledger));
@@ -156,7 +156,7 @@ impl Gauge {
             let can = |node| self.gossip.is_working(node) && free.get(&node).is_some_and(|&it| it >= enough);
             ledger.cluster_config().has_majority_of(can)
         };
-        let running = ledger.studies().iter().filter(|study| !study.finished);
+        let running = ledger.studies().iter().filter(|study| !study.is_finished());
         let needed =
             running.map(|study| self.needed_bytes(&ledger, study)).find(|&it| room < it && others_can(it))?;
         Some(format!("its disk is nearly full, and a round needs {} MB free", needed.div_ceil(1_000_000)))
@@ -179,7 +179,7 @@ impl Gauge {
     async fn read_first_model(self: Arc<Self>, study: Digest) {
         let charter = || {
             let ledger = self.log.ledger();
-            let is_unknown = |study: &&Study| !study.finished && self.upload_of(study).is_none();
+            let is_unknown = |study: &&Study| !study.is_finished() && self.upload_of(study).is_none();
             ledger.studies().get(study).filter(is_unknown).map(|study| study.charter.body.clone())
         };
         while let Some(charter) = charter() {
@@ -249,7 +249,7 @@ impl Gauge {
         let (charter, model_bytes) = (&study.charter.body, study.newest().bytes);
         let guess =
             UploadSize { bytes: 0, parameters: model_bytes.saturating_sub(charter.tensors.fixed_bytes) / 4 };
-        Room::for_study(charter, &study.settings, model_bytes, self.upload_of(study).unwrap_or(guess))
+        Room::for_study(charter, study.settings(), model_bytes, self.upload_of(study).unwrap_or(guess))
     }
 
     fn upload_of(&self, study: &Study) -> Option<UploadSize> {

@@ -37,7 +37,7 @@ fn forget_sums_and_steps(log: &LogView, parts: &Parts) {
     let (steps, cursors) = {
         let ledger = log.ledger();
         (
-            Vec::from_iter(ledger.studies().in_use().filter_map(|study| study.compact_step)),
+            Vec::from_iter(ledger.studies().in_use().filter_map(|study| study.versions().compact_step())),
             ledger.studies().cursors(),
         )
     };

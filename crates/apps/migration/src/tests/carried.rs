@@ -50,7 +50,7 @@ async fn the_versions_the_budget_and_the_roster_are_those_of_the_old_audit_log()
                     assert_eq!(line["digest"], study.digest.to_string());
                     study.charter.verify(&stored.kit(1).root).unwrap();
                 }
-                ("archived", Some(study)) => assert_eq!(line["before"], study.archived_before),
+                ("archived", Some(study)) => assert_eq!(line["before"], study.versions().archived_before()),
                 ("enrolled", _) => {
                     _ = standings.insert(name(line["site"].as_str().unwrap()), Standing::Clear)
                 }

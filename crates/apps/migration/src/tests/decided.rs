@@ -36,7 +36,7 @@ fn a_calibration_becomes_a_fresh_forecast_with_the_same_bound_whether_it_was_fix
         });
         let median = Some(wardround_plan::Median { class: 60, position: 9 });
         assert_eq!(
-            migrated.study().forecast,
+            *migrated.study().forecast(),
             Forecast::with_clipping(Clipping { bound: kept, median, is_fixed })
         );
     }
@@ -47,7 +47,7 @@ fn a_restore_after_the_migration_clips_as_the_old_release_did_on_that_model() {
     let mut migrated = Migrated::new("open", |study| study.opened_sums.eras[0].clipping = fixed_at(&[]));
     migrated.restore(0);
     assert_eq!(
-        migrated.study().forecast.plan.clipping,
+        migrated.study().forecast().plan.clipping,
         Clipping { bound: Some(70), median: None, is_fixed: true }
     );
 }
@@ -73,7 +73,7 @@ fn a_spoiled_version_is_not_built_on_until_the_study_is_resumed_and_the_end_of_a
     assert!(!migrated.starts_a_round());
     migrated.steer(Steering::Resume);
     assert!(migrated.starts_a_round());
-    assert_eq!([0, 1].map(|version| migrated.study().spoiled_since(version)), [None, Some(1)]);
+    assert_eq!([0, 1].map(|version| migrated.study().versions().spoiled_since(version)), [None, Some(1)]);
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn only_a_restore_from_before_the_spoiled_version_ends_the_wait_and_the_mark() {
         migrated.restore(from);
         assert_eq!(migrated.study().spoiled().map(|spoiled| spoiled.version), since);
         assert_eq!(migrated.starts_a_round(), since.is_none());
-        assert_eq!(migrated.study().spoiled_since(1), Some(1));
+        assert_eq!(migrated.study().versions().spoiled_since(1), Some(1));
     }
 }
 

@@ -145,10 +145,10 @@ async fn a_file_that_no_replica_has_is_named_and_stops_the_migration_if_a_node_n
         ALL.iter().for_each(|&node| _ = fs::remove_file(stored.data(node).join(format!("models/{hash}"))));
         stored
     };
-    for hash in [open.newest().hash, open.optimizer_state.unwrap(), private.newest().hash] {
+    for hash in [open.newest().hash, open.versions().optimizer_state().unwrap(), private.newest().hash] {
         without(hash).assert_refused(&ALL, Vec::new(), &[], &hash.to_string()).await;
     }
-    let summary = without(open.versions[1].hash).migrate(&ALL, Vec::new(), &[]).await.unwrap();
+    let summary = without(open.versions()[1].hash).migrate(&ALL, Vec::new(), &[]).await.unwrap();
     assert_eq!(summary.studies[open.name()].missing_versions, [1]);
 }
 

@@ -9,13 +9,13 @@ mod record;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Name;
-use wardround_protocol::Event;
+use wardround_identity::{Name, PublicKey};
+use wardround_protocol::{Charter, Conviction, Event};
 
 pub use self::examine::Examination;
-pub(crate) use self::record::Record;
-use crate::Roster;
+use self::record::Record;
 use crate::audit::Audit;
+use crate::{Finding, Inquiry, Outcome, Roster, Round};
 
 /// For how many versions a site's first suspension lasts if it never replies, as when it has lost its state. Each further
 /// one lasts twice as long, so the rounds that a silent cheat spoils grow only with the logarithm of the study's length.
@@ -29,16 +29,88 @@ const SUSPENSION_AFTER_WRAP_VERSIONS: u64 = 2;
 pub(crate) struct Inquests {
     /// The open inquests, by round. A site that owes a reply for two spoiled sums is not invited, and wraps are rare, so there
     /// are few for each site.
-    pub open: BTreeMap<u64, Record>,
-    /// Replies ever taken.
-    pub findings: usize,
-    /// Grows whenever a dispute may have been raised.
-    pub disputes: u64,
+    open: BTreeMap<u64, Record>,
+    findings: usize,
+    disputes: u64,
     /// How many suspensions for spoiled sums each site has sat out to their end.
     served: BTreeMap<Name, u32>,
 }
 
 impl Inquests {
+    /// The open inquest into this round.
+    pub fn of_round(&self, round: u64) -> Option<&Record> {
+        self.open.get(&round)
+    }
+
+    /// How many replies were ever taken.
+    pub fn findings(&self) -> usize {
+        self.findings
+    }
+
+    /// Grows whenever a dispute may have been raised.
+    pub fn disputes(&self) -> u64 {
+        self.disputes
+    }
+
+    /// How much longer than other messages an answer may now be.
+    pub fn answer_allowance(&self) -> usize {
+        self.open.values().map(|record| record.answer_allowance).max().unwrap_or(0)
+    }
+
+    /// `round` has just ended.
+    pub fn open(&mut self, round: Round, inquiry: Inquiry, may_have_wrapped: bool, audit: &mut Audit) {
+        let Some(record) = Record::new(round, inquiry, may_have_wrapped) else {
+            return;
+        };
+        audit.record(Event::InquestOpened { round: record.question.round, row: record.question.row });
+        self.open.insert(record.question.round, record);
+    }
+
+    /// All that could count against a site is checked again here, so that one node's fault blames nobody. If it does not
+    /// hold, the outcome has the site send its reply again.
+    pub fn take_finding(
+        &mut self,
+        round: u64,
+        finding: Finding,
+        root: &PublicKey,
+        charter: &Charter,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let Some(record) = self.open.get_mut(&round) else { return Outcome::NoOp };
+        let is_answer = matches!(finding, Finding::Answered(_));
+        match finding {
+            Finding::Answered(edges) | Finding::Edges(edges) => {
+                let key = |ring_index| &record.member(ring_index).membership.body.key;
+                if !record.fits(&edges.body) || edges.verify(key(edges.body.own.ring_index)).is_err() {
+                    return Outcome::NotKept;
+                }
+                if !record.take(edges, is_answer) {
+                    return Outcome::NoOp;
+                }
+            }
+            Finding::Guilty(mut convictions) => {
+                // A site that was dismissed meanwhile may have been reinstated, which a late finding must not undo.
+                convictions.retain(|it| record.respondent(&it.membership.body.name).is_some());
+                if convictions.is_empty() {
+                    return Outcome::NoOp;
+                }
+                let holds = |it: &Conviction| it.round == round && it.is_proved(root, charter);
+                if !convictions.iter().all(holds) {
+                    return Outcome::NotKept;
+                }
+                convictions.into_iter().for_each(|conviction| roster.convict(conviction, audit));
+            }
+        }
+        self.findings += 1;
+        Outcome::Done
+    }
+
+    /// Drops the open inquests, since sites forget everything when their study ends.
+    pub fn abandon(&mut self) {
+        self.open.clear();
+    }
+
     /// Names the debtors in the audit log, as a round is invited without their replies. `version` is the newest.
     pub fn suspend(&mut self, version: u64, audit: &mut Audit) {
         self.open.values_mut().for_each(|record| record.suspend(version, audit));

@@ -76,8 +76,7 @@ impl Ledger {
     /// the two apart for the root's waiver.
     pub(super) fn note_restored_cluster_formed(&mut self, audit: &mut Audit) {
         for study in self.studies.iter_mut() {
-            study.opened_sums.restored_at = Some(audit.at);
-            study.skip_lost_rounds(audit.at);
+            study.note_restored_cluster_formed(audit.at);
         }
         self.restored_at = Some(audit.at);
         audit.record(AllianceEvent::RestoredClusterFormed);

@@ -29,22 +29,22 @@ impl Ledger {
 
     /// Whether the message is worth an entry. It is not if it comes too late, or if the log has it already.
     pub fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
-        self.study_of(message.round_id().study)?.screen(sender, message)
+        self.study_of(message.round_id().study)?.rounds().screen(sender, message)
     }
 
     /// Judges bytes that come without an offer. It says why no offer for that round could succeed, if none could.
     pub fn screen_upload(&self, site: &Name, round: RoundId) -> Result<(), Refusal> {
-        self.study_of(round.study)?.screen_upload(site, round.number)
+        self.study_of(round.study)?.rounds().screen_upload(site, round.number)
     }
 
     /// What the log would say to this upload now.
     pub fn admit(&self, upload: &Signed<Upload>, now: Time) -> Result<Admission, Refusal> {
-        self.study_of(upload.body.study)?.admit(upload, &self.roster, now)
+        self.study_of(upload.body.study)?.rounds().admit(upload.body.study, upload, &self.roster, now)
     }
 
     /// The same for an upload that [`Self::admit`] has welcomed at some node. It does not check the signature again.
     pub fn admit_again(&self, upload: &Upload, now: Time) -> Result<Admission, Refusal> {
-        self.study_of(upload.study)?.admit_again(upload, &self.roster, now)
+        self.study_of(upload.study)?.rounds().admit_again(upload.study, upload, &self.roster, now)
     }
 
     /// The slow part of checking a site's answer to an inquest, or `None` if it is not wanted any more.
@@ -53,12 +53,17 @@ impl Ledger {
         sender: &Name,
         reply: &'a Reply,
     ) -> Result<Option<Examination<'a>>, Refusal> {
-        self.study_of(reply.study())?.examination(sender, reply)
+        let study = self.study_of(reply.study())?;
+        match study.suspicions().inquests().of_round(reply.round()) {
+            Some(inquest) => inquest.examination(sender, reply),
+            None if study.rounds().has_ended(reply.round()) => Ok(None),
+            None => Err(Refusal::WrongRound),
+        }
     }
 
     /// How much longer than other messages an answer to an inquest may now be.
     pub fn answer_allowance(&self) -> usize {
-        self.studies.iter().map(Study::answer_allowance).max().unwrap_or(0)
+        self.studies.iter().map(|study| study.suspicions().inquests().answer_allowance()).max().unwrap_or(0)
     }
 
     /// Each of the study's sites with its standing or, without a study, every site that was ever enrolled.

@@ -95,7 +95,7 @@ impl SchedulerContext<'_> {
         let online = study.sites_in_good_standing(self.roster, self.liveness.wall_clock);
         let online = Vec::from_iter(online.filter(|(_, site)| (self.liveness.online)(site.number)));
         // A leader that has just started has heard too little to overrule the last one.
-        if times.is_empty() || online.len() < study.settings.quorum as usize {
+        if times.is_empty() || online.len() < study.settings().quorum as usize {
             return None;
         }
         let weight = |site: u32| self.liveness.weights.get(site as usize).copied().flatten().unwrap_or(1);
@@ -105,12 +105,12 @@ impl SchedulerContext<'_> {
             records: self.awaited_records(name, weight(site.number).min(cap), total / online.len() as u64),
             transfers: Duration::from_millis(times.get(&site.number).map_or(0, |it| it.transfers_ms.into())),
         });
-        let spare = (study.settings.invite as usize).min(online.len()) - study.settings.quorum as usize;
-        let spare = spare * online.len() / (study.settings.invite as usize).min(online.len());
+        let spare = (study.settings().invite as usize).min(online.len()) - study.settings().quorum as usize;
+        let spare = spare * online.len() / (study.settings().invite as usize).min(online.len());
         // A site that others could replace is not needed, even if the quorum is all who are invited.
-        let quorum = online.len() - spare.max(usize::from(online.len() > study.settings.quorum as usize));
+        let quorum = online.len() - spare.max(usize::from(online.len() > study.settings().quorum as usize));
 
-        let (rule, charter) = (self.closing_rule(study.deadline), &study.charter.body);
+        let (rule, charter) = (self.closing_rule(study.rounds().deadline()), &study.charter.body);
         let least_training = Duration::from_millis(charter.least_training_ms);
         let better = rule.deadline_for(
             links.collect(),
@@ -118,8 +118,8 @@ impl SchedulerContext<'_> {
             least_training,
             charter.longest_extension(rule.time_box),
         );
-        let error = (better.extension.abs_diff(study.deadline.extension))
-            .max(better.beyond_quorum.abs_diff(study.deadline.beyond_quorum));
+        let error = (better.extension.abs_diff(study.rounds().deadline().extension))
+            .max(better.beyond_quorum.abs_diff(study.rounds().deadline().beyond_quorum));
         (error > (rule.time_box + better.extension).mul_f64(TOLERANCE).max(self.timing.round_trip()))
             .then_some(better)
     }

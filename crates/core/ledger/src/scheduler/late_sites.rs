@@ -26,7 +26,10 @@ impl SchedulerContext<'_> {
             wait.floor = wait.floor.saturating_add(self.pace.outages());
             self.has_passed(wait)
         };
-        let Some(overruns) = late.iter().map(|site| self.study.overruns(site)).max() else { return false };
+        let Some(overruns) = late.iter().map(|site| self.study.rounds().attempts().overruns(site)).max()
+        else {
+            return false;
+        };
         // A batch that no node lists has a wait of its own, after which its sites can send their uploads again.
         !intake.accepted.is_empty()
             && round.batches().all(|(batch, _)| self.liveness.held.contains(batch))
@@ -49,14 +52,14 @@ impl SchedulerContext<'_> {
             .max(quorum_at.saturating_sub(round.beyond_quorum).saturating_mul(LONGEST_STRETCH));
         let has_node_failed =
             self.liveness.since_node_failure.is_some_and(|since| since < age + self.waits.node_failure);
-        let is_first_chance = late.iter().all(|site| self.study.overruns(site) == 0);
+        let is_first_chance = late.iter().all(|site| self.study.rounds().attempts().overruns(site) == 0);
         intake.accepted.len() >= round.quorum()
             && !has_node_failed
             && self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover)
             && self.alarm.has_reached(self.pace.watched_for(), limit.saturating_add(self.pace.outages()))
             && self.has_been_quiet_for(self.pace.busy_for())
             // An abort for lopsided weights counts no overrun for the late site that would have balanced them.
-            && !self.study.attempts.was_lopsided
+            && !self.study.rounds().attempts().was_lopsided
             && (is_first_chance || self.could_go_on_without(late))
     }
 
@@ -83,7 +86,7 @@ impl SchedulerContext<'_> {
             self.study.standings(self.roster, self.liveness.wall_clock).filter(|(name, site, standing)| {
                 *standing == Standing::Clear
                     && (self.liveness.online)(site.number)
-                    && self.study.misses(name) == 0
+                    && self.study.rounds().attempts().misses(name) == 0
                     && !late.contains(name)
             });
         self.allowed_set(others.map(|(name, ..)| name)).is_some()

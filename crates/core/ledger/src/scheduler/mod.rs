@@ -114,7 +114,8 @@ impl Scheduler {
         let since_last_look = since_last_look - stalled;
         let alarm = Alarm::new(self.timing.suspicion());
         self.clock += since_last_look;
-        let (arrivals, needed) = study.round().map_or((study.inquests.findings, 0), Round::count);
+        let (arrivals, needed) =
+            study.round().map_or((study.suspicions().inquests().findings(), 0), Round::count);
         self.pace.observe(self.clock, study.cursor(), arrivals, needed);
         let waits = Waits::new(study, self.timing);
         if !self.has_taken_over && alarm.has_reached(self.clock - START, self.timing.failover()) {
@@ -171,7 +172,7 @@ impl Scheduler {
             Duration::ZERO
         };
         self.next_look_in = alarm.rings_in().max(least);
-        let round = study.round().map_or(study.last_round + 1, Round::number);
+        let round = study.round().map_or(study.rounds().last() + 1, Round::number);
         let decision = decision.or(deadline.map(Decision::SetDeadline))?;
         Some(Command::Decide { term: self.term, study: study.digest, round, decision })
     }

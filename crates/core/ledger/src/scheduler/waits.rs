@@ -101,7 +101,7 @@ const NOISE_PER_VALUE: Duration = Duration::from_micros(12);
 impl Waits {
     pub fn new(study: &Study, timing: Timing) -> Self {
         let seconds = Duration::from_secs;
-        let training = Duration::from_millis(study.settings.expected_training_ms);
+        let training = Duration::from_millis(study.settings().expected_training_ms);
         // Half of the training time, from 15 s to 5 min.
         let abort_timeout = (training / 2).min(seconds(300)).max(5 * timing.failover());
         let open_cohort = training / 2;
@@ -110,21 +110,21 @@ impl Waits {
         let time_to_answer = timing.prompt_answer();
         Self {
             gathering: timing.delayed_answer(),
-            backoff: backoff(study.attempts.aborts).min(seconds(30)),
+            backoff: backoff(study.rounds().attempts().aborts).min(seconds(30)),
             answering: (3 * timing.outage()).clamp(training, training.saturating_mul(LONGEST_STRETCH)),
             next_answer: 3 * timing.outage(),
             keys: (training / 10).max(time_to_answer),
             after_the_quorum: timing.suspicion(),
             spread_of_holders: training / 100,
             site_failover: timing.failover(),
-            node_failure: timing.lost_with_its_node(training, study.settings.quorum),
+            node_failure: timing.lost_with_its_node(training, study.settings().quorum),
             open_cohort,
             unheard_deals: (training / 4).max(time_to_answer),
             // With noise nobody uploads before the box ends, so the cohort can stay open until then.
             deals: Wait { floor: open_cohort.max(first_noise.min(training)), quiet: timing.silence() },
             first_noise,
             late_sites: Wait {
-                floor: training.saturating_mul(LONGEST_STRETCH).max(2 * usual_round(study)),
+                floor: training.saturating_mul(LONGEST_STRETCH).max(2 * study.rounds().times().usual_round()),
                 quiet: abort_timeout.max(LEAST_UPLOAD_WAIT) + transfers(study),
             },
             trainers: Wait::after_silence(slowest_site(study, training, LEAST_TRAINER_WAIT)),
@@ -162,13 +162,11 @@ fn backoff(aborts_in_a_row: u32) -> Duration {
 /// time, so this is at least twice what recent rounds took, and doubles with each attempt that waited for uploads in vain.
 fn slowest_site(study: &Study, training: Duration, least: Duration) -> Duration {
     let declared = training.saturating_mul(TAIL).max(least).saturating_add(transfers(study));
-    declared.max(2 * usual_round(study)).saturating_mul(1 << study.attempts.short_of_uploads.min(7))
+    declared
+        .max(2 * study.rounds().times().usual_round())
+        .saturating_mul(1 << study.rounds().attempts().short_of_uploads.min(7))
 }
 
 fn transfers(study: &Study) -> Duration {
     Duration::from_secs((study.newest().bytes / THIN_LINK_BYTES_PER_S).min(300))
-}
-
-fn usual_round(study: &Study) -> Duration {
-    Duration::from_millis(study.recent_rounds_ms.into_iter().min().unwrap_or(0))
 }

@@ -1,77 +1,155 @@
 //! The operator's acts on one study. A restore lets two sums over one model be saved, so it also needs the root.
 
-use wardround_identity::{Name, Signed};
-use wardround_protocol::{AbortReason, Event, Restoration, Settings, Steering};
+use wardround_identity::{Digest, Name, Signed};
+use wardround_protocol::numbering::LAST_STEP_AFTER_A_RESTORE;
+use wardround_protocol::{AbortReason, Event, Restoration, RetryWaiver, Settings, Steering, Version};
 
-use super::{Shared, Study};
-use crate::Rejection;
+use super::Study;
 use crate::audit::Audit;
+use crate::course::last_version;
+use crate::nodes::Nodes;
+use crate::shared::Shared;
+use crate::{BootId, Outcome, Rejection};
 
 impl Study {
+    /// The model that this act would have the study train on, unless it trains on that one already.
+    pub fn model_taken_up_by(&self, act: &Steering) -> Option<Digest> {
+        let version = match act {
+            Steering::Amend(settings)
+                if self.newest().number < last_version(self.newest(), settings.rounds) =>
+            {
+                self.newest()
+            }
+            Steering::Restore(restoration) => self.version(restoration.body.from_version)?,
+            _ => return None,
+        };
+        Some(version.hash)
+            .filter(|&model| !self.trains_on(model) && !self.versions.is_deleted(version.number))
+    }
+
     pub(crate) fn steer(&mut self, act: Steering, by: &Name, shared: &mut Shared) -> Result<(), Rejection> {
+        let root = &shared.authority.root;
         match act {
-            Steering::Pause { at_version } => self.pause(at_version, by, shared.audit),
+            Steering::Pause { at_version } => self.course.pause(at_version, by, shared.audit),
             Steering::Resume => self.resume(by, shared.audit),
             Steering::SpotCheck => return Err(Rejection::NoSpotChecks),
             Steering::AbortRound { round } => _ = self.abort(round, AbortReason::Operator, shared),
-            Steering::KeepOnNodes { version } => self.keep_on_nodes(version, by, shared.audit)?,
+            Steering::KeepOnNodes { version } => self.versions.keep_on_nodes(version, by, shared.audit)?,
             Steering::Stop => self.stop(by, shared),
             Steering::AllowRetry(waiver) => self.allow_retry(waiver, by, shared)?,
-            Steering::AllowCap(permit) => self.allow_cap(permit, by, shared)?,
-            Steering::Retain(rule) => self.retain(rule, by, shared)?,
+            Steering::AllowCap(permit) => {
+                if !permit.verify(root).is_ok_and(|permit| permit.study == self.digest) {
+                    return Err(Rejection::ForeignCapPermit);
+                }
+                self.opened_sums.allow_cap(permit, by, shared.audit);
+            }
+            Steering::Retain(rule) => {
+                if !rule.verify(root).is_ok_and(|rule| rule.study == self.digest) {
+                    return Err(Rejection::ForeignRetention);
+                }
+                self.versions.retain(rule, by, self.is_finished(), &self.notable_versions(), shared.audit)?;
+            }
             Steering::Amend(settings) => self.amend(settings, by, shared.audit)?,
             Steering::Restore(restoration) => self.restore(restoration, by, shared)?,
         }
         Ok(())
     }
 
-    fn pause(&mut self, at_version: u64, by: &Name, audit: &mut Audit) {
-        if self.pause_at_version.replace(at_version) != Some(at_version) {
-            audit.record(Event::Paused { at_version, by: by.clone() });
+    pub(crate) fn archive(
+        &mut self,
+        before: u64,
+        location: String,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        self.versions.archive(before, location, by, audit)
+    }
+
+    pub(crate) fn recall(
+        &mut self,
+        version: u64,
+        storing_nodes: &[BootId],
+        until_round: u64,
+        nodes: &Nodes,
+    ) -> Outcome {
+        if nodes.on_majority(storing_nodes).is_none() || self.rounds.last() >= until_round {
+            return Outcome::NotKept;
         }
+        self.versions.recall(version);
+        Outcome::Done
     }
 
     fn resume(&mut self, by: &Name, audit: &mut Audit) {
         // Each order ends one wait. An operator who only ends a pause must not accept a spoiled version unawares.
         let has_accepted = !self.paused() && self.versions.accept_spoiled();
-        // A study that has finished goes on naming the version that reached its target.
-        let was_at_target = !self.finished && self.target_reached_by.take().is_some();
-        if has_accepted || self.pause_at_version.take().is_some() || was_at_target {
+        let was_at_target = self.course.go_past_target();
+        if has_accepted || self.course.end_pause() || was_at_target {
             audit.record(Event::Resumed { by: by.clone() });
         }
     }
 
     fn stop(&mut self, by: &Name, shared: &mut Shared) {
-        if !self.finished {
+        if !self.is_finished() {
             shared.audit.record(Event::Stopped { by: by.clone() });
-            self.abort(self.last_round, AbortReason::Operator, shared);
-            self.finish(shared.audit);
+            self.abort(self.rounds.last(), AbortReason::Operator, shared);
+            self.course.finish(self.newest(), shared.audit);
         }
     }
 
     fn amend(&mut self, settings: Settings, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
-        if *self.amendment.as_ref().unwrap_or(&self.settings) == settings {
+        if *self.course.next_settings() == settings {
             // This may be a late copy of an amendment from before a stop, so it must not start the study again.
-            return if self.finished { Err(Rejection::Finished) } else { Ok(()) };
+            return if self.is_finished() { Err(Rejection::Finished) } else { Ok(()) };
         }
-        if self.is_erased() {
+        if self.versions.is_erased() {
             return Err(Rejection::Deleted(self.newest().number));
         }
         // A study that was stopped early may go on.
-        if self.finished && self.newest().number >= self.last_version_after(settings.rounds) {
+        if self.is_finished() && self.newest().number >= last_version(self.newest(), settings.rounds) {
             return Err(Rejection::Finished);
         }
-        settings.check_amendment(&self.settings, &self.charter.body).map_err(Rejection::InvalidStudy)?;
-        audit.record(Event::Amended { settings: settings.clone(), by: by.clone() });
-        if self.finished || settings.target != self.settings.target {
-            self.target_reached_by = None;
+        settings.check_amendment(self.settings(), &self.charter.body).map_err(Rejection::InvalidStudy)?;
+        if self.is_finished() {
+            self.scores.renew_patience();
         }
-        if self.finished {
-            self.choice.renew_patience();
-        }
-        (self.amendment, self.finished) = (Some(settings), false);
-        if self.round.is_none() {
+        self.course.amend(settings, by, audit);
+        if self.round().is_none() {
             self.between_rounds(audit);
+        }
+        Ok(())
+    }
+
+    fn allow_retry(
+        &mut self,
+        signed: Signed<RetryWaiver>,
+        by: &Name,
+        shared: &mut Shared,
+    ) -> Result<(), Rejection> {
+        let Shared { roster, authority, audit, .. } = shared;
+        let waiver = signed.verify(&authority.root).map_err(|_| Rejection::ForeignWaiver)?;
+        if (waiver.study, waiver.version) != (self.digest, self.newest().number) {
+            return Err(Rejection::StaleWaiver { newest: self.newest().number });
+        }
+        if waiver.after_backup.zip(self.opened_sums.restored_at()).is_some_and(|(signed, own)| signed != own)
+        {
+            return Err(Rejection::WaiverForAnotherRestore);
+        }
+        let ends_a_restore = waiver.after_backup.and(self.opened_sums.restored_at()).is_some();
+        if ends_a_restore && self.newest().step() >= LAST_STEP_AFTER_A_RESTORE {
+            return Err(Rejection::BeyondLimits(format!(
+                "a restored study ends at step {LAST_STEP_AFTER_A_RESTORE}, and this one has got that far; stop it, and \
+                 start another from its newest model"
+            )));
+        }
+        if let Some(site) = waiver.sites.iter().find(|site| roster.get(site).is_none()) {
+            return Err(Rejection::UnknownSite(site.clone()));
+        }
+        let restored_at = self.opened_sums.waive(waiver, &self.charter.body, roster);
+        // The other sites get a fresh chance, before `status` asks the root to give up their protection too.
+        self.rounds.forgive_all_but(&waiver.sites);
+        audit.record(Event::RetryAllowed { waiver: signed, by: by.clone() });
+        if let Some(restored_at) = restored_at {
+            self.skip_lost_numbers(restored_at, audit);
         }
         Ok(())
     }
@@ -93,21 +171,21 @@ impl Study {
         if version != self.newest().number + 1 {
             return Err(Rejection::Overtaken { newest: self.newest().number });
         }
-        if self.opened_sums.restored_at.is_some() {
+        if self.opened_sums.restored_at().is_some() {
             return Err(Rejection::WaiverComesFirst);
         }
-        if self.is_deleted(from_version) {
+        if self.versions.is_deleted(from_version) {
             return Err(Rejection::Deleted(from_version));
         }
-        if self.is_archived(earlier) {
+        if self.versions.is_archived(earlier) {
             return Err(Rejection::Archived(from_version));
         }
         // A study that is scoring its last version has no room for another.
         if self.newest().number >= self.last_version() {
             return Err(Rejection::Finished);
         }
-        self.abort(self.last_round, AbortReason::Operator, shared);
-        if self.finished {
+        self.abort(self.rounds.last(), AbortReason::Operator, shared);
+        if self.is_finished() {
             return Err(Rejection::Finished);
         }
         let (hash, signature) = (earlier.hash, signed.signature);
@@ -115,5 +193,14 @@ impl Study {
         self.go_on_from(earlier);
         self.between_rounds(shared.audit);
         Ok(())
+    }
+
+    /// The optimizer starts from rest, and the units are learned anew.
+    fn go_on_from(&mut self, earlier: Version) {
+        let index = self.versions.index_of(earlier.number).expect("the caller has looked the version up");
+        self.calibration.go_on_with(self.opened_sums.note_restored(index));
+        self.scores.go_back_to(earlier.number, |version| self.versions.is_deleted(version));
+        self.versions.go_back_to(earlier);
+        self.rounds.forget_attempts();
     }
 }

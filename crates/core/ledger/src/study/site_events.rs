@@ -1,24 +1,16 @@
 //! What each site is told. It is read from the ledger, so no site hears of a step before the log has it.
 
 use wardround_identity::Name;
-use wardround_protocol::{Cursor, KeepUp, Poll, SiteEvent, SiteEvents, Stage};
-use wardround_secagg::{Pass, Secret};
+use wardround_protocol::{KeepUp, Poll, SiteEvent, SiteEvents, Stage};
 
 use super::Study;
-use crate::round::Phase;
-use crate::{Roster, Round};
+use crate::Roster;
 
 /// The shortest time box for which uninvited sites are told to fetch the model early. A shorter round leaves
 /// the nodes no idle time in which to serve them.
 const LEAST_TRAINING_MS: u64 = 1000;
 
 impl Study {
-    pub fn cursor(&self) -> Cursor {
-        let stage = self.round.as_ref().map_or(Stage::Ended, Round::stage);
-        let voidings = self.round.as_ref().and_then(Round::intake).map_or(0, |intake| intake.voidings);
-        Cursor { round: self.last_round, stage, voidings }
-    }
-
     /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and list of pending questions concerns it.
     pub(crate) fn site_events(
         &self,
@@ -27,8 +19,8 @@ impl Study {
         Poll { after, pending_questions: heard, .. }: Poll,
     ) -> Option<SiteEvents> {
         let cursor = self.cursor();
-        let finished = self.finished;
-        let pending_questions = self.inquests.pending_questions(site, heard, self.last_round);
+        let finished = self.is_finished();
+        let pending_questions = self.suspicions.inquests().pending_questions(site, heard, self.rounds.last());
         let is_asked =
             pending_questions.digest != heard && (cursor.round, cursor.stage) >= (after.round, after.stage);
         if cursor <= after && !finished {
@@ -38,7 +30,7 @@ impl Study {
             });
         }
         let heard = (after.round == cursor.round).then_some(after.stage);
-        let round = self.round.as_ref().filter(|round| round.invited.contains(site));
+        let round = self.round().filter(|round| round.invited.contains(site));
         let events = match round {
             Some(round) => round.events(site, heard),
             None => Vec::from_iter(self.keep_up(roster, heard).map(SiteEvent::KeepUp)),
@@ -57,54 +49,15 @@ impl Study {
     /// Invitations go by turns, so where at least half are invited, a site sits out one round at a time. Two steps are
     /// no more bytes than the whole model that it would need otherwise, and only the second is waited for.
     fn keep_up(&self, roster: &Roster, heard: Option<Stage>) -> Option<KeepUp> {
-        let round = self.round.as_ref()?;
-        let training_ms = self.settings.expected_training_ms;
+        let round = self.round()?;
+        let training_ms = self.settings().expected_training_ms;
         let is_site_events =
             matches!(round.stage(), Stage::Deal | Stage::Upload) && heard < Some(Stage::Deal);
         let pays = || {
             let named = self.charter.body.members.sites.as_ref().map(|sites| sites.len());
             let has_turn_soon = 2 * round.invited.len() >= named.unwrap_or_else(|| roster.sites().count());
-            has_turn_soon && self.compact_step.is_some() && training_ms >= LEAST_TRAINING_MS
+            has_turn_soon && self.versions.compact_step().is_some() && training_ms >= LEAST_TRAINING_MS
         };
         (is_site_events && pays()).then(|| KeepUp { base: self.newest(), after_ms: training_ms / 4 })
-    }
-}
-
-impl Round {
-    fn events(&self, site: &Name, heard: Option<Stage>) -> Vec<SiteEvent> {
-        let is_new = |stage| Some(stage) > heard;
-        let holder_index = self.holders().and_then(|holders| holders.committee.holder_index_of(site));
-        let mut events = Vec::new();
-        if is_new(Stage::Keys) {
-            events.push(SiteEvent::Invited(self.invitation.clone()));
-        }
-        if let Some(holders) = self.holders().filter(|_| is_new(Stage::Deal)) {
-            events.push(SiteEvent::Committee(holders.committee.clone()));
-        }
-        if let Some(dealt) = self.intake().map(|intake| &intake.dealt).filter(|_| is_new(Stage::Upload)) {
-            let ring_index = dealt.ring_indices.get(site);
-            events.push(
-                ring_index.map_or(SiteEvent::Closed, |&ring_index| {
-                    SiteEvent::Placement(dealt.placement(ring_index))
-                }),
-            );
-            events.extend(holder_index.map(|_| SiteEvent::Holding(dealt.holding())));
-        }
-        if let Some(sealed) = self.sealed().filter(|_| is_new(Stage::Confirm)) {
-            events.extend(self.has_dealt(site).then_some(SiteEvent::Closed));
-            events.extend(holder_index.map(|_| SiteEvent::Sealed(sealed.seal.clone())));
-        }
-        if let (Phase::Unmask(releasing), Some(_)) = (&self.phase, holder_index)
-            && is_new(self.stage())
-        {
-            let endorsement = releasing.endorsement.clone();
-            match releasing.pass {
-                // With no site absent there is nothing to ask, and the holder's poll stays held for the second pass.
-                Pass::Reports if releasing.sealed.has_enough(Secret::MaskKey) => {}
-                Pass::Reports => events.push(SiteEvent::Endorsed(endorsement)),
-                Pass::Updates => events.push(SiteEvent::Opened(endorsement)),
-            }
-        }
-        events
     }
 }

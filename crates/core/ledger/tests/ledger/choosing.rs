@@ -56,12 +56,12 @@ fn a_scoring_round_is_repeated_only_as_the_retry_rule_allows() {
 fn a_scored_model_is_free_for_another_study_and_its_own_goes_on_with_the_plan_that_it_had() {
     let mut rig = with_patience(1);
     save(&mut rig, None);
-    let learned = study(&rig).forecast.clone();
+    let learned = study(&rig).forecast().clone();
     score(&mut rig, 1.0);
     assert!(!study(&rig).trains_on(study(&rig).newest().hash));
     amend(&mut rig, |settings| settings.rounds = 2);
     rig.play_until(Stage::Keys);
-    assert!(study(&rig).forecast == learned && learned != Default::default());
+    assert!(*study(&rig).forecast() == learned && learned != Default::default());
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn with_patience(rounds: u64) -> Rig {
 }
 
 fn amend(rig: &mut Rig, change: impl FnOnce(&mut Settings)) {
-    let mut settings = study(rig).settings.clone();
+    let mut settings = study(rig).settings().clone();
     change(&mut settings);
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
 }

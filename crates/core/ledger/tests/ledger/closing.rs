@@ -83,7 +83,7 @@ fn a_hung_site_holds_the_round_only_for_its_share_beyond_the_time_box() {
 #[test]
 fn a_round_that_one_site_outweighs_stays_open_for_the_sites_that_would_mend_that() {
     let mut rig = with_a_long_box();
-    let settings = Settings { inclusion_hundredths: 0, ..rig.ledger.study().unwrap().settings.clone() };
+    let settings = Settings { inclusion_hundredths: 0, ..rig.ledger.study().unwrap().settings().clone() };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
     rig.play_until(Stage::Deal);
     for (site, weight) in [100, 1, 1, 1].into_iter().enumerate() {
@@ -109,7 +109,7 @@ fn with_a_quorum() -> Rig {
 
 fn with_a_long_box() -> Rig {
     let mut rig = Rig::new();
-    let settings = rig.ledger.study().unwrap().settings.clone();
+    let settings = rig.ledger.study().unwrap().settings().clone();
     let settings = Settings { expected_training_ms: 600_000, inclusion_hundredths: 100, ..settings };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
     rig

@@ -116,7 +116,8 @@ fn a_study_accounts_for_all_its_time_and_an_abort_adds_to_its_stretch() {
     // Site 11 is not counted.
     let times = |ms| SiteTimes { round: 2, transfers_ms: 0, fetched_at_ms: 8_000, training_ms: Some(ms) };
     let times = BTreeMap::from([(0, times(50_000)), (1, times(100_000)), (11, times(110_000))]);
-    let slowest = rig.ledger.study().unwrap().slowest_trainer(rig.ledger.roster(), rig.now, &times);
+    let slowest =
+        rig.ledger.study().unwrap().round().unwrap().slowest_trainer(rig.ledger.roster(), rig.now, &times);
     rig.order(Decision::Save(edited(rig.new_version(&[0, 1]), |new| new.slowest = slowest)));
     let spent = rig.ledger.study().unwrap().time_spent();
     let expected = TimeSpent {

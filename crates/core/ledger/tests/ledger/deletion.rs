@@ -18,7 +18,7 @@ fn a_rule_deletes_old_versions_at_once_and_then_with_each_save() {
     assert_eq!(kept(&rig), [0, 1, 4, 8, 9, 10]);
     assert_eq!(rig.steer(Steering::Restore(rig.restoration(7))), Outcome::Rejected(Rejection::Deleted(7)));
     let study = rig.ledger.study().unwrap();
-    assert!(study.trains_on(study.versions[7].hash), "the record of its opened sum is gone");
+    assert!(study.trains_on(study.versions()[7].hash), "the record of its opened sum is gone");
 }
 
 #[test]
@@ -39,7 +39,10 @@ fn the_file_of_a_deleted_version_stays_while_a_kept_one_is_the_same_model() {
     assert_eq!(rig.steer(Steering::Restore(rig.restoration(1))), Outcome::Done);
     retain(&mut rig, |_| {});
     let study = rig.ledger.study().unwrap();
-    assert!(study.is_deleted(1) && study.files().any(|hash| hash == study.versions[1].hash));
+    assert!(
+        study.versions().is_deleted(1)
+            && study.versions().files().any(|hash| hash == study.versions()[1].hash)
+    );
 }
 
 #[test]
@@ -63,7 +66,7 @@ fn an_archived_version_is_not_deleted_and_a_deleted_one_is_not_sought_in_the_arc
     retain(&mut rig, |_| {});
     rig.apply(archive(4));
     let study = rig.ledger.study().unwrap();
-    assert_eq!([0, 1, 2, 3].map(|it| study.is_in_archive(it)), [true, false, false, true]);
+    assert_eq!([0, 1, 2, 3].map(|it| study.versions().is_in_archive(it)), [true, false, false, true]);
 }
 
 #[test]
@@ -89,9 +92,10 @@ pub fn retain(rig: &mut Rig, edit: impl FnOnce(&mut Retention)) -> Outcome {
 
 /// The versions that are not deleted, which must be exactly those whose files the replicas keep.
 pub fn kept(rig: &Rig) -> Vec<u64> {
-    let study = rig.ledger.study().unwrap();
-    let kept = Vec::from_iter(study.versions.iter().filter(|it| !study.is_deleted(it.number)));
-    assert!(study.files().eq(study.optimizer_state.into_iter().chain(kept.iter().rev().map(|it| it.hash))));
+    let versions = rig.ledger.study().unwrap().versions();
+    let kept = Vec::from_iter(versions.iter().filter(|it| !versions.is_deleted(it.number)));
+    let hashes = kept.iter().rev().map(|it| it.hash);
+    assert!(versions.files().eq(versions.optimizer_state().into_iter().chain(hashes)));
     kept.iter().map(|it| it.number).collect()
 }
 
@@ -114,7 +118,7 @@ fn at_version(version: u64) -> Rig {
 }
 
 fn amend(rig: &mut Rig, rounds: u64) -> Outcome {
-    rig.steer(Steering::Amend(Settings { rounds, ..rig.ledger.study().unwrap().settings.clone() }))
+    rig.steer(Steering::Amend(Settings { rounds, ..rig.ledger.study().unwrap().settings().clone() }))
 }
 
 fn save(rig: &mut Rig, versions: u64) {

@@ -115,7 +115,7 @@ fn a_site_that_never_sends_its_voided_upload_again_does_not_hold_the_retry() {
 fn retry_in_a_long_time_box(sites: usize, opened: std::ops::Range<usize>) -> (Rig, Leader) {
     let mut rig = Rig::sized(sites, QUORUM);
     open_and_abort(&mut rig, opened);
-    let settings = rig.ledger.study().unwrap().settings.clone();
+    let settings = rig.ledger.study().unwrap().settings().clone();
     rig.steer(Steering::Amend(Settings {
         expected_training_ms: 10_000,
         inclusion_hundredths: 100,

@@ -63,7 +63,8 @@ fn a_fixed_bound_survives_a_restore_and_gives_way_only_to_a_waiver_for_every_sit
 
 fn after_a_lost_sum_that_clipped_the_outlier(sites: usize, quorum: usize) -> Rig {
     let mut rig = Rig::sized(sites, quorum);
-    let settings = wardround_protocol::Settings { rounds: 9, ..rig.ledger.study().unwrap().settings.clone() };
+    let settings =
+        wardround_protocol::Settings { rounds: 9, ..rig.ledger.study().unwrap().settings().clone() };
     rig.steer(Steering::Amend(settings));
     rig.operate(Operation::Revoke(name(sites)));
     rig.update = 1e-4;
@@ -78,7 +79,7 @@ fn after_a_lost_sum_that_clipped_the_outlier(sites: usize, quorum: usize) -> Rig
 }
 
 fn clipping(rig: &Rig) -> Clipping {
-    rig.ledger.study().unwrap().forecast.plan.clipping
+    rig.ledger.study().unwrap().forecast().plan.clipping
 }
 
 /// Plays a round with the sites that a leader invites. Returns them, and the decision that ended it.

@@ -64,7 +64,7 @@ proptest! {
                 read_everything(&ledger);
             }
         }
-        let versions = ledger.study().into_iter().flat_map(|study| study.versions.iter());
+        let versions = ledger.study().into_iter().flat_map(|study| study.versions().iter());
         prop_assert!(versions.zip(0..).all(|(version, number)| version.number == number));
     }
 }

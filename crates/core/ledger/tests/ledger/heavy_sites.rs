@@ -249,7 +249,7 @@ fn a_retry_that_could_only_be_lopsided_is_not_played_and_the_study_asks_for_a_wa
 fn a_repeated_step_waits_for_the_site_that_makes_a_balanced_set_possible() {
     const WEIGHTS: [u32; 7] = [2, 2, 2, 100, 100, 100, 100];
     let (mut rig, mut leader) = (Rig::new(), Leader::new(0..7));
-    let settings = rig.ledger.study().unwrap().settings.clone();
+    let settings = rig.ledger.study().unwrap().settings().clone();
     rig.steer(Steering::Amend(Settings {
         rounds: VERSIONS + 5,
         expected_training_ms: 10_000,

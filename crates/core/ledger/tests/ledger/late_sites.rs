@@ -184,7 +184,7 @@ pub fn timed(mut rig: Rig, time_box: Duration) -> Rig {
         rounds: 100,
         expected_training_ms: time_box.as_millis() as u64,
         inclusion_hundredths: 100,
-        ..rig.ledger.study().unwrap().settings.clone()
+        ..rig.ledger.study().unwrap().settings().clone()
     };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
     rig

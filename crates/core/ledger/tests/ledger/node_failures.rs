@@ -27,7 +27,7 @@ fn sites_get_the_time_to_leave_a_node_that_is_silent_as_the_round_begins() {
 fn a_new_leader_gives_back_what_the_last_ones_death_undid_wherever_in_the_box_that_came() {
     // At the default `inclusion`, the last of so few sites would be worth a longer wait anyway.
     let mut rig = timed(Rig::new(), LONG_BOX);
-    let settings = Settings { inclusion_hundredths: 1, ..rig.ledger.study().unwrap().settings.clone() };
+    let settings = Settings { inclusion_hundredths: 1, ..rig.ledger.study().unwrap().settings().clone() };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
     rig.play_until(Stage::Upload);
     rig.accept(0..INVITED - 1);

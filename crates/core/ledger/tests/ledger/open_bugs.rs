@@ -27,7 +27,7 @@ fn an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced() {
 #[should_panic(expected = "known issue: memory-grows")]
 fn the_ledger_is_no_larger_for_having_saved_more_versions() {
     let mut rig = Rig::new();
-    let settings = Settings { rounds: 100, ..rig.ledger.study().unwrap().settings.clone() };
+    let settings = Settings { rounds: 100, ..rig.ledger.study().unwrap().settings().clone() };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
     let [before, after] = [20, 40].map(|version| {
         for _ in 0..20 {

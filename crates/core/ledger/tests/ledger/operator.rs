@@ -115,7 +115,7 @@ fn an_order_for_a_spot_check_is_told_that_none_is_needed() {
 #[test]
 fn an_amendment_that_leaves_a_stopped_study_finished_is_rejected() {
     let mut rig = Rig::new();
-    let settings = rig.ledger.study().unwrap().settings.clone();
+    let settings = rig.ledger.study().unwrap().settings().clone();
     assert_eq!(rig.steer(Steering::Amend(settings.clone())), Outcome::Done);
     rig.steer(Steering::Stop);
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Rejected(Rejection::Finished));
@@ -125,7 +125,7 @@ fn an_amendment_that_leaves_a_stopped_study_finished_is_rejected() {
 fn a_study_that_ended_early_goes_on_when_it_is_amended() {
     let mut rig = Rig::new();
     rig.steer(Steering::Stop);
-    let settings = rig.ledger.study().unwrap().settings.clone();
+    let settings = rig.ledger.study().unwrap().settings().clone();
     assert_eq!(rig.steer(Steering::Amend(Settings { rounds: VERSIONS + 1, ..settings })), Outcome::Done);
     rig.play_until(Stage::Keys);
     rig.play_until(Stage::Ended);

@@ -103,7 +103,7 @@ impl Study {
         rig.proves = false;
         rig.steer(Steering::Amend(Settings {
             rounds: 1_000,
-            ..rig.ledger.study().unwrap().settings.clone()
+            ..rig.ledger.study().unwrap().settings().clone()
         }));
         // The rig enrols one site more than it invites.
         (online..=invite).for_each(|site| _ = rig.operate(Operation::Revoke(name(site))));
@@ -156,6 +156,7 @@ impl Study {
     }
 
     fn implicated(&self) -> Vec<Name> {
-        self.rig.ledger.study().unwrap().implicated().cloned().collect()
+        let study = self.rig.ledger.study().unwrap();
+        study.suspicions().implicated(study.newest().step()).cloned().collect()
     }
 }

@@ -69,7 +69,7 @@ fn a_waiver_for_the_same_sites_repeats_each_saved_step_once_and_exempts_nobody()
 #[test]
 fn a_study_with_three_sites_to_spare_repeats_a_step_with_no_waiver() {
     let mut rig = Rig::sized(12, 9);
-    rig.steer(Steering::Amend(Settings { rounds: 10, ..rig.ledger.study().unwrap().settings.clone() }));
+    rig.steer(Steering::Amend(Settings { rounds: 10, ..rig.ledger.study().unwrap().settings().clone() }));
     assert!(seals(&mut rig, 0..12));
     rig.play_until(Stage::Unmask);
     let version = rig.send_releases(0..12).numbered_version();

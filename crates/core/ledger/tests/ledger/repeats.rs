@@ -124,7 +124,7 @@ pub fn eventful_study() -> Rig {
     rig.steer(Steering::AllowRetry(rig.waiver(&[0])));
     rig.play_until(Stage::Keys);
     rig.steer(Steering::AbortRound { round: rig.round() });
-    let settings = Settings { rounds: VERSIONS + 5, ..rig.ledger.study().unwrap().settings.clone() };
+    let settings = Settings { rounds: VERSIONS + 5, ..rig.ledger.study().unwrap().settings().clone() };
     let restoration = rig.restoration(0);
     for act in [Steering::Amend(settings), Steering::Restore(restoration), Steering::Stop] {
         assert_eq!(rig.steer(act), Outcome::Done);

@@ -50,7 +50,7 @@ fn a_site_that_returns_without_its_update_ends_the_wait_at_once() {
 fn an_amendment_that_can_do_without_the_site_ends_the_wait() {
     let (mut rig, mut leader) = (lacks_the_last_site(), Leader::new(0..4));
     assert_eq!(leader.within(LIMIT / 2, &rig), None);
-    rig.steer(Steering::Amend(Settings { quorum: 4, ..rig.ledger.study().unwrap().settings.clone() }));
+    rig.steer(Steering::Amend(Settings { quorum: 4, ..rig.ledger.study().unwrap().settings().clone() }));
     let (waited_ms, decision) = leader.next(&rig);
     assert!(waited_ms <= 15_000 && decision == ABORT, "{decision:?} after {waited_ms} ms");
 }

@@ -46,20 +46,26 @@ fn the_gap_is_logged_and_counts_towards_neither_a_pause_nor_the_end_of_the_study
     assert_eq!(*rig.last_event(), Event::VersionsLost { after: 1, version });
     let study = rig.ledger.study().unwrap();
     assert_eq!((study.version(1), study.newest().hash), (Some(newest), newest.hash));
-    assert!(study.is_lost(2) && study.is_lost(version - 1) && !study.is_lost(version + 1));
-    assert!(!study.paused() && !study.finished);
+    assert!(
+        study.versions().is_lost(2)
+            && study.versions().is_lost(version - 1)
+            && !study.versions().is_lost(version + 1)
+    );
+    assert!(!study.paused() && !study.is_finished());
 
     save_a_version(&mut rig);
     assert!(rig.ledger.study().unwrap().paused());
     rig.steer(Steering::Resume);
-    let left = rig.ledger.study().unwrap().settings.rounds - 2;
+    let left = rig.ledger.study().unwrap().settings().rounds - 2;
     for _ in 0..left {
         rig.play_until(Stage::Keys);
         rig.play_until(Stage::Ended);
     }
     let study = rig.ledger.study().unwrap();
     assert!(
-        study.finished && study.last_version() == version + 1 + left && rig.version() == study.last_version()
+        study.is_finished()
+            && study.last_version() == version + 1 + left
+            && rig.version() == study.last_version()
     );
 }
 

@@ -11,7 +11,7 @@ use crate::rig::*;
 fn no_study_starts_from_a_model_that_another_has_trained_on_or_is_about_to() {
     let mut rig = Rig::new();
     let first = save_a_version(&mut rig);
-    for model in [rig.ledger.study().unwrap().versions[0].hash, first] {
+    for model in [rig.ledger.study().unwrap().versions()[0].hash, first] {
         assert_eq!(start(&mut rig, model, &[]), is_used_by("sepsis"));
     }
     assert_eq!(start(&mut rig, first, &[Risk::FewValues]), is_used_by("sepsis"));
@@ -31,7 +31,7 @@ fn a_finished_study_goes_on_from_a_model_that_another_has_taken_only_with_the_ro
     for (risks, outcome) in [(&[][..], is_used_by("second")), (&[Risk::SameModel], Outcome::Done)] {
         let mut rig = Rig::new();
         let last = save_a_version(&mut rig);
-        let settings = Settings { rounds: 5, ..rig.ledger.study().unwrap().settings.clone() };
+        let settings = Settings { rounds: 5, ..rig.ledger.study().unwrap().settings().clone() };
         rig.steer(Steering::Stop);
         assert_eq!(start(&mut rig, last, risks), Outcome::Done);
         assert_eq!(
@@ -45,7 +45,7 @@ fn a_finished_study_goes_on_from_a_model_that_another_has_taken_only_with_the_ro
 fn a_restore_does_not_lead_to_a_model_that_another_study_has_taken() {
     let mut rig = Rig::new();
     let (study, untrained) = (rig.study(), save_a_version(&mut rig));
-    let settings = Settings { rounds: 5, ..rig.ledger.study().unwrap().settings.clone() };
+    let settings = Settings { rounds: 5, ..rig.ledger.study().unwrap().settings().clone() };
     let steer = |act| Operation::Steer { study: called("sepsis"), act };
     let restore = |from_version, version| {
         steer(Steering::Restore(root().sign(Restoration { study, from_version, version })))

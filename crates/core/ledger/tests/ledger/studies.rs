@@ -40,7 +40,7 @@ fn the_replicas_and_a_backup_keep_a_finished_studys_models() {
 #[test]
 fn a_name_is_used_once_and_a_finished_study_can_go_on_beside_another() {
     let mut rig = stroke_after_sepsis();
-    let settings = Settings { rounds: 5, ..study(&rig, "sepsis").settings.clone() };
+    let settings = Settings { rounds: 5, ..study(&rig, "sepsis").settings().clone() };
     let amend = Operation::Steer { study: called("sepsis"), act: Steering::Amend(settings) };
     let mut again = rig.start_study(&[0, 1]);
     if let Command::StartStudy { settings, .. } = &mut again {
@@ -234,7 +234,7 @@ fn each_audit_line_names_the_study_that_it_is_about() {
     let sepsis = study(&rig, "sepsis").digest;
     rig.apply(Command::Archive { by: operator(), study: sepsis, before: 1, location: "s3://models".into() });
     assert_eq!(rig.named.last(), Some(&Some(called("sepsis"))));
-    assert_eq!(["sepsis", "stroke"].map(|name| study(&rig, name).archived_before), [1, 0]);
+    assert_eq!(["sepsis", "stroke"].map(|name| study(&rig, name).versions().archived_before()), [1, 0]);
 }
 
 /// The study sepsis has saved one version and was stopped, and the study stroke has just started.

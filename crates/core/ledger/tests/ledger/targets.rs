@@ -16,7 +16,7 @@ fn a_target_pauses_the_study_and_names_the_version_that_was_measured() {
     let mut rig = after_a_round(Rig::new(), Some(figures(0.0, 0.5)));
     assert!(rig.events.contains(&Event::TargetReached { version: 0 }));
     assert_eq!(
-        (study(&rig).target_reached_by, study(&rig).paused(), study(&rig).finished),
+        (study(&rig).target_reached_by(), study(&rig).paused(), study(&rig).is_finished()),
         (Some(0), true, false)
     );
     assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::NoOp);
@@ -24,7 +24,7 @@ fn a_target_pauses_the_study_and_names_the_version_that_was_measured() {
     rig.steer(Steering::Stop);
     rig.steer(Steering::Resume);
     assert_eq!(
-        (study(&rig).target_reached_by, study(&rig).paused(), study(&rig).finished),
+        (study(&rig).target_reached_by(), study(&rig).paused(), study(&rig).is_finished()),
         (Some(0), false, true)
     );
 }
@@ -41,16 +41,16 @@ fn the_version_that_reached_the_target_is_not_deleted() {
 fn a_study_goes_on_from_its_target_when_it_is_resumed_or_gets_another() {
     for amends in [false, true] {
         let mut rig = after_a_round(Rig::new(), Some(figures(0.0, 0.5)));
-        let settings = Settings { target: Target::default(), ..study(&rig).settings.clone() };
+        let settings = Settings { target: Target::default(), ..study(&rig).settings().clone() };
         rig.steer(if amends { Steering::Amend(settings) } else { Steering::Resume });
-        assert_eq!(study(&rig).target_reached_by, None);
+        assert_eq!(study(&rig).target_reached_by(), None);
         rig.play_until(Stage::Keys);
     }
 }
 
 #[test]
 fn a_figure_reaches_a_target_only_with_every_site_and_beyond_its_error() {
-    let reaches = |metrics| study(&after_a_round(Rig::new(), Some(metrics))).target_reached_by.is_some();
+    let reaches = |metrics| study(&after_a_round(Rig::new(), Some(metrics))).target_reached_by().is_some();
     assert!(reaches(figures(1e-6, 0.5)) && reaches(figures(-3.0, 0.5)) && reaches(figures(1.0, 0.902)));
     assert!(!reaches(figures(1.4e-6, 0.5)) && !reaches(figures(1.0, 0.901)));
     let mut partial = figures(0.0, 1.0);
@@ -61,7 +61,7 @@ fn a_figure_reaches_a_target_only_with_every_site_and_beyond_its_error() {
 #[test]
 fn a_round_without_figures_leaves_none_from_before() {
     let rig = after_a_round(after_a_round(Rig::new(), Some(figures(1.0, 0.5))), None);
-    assert_eq!(study(&rig).metrics, None);
+    assert_eq!(study(&rig).metrics(), None);
 }
 
 fn study(rig: &Rig) -> &Study {
@@ -69,7 +69,7 @@ fn study(rig: &Rig) -> &Study {
 }
 
 fn after_a_round(mut rig: Rig, metrics: Option<Metrics>) -> Rig {
-    rig.steer(Steering::Amend(Settings { target: TARGET, ..study(&rig).settings.clone() }));
+    rig.steer(Steering::Amend(Settings { target: TARGET, ..study(&rig).settings().clone() }));
     rig.play_until(Stage::Unmask);
     let new = rig.send_releases(0..THRESHOLD).new_version(&[0, 1]);
     rig.order(Decision::Save(edited(new, |it| it.metrics = metrics)));

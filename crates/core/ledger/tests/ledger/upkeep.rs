@@ -141,8 +141,8 @@ fn a_version_that_archiving_passes_over_stays_among_the_files_of_the_replicas() 
     assert_eq!(rig.steer(keep(0)), Outcome::Done);
     assert_eq!(rig.steer(keep(1)), Outcome::Rejected(Rejection::InArchive(1)));
     let study = rig.ledger.study().unwrap();
-    assert_eq!(Vec::from_iter(study.files()), [2, 0].map(|number| study.versions[number].hash));
-    assert_eq!([0, 1, 2].map(|number| study.is_in_archive(number)), [false, true, false]);
+    assert_eq!(Vec::from_iter(study.versions().files()), [2, 0].map(|number| study.versions()[number].hash));
+    assert_eq!([0, 1, 2].map(|number| study.versions().is_in_archive(number)), [false, true, false]);
 }
 
 #[test]
@@ -153,7 +153,7 @@ fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
     let archive = |before| Command::Archive { by: operator(), study, before, location: "s3://models".into() };
     assert_eq!(rig.apply(archive(2)), Outcome::Rejected(Rejection::NoSuchVersion(2)));
     assert_eq!(rig.apply(archive(1)), Outcome::Done);
-    assert_eq!(rig.ledger.study().unwrap().files().count(), 1);
+    assert_eq!(rig.ledger.study().unwrap().versions().files().count(), 1);
 
     let restore = Steering::Restore(rig.restoration(0));
     let recall = |storing_nodes, until_round| Command::Recall {

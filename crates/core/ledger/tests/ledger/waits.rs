@@ -49,7 +49,8 @@ fn rounds_that_keep_failing_back_off_up_to_half_a_minute() {
 /// A round with a time box of ten minutes, at the given stage.
 fn long_round_at(stage: Stage) -> Rig {
     let mut rig = Rig::new();
-    let settings = Settings { expected_training_ms: 600_000, ..rig.ledger.study().unwrap().settings.clone() };
+    let settings =
+        Settings { expected_training_ms: 600_000, ..rig.ledger.study().unwrap().settings().clone() };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
     rig.play_until(stage);
     rig
@@ -208,7 +209,8 @@ fn an_outage_that_never_ends_adds_ninety_seconds_to_each_wait() {
 #[test]
 fn a_round_of_ten_minutes_waits_out_an_outage_of_an_hour() {
     let mut rig = Rig::new();
-    let settings = Settings { expected_training_ms: 600_000, ..rig.ledger.study().unwrap().settings.clone() };
+    let settings =
+        Settings { expected_training_ms: 600_000, ..rig.ledger.study().unwrap().settings().clone() };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
     rig.play_until(Stage::Confirm);
     let mut leader = Leader::new(0..0);

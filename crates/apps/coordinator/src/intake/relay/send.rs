@@ -55,7 +55,8 @@ impl Sender<'_> {
     /// The result is in the order of the sites' names.
     async fn gathered_uploads(&self) -> Vec<Arc<Slot>> {
         let (staging, study, timing) = (&self.intake.staging, self.round.study, self.log.timing);
-        let box_ms = self.log.ledger().studies().get(study).map_or(0, |it| it.settings.expected_training_ms);
+        let box_ms =
+            self.log.ledger().studies().get(study).map_or(0, |it| it.settings().expected_training_ms);
         let deadline = Instant::now() + timing.outage().min(Duration::from_millis(box_ms) / BOX_PER_WAIT);
         loop {
             let slots = staging.of_study(study).into_iter().filter(|slot| slot.blob.round == self.round);

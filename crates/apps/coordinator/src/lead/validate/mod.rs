@@ -97,7 +97,7 @@ impl Validator {
     pub fn obstacles(&self) -> BTreeMap<Digest, String> {
         let ledger = self.log.ledger();
         let may_lead = ledger.cluster_config().replicas.contains(&self.log.boot_id.node);
-        let running = ledger.studies().iter().filter(|study| may_lead && !study.finished);
+        let running = ledger.studies().iter().filter(|study| may_lead && !study.is_finished());
         let obstacle = |study: Digest, name: &Name| match &self.runner {
             None => ledger.requires_validation().then(|| "it was started without --validate".to_owned()),
             Some(runner) if runner.hangs_on(name) => Some("its --validate command hangs".to_owned()),
@@ -113,7 +113,7 @@ impl Validator {
             .ledger()
             .studies()
             .iter()
-            .filter(|study| !study.finished && runner.has_hung_on(study.name()))
+            .filter(|study| !study.is_finished() && runner.has_hung_on(study.name()))
             .count()
     }
 
@@ -146,7 +146,7 @@ impl Validator {
         loop {
             _ = broken.wait_for(|broken| broken.contains_key(&study)).await;
             sleep(rest).await;
-            if self.log.ledger().studies().get(study).is_some_and(|study| study.finished) {
+            if self.log.ledger().studies().get(study).is_some_and(|study| study.is_finished()) {
                 continue;
             }
             let began = Instant::now();

@@ -72,7 +72,7 @@ impl Archive {
     pub fn as_source_of_files(&self, machine: Arc<Machine>) -> FromArchive {
         let archive = self.clone();
         Box::new(move |hash| {
-            let has_it = machine.ledger().studies().iter().any(|study| study.has_in_archive(hash));
+            let has_it = machine.ledger().studies().iter().any(|study| study.versions().has_in_archive(hash));
             let archive = archive.clone();
             Box::pin(async move { if has_it { archive.open_copy(hash, 0).await.ok() } else { None } })
         })

@@ -36,7 +36,8 @@ pub async fn run(log: Arc<LogView>, archive: Archive) {
 fn archived_versions(log: &LogView) -> Vec<(Name, Version)> {
     let mut archived = Vec::new();
     for study in log.ledger().studies().iter() {
-        let versions = study.versions.iter().filter(|version| study.is_in_archive(version.number));
+        let versions =
+            study.versions().iter().filter(|version| study.versions().is_in_archive(version.number));
         archived.extend(versions.map(|&version| (study.name().clone(), version)));
     }
     archived

@@ -19,7 +19,7 @@ pub fn edited(mut new: NewVersion, edit: impl FnOnce(&mut NewVersion)) -> NewVer
 impl Rig {
     /// A decision to open the updates, whatever the size reports say.
     pub fn opening(&self) -> Decision {
-        Decision::Open(self.ledger.study().unwrap().forecast.clone())
+        Decision::Open(self.ledger.study().unwrap().forecast().clone())
     }
 
     /// A decision to repeat the round after this pass, whatever the size reports say.

@@ -7,13 +7,18 @@
 //! No sum is forgotten. Every reader can work out a saved sum from the versions. The nodes have seen an aborted one, and
 //! so has an operator's `--validate` command.
 
+mod rule;
+mod weights;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
 use wardround_plan::{Clipping, Forecast};
+use wardround_protocol::{Charter, RetryWaiver};
 use wardround_secagg::retry::SiteSet;
 
+use self::weights::Weights;
 use crate::Roster;
 use crate::import;
 use crate::runs::Runs;
@@ -24,60 +29,73 @@ use crate::runs::Runs;
 pub(crate) struct OpenedSums {
     /// For each of the study's versions, how far its era is below its index in the list. Only a restore changes that.
     setbacks: Runs<usize>,
-    pub eras: Runs<Era>,
-    /// When this cluster was restored from a backup, until the root accepts that the record may be incomplete.
-    pub restored_at: Option<Time>,
+    eras: Runs<Era>,
+    weights: Weights,
+    restored_at: Option<Time>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Era {
-    pub opened: Vec<SiteSet>,
+struct Era {
+    opened: Vec<SiteSet>,
     /// The sites that the root's waivers name, until a version is saved in this era.
-    pub exempt: SiteSet,
+    exempt: SiteSet,
     /// How the last of those sums was clipped. A set may be opened twice only because the two sums are the same.
     clipping: Option<Clipping>,
     /// How many of the sums had been opened when a version was last saved in this era, or a site's weight last changed.
-    pub outdated: u32,
+    outdated: u32,
     /// The weight of each site in the sums that were opened since then, by its enrolment number.
     weights: BTreeMap<u32, u32>,
     /// The lowered cap on weights under which its sums were opened. Two caps would show the heaviest sites' updates.
-    pub weight_cap: Option<u32>,
+    weight_cap: Option<u32>,
     /// How many of the sums were those of scoring rounds, which have metrics and no updates.
     scorings: u32,
 }
 
 impl OpenedSums {
     pub fn new() -> Self {
-        Self { setbacks: Runs::from_iter([0]), eras: Runs::from_iter([Era::default()]), restored_at: None }
+        Self {
+            setbacks: Runs::from_iter([0]),
+            eras: Runs::from_iter([Era::default()]),
+            weights: Weights::default(),
+            restored_at: None,
+        }
     }
 
-    /// `clipping` is `None` for the sum of a scoring round.
-    pub fn note_opened<'a>(
+    /// When this cluster was restored from a backup, until the root accepts that the record may be incomplete.
+    pub fn restored_at(&self) -> Option<Time> {
+        self.restored_at
+    }
+
+    pub fn note_cluster_restored(&mut self, at: Time) {
+        self.restored_at = Some(at);
+    }
+
+    /// `weights` are those of the sum's sites, by enrolment number. `clipping` is `None` for the sum of a scoring round.
+    pub fn note_opened(
         &mut self,
-        sites: impl IntoIterator<Item = &'a Name>,
+        sites: &[Name],
+        weights: BTreeMap<u32, u32>,
         clipping: Option<Clipping>,
         roster: &Roster,
     ) {
+        let cap = self.weight_cap();
+        self.weights.opened.extend(&weights);
         let era = self.newest_era();
         era.clipping = clipping.or(era.clipping);
         era.scorings += u32::from(clipping.is_none());
         era.opened.push(numbers(sites, roster).collect());
-    }
-
-    /// Remembers the weights with which the sites are in the sum that was just opened.
-    pub fn note_weights(&mut self, weights: BTreeMap<u32, u32>, cap: Option<u32>) {
-        let era = self.newest_era();
         era.weights.extend(weights);
         era.weight_cap = cap;
     }
 
     /// Takes the weights of a new cohort. If a site's has changed, so have its records, and a repeat of an opened sum would
     /// show that change. The opened sums then count as outdated, like those from before a restore.
-    pub fn compare_weights(&mut self, weights: &BTreeMap<u32, u32>) {
+    pub fn note_cohort(&mut self, weights: BTreeMap<u32, u32>) {
         let era = self.newest_era();
         if era.weights.iter().any(|(site, before)| weights.get(site).is_some_and(|now| now != before)) {
             era.outdate();
         }
+        self.weights.dealt.extend(weights);
     }
 
     /// Takes the forecast that the saved round has learned, and returns the one with which to go on. They differ only
@@ -110,18 +128,21 @@ impl OpenedSums {
         self.add_version(self.newest());
     }
 
-    /// Later eras have opened sums only after a restore. A site that is gone would block each of them in turn.
-    pub fn exempt(&mut self, sites: &[Name], roster: &Roster) {
+    /// Takes the root's waiver for the newest version. Returns the time of the restore from a backup, if it ends one.
+    pub fn waive(&mut self, waiver: &RetryWaiver, charter: &Charter, roster: &Roster) -> Option<Time> {
         let newest = self.newest();
+        // Later eras have opened sums only after a restore. A site that is gone would block each of them in turn.
         for era in self.eras.tail_mut(newest).filter(|it| !it.opened.is_empty()) {
-            era.exempt.extend(numbers(sites, roster));
+            era.exempt.extend(numbers(&waiver.sites, roster));
         }
-    }
-
-    /// Lets the sets of this era and the later ones be opened again, until a version is saved there once more.
-    pub fn allow_the_same_sites(&mut self) {
-        let newest = self.newest();
-        self.eras.tail_mut(newest).for_each(|era| era.outdated = 0);
+        if self.kept_sites(charter).is_some() {
+            self.newest_era().exempt.extend(numbers(&waiver.sites, roster));
+        }
+        if waiver.is_for_the_same_sites() {
+            // The sets of this era and the later ones may be opened again, until a version is saved there once more.
+            self.eras.tail_mut(newest).for_each(|era| era.outdated = 0);
+        }
+        self.restored_at.take_if(|at| waiver.after_backup == Some(*at))
     }
 
     /// Whether a sum of updates to the version at this index, or to another of its era, has been opened.
@@ -130,21 +151,21 @@ impl OpenedSums {
         era.opened.len() > era.scorings as usize
     }
 
-    /// The sites of the last sum that was opened in the era before the newest. That sum made a version.
-    pub fn last_saved(&self) -> Option<&SiteSet> {
-        self.eras[self.newest().checked_sub(1)?].opened.last()
+    /// The sites of the sum that made the newest version, if the study [keeps its sites](Charter::keeps_its_sites).
+    pub fn kept_sites(&self, charter: &Charter) -> Option<&SiteSet> {
+        self.eras[self.newest().checked_sub(1)?].opened.last().filter(|_| charter.keeps_its_sites())
     }
 
     /// The era of the version at this index of the study's list.
-    pub fn era_of(&self, index: usize) -> &Era {
+    fn era_of(&self, index: usize) -> &Era {
         &self.eras[self.era_number(index)]
     }
 
-    pub fn newest(&self) -> usize {
+    fn newest(&self) -> usize {
         self.era_number(self.setbacks.len() - 1)
     }
 
-    pub fn newest_era(&mut self) -> &mut Era {
+    fn newest_era(&mut self) -> &mut Era {
         let newest = self.newest();
         self.eras.get_mut(newest)
     }
@@ -165,10 +186,7 @@ impl Era {
     }
 }
 
-pub(crate) fn numbers<'a>(
-    sites: impl IntoIterator<Item = &'a Name>,
-    roster: &Roster,
-) -> impl Iterator<Item = u32> {
+fn numbers<'a>(sites: impl IntoIterator<Item = &'a Name>, roster: &Roster) -> impl Iterator<Item = u32> {
     sites.into_iter().filter_map(|site| Some(roster.get(site)?.number))
 }
 
@@ -185,7 +203,8 @@ impl From<import::OpenedSums> for OpenedSums {
         };
         let setbacks =
             lineage.into_iter().enumerate().map(|(index, era)| index.wrapping_sub(era as usize)).collect();
-        Self { setbacks, eras: eras.into_iter().map(era).collect(), restored_at }
+        let weights = Weights::with_opened(eras.iter().flat_map(|era| era.weights.clone()).collect());
+        Self { setbacks, eras: eras.into_iter().map(era).collect(), weights, restored_at }
     }
 }
 

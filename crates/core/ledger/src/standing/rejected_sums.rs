@@ -9,11 +9,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 
-use super::Study;
 use crate::import;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct RejectedSums {
+pub(super) struct RejectedSums {
     /// The sites that were in every rejected sum. A saved version clears nobody, since a site may attack only at times.
     implicated: BTreeSet<Name>,
     bench_versions: u64,
@@ -27,15 +26,13 @@ const FIRST_REST_VERSIONS: u64 = 4;
 /// this, so a site that was implicated by chance is asked again.
 const LONGEST_REST_VERSIONS: u64 = 64;
 
-impl Study {
-    /// The sites that now take turns to sit out.
-    pub fn implicated(&self) -> impl Iterator<Item = &Name> {
-        let is_benched = self.newest().step() < self.rejected_sums.until_version;
-        self.rejected_sums.implicated.iter().filter(move |_| is_benched)
-    }
-}
-
 impl RejectedSums {
+    /// The sites that take turns to sit out, while this version is the newest.
+    pub fn implicated(&self, version: u64) -> impl Iterator<Item = &Name> {
+        let is_benched = version < self.until_version;
+        self.implicated.iter().filter(move |_| is_benched)
+    }
+
     /// `sites` are those in the sum, and `version` is the newest.
     pub fn note(&mut self, sites: Vec<Name>, version: u64) {
         let sites = BTreeSet::from_iter(sites);

@@ -1,47 +1,14 @@
 //! Cheap looks at a request, so that what cannot matter never reaches the log. The log still has the last word.
 
-use std::cmp::Ordering;
-
 use wardround_identity::Name;
 use wardround_protocol::{Refusal, Release, SiteMessage, Stage};
 use wardround_secagg::{HolderIndex, Pass};
 
-use super::Study;
-use crate::Round;
-use crate::round::{Phase, Sealed};
-
-impl Study {
-    /// Whether the message is worth an entry. It is not if it comes too late, or if the log has it already.
-    pub(crate) fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
-        match (message.round().cmp(&self.last_round), &self.round) {
-            (Ordering::Greater, _) => Err(Refusal::WrongRound),
-            (Ordering::Equal, Some(round)) if round.invited.contains(sender) => round.screen(sender, message),
-            (Ordering::Equal, Some(_)) => Err(Refusal::NotInvited),
-            _ => Ok(false),
-        }
-    }
-
-    /// Judges bytes that come without an offer. It says why no offer for that round could succeed, if none could.
-    pub(crate) fn screen_upload(&self, site: &Name, round: u64) -> Result<(), Refusal> {
-        match self.participation.of(site).last_acceptance {
-            Some(acceptance) if acceptance.round == round => Ok(()),
-            _ => self.open_round(site, round).map(drop),
-        }
-    }
-
-    /// The round, if it is the one under way, invited the site and is not sealed.
-    pub(crate) fn open_round(&self, site: &Name, number: u64) -> Result<&Round, Refusal> {
-        match &self.round {
-            _ if number != self.last_round => Err(Refusal::WrongRound),
-            Some(round) if !round.invited.contains(site) => Err(Refusal::NotInvited),
-            Some(round) if !round.is_sealed() => Ok(round),
-            _ => Err(Refusal::Late),
-        }
-    }
-}
+use super::{Phase, Round, Sealed};
 
 impl Round {
-    fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
+    /// Whether the message of this invited site is worth an entry.
+    pub(crate) fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
         let holder_index = || {
             self.holders()
                 .and_then(|holders| holders.committee.holder_index_of(sender))

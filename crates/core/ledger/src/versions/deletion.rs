@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Signed, Time};
 use wardround_protocol::{Event, Retention};
 
-use super::{Shared, Study};
+use super::Versions;
 use crate::Rejection;
 use crate::audit::Audit;
 
@@ -32,7 +32,7 @@ pub(super) struct Deletions {
     backup: Option<(Time, Range<u64>)>,
 }
 
-impl Study {
+impl Versions {
     pub fn is_deleted(&self, version: u64) -> bool {
         self.deletions.deleted.range(..=version).next_back().is_some_and(|(_, &end)| version < end)
     }
@@ -42,9 +42,9 @@ impl Study {
         self.is_deleted(self.newest().number)
     }
 
-    /// At most how many more versions the replicas will keep when the study ends.
-    pub fn versions_to_come(&self) -> u64 {
-        let left = self.last_version().saturating_sub(self.newest().number);
+    /// At most how many more versions the replicas will keep when the study ends with this one.
+    pub(crate) fn to_come(&self, last_version: u64) -> u64 {
+        let left = last_version.saturating_sub(self.newest().number);
         let kept = |rule: &Retention| {
             let for_good = rule.every.map_or(0, |every| left.div_ceil(every));
             rule.last.saturating_add(for_good).saturating_add(rule.versions.len() as u64)
@@ -52,14 +52,17 @@ impl Study {
         self.standing_rule().map_or(left, kept).min(left)
     }
 
-    pub(super) fn retain(
+    /// Takes a rule that the root has signed for this study. It spares the `notable` versions, unless it deletes the last
+    /// version too.
+    pub(crate) fn retain(
         &mut self,
         signed: Signed<Retention>,
         by: &Name,
-        shared: &mut Shared,
+        is_finished: bool,
+        notable: &[u64],
+        audit: &mut Audit,
     ) -> Result<(), Rejection> {
-        let rule = signed.verify(&shared.authority.root).ok().filter(|rule| rule.study == self.digest);
-        let rule = rule.ok_or(Rejection::ForeignRetention)?.clone();
+        let rule = signed.body.clone();
         rule.check().map_err(Rejection::BeyondLimits)?;
         match &self.deletions.rule {
             Some(present) if *present == rule => return Ok(()),
@@ -67,43 +70,37 @@ impl Study {
             _ => {}
         }
         if let Some(version) = rule.finished_at {
-            if !self.finished || version != self.newest().number {
+            if !is_finished || version != self.newest().number {
                 return Err(Rejection::NotFinishedAt(version));
             }
             // A mistyped number would cost the version that was meant.
-            if let Some(&unknown) = rule.versions.iter().find(|&&kept| self.version(kept).is_none()) {
+            if let Some(&unknown) = rule.versions.iter().find(|&&kept| self.numbered(kept).is_none()) {
                 return Err(Rejection::NoSuchVersion(unknown));
             }
         }
-        shared.audit.record(Event::DeletionAllowed { rule: signed, by: by.clone() });
+        audit.record(Event::DeletionAllowed { rule: signed, by: by.clone() });
         (self.deletions.rule, self.deletions.judged_before) = (Some(rule.clone()), 0);
         self.deletions.spared.clear();
-        self.delete_by(&rule, shared.audit);
+        self.delete_by(&rule, notable, audit);
         if self.is_erased() {
-            (self.optimizer_state, self.compact_step, self.recalled) = Default::default();
+            self.drop_working_files();
         }
         Ok(())
     }
 
-    pub(super) fn delete_old_versions(&mut self, audit: &mut Audit) {
+    /// Applies the standing rule. A version that is no longer `notable` is deleted now.
+    pub(crate) fn delete_old(&mut self, notable: &[u64], audit: &mut Audit) {
         if let Some(rule) = self.standing_rule().cloned() {
-            self.delete_by(&rule, audit);
+            self.delete_by(&rule, notable, audit);
         }
     }
 
     /// The backup's snapshot is taken a moment after this entry, so it may have one more version.
-    pub(crate) fn note_backup(&mut self, at: Time) {
+    pub(crate) fn note_backup(&mut self, at: Time, notable: &[u64]) {
         let first = self.first_of_the_last(self.standing_rule().map_or(1, |rule| rule.last));
         // A better version may come before the backup has fetched the one that its snapshot calls the best.
-        let first = self.notable_versions().fold(first, u64::min);
+        let first = notable.iter().copied().fold(first, u64::min);
         self.deletions.backup = Some((at, first..self.newest().number + 2));
-    }
-
-    /// The old versions that are the study's result, or that it may have to go back to. No rule deletes these, unless it
-    /// deletes the last version too. One that leaves this list is deleted at the next save.
-    fn notable_versions(&self) -> impl Iterator<Item = u64> {
-        let last_unspoiled = self.spoiled().filter(|it| it.waits).map(|it| it.version.saturating_sub(1));
-        [self.target_reached_by, self.best().map(|best| best.version), last_unspoiled].into_iter().flatten()
     }
 
     fn standing_rule(&self) -> Option<&Retention> {
@@ -112,28 +109,27 @@ impl Study {
 
     /// The number with which the last `count` versions begin.
     fn first_of_the_last(&self, count: u64) -> u64 {
-        let index = (self.versions.len() as u64).saturating_sub(count) as usize;
-        self.versions.get(index).map_or(self.newest().number + 1, |version| version.number)
+        let index = (self.list.len() as u64).saturating_sub(count) as usize;
+        self.list.get(index).map_or(self.newest().number + 1, |version| version.number)
     }
 
-    fn is_spared(&self, version: u64, rule: &Retention, now: Time) -> bool {
+    fn is_spared(&self, version: u64, rule: &Retention, notable: &[u64], now: Time) -> bool {
         let is_in_backup = (self.deletions.backup.iter())
             .any(|(began, versions)| now.since(*began) < BACKUP_TIME && versions.contains(&version));
         // No save follows a finished study's deletion, so what that spared for a backup would stay for good.
-        (is_in_backup && rule.finished_at.is_none())
-            || (rule.last > 0 && self.notable_versions().any(|notable| notable == version))
+        (is_in_backup && rule.finished_at.is_none()) || (rule.last > 0 && notable.contains(&version))
     }
 
-    fn delete_by(&mut self, rule: &Retention, audit: &mut Audit) {
+    fn delete_by(&mut self, rule: &Retention, notable: &[u64], audit: &mut Audit) {
         let before = self.first_of_the_last(rule.last);
         let from = mem::replace(&mut self.deletions.judged_before, before);
-        let unjudged = &self.versions[self.versions.partition_point(|version| version.number < from)..];
+        let unjudged = &self.list[self.list.partition_point(|version| version.number < from)..];
         let mut due = mem::take(&mut self.deletions.spared);
         due.extend(unjudged.iter().map(|version| version.number).take_while(|&number| number < before));
         due.retain(|&it| !(rule.keeps_for_good(it) || self.is_deleted(it) || self.is_in_archive(it)));
         let mut deleted_now = BTreeMap::new();
         for version in due {
-            if self.is_spared(version, rule, audit.at) {
+            if self.is_spared(version, rule, notable, audit.at) {
                 self.deletions.spared.insert(version);
             } else {
                 add_to_ranges(&mut deleted_now, version);

@@ -1,19 +1,15 @@
-//! A study's saved versions, and which was built on which.
+//! Which version was built on which, and which are spoiled.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
-use wardround_protocol::{Return, Spoiled, Version};
+use wardround_protocol::{Return, Spoiled};
 
 use crate::import;
 
-/// The saved versions, oldest first. Version 0 is the charter's first model. A restore from a backup leaves a gap in their
-/// numbers. None is ever removed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Versions {
-    list: Vec<Version>,
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Lineage {
     /// The versions that copy an earlier one. Every other was built on the one before it.
     returns: Vec<Return>,
     /// The versions with the update of a site that was then convicted for it. Only a migration brings these, since an
@@ -28,54 +24,24 @@ struct Mark {
     is_accepted: bool,
 }
 
-impl Deref for Versions {
-    type Target = [Version];
-
-    fn deref(&self) -> &[Version] {
-        &self.list
-    }
-}
-
-impl Versions {
-    pub(super) fn new(first: Version) -> Self {
-        Self { list: vec![first], returns: Vec::new(), spoiled: BTreeMap::new() }
+impl Lineage {
+    pub fn import(old: &import::Study) -> Self {
+        let mark = |it: &import::Spoiled| Mark { sites: it.sites.clone(), is_accepted: it.is_accepted };
+        let spoiled = old.spoiled_versions.iter().map(|(&version, it)| (version, mark(it))).collect();
+        Self { returns: old.returns.clone(), spoiled }
     }
 
-    pub(super) fn import(
-        list: Vec<Version>,
-        returns: Vec<Return>,
-        spoiled: BTreeMap<u64, import::Spoiled>,
-    ) -> Self {
-        let mark = |(version, import::Spoiled { sites, is_accepted })| (version, Mark { sites, is_accepted });
-        Self { list, returns, spoiled: spoiled.into_iter().map(mark).collect() }
+    pub fn note(&mut self, copy: Return) {
+        self.returns.push(copy);
     }
 
-    pub(super) fn newest(&self) -> Version {
-        *self.list.last().expect("a study starts with version 0")
-    }
-
-    pub(super) fn index_of(&self, number: u64) -> Option<usize> {
-        self.list.binary_search_by_key(&number, |it| it.number).ok()
-    }
-
-    pub(super) fn returns(&self) -> &[Return] {
+    pub fn returns(&self) -> &[Return] {
         &self.returns
-    }
-
-    /// Adds a version that a round has built on the newest.
-    pub(super) fn add(&mut self, version: Version) {
-        self.list.push(version);
-    }
-
-    /// Lists an earlier model again, under a number above all others.
-    pub(super) fn add_copy(&mut self, earlier: Version, number: u64) {
-        self.list.push(Version { number, ..earlier });
-        self.returns.push(Return { version: number, from_version: earlier.number });
     }
 
     /// Set if this version is spoiled, or was built on one that is. No round may then start on it until an operator has
     /// restored an earlier version, or resumed the study as it is.
-    pub(super) fn spoiled(&self, version: u64) -> Option<Spoiled> {
+    pub fn spoiled(&self, version: u64) -> Option<Spoiled> {
         let marks = self.marks_under(version);
         let sites = BTreeSet::from_iter(marks.values().flat_map(|mark| &mark.sites).cloned());
         Some(Spoiled {
@@ -85,9 +51,9 @@ impl Versions {
         })
     }
 
-    /// Lets the study build on its newest version. Returns whether it had been waiting for that.
-    pub(super) fn accept_spoiled(&mut self) -> bool {
-        let under = Vec::from_iter(self.marks_under(self.newest().number).into_keys());
+    /// Lets the study build on this version. Returns whether it had been waiting for that.
+    pub fn accept_spoiled(&mut self, version: u64) -> bool {
+        let under = Vec::from_iter(self.marks_under(version).into_keys());
         let undecided =
             self.spoiled.iter_mut().filter(|(number, mark)| !mark.is_accepted && under.contains(number));
         undecided.map(|(_, mark)| mark.is_accepted = true).count() > 0

@@ -1,0 +1,80 @@
+//! When a study lowers its cap on weights, and when it must wait instead. No site is left out for its weight.
+//!
+//! The cap falls when a cohort is lopsided, or when the sites that delivered are. Each fall is at least ninefold, so false
+//! weights can cost a whole study only a few rounds.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Name, Signed};
+use wardround_protocol::{CapObstacle, CapPermit, Charter, Event, capped};
+
+use super::{Era, OpenedSums};
+use crate::Roster;
+use crate::audit::Audit;
+
+/// What a study remembers of its sites' weights. Sites go by their enrolment numbers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Weights {
+    /// The lowest cap that the study has taken.
+    cap: Option<u32>,
+    /// The root's permit with the lowest cap.
+    permit: Option<Signed<CapPermit>>,
+    /// What each site declared in the last cohort that had it.
+    pub dealt: BTreeMap<u32, u32>,
+    /// What each site declared for the last opened sum that had it.
+    pub opened: BTreeMap<u32, u32>,
+}
+
+impl Weights {
+    pub fn with_opened(opened: BTreeMap<u32, u32>) -> Self {
+        Self { opened, ..Self::default() }
+    }
+}
+
+impl OpenedSums {
+    /// The cap for sums on the newest version, if it is below the charter's.
+    pub fn weight_cap(&self) -> Option<u32> {
+        self.weight_cap_in(&self.eras[self.newest()])
+    }
+
+    /// The permit that sites must see before they accept the present cap, if the charter is not enough.
+    pub fn needed_permit(&self, charter: &Charter) -> Option<Signed<CapPermit>> {
+        charter.check_cap(self.weight_cap()?, None).err().and(self.weights.permit.clone())
+    }
+
+    /// Whether sums on the newest version may have this cap. `version` is its number.
+    pub fn check_cap(
+        &self,
+        cap: u32,
+        version: u64,
+        charter: &Charter,
+        roster: &Roster,
+    ) -> Result<(), CapObstacle> {
+        charter.check_cap(cap, self.weights.permit.as_ref().map(|permit| &permit.body))?;
+        let rule = self.rule(charter, roster);
+        let sites =
+            Vec::from_iter(roster.sites().map(|(site, _)| site).filter(|site| rule.protects(site)).cloned());
+        if sites.is_empty() { Ok(()) } else { Err(CapObstacle::SumOpened { version, sites }) }
+    }
+
+    /// The cap must have passed [`Self::check_cap`].
+    pub fn lower_cap(&mut self, cap: u32) {
+        self.newest_era().weight_cap = Some(cap);
+        self.weights.cap = Some(capped(cap, self.weights.cap));
+    }
+
+    /// Takes a permit that the root has signed for this study, if it allows a lower cap than the last.
+    pub fn allow_cap(&mut self, permit: Signed<CapPermit>, by: &Name, audit: &mut Audit) {
+        let least = permit.body.least_weight_cap;
+        if self.weights.permit.as_ref().is_none_or(|before| least < before.body.least_weight_cap) {
+            audit.record(Event::CapAllowed { permit: permit.clone(), by: by.clone() });
+            self.weights.permit = Some(permit);
+        }
+    }
+
+    /// All sums on one model have one cap. So a step that is repeated after a restore has the cap of the first time.
+    pub(super) fn weight_cap_in(&self, era: &Era) -> Option<u32> {
+        if era.opened.is_empty() { self.weights.cap } else { era.weight_cap }
+    }
+}

@@ -1,0 +1,77 @@
+//! The pooled figures of a study's versions: the latest, which version is the best, and for how long none has been better.
+
+use serde::{Deserialize, Serialize};
+use wardround_model::Metrics;
+use wardround_protocol::{Best, Charter, Patience};
+
+use crate::import;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Scores {
+    latest: Option<Metrics>,
+    /// Each version that was the best in its time, with its figure. Going back can make an earlier one the best again.
+    bests: Vec<(u64, f64)>,
+    patience: Patience,
+    /// The last version that a scoring round has evaluated.
+    scored: Option<u64>,
+}
+
+impl Scores {
+    pub fn import(old: &import::Study) -> Self {
+        Self { latest: old.metrics.clone(), ..Self::default() }
+    }
+
+    pub fn latest(&self) -> Option<&Metrics> {
+        self.latest.as_ref()
+    }
+
+    pub fn best(&self, charter: &Charter) -> Option<Best> {
+        let (rule, &(version, value)) = charter.best.as_ref().zip(self.bests.last())?;
+        Some(Best { version, metric: rule.metric.clone(), site: rule.site.clone(), value })
+    }
+
+    pub fn has_patience_run_out(&self, charter: &Charter) -> bool {
+        self.patience.has_run_out(charter)
+    }
+
+    /// Whether the last scoring round was of this version.
+    pub fn has_scored(&self, version: u64) -> bool {
+        self.scored == Some(version)
+    }
+
+    /// Takes the figures of a round that trained on this version.
+    pub fn note_training_round(&mut self, version: u64, metrics: Option<Metrics>, charter: &Charter) {
+        if let (Some(figure), Some(rule)) = (self.rank(version, metrics, charter), &charter.best) {
+            self.patience.note(rule, figure);
+        }
+    }
+
+    /// Takes the figures of a round that only scored this version.
+    pub fn note_scoring_round(&mut self, version: u64, metrics: Option<Metrics>, charter: &Charter) {
+        self.scored = Some(version);
+        self.rank(version, metrics, charter);
+    }
+
+    /// A study that goes on after its end waits afresh. One false figure could otherwise end it again and again.
+    pub fn renew_patience(&mut self) {
+        self.patience = Patience::default();
+    }
+
+    /// The study goes back to this version. The later ones were given up for a reason, so none of them stays the best.
+    pub fn go_back_to(&mut self, version: u64, is_deleted: impl Fn(u64) -> bool) {
+        let mut bests = std::mem::take(self).bests;
+        bests.retain(|&(best, _)| best <= version && !is_deleted(best));
+        self.bests = bests;
+    }
+
+    /// Returns the version's figure, if it has one. Of two equal versions, the earlier stays the best.
+    fn rank(&mut self, version: u64, metrics: Option<Metrics>, charter: &Charter) -> Option<f64> {
+        self.latest = metrics;
+        let rule = charter.best.as_ref()?;
+        let figure = rule.figure(self.latest.as_ref()?)?;
+        if self.bests.last().is_none_or(|&(_, best)| rule.gain(figure, best) > 0.0) {
+            self.bests.push((version, figure));
+        }
+        Some(figure)
+    }
+}
