@@ -68,6 +68,7 @@ paths:
       x-roles: [site, reader, operator]
       parameters:
         - {name: study, in: query, description: "Needed while several of the caller's studies are unfinished.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: number, in: query, description: "Lists only this version.", schema: {$ref: "#/components/schemas/Count"}, example: 1}
       responses:
         "200":
           description: The versions.

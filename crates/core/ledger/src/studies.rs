@@ -1,12 +1,13 @@
 //! All the studies that a cluster has started, and how far each has got.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name};
 use wardround_protocol::{Cursor, RoundId, Stage};
 
 use crate::Study;
+use crate::versions::Watch;
 
 /// The studies. None is ever removed, so that a name is used once and finished studies' models stay fetchable.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,6 +23,10 @@ pub struct Studies {
 /// A node uses it to tell when it may drop what it keeps for a round.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cursors(BTreeMap<Digest, Cursor>);
+
+/// Follows [`Studies::files`] as a ledger goes on, so that a node need not list every version to see what has changed.
+#[derive(Default)]
+pub struct FileWatch(BTreeMap<Digest, Watch>);
 
 impl Studies {
     /// The studies, in the order in which they were started.
@@ -71,6 +76,19 @@ impl Studies {
     pub(crate) fn add(&mut self, study: Study) {
         self.indices.insert(study.digest, self.all.len());
         self.all.push(study);
+    }
+}
+
+impl FileWatch {
+    /// Adds to `files` at least all that have come or gone since the last look, and returns those of the whole set that the
+    /// replicas must keep. The ledger must not be older than at the last look.
+    pub fn look(&mut self, studies: &Studies, files: &mut BTreeSet<Digest>) -> BTreeSet<Digest> {
+        for study in studies.iter() {
+            self.0.entry(study.digest).or_default().look(study.versions(), files);
+        }
+        let is_kept =
+            |&hash: &Digest| studies.iter().any(|it| self.0[&it.digest].is_kept(it.versions(), hash));
+        files.iter().copied().filter(is_kept).collect()
     }
 }
 

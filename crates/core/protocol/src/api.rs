@@ -24,7 +24,7 @@ pub mod route {
     pub const MODEL: &str = "/v1/model";
     /// `GET` a `Version`, or null, with a `VersionQuery`.
     pub const VERSION: &str = "/v1/version";
-    /// `GET` a `ListedVersion` for each of a study's versions, oldest first.
+    /// `GET` a `ListedVersion` for each of a study's versions, oldest first. A `VersionQuery` asks for only one.
     pub const VERSIONS: &str = "/v1/versions";
     /// `GET` a `Status` for each study that the caller belongs to, in the order of their starts.
     pub const STUDIES: &str = "/v1/studies";

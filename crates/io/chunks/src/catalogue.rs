@@ -73,7 +73,8 @@ impl Catalogue {
     }
 
     pub fn drafts(&self) -> impl Iterator<Item = &String> {
-        self.files.keys().filter_map(|name| if let FileName::Draft(name) = name { Some(name) } else { None })
+        let last = self.files.range(FileName::Draft(String::new())..);
+        last.filter_map(|(name, _)| if let FileName::Draft(name) = name { Some(name) } else { None })
     }
 
     pub fn open(&self, name: &FileName) -> Option<Result<ChunkFile>> {

@@ -109,6 +109,14 @@ impl Client {
         .await
     }
 
+    /// The entry in that list of a version that is known to be saved.
+    pub async fn listed_version(&self, number: u64) -> Result<ListedVersion, Error> {
+        self.retry(self.silence(), |node| async move {
+            node.listed_version(number).await?.ok_or_else(|| node.unavailable("it has not caught up yet"))
+        })
+        .await
+    }
+
     /// The version with this number, or without one the newest.
     pub async fn version(&self, number: Option<u64>) -> Result<Version, Error> {
         let status = self.status().await?;

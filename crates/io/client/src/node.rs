@@ -197,6 +197,13 @@ impl Node {
         self.get(route::VERSIONS, &self.about).await
     }
 
+    /// One entry of that list, if this node has it.
+    pub async fn listed_version(&self, number: u64) -> Result<Option<ListedVersion>, Error> {
+        let query = VersionQuery { number: Some(number) };
+        let request = self.http.get(self.at(route::VERSIONS)).query(&self.about).query(&query);
+        Ok(self.json::<Vec<ListedVersion>>(request).await?.into_iter().find(|it| it.version == number))
+    }
+
     pub async fn studies(&self) -> Result<Vec<Status>, Error> {
         self.get(route::STUDIES, &self.status_query).await
     }

@@ -106,6 +106,7 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
 
 pub async fn versions(call: Call) -> Reply<Json<Vec<ListedVersion>>> {
     call.member(may_read_models).await?;
+    let VersionQuery { number } = call.query().await?;
     let study = call.certain_study().await?;
     let ledger = call.log.ledger();
     let Some(study) = study.and_then(|digest| ledger.studies().get(digest)) else {
@@ -119,7 +120,10 @@ pub async fn versions(call: Call) -> Reply<Json<Vec<ListedVersion>>> {
         deleted: study.versions().is_deleted(number),
         spoiled_since: study.versions().spoiled_since(number),
     };
-    Ok(Json(study.versions().iter().map(list).collect()))
+    Ok(Json(match number {
+        Some(number) => study.version(number).iter().map(list).collect(),
+        None => study.versions().iter().map(list).collect(),
+    }))
 }
 
 pub async fn status(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Status>> {

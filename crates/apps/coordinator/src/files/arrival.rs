@@ -125,8 +125,7 @@ impl Files {
 
     /// Erases the files that were begun and are not wanted any more.
     pub async fn discard_unfinished(&self, wanted: &BTreeSet<Digest>) -> io::Result<()> {
-        let hashes = Vec::from_iter(self.0.index.lock().arrivals.keys().copied());
-        for hash in hashes.into_iter().filter(|hash| !wanted.contains(hash)) {
+        for hash in self.arriving().into_iter().filter(|hash| !wanted.contains(hash)) {
             let _turn = self.turn(hash, Work::Disk).await;
             let mut index = self.0.index.lock();
             let is_idle = index.arrivals.get(&hash).is_some_and(|arrival| Arc::strong_count(arrival) == 1);

@@ -48,7 +48,7 @@ struct ToDisk<'a> {
 impl Files {
     /// Tries once to restore each of these files that is missing, and says whether all are here now.
     pub async fn restore_all(&self, wanted: &BTreeSet<Digest>) -> bool {
-        let missing = Vec::from_iter(wanted.difference(&self.on_disk()).copied());
+        let missing = Vec::from_iter(wanted.iter().copied().filter(|&hash| !self.has(hash)));
         let restores =
             stream::iter(missing).map(|hash| self.restore(hash)).buffer_unordered(PARALLEL_RESTORES);
         restores.fold(true, |all, restored| async move { all && restored.is_ok() }).await

@@ -89,6 +89,8 @@ type TurnGuard = tokio::sync::OwnedMutexGuard<Option<Instant>>;
 struct Index {
     /// The files that are durable, less those that were found damaged.
     on_disk: BTreeSet<Digest>,
+    /// The files that have joined or left `on_disk` since [`Files::take_changed`].
+    changed: BTreeSet<Digest>,
     damaged: BTreeSet<Digest>,
     /// The files that were read last, with the newest at the end. A slow reader holds none open by itself.
     open: VecDeque<Arc<Object>>,
@@ -137,6 +139,16 @@ impl Files {
 
     pub fn on_disk(&self) -> BTreeSet<Digest> {
         self.0.index.lock().on_disk.clone()
+    }
+
+    /// The files that have come or gone since the last call. Only one task may ask.
+    pub fn take_changed(&self) -> BTreeSet<Digest> {
+        std::mem::take(&mut self.0.index.lock().changed)
+    }
+
+    /// The files that are on their way here.
+    pub fn arriving(&self) -> Vec<Digest> {
+        self.0.index.lock().arrivals.keys().copied().collect()
     }
 
     /// What this node tells a peer that asks for its files. `is_complete` is read first, since the files come before it.
@@ -191,12 +203,12 @@ impl Files {
         if self.has(label.hash) { Ok(()) } else { self.write(content).await }
     }
 
-    /// All files but `wanted` and those of rounds that have not ended.
-    pub fn surplus(&self, wanted: &BTreeSet<Digest>, cursors: &Cursors) -> Vec<Digest> {
+    /// Those of the `unwanted` files that are here, and are not of a round that has yet to end.
+    pub fn surplus(&self, unwanted: &BTreeSet<Digest>, cursors: &Cursors) -> Vec<Digest> {
         let Index { on_disk, promised, .. } = &mut *self.0.index.lock();
         promised.retain(|&(_, round)| !cursors.has_ended(round));
         let is_promised = |hash: &Digest| promised.iter().any(|(promised, _)| promised == hash);
-        on_disk.difference(wanted).filter(|hash| !is_promised(hash)).copied().collect()
+        on_disk.intersection(unwanted).filter(|hash| !is_promised(hash)).copied().collect()
     }
 
     /// Removes a surplus file, unless a round has made it again meanwhile. The chunks that other files share stay.
@@ -243,6 +255,7 @@ impl Files {
         index.close(hash);
         index.damaged.remove(&hash);
         index.on_disk.insert(hash);
+        index.changed.insert(hash);
         self.0.changes.send_replace(());
     }
 
@@ -312,6 +325,7 @@ impl Index {
         self.close(hash);
         let was_listed = self.on_disk.remove(&hash);
         if was_listed {
+            self.changed.insert(hash);
             // It may have found the file sound.
             self.arrivals.remove(&hash);
         }

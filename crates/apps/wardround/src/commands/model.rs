@@ -133,8 +133,7 @@ async fn get(
     let version = if wants_best { Some(best.as_ref().context(NO_BEST)?.version) } else { version };
     let version = client.version(version).await?;
     check_and_record(session.session.kit_dir(), &study, &client, version).await?;
-    let listed = client.versions().await?.into_iter().find(|listed| listed.version == version.number);
-    let spoiled_since = listed.and_then(|listed| listed.spoiled_since);
+    let spoiled_since = client.listed_version(version.number).await?.spoiled_since;
     session.session.remember(&client)?;
     let bar = output::progress(format!("version {}", version.number), Some(version.bytes));
     let progress = |bytes| bar.set_position(bytes);

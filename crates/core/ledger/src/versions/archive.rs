@@ -45,6 +45,11 @@ impl Versions {
         self.optimizer_state.into_iter().chain(kept.map(|version| version.hash)).chain(self.archived.recalled)
     }
 
+    /// Whether the replicas must keep this version.
+    pub fn is_on_nodes(&self, version: u64) -> bool {
+        !self.is_in_archive(version) && !self.is_deleted(version)
+    }
+
     /// Whether its bytes are in the archive alone. A later version may have the same.
     pub fn is_archived(&self, version: Version) -> bool {
         self.is_in_archive(version.number) && self.files().all(|hash| hash != version.hash)
@@ -97,6 +102,11 @@ impl Versions {
             self.archived.before = before;
         }
         Ok(())
+    }
+
+    /// The files that the replicas keep only to go on from the newest version.
+    pub(super) fn working_files(&self) -> impl Iterator<Item = Digest> {
+        self.optimizer_state.into_iter().chain(self.archived.recalled)
     }
 
     /// Has the nodes keep an archived version again.

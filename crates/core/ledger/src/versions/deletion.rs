@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Signed, Time};
-use wardround_protocol::{Event, Retention};
+use wardround_protocol::{Event, Retention, Version};
 
 use super::Versions;
 use crate::Rejection;
@@ -103,6 +103,19 @@ impl Versions {
         self.deletions.backup = Some((at, first..self.newest().number + 2));
     }
 
+    pub(super) fn rule_signed_at(&self) -> Option<Time> {
+        self.deletions.rule.as_ref().map(|rule| rule.signed_at)
+    }
+
+    /// No save deletes an earlier version than this one, unless it is [spared](Self::spared) now.
+    pub(super) fn first_unjudged(&self) -> u64 {
+        self.standing_rule().map_or(self.newest().number + 1, |_| self.deletions.judged_before)
+    }
+
+    pub(super) fn spared(&self) -> impl Iterator<Item = Version> {
+        self.deletions.spared.iter().filter_map(|&number| self.numbered(number))
+    }
+
     fn standing_rule(&self) -> Option<&Retention> {
         self.deletions.rule.as_ref().filter(|rule| rule.finished_at.is_none())
     }
@@ -123,9 +136,10 @@ impl Versions {
     fn delete_by(&mut self, rule: &Retention, notable: &[u64], audit: &mut Audit) {
         let before = self.first_of_the_last(rule.last);
         let from = mem::replace(&mut self.deletions.judged_before, before);
-        let unjudged = &self.list[self.list.partition_point(|version| version.number < from)..];
         let mut due = mem::take(&mut self.deletions.spared);
-        due.extend(unjudged.iter().map(|version| version.number).take_while(|&number| number < before));
+        due.extend(
+            self.since(from).iter().map(|version| version.number).take_while(|&number| number < before),
+        );
         due.retain(|&it| !(rule.keeps_for_good(it) || self.is_deleted(it) || self.is_in_archive(it)));
         let mut deleted_now = BTreeMap::new();
         for version in due {

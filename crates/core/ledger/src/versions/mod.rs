@@ -3,6 +3,7 @@
 mod archive;
 mod deletion;
 mod lineage;
+mod watch;
 
 use std::ops::Deref;
 
@@ -13,6 +14,7 @@ use wardround_protocol::{Return, Spoiled, Version};
 use self::archive::Archived;
 use self::deletion::Deletions;
 use self::lineage::Lineage;
+pub(crate) use self::watch::Watch;
 use crate::import;
 use crate::nodes::OnMajority;
 
@@ -127,6 +129,11 @@ impl Versions {
     /// Lists the newest model again, under a higher number.
     pub(crate) fn renumber_newest(&mut self, number: u64) {
         self.add_copy(self.newest(), number);
+    }
+
+    /// The versions from this number on.
+    fn since(&self, number: u64) -> &[Version] {
+        &self.list[self.list.partition_point(|version| version.number < number)..]
     }
 
     fn add_copy(&mut self, earlier: Version, number: u64) {

@@ -110,7 +110,7 @@ fn rule(rig: &Rig) -> Retention {
     }
 }
 
-fn at_version(version: u64) -> Rig {
+pub fn at_version(version: u64) -> Rig {
     let mut rig = Rig::new();
     assert_eq!(amend(&mut rig, 100), Outcome::Done);
     save(&mut rig, version);
