@@ -68,9 +68,16 @@ def fields(wanted: list[str], code: str) -> Iterator[str]:
                 yield f"{kind}.{field}"
 
 
-def lines(crates: Crates) -> int:
+def lines(crates: Crates) -> dict[str, int]:
     """With comments and blank lines, and without tests."""
-    return sum(text.count("\n") for files in crates.values() for text in files.values())
+    each = {name: sum(text.count("\n") for text in files.values()) for name, files in crates.items()}
+    total, frozen, migration = sum(each.values()), each.get("legacy", 0), each.get("migration", 0)
+    return {
+        "Lines of product code": total,
+        "In the frozen crate `legacy`": frozen,
+        "In the crate `migration`": migration,
+        "In all other crates": total - frozen - migration,
+    }
 
 
 def main() -> None:
@@ -81,7 +88,8 @@ def main() -> None:
     trees = [product_crates(commit) for commit in options.commits]
     measures = [measure(crates) for crates in trees]
     names = [commit or "working tree" for commit in options.commits]
-    rows = [["", *names], ["---"] * (1 + len(names)), ["Lines of product code", *map(lines, trees)]]
+    rows = [["", *names], ["---"] * (1 + len(names))]
+    rows += [[figure, *(lines(crates)[figure] for crates in trees)] for figure in lines(trees[0])]
     rows += [[figure, *(len(counted[figure]) for counted in measures)] for figure in measures[0]]
     for row in rows:
         print("|", " | ".join(map(str, row)), "|")
