@@ -39,6 +39,9 @@ pub struct Invitation {
     pub extension_ms: u64,
     /// A JSON object that the charter's hyperparameters allow. It is handed to the trainer as it is.
     pub trainer_settings: String,
+    /// With named sums: the index of an averaged tensor that no site may [hold back](wardround_model::Copies::add_to) in
+    /// this round. A site that would do so withdraws, as in a study without named sums.
+    pub contested_tensor: Option<u32>,
     /// Each time that the study went back, oldest first. A site's local tensors go back with it.
     pub returns: Vec<Return>,
     /// Sites send only their evaluation of `base`, and no version is saved. The charter must allow that.

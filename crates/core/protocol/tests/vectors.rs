@@ -89,6 +89,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         quorum: 3,
         expected_training_ms: 600_000,
         trainer_settings: r#"{"steps":20}"#.into(),
+        contested_tensor: None,
         returns: Vec::new(),
         is_scoring: false,
     };

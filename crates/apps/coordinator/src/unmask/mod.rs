@@ -151,9 +151,9 @@ impl From<StepError> for Setback {
         match error {
             StepError::Unreadable => Self::Trouble(error.to_string()),
             StepError::Stopped(_) => Failure::Node("a row has changed since its check".into()).into(),
-            StepError::Disagreement { .. } => {
+            StepError::Disagreement { tensor, held_back_by, .. } => {
                 tracing::warn!("{error}");
-                Decision::Abort(AbortReason::SitesDisagree).into()
+                Decision::Disagree { tensor, held_back_by }.into()
             }
             StepError::Misfit => Failure::Node(error.to_string()).into(),
             StepError::UpdateLength { .. } | StepError::StateLength { .. } | StepError::NotFinite { .. } => {

@@ -30,6 +30,7 @@ fn settings(invitation: &Invitation) -> [(&'static str, String); 3] {
         round: _,
         charter: _,
         base: _,
+        contested_tensor: _,
         returns: _,
         is_scoring: _,
         extension_ms: _,

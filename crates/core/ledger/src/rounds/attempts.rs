@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Aborts, WithdrawalCause};
 
+use super::contested::Contested;
 use crate::Round;
 
 /// One failure may be chance.
@@ -38,6 +39,7 @@ pub(crate) struct Attempts {
     pub was_lopsided: bool,
     /// How many were repeated because a fixed bound would have clipped too many sites.
     pub held_by_bound: u32,
+    pub(super) contested: Option<Contested>,
 }
 
 impl Attempts {

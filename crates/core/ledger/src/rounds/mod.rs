@@ -1,6 +1,7 @@
 //! A study's open round, and what its earlier rounds have left behind.
 
 mod attempts;
+mod contested;
 mod times;
 mod uploads;
 

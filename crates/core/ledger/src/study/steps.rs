@@ -84,6 +84,7 @@ impl Study {
                 | Decision::Score(..)
                 | Decision::Repeat { .. }
                 | Decision::Abort(..)
+                | Decision::Disagree { .. }
                 | Decision::BlameDealers(..)
                 | Decision::BarAggregator { .. }
                 | Decision::Investigate(..) => Outcome::NoOp,
@@ -182,6 +183,10 @@ impl Study {
             Decision::BarAggregator { node, false_sum } => {
                 self.rounds.bar_aggregator(node, false_sum, shared.audit)
             }
+            Decision::Disagree { tensor, held_back_by } => {
+                self.rounds.note_disagreement(tensor, held_back_by);
+                self.abort(number, AbortReason::SitesDisagree, shared)
+            }
             Decision::Abort(reason) => self.abort(number, reason, shared),
         }
     }
@@ -221,6 +226,7 @@ impl Study {
                 .min(self.charter.body.longest_extension(time_box))
                 .as_millis() as u64,
             trainer_settings: self.settings().trainer_settings.clone(),
+            contested_tensor: self.rounds.contested_tensor(round),
             returns: self.versions.returns().to_vec(),
             is_scoring: self.is_scoring(),
         }

@@ -21,14 +21,20 @@ use crate::{Base, Blur, Change, Header, Layout, ReadRange, Tensor, Trained, Upda
 pub struct Copies {
     tensors: Vec<Copied>,
     may_hold_back: bool,
+    /// The index of a tensor that may not be held back all the same.
+    contested: Option<usize>,
 }
 
 /// Why the sum of the copies allows no version.
 pub(crate) enum CopyError {
     Misfit,
     Unreadable,
-    /// The sites differ on the tensor with this name, and one has held it back.
-    Disagreement(String),
+    /// The sites differ on a tensor, and some have held it back.
+    Disagreement {
+        name: String,
+        tensor: u32,
+        held_back_by: u32,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -58,7 +64,12 @@ impl Copies {
             bytes = bytes.saturating_add(it.tensor.byte_len());
             bytes <= MOST_BYTES
         });
-        Self { tensors: all, may_hold_back }
+        Self { tensors: all, may_hold_back, contested: None }
+    }
+
+    /// The same copies for a round in which no site may hold back the averaged tensor with this index.
+    pub fn contesting(self, tensor: Option<u32>) -> Self {
+        Self { contested: tensor.map(|index| index as usize), ..self }
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -111,7 +122,8 @@ impl Copies {
             match blinding::read(&own[1..], old.len()).filter(|new| it.allows(&old, new)) {
                 Some(new) if new != old => _ = agreed.insert(it.index, new.into()),
                 None if self.may_hold_back && own[0] != 0.0 => {
-                    return Err(CopyError::Disagreement(it.tensor.name.clone()));
+                    let (name, tensor) = (it.tensor.name.clone(), it.index as u32);
+                    return Err(CopyError::Disagreement { name, tensor, held_back_by: own[0] as u32 });
                 }
                 _ => {}
             }
@@ -126,10 +138,14 @@ impl Copies {
         blur: Blur,
         accepts_few_values: bool,
     ) -> Vec<usize> {
-        let has_copy = |index: &usize| self.may_hold_back && self.tensors.iter().any(|it| it.index == *index);
+        let is_allowed = |index: &usize| {
+            self.may_hold_back
+                && self.contested != Some(*index)
+                && self.tensors.iter().any(|it| it.index == *index)
+        };
         let (extents, mut held_back) = (base.layout().extents(blur.limits), Vec::new());
         if !accepts_few_values {
-            let few_valued = base.few_valued_tensors(blur.limits, update).into_iter().filter(has_copy);
+            let few_valued = base.few_valued_tensors(blur.limits, update).into_iter().filter(is_allowed);
             held_back.extend(few_valued.filter(|&index| !blur.covers(base, update, index)));
         }
         loop {
@@ -139,7 +155,7 @@ impl Copies {
             };
             *update = changes.map(or_zeros).collect();
             match noise::check_update(&extents, wardround_encoding::Trained { update, base }) {
-                Err(UpdateError::WholeNumbers { tensor }) if has_copy(&tensor) => held_back.push(tensor),
+                Err(UpdateError::WholeNumbers { tensor }) if is_allowed(&tensor) => held_back.push(tensor),
                 _ => return held_back,
             }
         }

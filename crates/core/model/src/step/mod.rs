@@ -98,7 +98,7 @@ pub enum StepError {
     #[error("tensor `{name}` would hold NaN or infinity; check the first model and the optimizer's settings")]
     NotFinite { name: String },
     #[error("the sites differ on `{name}`, which has too few distinct values to be averaged")]
-    Disagreement { name: String },
+    Disagreement { name: String, tensor: u32, held_back_by: u32 },
     /// The mean could not be read.
     #[error(transparent)]
     Stopped(#[from] Stopped),
@@ -293,7 +293,9 @@ impl From<CopyError> for StepError {
         match error {
             CopyError::Misfit => Self::Misfit,
             CopyError::Unreadable => Self::Unreadable,
-            CopyError::Disagreement(name) => Self::Disagreement { name },
+            CopyError::Disagreement { name, tensor, held_back_by } => {
+                Self::Disagreement { name, tensor, held_back_by }
+            }
         }
     }
 }

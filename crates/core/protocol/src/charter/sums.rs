@@ -25,9 +25,9 @@ impl Charter {
     }
 
     /// Completes a site's sums with its [copies](Copies::add_to), if the study has named sums.
-    pub fn add_copies(&self, trained: &mut Trained, base: &Base, secret: &[u8; 32]) {
+    pub fn add_copies(&self, trained: &mut Trained, base: &Base, contested: Option<u32>, secret: &[u8; 32]) {
         if !self.sums.is_empty() {
-            self.copies(base.layout()).add_to(
+            self.copies(base.layout()).contesting(contested).add_to(
                 trained,
                 base,
                 self.blur(),

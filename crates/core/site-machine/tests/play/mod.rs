@@ -131,6 +131,7 @@ impl Play {
             expected_training_ms: 0,
             extension_ms: 0,
             trainer_settings,
+            contested_tensor: None,
             returns: Vec::new(),
             is_scoring: false,
         };

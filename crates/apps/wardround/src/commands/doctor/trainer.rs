@@ -92,7 +92,7 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
     };
     charter.tensors.take_local(&unfrozen, &mut trained.update);
     let within = charter.limits.check(first_model.layout(), &trained.update);
-    charter.add_copies(&mut trained, &first_model, &[0; 32]);
+    charter.add_copies(&mut trained, &first_model, None, &[0; 32]);
     let mut update = trained.update;
     let (took, largest) = (began.elapsed(), update.changes().iter().map(Change::peak).fold(0.0, f64::max));
     let largest =
