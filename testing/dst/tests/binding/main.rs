@@ -92,8 +92,7 @@ fn every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless() {
     let (mut survey, mut lies) = (Survey::default(), Vec::new());
     for site in STUDY.iter() {
         for (index, site_events) in site.site_events.iter().enumerate() {
-            // The same field may be read differently at another stage of a round.
-            let changes = survey.changes(site_events, &format!("{:?}", site_events.cursor.stage));
+            let changes = survey.changes(site_events, &occasion(&site.site_events, index));
             lies.extend(changes.into_iter().map(|change| (site, index, change)));
         }
     }
@@ -145,6 +144,15 @@ fn a_trainer_that_is_steered_past_the_masks_is_seen_as_a_leak() {
         assert_eq!(site.replay(inputs(site.site_events.clone())), Outcome::Ignored);
         assert_eq!(site.replay_with_idle_trainer(), Outcome::Leak);
     }
+}
+
+/// Each field is changed once on each occasion. It may be read differently at another stage of a round. And a lie about an
+/// inquest or about the study's end shows only beside another question or before an upload, so both cases must be tried.
+fn occasion(story: &[SiteEvents], index: usize) -> String {
+    let asks = |it: &SiteEvents| it.pending_questions.iter().any(|pending| !pending.questions.is_empty());
+    let (earlier, later) = (&story[..index], &story[index + 1..]);
+    let other_questions = [earlier, later].map(|part| part.iter().any(asks));
+    format!("{:?}", (story[index].cursor.stage, other_questions, later.is_empty()))
 }
 
 /// The site's site events with one change, told twice if a careful liar could avoid contradicting itself later.
