@@ -69,4 +69,5 @@ A noised upload has twice the words, so 70 to 84 bits for each parameter of a la
 - Tests that look under a noised upload's masks now read one side. Their limits are the same.
 
 **The binding test.** Its noised study lost its inquest, since the flipped bit lay on the closed side. With both sides flipped, three more fields could be changed without a refusal: `finished`, a kept round's number, and a question's row.
-None of them changes an upload, so they are listed as harmless. We did not find out why the earlier recording refused them, and nobody else has checked this change.
+None of them changes an upload, so they are listed as harmless. We found the reason later, when an unrelated field in the invitation flipped them back. The test changed each field only in the first message that had it in a stage. A lie about these three is refused only beside another question or before an upload, and that depended on the ring's order, and so on every digest.
+The test now changes each field both with and without other questions and later messages. It tries every lie that it tried before.

@@ -40,6 +40,10 @@ The coin is fair, so cheats gain only from a round that is lost *because of* its
 - Every node that applies the log knows the side, and so does an aggregator. One that tells a site gives it the old attack.
 
 **The tests** are in [`inquest/sides.rs`](../testing/dst/tests/inquest/sides.rs), and those with a lying coordinator in [`hostile/noise.rs`](../crates/core/site-machine/tests/hostile/noise.rs).
+One of them fails, as it should, if a plain release of seeds counts, if a holder is convicted at once, or if it is never convicted.
+
+**On real processes,** one site of three ran a patched agent. When it kept silent according to a bit of the seal's point, it lost 19 rounds, and the 20 versions had 12 minus sides and 8 plus sides.
+When it spoiled its shares of the minus side, four plus sides came first. The fifth round was lost, and convicted it as `wrong_share`.
 
 ## Changed tests
 

@@ -28,7 +28,9 @@ The node now asks the ledger again before it answers, as it does for an offer. T
 **What the seeds missed.** A quick round that needed a hung trainer was not given up after ten time boxes. The check of the promises found that with real processes, and it was mended after `4d2c83db`.
 The intruder's list of routes also lacks the two by which replicas make a version.
 
-The script `forged-shares` was once seen to miss its conviction, on earlier code. With the fourth build, all of its seeds 0 to 159 convicted the holder, so the cause is unknown.
+The script `forged-shares` was once seen to miss its conviction, on earlier code. With the fourth build, all of its seeds 0 to 159 convicted the holder. A later sweep found the cause in one of 365 seeds, and it is no fault of the product.
+Three of the four holders are enough, and shares that come after those are neither used nor checked. The liar's were the last in all four passes of a study of two versions. It was last in the first pass in 109 seeds, and in the first two in 34.
+So any change that gives the script's four seeds other runs has a chance of about 1% to fail its test. We left the test as it is.
 
 ### Changed tests
 
