@@ -80,6 +80,8 @@ We did not do this after every wrap, since most wraps come from a rise. A tensor
 
 Both remedies cost every study eight bits or more, to save one round when a site first breaks. We took neither.
 
+An outlier could also scale itself down further, until it fits the words. We did not build that. Its factor would depend on the plan, so two sums on one model would differ by a multiple of that site's update alone.
+
 ## The consortium's last 0.05 bit
 
 The scenario takes 23.05 bits with its proof, and `consortium_bits` takes 22.98 without. A width is a whole number, so one of the three large tensors must lose a bit. They ask for 23.84, 21.28 and 22.09 bits in version 3.
@@ -95,3 +97,16 @@ So even a little less headroom does not give it, and the target stays missed by 
 It would save half a bit on average, but those spare bits are headroom today, and the measured share of repeats relies on them.
 
 We also weighed sizing the words for a tensor's ninth largest value, since the check repairs a few wraps. For 56M Laplace values that is about 0.17 bit less, which might just do. But the check repairs 16 rows in all, so the rule would hold only for a model of a few huge tensors, as this scenario is. We did not build it.
+
+**How far constants can go.** We then took the norms and peaks of the scenario's own updates, and worked out the bits of versions 3 to 5 as if no size or unit were ever rounded.
+
+| Tensor | Headrooms of 11, the scenario's seed | The next five seeds | Headrooms of exactly 10, the scenario's seed |
+|---|---|---|---|
+| `attention` | 21.27 | 21.18 to 21.29 | 21.00 |
+| `embedding` | 23.69 to 23.73 | 23.69 to 23.88 | 23.42 to 23.46 |
+| `feed_forward` | 22.16 | 22.08 to 22.35 | 21.89 |
+
+So the target takes headrooms of at most 10.4 and sizes without rounding, and two of the six seeds would still miss it. That would fit a constant to one seed, at the cost of nearly all margin for a tenfold change. We left it.
+
+Two general changes would gain more, on paper. A dither that the nodes subtract has a variance of 1/12 in place of 1/4, which is 0.8 bits, but zeros would no longer stay zero.
+Or the plan could assume the usual variance of 1/6, which is 0.3 bits, and each site could mark the tensors in which its own is higher. That takes another pass over the update, and the marks would tell on updates that are nearly constant.

@@ -43,6 +43,7 @@ Three idle tensors of ten values were enough. In the test, the upload grew from 
 
 **What is left.** A marked idle tensor itself must still go to its floor, which in float32 takes up to 319 bits a value if it holds a zero. A lower limit on the digits would save an honest tiny step wrongly, and say nothing.
 So uploads can still be over four times as long if more than 1/32 of the model is idle, and a float64 tensor's floor costs about seven times as much. Declaring idle tensors frozen prevents it. We know of no fix.
+Proving the marks would not help, since a hostile trainer can really move one value by the least float32. Narrow words for the first digits of such a tensor would last only until it wraps one of them. We weighed both on paper.
 
 **No limit on sizes is passed.** The encoding drops digits until an upload has at most 2^32 integers, which is 32 GiB. `the_finest_plan_keeps_every_model_within_the_limits_of_an_upload` checks that. Such uploads used to exhaust memory, since a node always had room for two and for any batches: 4.8 GB at 319 bits for 20M values. Now both [agents](bug-plan-fills-memory.md) and [nodes](streamed-uploads.md) stream them through files.
 
