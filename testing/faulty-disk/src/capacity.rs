@@ -1,6 +1,7 @@
 //! A disk that is smaller than the real one beneath it.
 
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 pub(super) struct Capacity {
     folder: PathBuf,
     pub marker: PathBuf,
-    /// The room at the last count of the files, less what they have grown since.
+    /// The room at the last count of the files, less what was written since.
     left: Mutex<u64>,
 }
 
@@ -32,17 +33,17 @@ impl Capacity {
         Some(self.limit()?.saturating_sub(bytes_in(&self.folder)))
     }
 
-    /// Fails if the file has no room to reach this length.
-    pub fn grow(&self, file: &fs::File, len: u64) -> io::Result<()> {
+    /// Fails if there is no room for this many more bytes. Overwriting needs room too, as it does on some file systems.
+    pub fn take(&self, bytes: u64) -> io::Result<()> {
         if self.limit().is_none() {
             *self.left.lock() = 0;
             return Ok(());
         }
-        let (growth, mut left) = (len.saturating_sub(file.metadata()?.len()), self.left.lock());
-        if growth > *left {
-            *left = self.free_bytes().unwrap_or(growth);
+        let mut left = self.left.lock();
+        if bytes > *left {
+            *left = self.free_bytes().unwrap_or(bytes);
         }
-        *left = left.checked_sub(growth).ok_or(ErrorKind::StorageFull)?;
+        *left = left.checked_sub(bytes).ok_or(ErrorKind::StorageFull)?;
         Ok(())
     }
 
@@ -51,11 +52,11 @@ impl Capacity {
     }
 }
 
-/// Files may vanish while they are counted.
+/// A hole in a file takes no room. Files may vanish while they are counted.
 fn bytes_in(folder: &Path) -> u64 {
     let bytes = |entry: fs::DirEntry| {
         let metadata = entry.metadata().ok()?;
-        Some(if metadata.is_dir() { bytes_in(&entry.path()) } else { metadata.len() })
+        Some(if metadata.is_dir() { bytes_in(&entry.path()) } else { 512 * metadata.blocks() })
     };
     fs::read_dir(folder).into_iter().flatten().flatten().filter_map(bytes).sum()
 }

@@ -145,7 +145,7 @@ impl Device for Faulty {
     fn write_at(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.hindrance.wait_while_hanging(Target::File(file));
         self.check_space()?;
-        self.capacity.grow(file, offset + bytes.len() as u64)?;
+        self.capacity.take(bytes.len() as u64)?;
         let write = || self.hindrance.slowly(Duration::ZERO, || Plain.write_at(file, offset, bytes));
         self.bytes.change(file, offset..offset + bytes.len() as u64, write)
     }
@@ -154,7 +154,6 @@ impl Device for Faulty {
         self.hindrance.wait_while_hanging(Target::File(file));
         if len > file.metadata()?.len() {
             self.check_space()?;
-            self.capacity.grow(file, len)?;
         }
         self.bytes.change(file, len..u64::MAX, || Plain.set_len(file, len))
     }

@@ -96,13 +96,13 @@ fn a_full_disk_names_the_folder_and_the_fix_and_keeps_the_old_file() -> Result<(
 fn a_shrunken_disk_takes_only_what_fits_until_a_file_is_removed() -> Result<()> {
     let (_root, path) = folder()?;
     let disk = faulty::open(&path)?;
-    disk.write_atomically("old", &[1; 600])?;
-    faulty::leave_free(&path, Some(1000))?;
-    disk.write_atomically("new", &[2; 700])?;
-    assert_eq!(disk.free_bytes()?, 300);
-    assert_eq!(disk.write_atomically("more", &[3; 700]).unwrap_err().kind(), ErrorKind::StorageFull);
+    disk.write_atomically("old", &[1; 600 << 10])?;
+    faulty::leave_free(&path, Some(1000 << 10))?;
+    disk.write_atomically("new", &[2; 700 << 10])?;
+    assert!((250 << 10..=300 << 10).contains(&disk.free_bytes()?));
+    assert_eq!(disk.write_atomically("more", &[3; 700 << 10]).unwrap_err().kind(), ErrorKind::StorageFull);
     disk.remove("old")?;
-    disk.write_atomically("more", &[3; 700])?;
+    disk.write_atomically("more", &[3; 700 << 10])?;
     faulty::leave_free(&path, None)?;
-    disk.write_atomically("large", &[4; 7000])
+    disk.write_atomically("large", &[4; 7000 << 10])
 }

@@ -63,6 +63,11 @@ fn a_study_survives_every_kind_of_fault() {
 }
 
 #[test]
+fn a_full_follower_turns_copies_down_and_keeps_running_while_the_leader_is_dead() {
+    assert_eq!(pass("full_follower.toml")["aborted_rounds"], 0);
+}
+
+#[test]
 fn four_studies_at_once_each_keep_every_promise_through_faults_and_a_saboteur() {
     let report = pass("several_studies.toml");
     let saved = report["by_study"].as_array().unwrap().iter().map(|study| study["saved_versions"].as_u64());

@@ -40,6 +40,7 @@ mod error;
 mod file;
 mod manifest;
 mod object;
+mod room;
 mod spool;
 mod store;
 
@@ -48,5 +49,6 @@ pub use draft::Draft;
 pub use error::Error;
 pub use manifest::Manifest;
 pub use object::Object;
+pub use room::check_room;
 pub use spool::{Chunk, Spool};
 pub use store::ChunkStore;

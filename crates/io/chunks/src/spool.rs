@@ -14,6 +14,7 @@ use wardround_identity::Digest;
 use crate::chunking::{ChunkHash, Chunking, root_of};
 use crate::error::{Error, Result};
 use crate::file::{ChunkFile, Place, Slot, Trailer};
+use crate::room::check_room;
 
 /// Its owner removes its file, and syncs the folder if the name must be durable.
 #[derive(Debug)]
@@ -220,6 +221,7 @@ impl Spool {
 
     /// The caller holds `writing`.
     fn write(&self, number: usize, chunk: &Chunk) -> Result<()> {
+        check_room(&self.disk, self.chunking.object_bytes())?;
         let file = match self.file.get() {
             Some(file) => file,
             None => {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
-use wardround_chunks::{ChunkStore, Draft, Error, Manifest, Object};
+use wardround_chunks::{ChunkStore, Draft, Error, Manifest, Object, check_room};
 use wardround_identity::Digest;
 use wardround_net::blocking;
 
@@ -79,7 +79,7 @@ impl Files {
     pub(super) async fn put(&self, arrival: &Arc<Arrival>, chunk: usize, bytes: Bytes) -> io::Result<()> {
         let (files, arrival) = (self.clone(), arrival.clone());
         self.change(move |_| {
-            files.check_room()?;
+            check_room(&files.0.disk, arrival.manifest.chunking().object_bytes())?;
             arrival.put(chunk, &bytes)
         })
         .await

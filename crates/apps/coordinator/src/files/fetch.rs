@@ -67,8 +67,8 @@ impl Files {
             return Err(io::Error::other("no peer has sent the file"));
         }
         let _room = self.0.restoring.acquire().await.map_err(io::Error::other)?;
-        let files = self.clone();
-        blocking(move || files.check_room()).await?;
+        let disk = self.0.disk.clone();
+        blocking(move || wardround_chunks::check_room(&disk, 0)).await?;
         self.fetch_to_disk(hash).await.inspect_err(|_| *failed_at = Some(Instant::now()))
     }
 

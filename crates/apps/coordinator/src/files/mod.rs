@@ -52,8 +52,6 @@ const PARALLEL_RESTORES: usize = 4;
 const MOST_OPEN: usize = 16;
 /// What a new study's first model must leave free, unless it is shorter itself.
 const SPARE_BYTES: u64 = 64 << 20;
-/// No chunk is written to a disk with less than this free, so that the log can go on.
-const LEAST_FREE_BYTES: u64 = 32 << 20;
 
 /// Gives the length and the bytes of the file with this hash, if it is an archived version.
 pub type FromArchive = Box<dyn Fn(Digest) -> BoxFuture<'static, Option<(u64, Pieces)>> + Send + Sync>;
@@ -178,16 +176,6 @@ impl Files {
             .await
             .ok()
             .is_none_or(|free| free.saturating_sub(len) >= len.min(SPARE_BYTES))
-    }
-
-    /// Fails if the disk is too full for another chunk. It blocks.
-    fn check_room(&self) -> io::Result<()> {
-        match self.0.disk.free_bytes() {
-            Ok(..LEAST_FREE_BYTES) => {
-                Err(io::Error::new(io::ErrorKind::StorageFull, "its disk is nearly full"))
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Resolves when a write fails. A node that cannot keep models must not go on voting.

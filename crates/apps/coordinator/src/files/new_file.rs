@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use wardround_chunks::{ChunkStore, Chunking, Draft, Error};
+use wardround_chunks::{ChunkStore, Chunking, Draft, Error, check_room};
 use wardround_identity::Digest;
 use wardround_model::StepError;
 use wardround_net::blocking;
@@ -106,7 +106,7 @@ impl NewFile {
         let (files, draft) = (self.files.clone(), self.draft());
         self.files
             .change(move |_| {
-                files.check_room()?;
+                check_room(&files.0.disk, draft.chunking().object_bytes())?;
                 draft.put(chunk, &bytes)
             })
             .await
@@ -124,11 +124,13 @@ impl NewFile {
     async fn fill(&self, fill: Fill) -> io::Result<()> {
         let (files, draft, chunking) = (self.files.clone(), self.draft(), self.chunking());
         let write = move |_: &ChunkStore| {
-            files.check_room()?;
             let first = fill.range.start / chunking.chunk_bytes() as usize;
             let bytes = (fill.bytes)().map_err(Error::Source)?;
             let mut chunks = (first..).zip(bytes.chunks(chunking.chunk_bytes() as usize));
-            chunks.try_for_each(|(chunk, bytes)| draft.put(chunk, bytes))
+            chunks.try_for_each(|(chunk, bytes)| {
+                check_room(&files.0.disk, chunking.object_bytes())?;
+                draft.put(chunk, bytes)
+            })
         };
         self.files.change(write).await
     }

@@ -214,10 +214,11 @@ impl BatchStore {
         keeping.await.map_err(|error| self.failed_to_write(error))
     }
 
-    /// Stops the node if the disk is why a batch was not written, so that others take its batches over.
+    /// Stops the node if the disk is why a batch was not written, so that others take its batches over. A disk that is only
+    /// full does not stop it, since the cluster may need its vote.
     pub fn failed_to_write(&self, error: Error) -> io::Error {
         match &error {
-            Error::Disk(error) if is_shortage(error) => {}
+            Error::Disk(error) if is_shortage(error) || error.kind() == io::ErrorKind::StorageFull => {}
             Error::Disk(_) | Error::Unsynced(_) => _ = self.failure.set(error.to_string()),
             _ => {}
         }

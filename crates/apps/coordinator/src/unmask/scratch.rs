@@ -66,6 +66,7 @@ impl Scratch {
         if room.is_some() || (used.bytes <= ALWAYS_IN_MEMORY && !wardround_threads::is_simulated()) {
             return Ok(Blob::InMemory { bytes, _room: room });
         }
+        wardround_chunks::check_room(&self.room.disk, used.bytes as u64)?;
         let file = match &used.file {
             Some(file) => file.clone(),
             None => used.file.insert(EncryptedFile::create(&self.room.disk)?.into()).clone(),
