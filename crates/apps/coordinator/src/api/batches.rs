@@ -52,7 +52,15 @@ pub async fn add_up(State(intake): State<Arc<Intake>>, call: Call, body: Body) -
 pub async fn send_copy(State(intake): State<Arc<Intake>>, call: Call) -> Reply<Body> {
     call.replica().await?;
     let WantedChunks { key, first } = call.query().await?;
-    let blob = intake.store.batch(&key).or_else(|| intake.store.loose(key)).ok_or(Failure::Missing)?;
+    let blob = match intake.store.batch(&key) {
+        Some(batch) => batch,
+        None => {
+            // A power cut may have torn the end of an unfinished upload. Its start is still good.
+            let unfinished = intake.store.loose(key).ok_or(Failure::Missing)?;
+            unfinished.take_over().await.map_err(Failure::unavailable)?;
+            unfinished
+        }
+    };
     // A node that went on listing a damaged batch would be asked for it again and again.
     Ok(Body::from_stream(
         transfer::answer(&blob, first).inspect_err(move |_| intake.store.drop_damaged(&blob)),

@@ -1,6 +1,7 @@
 //! Nodes stop and die in the middle of an upload. Its site sends no whole chunk twice, and nothing of it outlasts the round.
 
-use std::io;
+use std::os::unix::fs::FileExt;
+use std::{fs, io};
 
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
@@ -49,6 +50,25 @@ async fn an_upload_goes_on_after_the_only_node_was_killed() {
     sender.ward.restart(0).await;
     assert_eq!(sender.offset_at(0).await, 5 * CHUNK);
     sender.finish_at(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_whose_end_a_power_cut_has_torn_goes_on_at_another_node_and_raises_no_alarm() {
+    let mut sender = Sender::new(3, LARGE).await;
+    sender.send_up_to(0, 5 * CHUNK + 99).await;
+    for node in 0..2 {
+        sender.ward.stop(node, "-KILL").await;
+        for file in sender.ward.alliance.replicas[node].data.join("batches").read_dir().unwrap() {
+            let file = fs::File::options().write(true).open(file.unwrap().path()).unwrap();
+            file.write_all_at(&[0; 4096], 3 * CHUNK as u64).unwrap();
+        }
+        sender.ward.restart(node).await;
+    }
+    assert_eq!(sender.offset_at(2).await, 3 * CHUNK);
+    for replica in &sender.ward.alliance.replicas {
+        assert!(!fs::read_to_string(&replica.log).unwrap().contains("is damaged"));
+    }
+    sender.finish_at(2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
