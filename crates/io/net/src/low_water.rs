@@ -24,11 +24,15 @@ pub struct LongBody(Arc<AtomicBool>);
 pub(crate) struct LowWater {
     pub long_body: LongBody,
     is_raised: bool,
+    has_room: bool,
     /// Ends the present wait for the mark to be reached.
     deadline: Option<Pin<Box<Sleep>>>,
 }
 
 const MARK_BYTES: usize = 256 << 10;
+/// The least room in the socket's buffer. Linux enlarges a buffer to fit the mark, but after that only if far more than
+/// the mark is read in one round trip. With room for the mark alone, a caller that is 60 ms away stays at 35 Mbit/s.
+const ROOM_BYTES: usize = 4 * MARK_BYTES;
 /// The mark is lowered when this little is left, since the buffers above the socket may already hold most of it.
 const LAST_BYTES: usize = 4 * MARK_BYTES;
 /// Bytes below the mark wait at most this long, so the slowest link is still seen to make progress.
@@ -46,6 +50,11 @@ impl LowWater {
         let deadline = || Box::pin(sleep(LONGEST_WAIT));
         let raise = self.long_body.0.load(Relaxed)
             && self.deadline.get_or_insert_with(deadline).as_mut().poll(context).is_pending();
+        if raise && !self.has_room {
+            // Setting the buffer's size directly would stop it from growing.
+            set_mark(stream, ROOM_BYTES)?;
+            self.has_room = true;
+        }
         if raise != self.is_raised {
             set_mark(stream, if raise { MARK_BYTES } else { 1 })?;
             self.is_raised = raise;

@@ -167,4 +167,16 @@ mod tests {
             assert!(began.elapsed() >= LONGEST_WAIT);
         }
     }
+
+    #[tokio::test]
+    async fn bytes_that_wait_for_more_leave_room_for_a_far_callers_window_to_grow() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
+        socket.settle_for_member(false).unwrap();
+        socket.long_body().note_left(usize::MAX);
+        tokio::try_join!(biased; socket.read_u8(), sender.write_u8(0)).unwrap();
+        let buffer = socket2::SockRef::from(&socket.stream).recv_buffer_size().unwrap();
+        assert!(buffer >= 1 << 20, "{buffer}");
+    }
 }
