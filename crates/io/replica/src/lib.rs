@@ -17,6 +17,7 @@ mod config;
 mod elections;
 mod error;
 mod history;
+mod lease;
 mod machine;
 mod members;
 mod monitor;

@@ -27,7 +27,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &LogStore) -> Error {
             publish(node, &metrics, store);
             should_stand(node, &metrics, store) && may_lead
         };
-        if stand && let Err(fatal) = raft.trigger().elect(true).await {
+        if stand && let Err(fatal) = node.stand(raft, store.vote()).await {
             return Error::Raft(fatal.to_string());
         }
         if let Ok(Err(_)) = tokio::time::timeout(TICK, metrics.changed()).await {

@@ -91,17 +91,16 @@ impl Node {
 }
 
 fn raft_config(timers: Timers) -> openraft::Config {
-    let lease_ms = timers.lease().as_millis() as u64;
     openraft::Config {
         cluster_name: "wardround".to_owned(),
         heartbeat_interval: timers.heartbeat_interval().as_millis() as u64,
         backoff: Some("50ms".to_owned()),
-        // `elections` decides when to stand. The longest timeout still sets the lease.
+        // `elections` decides when to stand. The longest timeout still sets the lease that `lease` overrules.
         enable_elect: false,
         enable_leader_restore: Some(false),
         enable_pre_vote: Some(true),
-        election_timeout_min: lease_ms - 1,
-        election_timeout_max: lease_ms,
+        election_timeout_min: timers.lease().as_millis() as u64,
+        election_timeout_max: timers.proposing().as_millis() as u64,
         // The gate makes it safe for a follower's log to go backwards.
         allow_log_reversion: Some(true),
         // Proposers bound the backlog, and a slow machine must not hold heartbeats up.

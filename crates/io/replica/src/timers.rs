@@ -39,6 +39,12 @@ impl Timers {
         self.round_trip * 17 / 2
     }
 
+    /// How long a leader takes proposals after it sent a request that a majority has answered. Heartbeats go one after
+    /// another, so the newest that was answered can be two of the slowest round trips old.
+    pub(crate) fn proposing(self) -> Duration {
+        2 * (self.write_timeout() + self.heartbeat_interval())
+    }
+
     /// How long a node that has just started waits before it first stands.
     pub(crate) fn wait_at_start(self) -> Range<Duration> {
         Duration::ZERO..self.round_trip

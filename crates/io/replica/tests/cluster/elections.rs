@@ -160,10 +160,9 @@ async fn queues_that_grow_to_two_seconds_cause_no_election() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: queues-pause-the-log")]
 async fn the_log_goes_on_behind_queues_of_two_seconds() {
     let cluster = Cluster::running(3).await;
-    let [leader, ..] = cluster.roles::<3>().await;
+    let [leader, b, _] = cluster.roles().await;
     for step in 1..=100 {
         *cluster.network.one_way_delay.lock().unwrap() = Duration::from_millis(20 * step.min(50));
         sleep(Duration::from_millis(100)).await;
@@ -174,5 +173,11 @@ async fn the_log_goes_on_behind_queues_of_two_seconds() {
         }
     };
     let is_committed = tokio::time::timeout(Duration::from_secs(20), commit).await.is_ok();
-    assert!(is_committed, "known issue: queues-pause-the-log: nothing was committed in ten round trips");
+    assert!(is_committed, "nothing was committed in ten round trips");
+    let read = async {
+        while cluster.replica(b).barrier().await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), read).await.expect("a follower can read");
 }
