@@ -37,6 +37,25 @@ The price is that a region with over 40% of the sites is no longer held to fewer
 
 On real processes, `scenarios/third_vanishes.toml` saved 12 of 12 such rounds. That shows that the larger committee works, and is too few to measure the chance.
 
+### Small consortia cannot reach one in a thousand
+
+All their sites are holders already, so only a lower threshold could help. But two groups of `t` holders must share an honest one. With one holder less, a lying coordinator could have two sets confirmed that differ by one site, and subtract their sums. The test `the_threshold_is_the_least_at_which_two_quorums_share_an_honest_holder` shows that for every size.
+
+| Sites | Holders needed | Left after a third | Too few, if a tenth of those drop out | The same with no colluder |
+|---|---|---|---|---|
+| 3 | 3 | 2 | 100% | 19% |
+| 4 | 3 | 3 | 27% | 27% |
+| 6 | 4 | 4 | 34% | 34% |
+| 8 | 5 | 6 | 11% | 11% |
+| 12 | 7 | 8 | 19% | 19% |
+| 20 | 11 | 14 | 4.4% | 4.4% |
+| 50 | 27 | 34 | 1.7% | 0.5% |
+| 100 | 53 | 67 | 0.22% | 0.02% |
+
+From four sites on, the third alone never costs a round. The smallest consortium that meets the target has 110 sites. `wardround plan` prints these chances, which we compared for 3, 6, 12 and 30 sites.
+
+A round with too few holders waits for them for a while. `scenarios/third_of_twelve_vanishes.toml` plays both cases on real processes. With seven holders left, the round was saved from 11 sites in 5 s. With six, it waited 50 s for the others, and was saved from 10 sites a second later. No round was aborted.
+
 ## Every site is required
 
 **The problem.** While no new round could start, a round's waits already stood still, but only for six boxes. An abort after that gained nothing, because the study then waited for the same site between rounds, without naming it.
