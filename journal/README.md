@@ -65,6 +65,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [What a frozen node costs](frozen-nodes.md)
 - [A node that half works steps aside](sick-nodes.md)
 - [A review of sick nodes, and ten planted bugs](sick-nodes-review.md)
+- [Counting the rules on sick nodes](sickness-rules.md)
 - [Keeping the cohort open](open-cohort.md)
 - [When a round closes](closing-rule.md)
 - [Where the time of a short round goes](late-rounds.md)
@@ -339,6 +340,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The time that a site took to mask showed how much of the model it left unmoved](bug-masking-time.md)
 - [The finest plan had an agent hold many times its model](bug-plan-fills-memory.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
+- [Long queues between the replicas pause the log](bug-queues-pause-the-log.md)
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
 
 ## Bugs that are open
@@ -358,7 +360,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
-- [Long queues between the replicas pause the log](bug-queues-pause-the-log.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)

@@ -7,7 +7,7 @@ The round stood still for more than the 20 s that the simulation allows for one 
 It assumed that a peer which cannot reach the leader steps aside. But a node compared itself only with the peers that it hears, and here each of the two found the other just as late.
 
 **The fix** is in [`upload.rs`](../crates/apps/coordinator/src/api/upload.rs). The long wait is only for a peer that reports that it is ready, which includes being in touch with the leader.
-Any other peer gets 2 s, as in release 0.2.0. That time starts only when the waiting node has heard the leader itself, so an election does not use it up.
+Any other peer gets 2 s, as in release 0.2.0. That time starts only when the waiting node has heard the leader itself, so an election does not use it up. [This rule has gone since](sickness-rules.md), because such a peer now steps aside.
 
 **The tests.** The script `cut-off-last-batch` of [the deterministic simulation](../testing/dst/README.md#scripted-runs) cuts one follower of three off as it proposes a round's last batch. Without the fix, the upload moved within 10 s in 7 seeds of 12, and with it in all.
 The script `cut-off-batch`, which cuts off two followers of five, and `seed_9528729_goes_on_beside_a_leader_that_is_partly_cut_off` also failed before this fix.

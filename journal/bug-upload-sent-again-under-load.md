@@ -23,3 +23,15 @@ We could not make the scenario itself fail again. Before the fix it sent nothing
 
 **An independent review** looked for an upload or a round that now hangs, and found none. On real processes it froze one, two and all three nodes, let one run only in short bursts, and cut or throttled the calls to one, four times each.
 No round was aborted, and two more versions were saved within 2 s of each fault's end. It did not bring about a node that reports an upload for all of the 20 s without stepping aside.
+
+## A healthy node stepped aside for its peers' pauses
+
+The test on real processes failed once more on an overloaded machine, and that run's folder was not kept. We played the scenario 13 times with debug logs, at loads of 60 to 280 on 32 cores, and found two things.
+
+**The healthy node was blamed for the freeze.** It found itself late for about 0.8 s as its peers fell silent, since their last reports were prompt. It did so for another second after they woke, since its last call had taken 3 s and theirs had not. So each freeze earned it up to 2 s of the 3 s after which a node steps aside, and a short round forgave only half of that.
+In one of three runs that we read for this, it did step aside. Peers do not wait for the uploads of such a node. That fits the failure, which came in the seventh round and whose second upload was accepted within 50 ms, but we cannot prove that it was the cause.
+
+A node that has been paused for over a second now does not count as working for the next two. Its peer then sees no majority without itself, which clears its lateness. The script `frozen-majority` made the healthy node step aside in 8 seeds of 8 without this, and in none with it.
+We did not clear a node's lateness whenever it hears nobody, because a node whose own link flaps would then never step aside. Only the paused node knows which of the two happened.
+
+**The log stood still.** One run, which shared one core with two others and with the machine's load, sent ten uploads again. The healthy node had become the leader, and [took no proposal for six seconds](bug-queues-pause-the-log.md) because its heartbeats were slow. That is fixed. Its calls to its peers then got no answer for nine seconds, and it is right that uploads leave such a node. So a machine that is starved as badly can still fail the test, which is unchanged.

@@ -72,7 +72,7 @@ pub enum Script {
     SlowBatchAfterAPause,
     /// As a follower of five proposes a batch, it and another lose their links to the leader.
     CutOffBatch,
-    /// A follower of three loses that link as it proposes a round's last batch. No entry follows, so it does not step aside.
+    /// A follower of three loses that link as it proposes a round's last batch. No entry follows that it could miss.
     CutOffLastBatch,
     /// A replica crashes when it has noted that both its peers were replaced, but has not stored the newcomers' addresses.
     UnstoredAddresses,
@@ -80,6 +80,8 @@ pub enum Script {
     UncallableLeader,
     /// Links fail for good in one direction. The leader cannot call two followers of five, and a third can call only it.
     LonelyFollower,
+    /// Two replicas of three are frozen for three seconds of every five.
+    FrozenMajority,
     /// A replica misses three versions, and returns on its own disk. Before it can copy them, the leader dies.
     ReturningReplica,
     /// A replica returns on an old copy of its disk. It crashes when it has the log, but not yet the models.
@@ -201,7 +203,9 @@ impl Script {
             // It waits for a round whose last batch is a follower's.
             Self::CutOffLastBatch => Plan { nodes: 3, quorum: 4, versions: 8, ..plan },
             Self::ReturningReplica | Self::RestartInARefill => Plan { nodes: 3, versions: 8, ..plan },
-            Self::FullDisks | Self::OneFullDisk => Plan { nodes: 3, versions: 10, ..plan },
+            Self::FullDisks | Self::OneFullDisk | Self::FrozenMajority => {
+                Plan { nodes: 3, versions: 10, ..plan }
+            }
             Self::FewVersionsKept => Plan {
                 script: Some(self),
                 frozen_values: 2_000,
@@ -260,6 +264,7 @@ impl Env {
             ) => None,
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::UncallableLeader) => self.cut_calls_around_the_leader(),
+            Some(Script::FrozenMajority) => self.freeze_a_majority_again_and_again(),
             Some(Script::LonelyFollower) => self.cut_calls_around_a_follower(),
             Some(
                 Script::ForgedShares

@@ -114,6 +114,7 @@ impl World {
             logging::take_panic().into_iter().for_each(|panic| env.violate(Promise::NoPanic, panic));
             if env.is_on_a_tick() || env.log.entries.len() > entries {
                 env.note_repairs();
+                env.note_sick_nodes();
                 env.keep_saved_files();
                 for study in env.studies() {
                     let noticed = env.about(study, |env| env.named(self.watches[study].look(env)));
@@ -133,6 +134,8 @@ impl World {
                 let stopped = self.machines.keys().filter(|&&party| env.now < env.ailments_of(party).down);
                 self.aftermath.crashed.extend(stopped);
                 env.heal();
+                // A fault that a script is still keeping up must have no gap.
+                env.follow_script(&mut self.aftermath);
             }
             Phase::Storm { .. } if env.is_on_a_tick() => env.rage(&mut self.aftermath),
             Phase::Calm { .. } if env.is_on_a_tick() => env.vouch_for_intact_disks(&mut self.aftermath),

@@ -70,6 +70,10 @@ impl Inspector {
         self.0.access.lifecycle.is_ready(&self.0.log)
     }
 
+    pub fn has_stepped_aside(&self) -> bool {
+        self.0.access.lifecycle.sickness().is_some()
+    }
+
     pub fn raft_status(&self) -> RaftStatus {
         self.0.log.raft_status().borrow().clone()
     }

@@ -174,8 +174,24 @@ fn an_upload_does_not_wait_at_a_node_that_answers_its_peers_but_cannot_reach_the
 }
 
 #[test]
-fn an_upload_does_not_wait_at_a_node_that_is_cut_off_from_the_leader_and_does_not_step_aside() {
+fn an_upload_does_not_wait_at_a_node_that_is_cut_off_from_the_leader_and_misses_no_entry() {
     assert_all_finish_by(3 * SEEDS, Script::CutOffLastBatch, "upload: moved promptly");
+}
+
+#[test]
+fn followers_that_cannot_hear_the_leader_step_aside() {
+    assert_finishes_by(Script::CutOffBatch, "nodes: 2 had stepped aside");
+    assert_finishes_by(Script::CutOffLastBatch, "nodes: 1 had stepped aside");
+}
+
+#[test]
+fn a_healthy_node_does_not_step_aside_because_the_others_freeze() {
+    let summary =
+        Runner { script: Some(Script::FrozenMajority), ..runner(None) }.sweep(0..2 * SEEDS, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    let paths = ["a majority froze", "1 had stepped aside", "2 had stepped aside"];
+    let seeds = paths.map(|path| summary.coverage.seeds_reaching(&format!("nodes: {path}")));
+    assert_eq!(seeds, [2 * SEEDS, 0, 0], "{summary}");
 }
 
 #[test]

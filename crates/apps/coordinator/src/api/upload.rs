@@ -242,27 +242,23 @@ async fn terms_of(call: &Call, intake: &Intake, space: &Gauge, upload: &Upload) 
 /// an election.
 async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Admission> {
     let is_elsewhere = || gossip.is_about_to_be_judged(&upload.body.hash);
-    let is_at_a_ready_node = || gossip.waits_at_a_ready_node(&upload.body.hash);
     // The wait ends when the other node falls silent or steps aside, and at the latest well before the site would give
-    // this request up. A node that cannot reach the leader may do neither, but it is not ready. Nor is any node during an
-    // election, so that counts only once this one has heard the leader and the other has had time to.
-    let (timing, mut began, mut unready_since) = (call.log.timing, None, None);
+    // this request up.
+    let mut began = None;
     call.log.gather(upload.body.study).await;
     loop {
         let was_elsewhere = is_elsewhere();
         call.log.barrier().await?;
         let next_batch = call.log.signals().next_change(upload.body.study, StudySignals::keeping);
         let admission = call.judge(|ledger| ledger.admit_again(&upload.body, call.log.now())).await?;
-        let (now, was_ready) = (Instant::now(), is_at_a_ready_node());
-        unready_since = (!was_ready).then(|| unready_since.unwrap_or(now));
-        let latest = *began.get_or_insert(now) + timing.longest_wait_for_receipt();
-        let deadline = unready_since.map_or(latest, |since| latest.min(since + timing.delayed_answer()));
+        let now = Instant::now();
+        let deadline = *began.get_or_insert(now) + call.log.timing.longest_wait_for_receipt();
         if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || now >= deadline {
             return Ok(admission);
         }
         tokio::select! {
             () = next_batch => {}
-            () = gossip.until(|| !is_elsewhere() || is_at_a_ready_node() != was_ready) => {}
+            () = gossip.until(|| !is_elsewhere()) => {}
             () = sleep_until(deadline) => {}
         }
     }

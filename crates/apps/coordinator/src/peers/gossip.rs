@@ -109,10 +109,6 @@ impl Gossip {
             .any(|report| report.status.sickness.is_none() && report.uploads.contains(upload))
     }
 
-    pub fn waits_at_a_ready_node(&self, upload: &Digest) -> bool {
-        self.reports.borrow().values().any(|report| report.status.ready && report.uploads.contains(upload))
-    }
-
     /// The working peers that have a copy of this upload, each after its number of chunks.
     pub fn copies_of(&self, key: &Digest) -> BTreeSet<(usize, NodeId)> {
         let reports = self.reports.borrow();

@@ -26,11 +26,13 @@ pub struct Lag {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Condition {
     pub node: NodeId,
-    /// Whether the node has caught up, and is neither sick nor being stopped.
+    /// Whether the node has caught up, is neither sick nor being stopped, and has not just been paused.
     pub is_working: bool,
     pub sickness: Option<Sickness>,
     /// The ratio of its worst lag.
     pub lag: f32,
+    /// The lag within which it sees a majority of the replicas work, if it does.
+    pub majority_lag: Option<f32>,
     /// The lag of its calls to each peer.
     pub calls: BTreeMap<NodeId, Lag>,
     /// The bytes a second at which it can download from each replica, where it has tested that.

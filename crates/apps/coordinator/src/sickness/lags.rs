@@ -24,6 +24,12 @@ pub struct Symptom {
     pub detail: String,
 }
 
+/// Times the links that this node cannot work without.
+#[derive(Default)]
+pub struct Links {
+    leaderless_since: Option<Instant>,
+}
+
 /// Times how long this node takes to apply the entries that it knows to be due.
 #[derive(Default)]
 pub struct Backlog {
@@ -48,31 +54,37 @@ impl Symptom {
     }
 }
 
-/// A node needs calls to work both ways with enough replicas to make a majority, and with the leader. One bad link to the
-/// leader is held against this node only if the leader gets on well with the others. Returns both, in that order.
-pub fn of_links(
-    log: &LogView,
-    gossip: &Gossip,
-    replicas: &BTreeSet<NodeId>,
-    peers: &[Condition],
-) -> [Symptom; 2] {
-    let (me, leader) = (log.boot_id.node, log.raft_status().borrow().leader);
-    let link = |id: NodeId| {
-        let theirs = peers.iter().find(|peer| peer.node == id).and_then(|peer| peer.calls.get(&me));
-        let (outgoing, incoming) = (gossip.vitals.calls_to(id), theirs.copied().unwrap_or_default());
-        (outgoing.max(incoming), id, incoming > outgoing)
-    };
-    let mut links: Vec<_> = replicas.iter().copied().filter(|&id| id != me).map(link).collect();
-    links.sort_by(|a, b| a.0.ratio.total_cmp(&b.0.ratio));
-    let with_majority = (replicas.len() / 2).checked_sub(1).and_then(|last| links.get(last).copied());
-    let leader = peers.iter().find(|peer| Some(peer.node) == leader);
-    let with_leader = leader.and_then(|it| Some(link(it.node)).filter(|link| link.0.ratio > MARGIN * it.lag));
-    [with_majority, with_leader].map(|link| {
-        let (lag, id, is_incoming) = link.unwrap_or_default();
-        let what =
-            if is_incoming { format!("node {id}'s calls to it") } else { format!("its calls to node {id}") };
+impl Links {
+    /// A node needs calls to work both ways with enough replicas to make a majority, and with the leader. One bad link to
+    /// the leader is held against this node only if the leader gets on well with the others, or is not heard at all.
+    pub fn lag(
+        &mut self,
+        log: &LogView,
+        gossip: &Gossip,
+        replicas: &BTreeSet<NodeId>,
+        peers: &[Condition],
+    ) -> Symptom {
+        let (me, leader) = (log.boot_id.node, log.raft_status().borrow().leader);
+        let link = |id: NodeId| {
+            let theirs = peers.iter().find(|peer| peer.node == id).and_then(|peer| peer.calls.get(&me));
+            match (gossip.vitals.calls_to(id), theirs.copied().unwrap_or_default()) {
+                (outgoing, incoming) if incoming > outgoing => (incoming, format!("node {id}'s calls to it")),
+                (outgoing, _) => (outgoing, format!("its calls to node {id}")),
+            }
+        };
+        let mut links: Vec<_> = replicas.iter().copied().filter(|&id| id != me).map(link).collect();
+        links.sort_by(|a, b| a.0.ratio.total_cmp(&b.0.ratio));
+        links.truncate(replicas.len() / 2);
+        let leader = peers.iter().find(|peer| Some(peer.node) == leader);
+        links.extend(leader.and_then(|it| Some(link(it.node)).filter(|link| link.0.ratio > MARGIN * it.lag)));
+        self.leaderless_since = (!log.in_touch()).then(|| self.leaderless_since.unwrap_or_else(Instant::now));
+        links.extend(self.leaderless_since.map(|since| {
+            (Lag::new(since.elapsed(), log.timing.report_interval()), "its contact with a leader".into())
+        }));
+        let (lag, what) =
+            links.into_iter().max_by(|a, b| a.0.ratio.total_cmp(&b.0.ratio)).unwrap_or_default();
         Symptom::new(lag, SicknessCause::Network, &what)
-    })
+    }
 }
 
 /// A commit takes a write on each side of a round trip, so a write is allowed half of one.

@@ -15,13 +15,13 @@ mod threads;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 use tracing::{debug, info, warn};
 use wardround_disk::Disk;
 use wardround_protocol::{Sickness, SicknessCause};
 use wardround_replica::Replica;
 
-use self::lags::{Backlog, Symptom};
+use self::lags::{Backlog, Links, Symptom};
 use self::rule::{Comparison, Judge};
 use self::thin_link::LinkTests;
 use self::threads::ThreadProbe;
@@ -59,18 +59,18 @@ impl Watchdog {
         let (timing, node) = (self.log.timing, self.log.boot_id.node);
         let (mut judge, mut backlog, mut looked_at) =
             (Judge::new(timing), Backlog::default(), Instant::now());
+        let (mut links, mut woke_at) = (Links::default(), None::<Instant>);
         loop {
             let (mut peers, replicas) =
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
             // An aggregator could otherwise have every replica step aside, by claiming to be far ahead of them.
             peers.retain(|peer| replicas.contains(&peer.node));
-            let [links, link_to_leader] = lags::of_links(&self.log, &self.gossip, &replicas, &peers);
+            let links = links.lag(&self.log, &self.gossip, &replicas, &peers);
             let link_lag = if links.lag.waited > self.queueing() { links.lag.ratio } else { 0.0 };
             let disk = lags::of_disk(&self.disk, timing);
             let is_disk_stalled = disk.lag.waited > timing.suspicion();
             let mut symptoms = vec![
                 links,
-                link_to_leader,
                 disk,
                 backlog.lag(&self.log, &self.replica, &peers),
                 threads.lag(timing),
@@ -100,11 +100,17 @@ impl Watchdog {
                 lack_of_room.map(|detail| Sickness { node, cause: SicknessCause::Disk, detail });
             let sickness = lack_of_room.or(is_sick.then_some(sickness));
 
-            let own = Condition {
+            // A pause of this process has made its peers' calls late, and they must not take that for their own fault.
+            let has_just_woken = woke_at.is_some_and(|at| at.elapsed() < timing.delayed_answer());
+            let mut own = Condition {
                 node,
-                is_working: is_caught_up && sickness.is_none() && !self.lifecycle.is_leaving(),
+                is_working: is_caught_up
+                    && sickness.is_none()
+                    && !self.lifecycle.is_leaving()
+                    && !has_just_woken,
                 sickness: sickness.clone(),
                 lag,
+                majority_lag: None,
                 speeds,
                 is_disk_stalled,
                 calls: self
@@ -117,6 +123,7 @@ impl Watchdog {
                 cannot_validate: self.validator.obstacles(),
                 hung_validations: self.validator.hung_runs(),
             };
+            own.majority_lag = rule::majority_lag(&replicas, peers.iter().chain([&own]));
             let better_leaders = rule::better_validators(&own, &peers);
             self.gossip.vitals.set_own(own);
             self.act(before, sickness).await;
@@ -124,7 +131,11 @@ impl Watchdog {
                 let is_better = |id| better_leaders.contains(&id);
                 leave::hand_over_to(&self.log, &self.replica, &self.gossip, is_better).await;
             }
-            sleep(timing.report_interval()).await;
+            let next_look = Instant::now() + timing.report_interval();
+            sleep_until(next_look).await;
+            if next_look.elapsed() > timing.suspicion() {
+                woke_at = Some(Instant::now());
+            }
         }
     }
 

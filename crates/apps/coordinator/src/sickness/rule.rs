@@ -32,6 +32,19 @@ pub struct Judge {
     is_sick: bool,
 }
 
+/// The lag within which a majority of the replicas are working, if so many are among `nodes`.
+///
+/// No majority can have ten times this lag, so nodes that are all equally slow all stay.
+pub fn majority_lag<'a>(
+    replicas: &BTreeSet<NodeId>,
+    nodes: impl Iterator<Item = &'a Condition>,
+) -> Option<f32> {
+    let working = nodes.filter(|node| node.is_working && replicas.contains(&node.node));
+    let mut lags: Vec<_> = working.map(|node| node.lag).collect();
+    lags.sort_by(f32::total_cmp);
+    lags.get(replicas.len() / 2).copied()
+}
+
 /// The peers that can validate more studies than this node, and so should lead in its place. Among equals, one whose
 /// command has not hung is better, because a command that has hung gets ten times as long in its next run.
 ///
@@ -44,16 +57,18 @@ pub fn better_validators(own: &Condition, peers: &[Condition]) -> BTreeSet<NodeI
 }
 
 impl Comparison {
-    /// `own_lag` is the node's worst lag, and `link_lag` that of its links with a majority.
+    /// `own_lag` is the node's worst lag. It is compared with a majority's, which a peer may see where this node does not.
     ///
-    /// A node without such links cannot hear a prompt majority, and a leader without them makes its followers late too. So
-    /// for these links one prompt peer is evidence enough, since that peer has links with a majority.
+    /// `link_lag` is that of its links with a majority and the leader. Bad links make the nodes at both ends late, so there
+    /// may be no prompt majority. One prompt peer is evidence enough, since that peer has such links.
     pub fn of(own_lag: f32, link_lag: f32, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Self {
-        let mut lags: Vec<_> = peers.iter().filter(|peer| peer.is_working).map(|peer| peer.lag).collect();
-        lags.sort_by(f32::total_cmp);
-        let (promptest, majority) = (lags.first(), lags.get(replicas.len() / 2));
+        let working = || peers.iter().filter(|peer| peer.is_working);
+        let promptest = working().map(|peer| peer.lag).reduce(f32::min);
+        let majorities =
+            working().filter_map(|peer| peer.majority_lag).chain(majority_lag(replicas, working()));
+        let majority = majorities.reduce(f32::min);
         let is_late =
-            |lag: f32, usual: Option<&f32>| usual.is_some_and(|usual| lag > 1.0 && lag > MARGIN * usual);
+            |lag: f32, usual: Option<f32>| usual.is_some_and(|usual| lag > 1.0 && lag > MARGIN * usual);
         match majority {
             _ if is_late(own_lag, majority) || is_late(link_lag, promptest) => Self::Late,
             Some(_) => Self::Prompt,
@@ -96,10 +111,12 @@ mod tests {
     /// How each of these replicas compares, when all hear each other.
     fn compare<const N: usize>(lags: [f32; N]) -> [Comparison; N] {
         let replicas = BTreeSet::from_iter(0..N as u64);
-        let all: Vec<_> = (0..)
+        let mut all: Vec<_> = (0..)
             .zip(lags)
             .map(|(node, lag)| Condition { node, lag, is_working: true, ..Condition::default() })
             .collect();
+        let usual = majority_lag(&replicas, all.iter());
+        all.iter_mut().for_each(|node| node.majority_lag = usual);
         std::array::from_fn(|node| {
             Comparison::of(lags[node], 0.0, &replicas, &[&all[..node], &all[node + 1..]].concat())
         })
@@ -123,8 +140,40 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_node_that_hears_only_the_leader_believes_what_that_says_of_the_majority() {
+        let replicas = BTreeSet::from_iter(1..=5);
+        let leader =
+            |majority_lag| [Condition { node: 1, is_working: true, majority_lag, ..Condition::default() }];
+        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &leader(Some(0.1))), Late);
+        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &leader(None)), Needed);
+        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &[]), Alone);
+    }
+
+    #[test]
+    fn two_late_nodes_of_five_that_miss_a_prompt_one_do_not_excuse_each_other() {
+        let replicas = BTreeSet::from_iter(1..=5);
+        let heard = |usual| {
+            [(2, 20.0, 20.0), (3, 0.1, usual), (4, 0.1, usual)].map(|(node, lag, usual)| Condition {
+                node,
+                lag,
+                is_working: true,
+                majority_lag: Some(usual),
+                ..Condition::default()
+            })
+        };
+        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &heard(0.1)), Late);
+        // If the fifth is dead or late too, nobody hears a prompt majority.
+        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &heard(20.0)), Prompt);
+    }
+
     fn hearing<const N: usize>(lags: [f32; N]) -> [Condition; N] {
-        lags.map(|lag| Condition { lag, is_working: true, ..Condition::default() })
+        std::array::from_fn(|it| Condition {
+            node: it as u64 + 2,
+            lag: lags[it],
+            is_working: true,
+            ..Condition::default()
+        })
     }
 
     #[test]
