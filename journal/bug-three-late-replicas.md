@@ -17,6 +17,6 @@ More than a minority can now be aside, as when four replicas reach only the fift
 
 **Changed tests.** `a_node_that_hears_only_the_leader_believes_what_that_says_of_the_majority` and `two_late_nodes_of_five_that_miss_a_prompt_one_do_not_excuse_each_other` tested the peers' word. They became
 `a_node_without_links_to_a_majority_is_late_if_the_one_peer_that_it_hears_has_them` and `two_nodes_of_five_without_links_to_a_majority_do_not_excuse_each_other`.
-One case is weaker: two of five that have links with a majority but cannot hear the leader no longer step aside. They are out of touch, so they are not ready, and send their sites elsewhere. The simulation's scripts are unchanged. [That case and both old tests are back](sickness-rules.md).
+One case is weaker: two of five that have links with a majority but cannot hear the leader no longer step aside. They are out of touch, so they are not ready, and send their sites elsewhere. The simulation's scripts are unchanged. [A handover has since replaced this clause, and that case and both old tests are back](sickness-rules.md).
 
 **The test.** `a_study_goes_on_although_bad_links_make_three_replicas_of_five_late` in [`scripted.rs`](../testing/dst/tests/seeds/scripted.rs) plays the script `lonely-follower`. All four of its seeds stalled.

@@ -205,6 +205,7 @@ fn a_study_goes_on_although_bad_links_make_three_replicas_of_five_late() {
     assert!(summary.failures.values().flatten().all(|it| it.promise == Promise::Progress), "{summary}");
     assert!(summary.failures.is_empty(), "{summary}");
     assert_eq!(summary.coverage.seeds_reaching("nodes: a follower could call only the leader"), SEEDS);
+    assert_eq!(summary.coverage.seeds_reaching("nodes: 3 had stepped aside"), 0, "{summary}");
 }
 
 /// The others finish the study in any case. A replica that never starts shows by keeping the files of its last round.

@@ -33,6 +33,8 @@ pub struct Condition {
     pub lag: f32,
     /// The lag within which it sees a majority of the replicas work, if it does.
     pub majority_lag: Option<f32>,
+    /// With how many replicas its calls have waited for as long as a peer may be late, in either direction.
+    pub late_links: usize,
     /// The lag of its calls to each peer.
     pub calls: BTreeMap<NodeId, Lag>,
     /// The bytes a second at which it can download from each replica, where it has tested that.

@@ -2,7 +2,7 @@
 //!
 //! None of them asks why something is slow, so they also catch the faults that nobody has thought of.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -18,6 +18,7 @@ use crate::peers::gossip::Gossip;
 use crate::peers::vitals::{Condition, Lag};
 
 /// One lag, and what to tell the operator if it turns out to be a sickness.
+#[derive(Clone)]
 pub struct Symptom {
     pub lag: Lag,
     pub cause: SicknessCause,
@@ -54,36 +55,42 @@ impl Symptom {
     }
 }
 
-impl Links {
-    /// A node needs calls to work both ways with enough replicas to make a majority, and with the leader. One bad link to
-    /// the leader is held against this node only if the leader gets on well with the others, or is not heard at all.
-    pub fn lag(
-        &mut self,
-        log: &LogView,
-        gossip: &Gossip,
-        replicas: &BTreeSet<NodeId>,
-        peers: &[Condition],
-    ) -> Symptom {
-        let (me, leader) = (log.boot_id.node, log.raft_status().borrow().leader);
-        let link = |id: NodeId| {
-            let theirs = peers.iter().find(|peer| peer.node == id).and_then(|peer| peer.calls.get(&me));
-            match (gossip.vitals.calls_to(id), theirs.copied().unwrap_or_default()) {
-                (outgoing, incoming) if incoming > outgoing => (incoming, format!("node {id}'s calls to it")),
-                (outgoing, _) => (outgoing, format!("its calls to node {id}")),
-            }
+/// The lag of this node's link with each other replica, in its worse direction.
+pub fn of_each_link(
+    me: NodeId,
+    gossip: &Gossip,
+    replicas: &BTreeSet<NodeId>,
+    peers: &[Condition],
+) -> BTreeMap<NodeId, Symptom> {
+    let link = |&id: &NodeId| {
+        let theirs = peers.iter().find(|peer| peer.node == id).and_then(|peer| peer.calls.get(&me));
+        let (lag, what) = match [gossip.vitals.calls_to(id), theirs.copied().unwrap_or_default()] {
+            [outgoing, incoming] if incoming > outgoing => (incoming, format!("node {id}'s calls to it")),
+            [outgoing, _] => (outgoing, format!("its calls to node {id}")),
         };
-        let mut links: Vec<_> = replicas.iter().copied().filter(|&id| id != me).map(link).collect();
-        links.sort_by(|a, b| a.0.ratio.total_cmp(&b.0.ratio));
-        links.truncate(replicas.len() / 2);
+        (id, Symptom::new(lag, SicknessCause::Network, &what))
+    };
+    replicas.iter().filter(|&&id| id != me).map(link).collect()
+}
+
+impl Links {
+    /// A node needs links with enough replicas to make a majority, and with the leader. One bad link to the leader is held
+    /// against this node only if the leader gets on well with the others, or is not heard at all.
+    pub fn lag(&mut self, log: &LogView, links: &BTreeMap<NodeId, Symptom>, peers: &[Condition]) -> Symptom {
+        let mut needed = Vec::from_iter(links.values());
+        needed.sort_by(|a, b| a.lag.ratio.total_cmp(&b.lag.ratio));
+        needed.truncate(links.len().div_ceil(2));
+        let leader = log.raft_status().borrow().leader;
         let leader = peers.iter().find(|peer| Some(peer.node) == leader);
-        links.extend(leader.and_then(|it| Some(link(it.node)).filter(|link| link.0.ratio > MARGIN * it.lag)));
+        needed.extend(
+            leader.and_then(|it| links.get(&it.node).filter(|link| link.lag.ratio > MARGIN * it.lag)),
+        );
         self.leaderless_since = (!log.in_touch()).then(|| self.leaderless_since.unwrap_or_else(Instant::now));
-        links.extend(self.leaderless_since.map(|since| {
-            (Lag::new(since.elapsed(), log.timing.report_interval()), "its contact with a leader".into())
-        }));
-        let (lag, what) =
-            links.into_iter().max_by(|a, b| a.0.ratio.total_cmp(&b.0.ratio)).unwrap_or_default();
-        Symptom::new(lag, SicknessCause::Network, &what)
+        let leaderless =
+            self.leaderless_since.map(|since| Lag::new(since.elapsed(), log.timing.report_interval()));
+        let contact =
+            Symptom::new(leaderless.unwrap_or_default(), SicknessCause::Network, "its contact with a leader");
+        Symptom::worst_beyond(Duration::ZERO, needed.into_iter().cloned().chain([contact]))
     }
 }
 

@@ -65,12 +65,12 @@ impl Watchdog {
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
             // An aggregator could otherwise have every replica step aside, by claiming to be far ahead of them.
             peers.retain(|peer| replicas.contains(&peer.node));
-            let links = links.lag(&self.log, &self.gossip, &replicas, &peers);
-            let link_lag = if links.lag.waited > self.queueing() { links.lag.ratio } else { 0.0 };
+            let each_link = lags::of_each_link(node, &self.gossip, &replicas, &peers);
+            let links_later_than = |limit| each_link.values().filter(|link| link.lag.waited > limit).count();
             let disk = lags::of_disk(&self.disk, timing);
             let is_disk_stalled = disk.lag.waited > timing.suspicion();
             let mut symptoms = vec![
-                links,
+                links.lag(&self.log, &each_link, &peers),
                 disk,
                 backlog.lag(&self.log, &self.replica, &peers),
                 threads.lag(timing),
@@ -84,7 +84,7 @@ impl Watchdog {
             symptoms.extend(thin_link::symptom((node, &speeds), &replicas, &peers, &shares));
             let lag = symptoms.iter().map(|symptom| symptom.lag.ratio).fold(0.0, f32::max);
             let worst = Symptom::worst_beyond(self.queueing(), symptoms);
-            let comparison = Comparison::of(worst.lag.ratio, link_lag, &replicas, &peers);
+            let comparison = Comparison::of(worst.lag.ratio, &replicas, &peers);
             if comparison == Comparison::Late {
                 debug!("this node is late: {}", worst.detail);
             }
@@ -111,6 +111,7 @@ impl Watchdog {
                 sickness: sickness.clone(),
                 lag,
                 majority_lag: None,
+                late_links: links_later_than(timing.suspicion()),
                 speeds,
                 is_disk_stalled,
                 calls: self
@@ -124,7 +125,8 @@ impl Watchdog {
                 hung_validations: self.validator.hung_runs(),
             };
             own.majority_lag = rule::majority_lag(&replicas, peers.iter().chain([&own]));
-            let better_leaders = rule::better_validators(&own, &peers);
+            let broken_links = links_later_than(timing.silence().max(self.queueing()));
+            let better_leaders = rule::better_leaders(&own, broken_links, &peers);
             self.gossip.vitals.set_own(own);
             self.act(before, sickness).await;
             if !better_leaders.is_empty() {

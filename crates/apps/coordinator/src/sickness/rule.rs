@@ -45,32 +45,31 @@ pub fn majority_lag<'a>(
     lags.get(replicas.len() / 2).copied()
 }
 
-/// The peers that can validate more studies than this node, and so should lead in its place. Among equals, one whose
-/// command has not hung is better, because a command that has hung gets ten times as long in its next run.
-///
-/// That is no sickness, since such a node does all its other work. And if no peer is better it keeps the lead, so the log,
+/// The peers that should lead in this node's place, although it is not sick. If there are none it keeps the lead, so the log,
 /// operators and the other studies go on.
-pub fn better_validators(own: &Condition, peers: &[Condition]) -> BTreeSet<NodeId> {
+///
+/// One kind can validate more studies. Among equals, one whose command has not hung is better, because a command that has
+/// hung gets ten times as long in its next run.
+///
+/// The other kind has more working links. A leader's `broken_links` make its followers late, so that there may be no prompt
+/// majority, and no node steps aside.
+pub fn better_leaders(own: &Condition, broken_links: usize, peers: &[Condition]) -> BTreeSet<NodeId> {
     let troubles = |node: &Condition| (node.cannot_validate.len(), node.hung_validations);
-    let is_better = |peer: &&Condition| peer.is_working && troubles(peer) < troubles(own);
-    peers.iter().filter(is_better).map(|peer| peer.node).collect()
+    let lacks_links = broken_links > 0 && own.majority_lag.is_none_or(|lag| lag > MARGIN);
+    let is_better = |peer: &&Condition| match lacks_links {
+        true => peer.lag <= 1.0 && peer.late_links < broken_links,
+        false => troubles(peer) < troubles(own),
+    };
+    peers.iter().filter(|peer| peer.is_working).filter(is_better).map(|peer| peer.node).collect()
 }
 
 impl Comparison {
-    /// `own_lag` is the node's worst lag. It is compared with a majority's, which a peer may see where this node does not.
-    ///
-    /// `link_lag` is that of its links with a majority and the leader. Bad links make the nodes at both ends late, so there
-    /// may be no prompt majority. One prompt peer is evidence enough, since that peer has such links.
-    pub fn of(own_lag: f32, link_lag: f32, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Self {
-        let working = || peers.iter().filter(|peer| peer.is_working);
-        let promptest = working().map(|peer| peer.lag).reduce(f32::min);
-        let majorities =
-            working().filter_map(|peer| peer.majority_lag).chain(majority_lag(replicas, working()));
-        let majority = majorities.reduce(f32::min);
-        let is_late =
-            |lag: f32, usual: Option<f32>| usual.is_some_and(|usual| lag > 1.0 && lag > MARGIN * usual);
-        match majority {
-            _ if is_late(own_lag, majority) || is_late(link_lag, promptest) => Self::Late,
+    /// A node may not hear the prompt peers, so it also takes the word of those that it hears. Otherwise two nodes with the
+    /// same bad links would each find the other as late, and both stay.
+    pub fn of(own_lag: f32, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Self {
+        let hearsay = peers.iter().filter(|peer| peer.is_working).filter_map(|peer| peer.majority_lag);
+        match hearsay.chain(majority_lag(replicas, peers.iter())).reduce(f32::min) {
+            Some(usual) if own_lag > 1.0 && own_lag > MARGIN * usual => Self::Late,
             Some(_) => Self::Prompt,
             None if peers.is_empty() => Self::Alone,
             None => Self::Needed,
@@ -118,7 +117,7 @@ mod tests {
         let usual = majority_lag(&replicas, all.iter());
         all.iter_mut().for_each(|node| node.majority_lag = usual);
         std::array::from_fn(|node| {
-            Comparison::of(lags[node], 0.0, &replicas, &[&all[..node], &all[node + 1..]].concat())
+            Comparison::of(lags[node], &replicas, &[&all[..node], &all[node + 1..]].concat())
         })
     }
 
@@ -145,9 +144,9 @@ mod tests {
         let replicas = BTreeSet::from_iter(1..=5);
         let leader =
             |majority_lag| [Condition { node: 1, is_working: true, majority_lag, ..Condition::default() }];
-        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &leader(Some(0.1))), Late);
-        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &leader(None)), Needed);
-        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &[]), Alone);
+        assert_eq!(Comparison::of(20.0, &replicas, &leader(Some(0.1))), Late);
+        assert_eq!(Comparison::of(20.0, &replicas, &leader(None)), Needed);
+        assert_eq!(Comparison::of(20.0, &replicas, &[]), Alone);
     }
 
     #[test]
@@ -162,34 +161,32 @@ mod tests {
                 ..Condition::default()
             })
         };
-        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &heard(0.1)), Late);
+        assert_eq!(Comparison::of(20.0, &replicas, &heard(0.1)), Late);
         // If the fifth is dead or late too, nobody hears a prompt majority.
-        assert_eq!(Comparison::of(20.0, 0.0, &replicas, &heard(20.0)), Prompt);
+        assert_eq!(Comparison::of(20.0, &replicas, &heard(20.0)), Prompt);
     }
 
-    fn hearing<const N: usize>(lags: [f32; N]) -> [Condition; N] {
-        std::array::from_fn(|it| Condition {
-            node: it as u64 + 2,
-            lag: lags[it],
+    #[test]
+    fn a_leader_whose_links_leave_no_prompt_majority_hands_over_to_a_prompt_peer_with_more() {
+        let peers = [(2, 0.1, 1), (3, 20.0, 1), (4, 0.1, 2)].map(|(node, lag, late_links)| Condition {
+            node,
+            lag,
+            late_links,
             is_working: true,
             ..Condition::default()
-        })
-    }
-
-    #[test]
-    fn a_node_without_links_to_a_majority_is_late_if_the_one_peer_that_it_hears_has_them() {
-        let replicas = BTreeSet::from_iter(1..=5);
-        assert_eq!(Comparison::of(20.0, 20.0, &replicas, &hearing([0.1])), Late);
-        assert_eq!(Comparison::of(20.0, 20.0, &replicas, &hearing([20.0])), Needed);
-        assert_eq!(Comparison::of(20.0, 20.0, &replicas, &[]), Alone);
-    }
-
-    #[test]
-    fn two_nodes_of_five_without_links_to_a_majority_do_not_excuse_each_other() {
-        let (replicas, heard) = (BTreeSet::from_iter(1..=5), hearing([20.0, 0.1, 0.1]));
-        assert_eq!(Comparison::of(20.0, 20.0, &replicas, &heard), Late);
-        // If the fifth is dead and the two have slow disks, there is no prompt majority.
-        assert_eq!(Comparison::of(20.0, 0.1, &replicas, &heard), Prompt);
+        });
+        let heirs = |majority_lag, broken_links| {
+            Vec::from_iter(better_leaders(
+                &Condition { majority_lag, ..Condition::default() },
+                broken_links,
+                &peers,
+            ))
+        };
+        assert_eq!(heirs(Some(20.0), 2), [2]);
+        assert_eq!(heirs(None, 3), [2, 4]);
+        assert!(heirs(Some(0.1), 2).is_empty());
+        // A dead node costs every other one link.
+        assert!(heirs(Some(20.0), 1).is_empty());
     }
 
     #[test]
