@@ -5,7 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{MISSES_OF_A_FAILING_SITE, Rounds};
+use super::Rounds;
+
+/// A site is named once it has let two rounds down. The other two allow for rounds that fail for another reason.
+const CONTESTED_ROUNDS: u64 = 4;
 
 /// A tensor that no site may hold back for now.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -21,7 +24,7 @@ impl Rounds {
     pub fn note_disagreement(&mut self, tensor: u32, held_back_by: u32) {
         let Some(round) = &self.open else { return };
         let is_minority = 2 * u64::from(held_back_by) < round.accepted() as u64;
-        let last_round = round.number() + 2 * u64::from(MISSES_OF_A_FAILING_SITE);
+        let last_round = round.number() + CONTESTED_ROUNDS;
         self.attempts.contested = is_minority.then_some(Contested { tensor, last_round });
     }
 
