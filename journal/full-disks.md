@@ -25,7 +25,8 @@ One full replica of three steps aside like a sick one. It goes on voting, which 
 |---|---|
 | Under a round's need and 256 MiB | It starts no round, or steps aside |
 | Under 192 MiB | It stops copying the versions that it lacks in the background |
-| Under 32 MiB | It refuses to write any chunk of a model. That is no longer fatal |
+| Under 64 MiB | It refuses to write any chunk of a large model, upload or sum. That is not fatal |
+| Under 32 MiB | It refuses those of small ones too |
 | Under 16 MiB | It deletes its reserve of 64 MiB. A node that is starting without one waits |
 
 A failed write to the log still stops the node, since a failed sync cannot safely be tried again. The restart then finds the reserve. When a test filled each disk to the last byte under a running study, each node stopped once.

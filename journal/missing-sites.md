@@ -71,6 +71,18 @@ With five required sites and a box of 2 s, one was offline for 150 s. The same r
 
 In each case the site must still train again, so the gain is the other sites' work and little of the round's time.
 
+We later looked for a way in which a site could rejoin only if no byte has left it. It cannot know that. Its own disk may be an old copy, and the coordinator may lie.
+A file's inode and change time would expose a restored backup, but not a virtual machine's snapshot. A promise on disk to send nothing before some time rests on the clock, and fails if a copy of the folder runs beside the first.
+Carrying the others' unsent updates into the next round would be safe, but by then they have usually been sent. So this cost stays. In [the soak test](soak.md) it is the cause of nearly every aborted round.
+
+**How soon the study goes on.** We took one of four required sites away for 70 s, in a study with a box of ten minutes and 2 s of training. We did so at seven moments of a round, with 1,000 and with 1.2M parameters, on a very busy machine.
+
+| The site | Runs | From its return to the next saved version | Runs that lost a round |
+|---|--:|---|---|
+| Was offline | 14 | 0.4 to 12.1 s | None |
+| Lost power | 14 | 2.3 to 3.7 s | 7, in which it had joined a round and not finished its upload |
+| Lost power and its disk | 14 | 2.2 to 3.1 s | 7 |
+
 ## Busy disks
 
 **The problem.** In `larkspur_links.toml`, 300 sites and the nodes share a disk, and rounds were aborted as `too_few_keys` with all sites up. We found two causes by reading, and have tests of each against the scheduler.
