@@ -46,11 +46,34 @@ The site is then sent to a replica, at the cost of one request.
 
 ## Measurements
 
-`bench/throughput.py` plays `scenarios/six_aggregators.toml`. It has not been run on a quiet machine yet.
+**The target was twice the bytes a second with six aggregators. We reached 1.9 times in a first round and 1.6 in a later one, so it is missed.**
+
+`bench/throughput.py` plays `scenarios/six_aggregators.toml`: 300 sites, 2M parameters, and nodes whose links carry 250 Mbit/s. We played commit `4bc2ff2b` without and with the aggregators, in turn, three times. The machine had 32 AMD EPYC cores. In the last three runs, two of them with aggregators, those waited 220 to 560 s for their host. No run had a violation, an aborted round or an election.
+
+| | Three replicas | With six aggregators | Gain in the median |
+|---|---|---|--:|
+| Version 1, with 2.7 GB of uploads, s | 75.2, 72.0, 70.0 | 38.1, 41.1, 34.6 | 1.89 |
+| Version 2, with 2.2 GB, s | 40.9, 40.6, 42.6 | 26.7, 25.1, 25.8 | 1.59 |
+| Its uploads alone, from the first byte to the last receipt, MB/s | 78, 80, 77 | 109, 134, 122 | 1.56 |
+| Its uploads at the fullest node | 112, 110, 112 | 49, 44, 49 | |
+| The nodes' CPU for both versions, s | 94, 76, 93 | 141, 172, 178 | |
+| Their disk writes, GB | 2.6, 2.0, 2.2 | 4.5, 4.5, 4.5 | |
+| Between nodes, GB | 0.7, 0.9, 0.9 | 1.3, 1.4, 1.4 | |
+| A node's peak memory, MB | 1,226, 1,206, 1,206 | 835, 842, 814 | |
+
+Three replicas took uploads at 83% of their links' 94 MB/s. Nine nodes took them at 43% of 281 MB/s. We see three causes, and have not measured them apart.
+
+- Sites choose their nodes by a hash, which gave those 23 to 49 sites. The fullest link alone needs 11.4 s of the 18 s, and an even share would need 7.7 s.
+- A replica takes as many sites as an aggregator, and the aggregators' sums and their copies as well.
+- All parties share the cores. A run without aggregators used about 900 CPU seconds, so the two versions and their checks need 28 s of this machine however many nodes there are.
+
+The next thing to try is an even choice of nodes that spares the replicas. In the first run without aggregators, only two replicas gave receipts in version 1, and we did not keep the logs that would say why.
+A trial with 120 sites on an overloaded machine gained 1.6 and 1.5 times. We have not run 100M parameters, or separate machines.
 
 ## The tests
 
 `cargo test --workspace --test seeds aggregators::` has an aggregator that changes values, one that changes metrics, one that dies with a sum, and one that loses its disk together with a replica. It also has cheating sites behind honest and empty aggregators, and random storms. `scenarios/aggregators.toml` plays a death and a false sum on real processes.
+Before the change landed, 400 further seeds of the storms kept every promise. So did 40 further seeds each of five of the scripts.
 No test has an aggregator pass on a false proof. The replica's check is the only way to make a `ProvenUpload`.
 
 ## Changed tests

@@ -51,4 +51,4 @@ Node 3 led 0.9 s after the kill, and there was no other election. The report's `
 
 - **Node 1 stepped aside for 5 s in round 2,** because that round's own uploads took its free space below what a round needs. Two sites moved to node 3, and each went back about 0.4 GB. [The bug's entry](bug-room-for-uploads.md) has more.
 - **Node 2 stepped aside twice,** for 9 and 31 s, after calls between it and node 3 had waited over a second. Both began while version 2 was being made. We did not look for the cause.
-- **Our guess of 50 GB a node was wrong both ways.** A node used at most 31 GB. But it wants room that it does not use, and since the mend it asks for 55 GB free beside its versions.
+- **Our guess of 50 GB a node was wrong both ways.** A node used at most 31 GB. But it wants room that it does not use, and after the first mend it asked for 55 GB free beside its versions. [It now asks for 40 GB](bug-room-for-uploads.md).
