@@ -133,6 +133,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The baseline for 0.4.0](baseline.md)
 - [What proven uploads cost](cost-of-proofs.md)
 - [What streaming and fewer commits gained](streamed-rounds-timed.md)
+- [Hundreds of sites on one machine, with streaming](many-sites-timed.md)
 - [Runs on separate machines, one by one](fleet-runs.md)
 - [Bottlenecks on one machine](bottlenecks.md)
 - [What a round costs the nodes at real speed](real-speed-cost.md)
