@@ -119,10 +119,10 @@ impl<'a> Facts<'a> {
 
     fn judge(&self, answered: &Answered, env: &Env) -> Finding {
         let Answered { node, caller, subject, answer, lines_before, lines_known, was_quiet } = answered;
-        // An aggregator refuses nobody. Its welcomes and its receipts are judged like a replica's.
-        if matches!(node, Party::Node(id) if env.log.aggregators.contains(id))
-            && !matches!(answer, Answer::Welcome | Answer::Receipt)
-        {
+        // An aggregator refuses nobody, and takes no noised upload. Its welcomes and receipts are judged like a replica's.
+        let suits_an_aggregator = matches!(answer, Answer::Receipt)
+            || matches!(answer, Answer::Welcome) && env.plan.noise.is_none();
+        if matches!(node, Party::Node(id) if env.log.aggregators.contains(id)) && !suits_an_aggregator {
             // It may pass on the log's own verdict on a signed message.
             let gave_none = matches!(answer, Answer::NoVerdict(_)) || matches!(subject, Subject::Other);
             ensure!(gave_none, "the aggregator {node} gave {caller:?} {answer:?}");

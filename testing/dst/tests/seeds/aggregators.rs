@@ -1,6 +1,6 @@
 //! Aggregators take uploads, and nothing rests on their word or their disks.
 
-use wardround_dst::{Runner, Script, Summary};
+use wardround_dst::{Plan, Runner, Script, Summary};
 
 use crate::{runner, threads};
 
@@ -65,6 +65,15 @@ fn every_promise_holds_with_aggregators_amid_random_storms() {
     let summary = sweep(Script::AggregatorsInAStorm, 30);
     assert!(summary.coverage.seeds_reaching("aggregator: its sum joined a batch") >= 20, "{summary}");
     assert!(summary.coverage.seeds_reaching(FALSE_SUM) > 0, "{summary}");
+}
+
+/// Only one side of such an upload is opened, so an aggregator could spoil the other unseen.
+#[test]
+fn an_aggregator_takes_no_noised_upload() {
+    let runner = Runner { script: Some(Script::AggregatorsInAStorm), ..runner(None) };
+    let summary = runner.sweep((0..).filter(|&seed| Plan::has_noise(seed)).take(4), threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert_paths(&summary, &[], &["aggregator: its sum joined a batch"]);
 }
 
 /// Every seed must keep every promise, which includes finishing the study with true steps.
