@@ -115,6 +115,11 @@ def _check_waits(check: "Check") -> None:
         ended = current.times.get("sealed") or current.times.get("aborted", check.end["t"])
         boxes = (ended - SLACK_S - current.times["invited"]) / current.trial.box_s
         check.require("waits.ten_boxes", boxes <= 10, row["why"], f"{boxes:.1f} boxes")
+    # The episode held these rounds' trainers, but released them early in the box.
+    for row in check.record.rows("punctual"):
+        current = check.rounds[row["study"], row["round"]]
+        missing = current.invited - current.counted
+        check.require("counted.healthy_site", "saved" in current.times and not missing, row, missing)
     for row in check.record.rows("outages"):
         current = check.rounds[row["study"], row["round"]]
         check.require("waits.outage_aborts_nothing", "saved" in current.times, row, current.reason)

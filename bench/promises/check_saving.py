@@ -1,4 +1,4 @@
-"""The episodes' rules for durable receipts, resumed uploads, deleted versions and named sums."""
+"""The episodes' rules for durable receipts, aggregators, resumed uploads, deleted versions and named sums."""
 
 import math
 from collections import Counter
@@ -14,12 +14,12 @@ import wardround
 if TYPE_CHECKING:
     from check_episode import Check
 
-#: What a restart may cost an upload: an unfinished chunk, the bytes on their way, and new handshakes.
-RESENT_BYTES = 1 << 20
+#: What a restart may cost: an unfinished chunk, and half as much for handshakes and bytes under way.
+RESENT_BYTES = 384 << 10
 
 
 def check_saving(check: "Check") -> None:
-    for rules in (_check_strikes, _check_deletions, _check_sums):
+    for rules in (_check_strikes, _check_aggregators, _check_deletions, _check_sums):
         rules(check)
     for row in check.record.rows("own-copies"):
         check.require(
@@ -39,6 +39,17 @@ def _check_strikes(check: "Check") -> None:
             has_all = "saved" not in current.times or len(current.counted) == current.trial.sites
             is_kept = has_all and not {"voided", "aborted"} & set(current.times)
             check.require("kept.receipt_is_durable", is_kept, key, list(current.times), current.reason)
+
+
+def _check_aggregators(check: "Check") -> None:
+    for row in check.record.rows("struck-aggregators"):
+        check.require("record.is_whole", row["bytes"], "no aggregator had an upload", row)
+        current = check.rounds[row["study"], row["round"]]
+        is_whole = "saved" in current.times and len(current.counted) == current.trial.sites
+        check.require("aggregators.lose_no_receipt", is_whole and "voided" not in current.times, row)
+    for row in check.record.rows("aggregators"):
+        bars = [it for it in check.lines if it["kind"] == "aggregator_barred" and it["node"] == row["node"]]
+        check.require("aggregators.honest_one_stays", not bars, bars)
 
 
 def deleted_versions(check: "Check") -> set[tuple[str, int]]:

@@ -134,11 +134,7 @@ def aggregators_lost(stage: Stage) -> None:
     """Both aggregators and one replica lose their disks together, after receipts and after seals."""
     stage.begin(3, [Trial("mean", 7, 4, box_s=40)])
     aggregators = [8, 9]
-    for node in aggregators:
-        stage.offline("alliance", "issue", "node", node, "--url", stage.url(node), "--out", f"node-{node}")
-        stage.start(node)
-        stage.operate("cluster", "add", node, stage.url(node), "--aggregator")
-        stage.record.add("aggregators", node=node)
+    stage.add_aggregators(*aggregators)
     for turn, replica in enumerate(stage.nodes * 2):
         stage.expect_progress("with aggregators")
         stage.settle()

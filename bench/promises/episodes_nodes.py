@@ -287,3 +287,23 @@ def rolling_restart(stage: Stage) -> None:
         stage.stop(node)
         stage.start(node)
     stage.expect_progress("after the restarts")
+
+
+@episode
+def frozen_after_its_return(stage: Stage) -> None:
+    """A node freezes when its sites have chosen it again, but still have a long poll open at another."""
+    stage.begin(3, [Trial("mean", 10, 4, box_s=400, values=100_000)])
+    [node, _], sites = stage.followers(), range(10)
+    with stage.gate("mean") as held:
+        stage.hold("mean", *sites)
+    stage.until("all are training", lambda: stage.lines("cohort_formed", round=held + 1))
+    stage.kill(node)
+    stage.start(node)
+    # A poll lasts 20 s, and a site tries its first node again after about ten.
+    time.sleep(16)
+    stage.freeze(node)
+    stage.record.add("punctual", study="mean", round=held + 1)
+    stage.release("mean", *sites)
+    stage.until("the round ends", lambda: stage.lines("saved", "aborted", round=held + 1))
+    stage.thaw(node)
+    stage.expect_progress("after the node has thawed")

@@ -296,6 +296,13 @@ def keep_only(stage: Stage, study: str, **rule: int) -> None:
     stage.steer(study, "keep", file, kind="deletion_allowed")
 
 
+def keep_validated_models(stage: Stage) -> None:
+    """The checker needs the deleted models too, and `--validate` has kept them."""
+    (models := stage.record.folder / "models").mkdir()
+    for file in Path("validated").iterdir():
+        shutil.move(file, models / blake3(file.read_bytes()).hexdigest())
+
+
 @episode
 def deleting(stage: Stage) -> None:
     """Versions that share a frozen base are deleted while nodes die and lose their disks.
@@ -322,7 +329,4 @@ def deleting(stage: Stage) -> None:
         storm(stage, 3)
         note_own_copies(stage, "adam")
     finally:
-        # The checker needs the deleted models too, and `--validate` has kept them.
-        (models := stage.record.folder / "models").mkdir()
-        for file in Path("validated").iterdir():
-            shutil.move(file, models / blake3(file.read_bytes()).hexdigest())
+        keep_validated_models(stage)
