@@ -84,3 +84,6 @@ No test has an aggregator pass on a false proof. The replica's check is the only
 | It failed on an abort for garbage unless a script's cheating site was counted | Or unless a script's lying aggregator was barred in that round. It also fails if any other is called a liar | No node could lie before |
 | Its check of closing failed if a round was sealed early without any site that had no trouble | The same, but not for a script's cheat that the log has convicted | No round can count a convicted site. No earlier script had both a cheat and a long time box |
 | A first draft of the test on real processes aimed a death and a flipped bit at one of three aggregators, and failed in its second run | Two tests with one aggregator, which also assert that it had uploads | That aggregator was no site's first node, so it made no sum and neither fault struck |
+
+**A second reader** found the first change weaker, since it also let an aggregator take a noised upload. Such a welcome fails the check again. `an_aggregator_takes_no_noised_upload` plays it, and fails if the node's guard is removed.
+The other three are as strict. Each new excuse needs a script's liar, and the tests on real processes now prove that their faults strike. The check also excuses an honest aggregator's bar in a round with a cheat, but a test forbids that where no node fails.

@@ -71,3 +71,6 @@ A noised upload has twice the words, so 70 to 84 bits for each parameter of a la
 **The binding test.** Its noised study lost its inquest, since the flipped bit lay on the closed side. With both sides flipped, three more fields could be changed without a refusal: `finished`, a kept round's number, and a question's row.
 None of them changes an upload, so they are listed as harmless. We found the reason later, when an unrelated field in the invitation flipped them back. The test changed each field only in the first message that had it in a stage. A lie about these three is refused only beside another question or before an upload, and that depended on the ring's order, and so on every digest.
 The test now changes each field both with and without other questions and later messages. It tries every lie that it tried before.
+
+**A second reader** accepts the three harmless fields. The list excuses no changed upload, which still fails the test for any field. `a_site_answers_about_one_row_even_across_reboots` demands the refusal of a second row, and a false `finished` or round can only make a site stop or forget.
+The new occasions split the old ones, so that test is stricter. The wider limit on the noise was [judged earlier](attacking-the-streamed-round.md#the-changed-tests).

@@ -25,3 +25,5 @@ Either lets the coordinator, alone or with one colluder, test guesses at one sit
 ## Changed tests
 
 `test_one_trainer_with_few_values_cannot_stop_a_study_unnamed` is no longer expected to fail, and allows one lost round in place of three. The expected failure is now the case that is left.
+
+**A second reader** compared this with the diff, and found it stricter, with the same sites and trainer.

@@ -39,3 +39,5 @@ The wait in mid-round needs uploads that are longer than a node's memory, so onl
 |---|---|---|
 | `a_round_of_few_sites_starts_only_with_the_room_to_take_its_last_upload` | `a_round_starts_only_with_the_room_to_take_its_last_upload_and_to_work_on_the_sum` | The rule of six spare uploads has gone. The new test asks the node's own rule about every upload of 3 to 40 sites, kept whole or added up |
 | `test_a_study_pauses_before_it_fills_the_disks...` expected `study start` to say 291 MB | 290 MB | Three uploads fewer are asked for |
+
+**A second reader** found both as strict. The first tries more cases, and uses the rule by which a node takes an upload. It assumes that a node keeps at most four sums, and no longer starts from a charter, which the new test of a 16-bit model does on real disks.

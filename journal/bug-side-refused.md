@@ -52,3 +52,5 @@ When it spoiled its shares of the minus side, four plus sides came first. The fi
 - The lying coordinator and the simulation's pool of shares read a locked release in four ways: both sides, as sent and under the coordinator's secret. They still tell a share's secret by its dealer's commitment.
 - `a_site_answers_about_no_other_side_than_the_one_that_the_holders_signed` now tries other keys, with and without a seal to match.
 - The simulator's record counts a locked release as one of self seeds. The rule that those follow the `opened` line thus covers both sides, where it missed the minus side.
+
+**A second reader** compared these with the diff, and found them as strict or stricter. The comparison of the two sides sees only the sizes of a site's events, so that the seal's point hides the side rests on the argument above.

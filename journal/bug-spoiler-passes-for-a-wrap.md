@@ -42,3 +42,5 @@ The tests are in [`inquest/wraps.rs`](../testing/dst/tests/inquest/wraps.rs) and
 | `a_site_gives_no_answer_about_a_row_that_could_have_wrapped` | `a_false_question_about_a_narrow_row_is_refused_…`, and `neither_a_sites_disk_nor_its_reply_shows_…` | The same, through the site's state machine. |
 | `garbage_in_narrow_words_costs_two_rounds_…`, and the larger model of `one_corrupted_word_in_the_first_round_…` | They demand one lost round. | Stricter. |
 | The ledger's `a_sum_that_wrapped_or_was_too_coarse_…` and `words_that_hide_behind_a_wrap_…` | Their sites now answer the wrap's inquest. | Nobody may be suspended afterwards, as before. |
+
+**A second reader** found the changes in `cheats.rs` stricter. [An earlier review](attacking-the-streamed-round.md#the-changed-tests) covers the rest.

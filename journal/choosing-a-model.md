@@ -56,3 +56,5 @@ We built no role for a site that evaluates every version and never trains. It wo
 ## Changed tests
 
 None was loosened. The ledger's rig encodes an empty update in a scoring round, and the simulation's count of acceptances also ends at a `scored` line. Only seeds from one to two million can score, so the pinned seeds keep their plans.
+
+**A second reader** read the simulation's changes, and agrees. A `scored` line is held to the same count as a `saved` one.

@@ -125,6 +125,8 @@ A run with 8 GiB and three sites would so need about 130 GB of memory, and we co
 | `durable_model` in the deterministic simulation | It reads the durable chunks by the documented layout, and checks their plain hash. Only a file of exactly that name counts. | It hashed the whole file. |
 | The archive's tests of one store | They give `put` a stream, and read back with `stream`. | `get` has gone. |
 
+**A second reader** found the first and the third as strict, since both still compare the whole model. It did not read the other two.
+
 ## Not built yet
 
 The move of the other four stores, a budget for disk space, and encryption for a site's unmasked bytes. `chunk_transfer.rs` knows nothing of models, so uploads and batches need only a `Source` and a place to put chunks.

@@ -84,6 +84,8 @@ We made two changes, and could not tell either from that noise.
 - The simulator's moment `before_keys` strikes before the deal of a site whose keys went ahead. Hostile sites in both simulators always offer their uploads first.
 - The test of binding lists `leader` and `model` as harmless. The site's state machine reads only `leader`, to draw its next share key.
 
+**A second reader** has [judged these](attacking-the-streamed-round.md#the-changed-tests), and named two gaps. The episode `uploads-without-an-offer` has since closed one. The test of binding still does not watch the keys that go ahead.
+
 ## A simulated cheat forgot its update
 
 A test of boosted updates failed because its attack never took place, in 8 of 16 runs of that scenario. A site that moves to the leader can hear its invitation twice. The simulator then began its part again, and dropped the update from which it forges.

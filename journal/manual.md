@@ -25,3 +25,5 @@ We also kept the runbook's procedures whole, since an operator reads one of them
 | `test_known_issues.py` | It reads `docs/known-issues.md` and one section of `docs/limits.md` in place of the README, with the same assertions. | The lists moved. |
 | `documents.rs` | It finds the table of standings in `docs/scheduling.md`. | Three pages were merged. |
 | `test_links.py` | It also covers `bench`, `crates` and `testing`, and finds the table of scenarios in the simulator's README. | Pages moved there. |
+
+**A second reader** compared these with the diff, and found them as strict. The pages list the same bugs as the README did, less those that were fixed.

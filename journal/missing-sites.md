@@ -96,3 +96,5 @@ We also thought of not looking at all while the log is stalled. But a leader who
 ## Changed tests
 
 `the_long_tail_sets_the_round_unless_training_is_boxed` in `plan` expects 232 holders and a threshold of 124, in place of 128 and 72.
+
+**A second reader** found that as strict. The figures are still exact, and 124 follows from the threshold's formula.

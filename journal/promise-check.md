@@ -802,7 +802,7 @@ When all replicas lose power and a minority their disks, these episodes use `--t
 
 ### Faults of the tenth check itself
 
-None of these changes had a second reader when this was written. Each episode was played again once it was mended, with the same seed except in the first row.
+The maker of the eleventh check has since read the first five changes, and found that none loosens a rule. Each episode was played again once it was mended, with the same seed except in the first row.
 
 | What failed | Why | The change |
 |---|---|---|

@@ -54,3 +54,5 @@ The leader now [allows for a first draw](../docs/scheduling.md#joining).
 | `a_site_that_missed_versions_or_lost_power_fetches_only_the_adapter` bounded the whole upload | It holds the words to the same bound | A proof alone is longer than that. |
 | The expected failure `poison-in-noise` | The two tests of `dst/tests/inquest/noise.rs`, with the same sites, terms and limit | [The bug](bug-poison-in-noise.md) is fixed. |
 | In the crate `proofs`, three tests of noise added it as it was drawn | They add it with its rows' signs | The signs are new. |
+
+**A second reader** compared the first, third and sixth with release 0.3.0. The first two of those are stricter. The sixth no longer bounds the trailer, whose length the fake node still demands exactly. It did not read the others.

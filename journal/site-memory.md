@@ -79,3 +79,5 @@ With a load of 180 it was 6% to 13%. We have no figure from an idle machine. The
 | Three tests in the agent's `rounds` damaged one or both of two copies of the memory. | They damage each, or all, of four. | There are four copies. |
 | `the_state_folder_never_holds_an_update_…` limited the folder's bytes. | The same limits, less the memory's second pair, which it checks to equal the first | The same. |
 | The fake node failed a test on words with another hash. | It still does, but one new test has it refuse them. | That test spoils the spool. |
+
+**A second reader** compared these with the diff, and found all six as strict. The tests of damage now try more copies, and the memory's test keeps its limit of three models. That test measures the state machine, and not the whole agent.

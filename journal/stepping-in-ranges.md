@@ -71,3 +71,5 @@ Two runs gave no result. `billion.toml` filled the machine's 78 GB of disk after
 | `large_models::optimizer_state_above_the_limit_is_refused_unless_enough_is_frozen` | `too_many_averaged_parameters_are_refused_unless_enough_is_frozen` | The state can no longer be too large. The other two tests there have the new limits |
 | `proven::no_version_is_made_from_the_check_of_another_sum` | The same, through `Unmasking::judge` | The ledger no longer takes the step |
 | The planted bugs `OneCopy` and `FileNotWritten` | The same bugs, in `lead::majority` and `unmask::make` | A round's version is no longer pushed to peers |
+
+**A second reader** compared these with the diff. The last three are as strict: each limit is still tried on both sides, and the same promise must catch both planted bugs. The first drops a claim of fairness between studies, which guarded only speed.
