@@ -828,3 +828,46 @@ Every node was a process of its own, from an optimized debug build, on a machine
 Seven spoiled records were each noticed by the rule that they were meant for. The eighth, for N31, was made from the record that already broke that rule, so it showed nothing.
 
 The check has no lying coordinator, real trainer or second machine, and its largest model has four million values, so no node's memory was short. It played neither `study delete` nor the exact copies of `docs/sums.md`.
+
+## The eleventh check
+
+The eleventh check is that of release 0.4.0. It adds [eight promises](../bench/promises/PROMISES.md#added-with-aggregators-uploads-choosing-a-model-blurring-and-the-hidden-side), N36 to N43. Its maker wrote none of the system and none of the fixes.
+
+### What the eleventh check found
+
+| Fault | How it showed |
+|---|---|
+| **One frozen node had punctual sites left out** (D15, R1) | In `aggregators-in-uploads`, a site had trained after 0.8 s of a box of 90 s, and the round was sealed without it at 9.6 s. It had chosen its first node again while its poll was still open at another. When that first node froze, the leader took the site for offline. We first suspected the aggregators, but `frozen-after-its-return` loses two sites of ten among plain replicas, and does so on release 0.3.0 too |
+| No test forbade an aggregator to take a noised upload | It showed in the second reading of [that change's tests](aggregators-take-uploads.md#changed-tests). The product was right |
+
+### The rewritten promises
+
+We compared `docs/promises.md` with its text at `8c0911a3`.
+
+| What had become weaker | What was done |
+|---|---|
+| Seven clauses were gone: readers see versions in order, no flipped bit is saved, no node repeats an operator's order, no figure has fewer than three sites, a backup restores, and a change of nodes outlasts its leader and loses no accepted update. | They are back. |
+| Any lost batch could abort a round, where only a sealed one could. Any upload could start over, where only one with no file or copy could. | Both conditions are back. |
+| "Only a minority ever steps aside" was gone, since it no longer held. | [The behaviour is back](sickness-rules.md), and so is the sentence. |
+| An aggregator's kit could "change no sum", and now no *saved* sum. | **This is weaker than release 0.3.0.** It can spoil one round of each study, as the threat model says. |
+| Nothing says that an agent logs each change of settings, or that only a site's staff learn which tensor exceeded `max_abs_update`. | They are still missing from that page. |
+| The page no longer says how many of the frozen promises are broken, or which promise each open bug breaks. | Only this journal has that count. |
+
+### What the eleventh check added
+
+| Episode | What it plays |
+|---|---|
+| `aggregators-in-uploads` | Twenty sites send about 5 MB each. Aggregators that hold uploads are killed, stopped or frozen, or lose their disks together with the leader |
+| `cheats-behind-aggregators` | Patched agents give an aggregator a false proof, and false words |
+| `best-version`, `best-at-one-hospital` | Patience runs out twice, with an amendment between. Every round loses power or its leader's disk, a scoring round is aborted, and old versions are deleted. Two sites' own figures are shown |
+| `blurring` | Two sites of five send only signs. Opened sums are aborted, and those sites reboot before the retry |
+| `silent-holder` | One holder of a noised round's three is cut off at the seal or the opening, while nodes fail. It returns, reboots, or has its round aborted |
+| `frozen-after-its-return` | The fault above |
+
+### Changed tests of the eleventh check
+
+| Old | New | Why |
+|---|---|---|
+| N31 counted all that the switch wrote to a node, and allowed 1 MiB for each restart. | It counts until that node hangs up, and allows 384 KiB. | The old rule failed again, with 3.38 MB against 3.15 MB. A trace of another run showed the cause. The switch held up to 3.3 MB, and emptied 2.62 MB of a total of 3.14 MB into nodes that were stopping. Such a node answers, closes its side, and discards the rest for a second. What that left of the allowance was less than three unfinished chunks, which the promise allows. The tenth check's replacement left out all bytes after the signal, some of which a node might keep. This one leaves out only those that follow the node's own close. |
+| `kept.no_abort` excused only `garbage` in a round with recorded false words. | With over 100,000 values, it also excuses a wrap there. | False narrow words look like a wrap, as `docs/proofs.md` says. The first run of `cheats-behind-aggregators` failed for that. The cheat must still be named, and no older episode has such a round. |
+| Every step had to be within 1e-3, every mark had to name all counted sites, and no agent could exit. | Blurred and noised steps have rules of their own, shown sites are not in the pooled mark, and an agent may exit with 0 once its study has ended by its patience. | Only the new episodes have such studies. |
