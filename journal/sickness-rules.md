@@ -38,4 +38,6 @@
 | Their replacements, `a_node_without_links_to_a_majority_is_late_if_the_one_peer_that_it_hears_has_them` and `two_nodes_of_five_without_links_to_a_majority_do_not_excuse_each_other` | They went with their rule. The scripts `lonely-follower` and `uncallable-leader` guard the same progress, and the first now also demands that no three nodes are aside. |
 | `followers_that_cannot_hear_the_leader_step_aside` | It is new, and demands that case of real nodes in the simulation. Without the loss of contact and the peers' word, the two followers stepped aside in no seed of four. |
 | `an_upload_does_not_wait_at_a_node_that_is_cut_off_from_the_leader_and_does_not_step_aside` | Only its name has changed, and now ends in `misses_no_entry`. |
-| The script `restart-in-a-refill` | Seed 0 failed, and the script was wrong. It keeps a node from fetching models, but the end of the storm lifted that cut for one step. The node fetched its models in those 20 ms, and rightly voted. A script now renews its fault in the same step. The seeds, times and assertions are the same. **No second reader has checked this yet.** |
+| The script `restart-in-a-refill` | Seed 0 failed, and the script was wrong. It keeps a node from fetching models, but the end of the storm lifted that cut for one step. The node fetched its models in those 20 ms, and rightly voted. A script now renews its fault in the same step. The seeds, times and assertions are the same. |
+
+**A second reader** found these as strict. The two old tests are the same as in release 0.3.0. The scripts' one more call is the one that every step makes, so it can only keep a fault up, and it removes no check.
