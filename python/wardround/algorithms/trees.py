@@ -49,7 +49,9 @@ def terms(
     return {
         "model": model,
         "rounds": trees * rounds_per_tree + 2,
-        "max_abs_update": {"default": 1} | dict.fromkeys(model, 1e12),
+        # A limit that is far too wide would cost each value a second word in every upload.
+        "max_abs_update": {"default": 1, "edges": 1e12, "leaves": 1e10}
+        | dict.fromkeys(("cursor", "column", "bin"), max(2**15, trees, 2**depth)),
         "max_samples": 1,
         "clip_norm": "none",
         "settings": {
