@@ -135,7 +135,12 @@ impl Grid {
     fn of_sum(sum: &NamedSum, sites: u32) -> Self {
         let unit = 2.0 * power_of_two_in(f64::from(sites) * sum.limit * root(sum.len) / LARGEST_NORM);
         let resolution = if sum.len <= SMALL_SUM { SMALL_SUM_RESOLUTION } else { SUM_RESOLUTION };
-        Self::widest(Role::Sum, sum.len, unit).down_to((sum.limit * resolution).min(1.0) * LIFT)
+        let finest_unit = (sum.limit * resolution).min(1.0);
+        // A prover pays for each bit of a value, so the unit is no finer than it must be.
+        let unit = unit.max(power_of_two_in(finest_unit));
+        let true_width = Width::holding((sum.limit / unit) as u64 + 1);
+        let grid = Self::widest(Role::Sum, sum.len, unit).down_to(finest_unit * LIFT);
+        if grid.depth == 0 { Self { true_width, ..grid } } else { grid }
     }
 
     /// Adds digits until the last one's unit is at most this lifted one.
