@@ -48,11 +48,15 @@ impl Workers {
 }
 
 pub(crate) fn threads_for(values: u64) -> usize {
-    if is_simulated() { 1 } else { ((values / VALUES_PER_THREAD) as usize).clamp(1, CORES.min(MOST_THREADS)) }
+    let repaid = (values / VALUES_PER_THREAD).max((values / VALUES_PER_FIRST_THREAD).min(FIRST_THREADS));
+    if is_simulated() { 1 } else { (repaid as usize).clamp(1, CORES.min(MOST_THREADS)) }
 }
 
 /// Proving this many values takes one core about 50 ms.
 const VALUES_PER_THREAD: u64 = 1 << 18;
+/// The first few threads come sooner, since a study of thousands of short rounds waits for little but its proofs.
+const FIRST_THREADS: u64 = 4;
+const VALUES_PER_FIRST_THREAD: u64 = 1 << 16;
 /// Each thread of a proof takes several megabytes, and this many outrun any hospital's link.
 const MOST_THREADS: usize = 16;
 /// Such a thread gets about a tenth of a core that it shares with an ordinary one.
@@ -75,8 +79,8 @@ async fn run<T: Send + 'static>(
         return blocking(work).await;
     }
     let threads = threads_for(values);
-    let is_large = threads > 1;
-    let permits = if is_large { LARGE_JOBS.acquire_many(threads as u32).await.ok() } else { None };
+    let is_large = threads > 1 && values >= 2 * VALUES_PER_THREAD;
+    let permits = if threads > 1 { LARGE_JOBS.acquire_many(threads as u32).await.ok() } else { None };
     let each_thread = move |thread: ThreadBuilder| {
         // On other systems this would lower the priority of the whole process.
         #[cfg(target_os = "linux")]
@@ -108,9 +112,9 @@ mod tests {
 
     #[tokio::test]
     async fn the_time_of_every_thread_of_a_proof_is_counted_and_that_of_masking_is_not() {
-        Workers::default().encode(3 * VALUES_PER_THREAD, spin).await;
+        Workers::default().encode(3 * VALUES_PER_FIRST_THREAD, spin).await;
         assert_eq!(proving_time(), Duration::ZERO);
-        let threads = Workers::default().prove(3 * VALUES_PER_THREAD, spin).await;
+        let threads = Workers::default().prove(3 * VALUES_PER_FIRST_THREAD, spin).await;
         assert_eq!(threads as usize, CORES.min(3));
         assert!(proving_time() >= EACH * threads, "{:?} on {threads} threads", proving_time());
     }
