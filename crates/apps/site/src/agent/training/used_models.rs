@@ -60,14 +60,14 @@ impl UsedModels {
 
     /// The study that forbids this use, if any. Of two that clash, the one that was recorded first may go on.
     pub fn earlier_study(&self, wanted: &UsedModel) -> io::Result<Option<Name>> {
-        let mut earlier = self.read()?.into_iter().take_while(|used| used != wanted);
+        let mut earlier = self.uses_of(wanted.values)?.into_iter().take_while(|used| used != wanted);
         Ok(earlier.find(|used| used.clashes_with(wanted)).map(|used| used.study))
     }
 
     /// Records a use before its update leaves the site. Another study's agent may be doing the same at this moment, so
     /// this then asks [`Self::earlier_study`] again.
     pub fn claim(&self, wanted: &UsedModel) -> io::Result<Option<Name>> {
-        if self.earlier_study(wanted)?.is_none() && !self.read()?.contains(wanted) {
+        if self.earlier_study(wanted)?.is_none() && !self.uses_of(wanted.values)?.contains(wanted) {
             match self.append(wanted) {
                 Err(error)
                     if matches!(
@@ -83,12 +83,15 @@ impl UsedModels {
         self.earlier_study(wanted)
     }
 
-    /// A line that a power cut has torn is passed over. Its update never left.
-    fn read(&self) -> io::Result<Vec<UsedModel>> {
+    /// A long study leaves thousands of lines, so only those about this model are parsed. One that a power cut has torn is
+    /// passed over. Its update never left.
+    fn uses_of(&self, values: Digest) -> io::Result<Vec<UsedModel>> {
+        let spelled = serde_json::to_string(&values)?;
         match fs::read(self.kit.join(FILE)) {
-            Ok(bytes) => Ok(bytes
-                .split(|&byte| byte == b'\n')
-                .filter_map(|line| serde_json::from_slice(line).ok())
+            Ok(bytes) => Ok(String::from_utf8_lossy(&bytes)
+                .lines()
+                .filter(|line| line.contains(&spelled))
+                .filter_map(|line| serde_json::from_str(line).ok())
                 .collect()),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             Err(error) => Err(error),
