@@ -46,11 +46,10 @@ pub(super) fn blind(bytes: &[u8], secret: &mut OutputReader, words: &mut Vec<f64
 pub(super) fn read(sums: &[f64], len: usize) -> Option<Vec<u8>> {
     let mut bytes = Vec::new();
     for block in sums.as_chunks().0.chunks(BLOCK + 1) {
-        let ratio = |pair: &[f64; 2]| {
-            let [r, product] = pair.map(|sum| sum as u64 % PRIME);
-            (r > 0).then(|| product * inverse(r) % PRIME)
-        };
-        let symbols = Vec::from_iter(block.iter().map(ratio));
+        let [blinds, products] =
+            [0, 1].map(|it| Vec::from_iter(block.iter().map(|pair: &[f64; 2]| pair[it] as u64 % PRIME)));
+        let ratio = |(inverse, product): (u64, u64)| (inverse > 0).then_some(product * inverse % PRIME);
+        let symbols = Vec::from_iter(iter::zip(inverses(&blinds), products).map(ratio));
         let missing = (PRIME - symbols.iter().flatten().sum::<u64>() % PRIME) % PRIME;
         if missing > 0 && !symbols.contains(&None) {
             return None;
@@ -74,6 +73,21 @@ fn encrypt(key: &[u8; KEY_BYTES], bytes: &[u8]) -> Vec<u8> {
     let mut stream = vec![0; bytes.len()];
     Hasher::new_derive_key("wardround copies v1 stream").update(key).finalize_xof().fill(&mut stream);
     iter::zip(stream, bytes).map(|(a, b)| a ^ b).collect()
+}
+
+/// The inverse of each value, or 0 for 0. Montgomery's trick takes one true inversion for all of them.
+fn inverses(values: &[u64]) -> Vec<u64> {
+    let (mut inverses, mut product) = (Vec::with_capacity(values.len()), 1);
+    for &value in values {
+        inverses.push(if value == 0 { 0 } else { product });
+        product = product * value.max(1) % PRIME;
+    }
+    let mut rest = inverse(product);
+    for (inverse, &value) in iter::zip(&mut inverses, values).rev() {
+        *inverse = *inverse * rest % PRIME;
+        rest = rest * value.max(1) % PRIME;
+    }
+    inverses
 }
 
 /// By Fermat's little theorem.
