@@ -19,6 +19,8 @@ import wardround
 
 Floats = NDArray[np.float64]
 
+_CELLS_IN_CACHE = 2**15
+
 
 def terms(
     columns: int,
@@ -177,24 +179,31 @@ class _Records:
             if parent is not None and len(rows) > len(self._rows_in(forest, node ^ 1)):
                 self._histograms[node] = parent - self.histogram(forest, node ^ 1)
             else:
-                derivatives, bins = self._derivatives.take(rows, axis=1), forest["edges"].shape[1] + 1
-                columns = (column.take(rows).astype(np.intp) for column in self._binned)
-                sums = [[np.bincount(column, it, bins) for it in derivatives] for column in columns]
-                self._histograms[node] = np.array(sums, np.float64).swapaxes(0, 1)
+                self._histograms[node] = self._sums_over(rows, bins=forest["edges"].shape[1] + 1)
         return self._histograms[node]
+
+    def _sums_over(self, rows: NDArray[np.intp], bins: int) -> Floats:
+        """It goes record by record. Within a column, most additions would wait for the last to the same bin."""
+        sums = np.zeros(self._binned.shape[1] * bins, np.complex128)
+        starts = np.arange(0, len(sums), bins)
+        for block in np.array_split(rows, 1 + len(rows) * len(starts) // _CELLS_IN_CACHE):
+            np.add.at(
+                sums, (self._binned[block] + starts).ravel(), self._derivatives[block].repeat(len(starts))
+            )
+        return np.stack([sums.real, sums.imag]).reshape(2, -1, bins)
 
     def _rows_in(self, forest: wardround.Weights, node: int) -> NDArray[np.intp]:
         if node not in self._rows:
             rows, at = self._rows_in(forest, node // 2), (self._tree, node // 2)
             self._rows[node] = rows[
-                (self._binned[forest["column"][at], rows] >= forest["bin"][at]) == node % 2
+                (self._binned[rows, forest["column"][at]] >= forest["bin"][at]) == node % 2
             ]
         return self._rows[node]
 
     def _follow(self, forest: wardround.Weights) -> None:
         if self._seen is None or not _has_grown_from(forest, self._seen):
             pairs = zip(forest["edges"], self._inputs.T, strict=True)
-            self._binned = np.array(
+            self._binned = np.column_stack(
                 [np.searchsorted(edges, it, "right").astype(np.uint8) for edges, it in pairs]
             )
             base = float(forest["base_score"][0])
@@ -207,11 +216,12 @@ class _Records:
             nodes = np.ones_like(rows)
             while nodes[0] < width:
                 nodes = 2 * nodes + (
-                    self._binned[forest["column"][tree, nodes], rows] >= forest["bin"][tree, nodes]
+                    self._binned[rows, forest["column"][tree, nodes]] >= forest["bin"][tree, nodes]
                 )
             self._margins += forest["leaves"][tree, nodes - width, 0]
         chance = np.exp(-np.logaddexp(0, -self._margins))
-        self._tree, self._derivatives = growing, np.stack([chance - self._labels, chance * (1 - chance)])
+        # As one complex number, both derivatives are added up in one pass.
+        self._tree, self._derivatives = growing, chance - self._labels + 1j * chance * (1 - chance)
         self._rows: dict[int, NDArray[np.intp]] = {1: rows}
         self._histograms: dict[int, Floats] = {}
 
