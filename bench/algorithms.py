@@ -46,9 +46,9 @@ def load(cache: Path, algorithm: str, size: str, site: int) -> tuple[np.ndarray,
     return inputs if algorithm in ("trees", "table") else inputs[:, :100].astype(float), hours, labels
 
 
-def terms(algorithm: str, columns: int, tree_count: int) -> dict[str, Any]:
+def terms(algorithm: str, columns: int, forest: dict[str, int]) -> dict[str, Any]:
     if algorithm == "trees":
-        return trees.terms(columns, trees=tree_count)
+        return trees.terms(columns, **forest)
     if algorithm == "table":
         return table_one.terms({str(it): {"unit": "1", "range": [-100, 100]} for it in range(columns)})
     if algorithm == "scaffold":
@@ -106,9 +106,11 @@ def aurocs(forest: wardround.Weights, cache: Path) -> dict[str, float]:
     return {"auroc": auroc(xgboost.Booster(model_file=cache / "forest.json")), "xgboost_auroc": auroc(pooled)}
 
 
-def measure(cache: Path, algorithm: str, size: str, tree_count: int, rounds: int | None) -> dict[str, float]:
+def measure(
+    cache: Path, algorithm: str, size: str, forest: dict[str, int], rounds: int | None
+) -> dict[str, float]:
     study = {"name": algorithm, "rounds": 10, "invite": SITES, "quorum": SITES, "expected_training_s": 60}
-    study |= terms(algorithm, load(cache, algorithm, size, 0)[0].shape[1], tree_count)
+    study |= terms(algorithm, load(cache, algorithm, size, 0)[0].shape[1], forest)
     study["rounds"] = rounds or study["rounds"]
     trainer = [sys.executable, __file__, str(cache), f"{algorithm}:{size}", "--site", "{site}"]
     began, used = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
@@ -135,7 +137,7 @@ def main() -> None:
     parser.add_argument(
         "cases", nargs="*", default=[f"{it}:{size}" for it in ALGORITHMS for size in ("small", "large")]
     )
-    parser.add_argument("--trees", type=int, default=200)
+    parser.add_argument("--forest", type=json.loads, default={}, help="options of trees.terms, as JSON")
     parser.add_argument("--rounds", type=int, help="stop after so many versions")
     parser.add_argument("--cache", type=Path, default=Path("target/icu-features"))
     parser.add_argument("--site", type=int, help=argparse.SUPPRESS)
@@ -145,7 +147,7 @@ def main() -> None:
             return train(arguments.folder, algorithm, size, arguments.site)
         if not (arguments.cache / "held-out.npz").exists():
             prepare(arguments.folder, arguments.cache)
-        figures = measure(arguments.cache.resolve(), algorithm, size, arguments.trees, arguments.rounds)
+        figures = measure(arguments.cache.resolve(), algorithm, size, arguments.forest, arguments.rounds)
         print(algorithm, size, json.dumps({name: round(it, 4) for name, it in figures.items()}), flush=True)
 
 

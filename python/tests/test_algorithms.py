@@ -155,7 +155,9 @@ def test_boosted_trees_are_those_that_xgboost_grows_on_the_pooled_records(stays)
     """TREES=200x6 grows a whole forest, which must also score as one from XGBoost's own bins does."""
     count, depth = map(int, os.environ.get("TREES", "8x3").split("x"))
     data = [(own.inputs, own.labels) for own in map(records.Records.of_stays, stays)]
-    keys = trees.terms(features.COUNT, trees=count, depth=depth, nodes_per_round=8 if depth > 3 else 3)
+    keys = trees.terms(
+        features.COUNT, trees=count, depth=depth, total_bins=9000, nodes_per_round=16 if depth > 3 else 3
+    )
     forest, _, _ = run("trees.boost(*data)", data, keys)
     trees.save_for_xgboost(forest, "forest.json")
     ours = xgboost.Booster(model_file="forest.json")
@@ -183,6 +185,22 @@ def test_boosted_trees_are_those_that_xgboost_grows_on_the_pooled_records(stays)
     else:
         print(found := auroc(scores), expected := auroc(their_scores(np.asarray)))
         assert abs(found - expected) < 0.005
+
+
+def test_small_sites_agree_on_the_bins_of_columns_of_any_size_and_say_if_those_need_more_room():
+    inputs = np.random.default_rng(0).normal(size=(40, 20)).astype(np.float32) * np.logspace(-2, 9, 20)
+    np.save("inputs", inputs)
+    boost = "trees.boost(np.load('inputs.npy'), np.arange(40) < 3)"
+    trainer = [sys.executable, "-c", f"import numpy as np; from wardround.algorithms import trees; {boost}"]
+    study = {"name": "s", "invite": 3, "quorum": 3, "expected_training_s": 60, "rounds": 2}
+    forest = wardround.simulate(trainer, trees.terms(20, trees=1) | study, quiet=True).model
+    expected = np.quantile(inputs, np.arange(1, 64) / 64, axis=0).T
+    assert (np.abs(forest["edges"] - expected).max(axis=1) < 1e-3 * inputs.std(axis=0)).all()
+    assert forest["base_score"] == np.float32(3 / 40)
+    with pytest.raises(wardround.SimulationError, match="need 1280 bins"):
+        wardround.simulate(
+            trainer, trees.terms(20, trees=1, total_bins=1000) | study, dir="trial", quiet=True
+        )
 
 
 COLUMNS = {

@@ -20,6 +20,7 @@ import wardround
 Floats = NDArray[np.float64]
 
 _CELLS_IN_CACHE = 2**15
+_DIGIT = 2**16
 
 
 def terms(
@@ -28,14 +29,22 @@ def terms(
     trees: int = 200,
     depth: int = 6,
     bins: int = 64,
-    nodes_per_round: int = 8,
+    total_bins: int | None = None,
+    nodes_per_round: int = 16,
     learning_rate: float = 0.1,
     reg_lambda: float = 1.0,
     min_child_weight: float = 1.0,
 ) -> dict[str, Any]:
-    """The study's keys. The last three settings mean what they do in XGBoost."""
+    """The study's keys. The last three settings mean what they do in XGBoost.
+
+    A column with few distinct values needs fewer bins. `total_bins` is the room for all columns' bins together,
+    and less room makes shorter uploads of the same trees. If it is too small, trainers say how much they need.
+    """
     if not (0 < columns < 2**15 and 1 < bins <= 256 and depth > 0 and reg_lambda > 0):
         raise ValueError("use under 32,768 columns, 2 to 256 bins, and a depth and reg_lambda above 0")
+    total_bins = total_bins or columns * bins
+    if nodes_per_round * total_bins < columns * bins:
+        raise ValueError("nodes_per_round times total_bins must be at least columns times bins")
     rounds_per_tree = sum(math.ceil(2**level / nodes_per_round) for level in range(depth))
     model = {
         # The tree that is growing, its first node that is not decided, and 1 once the bins are known.
@@ -61,7 +70,7 @@ def terms(
             "reg_lambda": reg_lambda,
             "min_child_weight": min_child_weight,
         },
-        "sums": {"histograms": {"shape": [nodes_per_round, 2, columns, bins], "limit": 1e8}},
+        "sums": {"histograms": {"shape": [nodes_per_round, 2, total_bins], "limit": 1e8}},
     }
 
 
@@ -74,14 +83,13 @@ def boost(inputs: ArrayLike, labels: ArrayLike) -> None:
     for task in wardround.connect(samples=len(y)):
         forest, sums = task.weights, np.zeros(task.sums["histograms"]["shape"])
         if task.pooled is None:
-            # Each site's quantiles count by its records. The scale keeps them within the sum's limit.
-            sums[0, 0] = np.quantile(x, np.linspace(0, 1, sums.shape[-1], endpoint=False), axis=0).T
-            sums[0, 0, :, 0], sums[0, 1, 0, :2] = 0, (1, y.mean())
-            sums *= len(y) / 2**16
+            own = _for_the_bins(x, y, bins=forest["edges"].shape[1] + 1)
+            sums.flat[: own.size] = own
         else:
             _grow(forest, task.pooled["histograms"], task.settings)
+            used = _used_bins(forest, room=sums.shape[-1])
             for slot, node in enumerate(_open_nodes(forest)[: len(sums)]):
-                sums[slot] = records.histogram(forest, node)
+                sums[slot, :, : len(used)] = records.histogram(forest, node).reshape(2, -1)[:, used]
         task.add(histograms=sums)
         task.submit(forest)
 
@@ -118,14 +126,41 @@ def _place(forest: wardround.Weights, leaf: int) -> int:
     return leaf - width if leaf >= width else _place(forest, 2 * leaf + 1)
 
 
+def _for_the_bins(inputs: NDArray[np.float32], labels: Floats, bins: int) -> Floats:
+    """A site's quantiles times its records, each as two digits, since one sum has too few places for them.
+
+    Its numbers of records and of positives take the place of the first column's minimum.
+    """
+    weighted = len(labels) * np.quantile(inputs, np.linspace(0, 1, bins, endpoint=False), axis=0).T.astype(
+        float
+    )
+    weighted[:, 0] = 0
+    high = np.round(weighted / _DIGIT)
+    digits = np.stack([high, weighted - high * _DIGIT])
+    digits[:, 0, 0] = len(labels), labels.sum()
+    return digits
+
+
+def _used_bins(forest: wardround.Weights, room: int) -> NDArray[np.intp]:
+    """The flat indices of the bins that can hold a record. One between two equal edges cannot."""
+    used = np.flatnonzero(np.diff(forest["edges"], prepend=-np.inf, append=np.inf))
+    if len(used) > room:
+        raise ValueError(f"the columns need {len(used)} bins in all; sign a study with that many total_bins")
+    return used
+
+
 def _grow(forest: wardround.Weights, sums: Floats, settings: dict[str, float]) -> None:
-    cursor = forest["cursor"]
+    cursor, (columns, edges) = forest["cursor"], forest["edges"].shape
+    histogram = np.zeros((2, columns, edges + 1))
     if not cursor[2]:
-        records, positives = sums[0, 1, 0, :2]
-        forest["edges"][:] = np.sort(sums[0, 0, :, 1:] / records)
+        high, low = sums.flat[: histogram.size].reshape(histogram.shape)
+        records, positives = high[0, 0], low[0, 0]
+        forest["edges"][:] = np.sort((high * _DIGIT + low)[:, 1:] / records)
         forest["base_score"][0], cursor[2] = np.clip(positives / records, 1e-6, 1 - 1e-6), 1
         return
-    for node, histogram in zip(_open_nodes(forest), sums, strict=False):
+    used = _used_bins(forest, room=sums.shape[-1])
+    for node, packed in zip(_open_nodes(forest), sums, strict=False):
+        histogram.reshape(2, -1)[:, used] = packed[:, : len(used)]
         _split(forest, node, histogram, **settings)
         cursor[1] = node + 1
     if cursor[1] > 1 and not _open_nodes(forest):
