@@ -60,6 +60,11 @@ impl Prover {
         Self { statement: statement.clone(), commit, proofs: Proofs::new(engine, statement, rng) }
     }
 
+    /// What it was prepared for.
+    pub fn statement(&self) -> &Statement {
+        &self.statement
+    }
+
     /// Commits to `values`, which are the site's true integers before any modulus or mask, and proves the statement.
     /// `class` is the one that the site's size report names, if the layout has one. `seeds` are all of the site's.
     ///

@@ -13,6 +13,7 @@ use crate::mask::{Integers, Witness};
 use crate::wraps::Wraps;
 
 /// An order to draw the randomness for one round's proof.
+#[derive(Clone)]
 pub struct PrepareJob {
     pub(super) round: u64,
     pub(super) statement: Statement,

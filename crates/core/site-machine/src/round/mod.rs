@@ -12,8 +12,8 @@ use wardround_protocol::{Committee, Context, Endorsement, Keys, SiteMessage, Sta
 
 use self::committee::CheckedCommittee;
 use self::holder::{CheckedCohort, CheckedSeal};
-pub(crate) use self::update::Contents;
 use self::update::Update;
+pub(crate) use self::update::{Contents, LastOrder};
 use crate::invitation::Invited;
 use crate::kept::Kept;
 use crate::memory::WriteAheadRecord;
@@ -50,6 +50,7 @@ pub(crate) struct Turn<'a> {
     pub noise: &'a mut NoiseStock,
     /// The layout of the averaged tensors, once the site has trained since its boot. The charter fixes it.
     pub layout: &'a mut Option<Layout>,
+    pub last_order: &'a mut Option<LastOrder>,
     pub effects: &'a mut Vec<Effect>,
 }
 

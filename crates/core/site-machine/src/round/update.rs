@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use wardround_identity::Digest;
 use wardround_model::{Base, Reporter, Trained};
-use wardround_proofs::Prover;
+use wardround_proofs::{Prover, Statement};
 use wardround_protocol::{
     Obligation, Placed, Placement, SiteMessage, Upload, UploadFormat, Withdrawal, WithdrawalCause,
 };
@@ -33,11 +33,19 @@ pub(crate) struct Update {
     placement: Option<CheckedPlacement>,
     /// The site's own place in the cohort.
     own: Option<Placed>,
-    /// Set once the site has both the context and the model's layout. The prover is prepared from then on.
+    /// Set once the site has both the context and the model's layout.
     format: Option<UploadFormat>,
+    /// The statement for which a prover has been ordered.
+    ordered: Option<Statement>,
     /// From when it is prepared until the proof begins.
     prover: Option<Box<Prover>>,
     proof: Proof,
+}
+
+/// The prover that the site's last upload needed.
+pub(crate) struct LastOrder {
+    job: PrepareJob,
+    has_repeated: bool,
 }
 
 /// What a site's training has made.
@@ -78,6 +86,7 @@ impl Round {
         }
         if matches!(self.update.state, State::Training | State::Trained(..)) {
             self.prepare(turn)?;
+            self.prepare_ahead(turn);
         }
         self.update.state = match mem::replace(&mut self.update.state, State::Done) {
             State::Trained(base, contents) => self.mask(turn, base, contents)?,
@@ -117,8 +126,10 @@ impl Round {
     }
 
     pub fn prepared(&mut self, turn: &mut Turn, prover: Box<Prover>) {
-        self.update.prover = Some(prover);
-        self.prove_if_ready(turn);
+        if self.update.ordered.as_ref() == Some(prover.statement()) {
+            self.update.prover = Some(prover);
+            self.prove_if_ready(turn);
+        }
     }
 
     /// Returns what an inquest would need, if the site has signed an upload.
@@ -241,9 +252,31 @@ impl Round {
             context.format(layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
         let statement = format.statement(turn.write_ahead.weight);
         let body_bytes = format.body_bytes(turn.write_ahead.weight);
-        turn.effects.push(Effect::Prepare(PrepareJob { round: context.round, statement, body_bytes }));
+        let job = PrepareJob { round: context.round, statement, body_bytes };
+        // With noise, the times of the steps are fixed, so nothing would be gained.
+        let has_repeated = self.invited.charter().privacy.is_none()
+            && turn.last_order.as_ref().is_some_and(|last| last.job.statement == job.statement);
+        *turn.last_order = Some(LastOrder { job: job.clone(), has_repeated });
+        self.order_prover(turn, job);
         self.update.format = Some(format);
         Ok(())
+    }
+
+    /// If the last two rounds had one statement, this one's is most likely the same. Its prover is then prepared while the
+    /// cohort forms, when a site that has trained would be idle.
+    fn prepare_ahead(&mut self, turn: &mut Turn) {
+        if let (None, Some(LastOrder { job, has_repeated: true })) = (&self.update.ordered, &*turn.last_order)
+        {
+            let job = PrepareJob { round: self.number(), ..job.clone() };
+            self.order_prover(turn, job);
+        }
+    }
+
+    fn order_prover(&mut self, turn: &mut Turn, job: PrepareJob) {
+        if self.update.ordered.as_ref() != Some(&job.statement) {
+            (self.update.ordered, self.update.prover) = (Some(job.statement.clone()), None);
+            turn.effects.push(Effect::Prepare(job));
+        }
     }
 
     fn mask(&mut self, turn: &mut Turn, base: Base, contents: Contents) -> Result<State, SitOut> {

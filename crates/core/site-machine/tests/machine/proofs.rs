@@ -51,6 +51,28 @@ fn from_its_second_round_on_a_site_prepares_its_prover_while_it_trains() {
 }
 
 #[test]
+fn a_prover_is_prepared_before_the_cohort_forms_and_is_used_only_if_the_statement_has_stayed() {
+    for has_other_weight in [false, true] {
+        let (mut play, _) = words_sent();
+        play.prove(0);
+        for is_ahead in [false, true] {
+            if is_ahead && has_other_weight {
+                play.step(0, Input::Samples(7));
+            }
+            play.invitation.round += 1;
+            play.invite_and_deal();
+            assert_eq!(play.proof_jobs.len(), usize::from(is_ahead));
+            let formed = play.form();
+            play.tell(0, Stage::Upload, play.story(&formed, 0));
+            assert_eq!(play.proof_jobs.len(), 1 + usize::from(is_ahead && has_other_weight));
+            play.train(0, 0.5);
+            play.prove(0);
+            assert!(play.trailer(&formed, 0).verify().is_ok());
+        }
+    }
+}
+
+#[test]
 fn a_site_that_reboots_between_its_words_and_its_trailer_proves_nothing_and_has_no_bytes_to_send() {
     let (mut play, formed) = words_sent();
     let (before, file) = (play.sent.uploads[&0].upload.clone(), play.kept_file(0));
