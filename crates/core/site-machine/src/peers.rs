@@ -18,14 +18,23 @@ pub(super) struct Peers {
     /// The study's members, from the charter of the last invitation.
     members: Members,
     verified: BTreeMap<Name, Signed<Membership>>,
+    /// The members whose dealings it verified last, if they were few. A holder meets its neighbours twice in a round.
+    dealers: Vec<Member>,
 }
 
 /// A membership may end while its last round is under way, and clocks differ.
 const GRACE: Duration = Duration::from_secs(24 * 3600);
+const MOST_DEALERS_KEPT: usize = 64;
 
 impl Peers {
     pub fn new(root: PublicKey) -> Self {
-        Self { root, now: Time::default(), members: Members::default(), verified: BTreeMap::new() }
+        Self {
+            root,
+            now: Time::default(),
+            members: Members::default(),
+            verified: BTreeMap::new(),
+            dealers: Vec::new(),
+        }
     }
 
     pub fn set_time(&mut self, now: Time) {
@@ -78,10 +87,13 @@ pub(super) fn check_members<'a>(
     for member in &members {
         peers.key_of(member.site(), &member.membership)?;
     }
-    let dealings =
-        Vec::from_iter(members.iter().map(|member| (&member.dealing, &member.membership.body.key)));
+    let new = Vec::from_iter(members.iter().copied().filter(|member| !peers.dealers.contains(member)));
+    let dealings = Vec::from_iter(new.iter().map(|member| (&member.dealing, &member.membership.body.key)));
     if let Some(index) = Signed::first_forged(&dealings) {
-        return Err(Misbehaviour::ForgedDealing { site: members[index].site().clone() });
+        return Err(Misbehaviour::ForgedDealing { site: new[index].site().clone() });
+    }
+    if members.len() <= MOST_DEALERS_KEPT {
+        peers.dealers = members.iter().copied().cloned().collect();
     }
     members.into_iter().try_for_each(|member| check_dealing(context, member))
 }
