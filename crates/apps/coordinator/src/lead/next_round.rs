@@ -5,11 +5,15 @@
 
 use std::time::Duration;
 
-use wardround_identity::Name;
+use rayon::prelude::*;
+use wardround_identity::{Name, PublicKey};
 use wardround_ledger::{Command, Decision, Ledger, Scheduler, ShareCheck, verified_key};
 use wardround_protocol::{RoundId, SiteMessage};
 
 use super::{Leader, Next};
+
+/// Waking a thread costs about as much as verifying so many signatures.
+const SIGNATURES_PER_THREAD: usize = 6;
 
 impl Leader {
     /// What to commit together with a decision that ends a round.
@@ -30,22 +34,30 @@ impl Leader {
         };
         let takes_keys = ledger.studies().get(study).is_some_and(|study| study.takes_keys_ahead(sites.len()));
         let keys_of = |site| self.keys_sent_ahead(&ledger, RoundId { study, number: *round }, site);
-        let keys = sites.iter().filter(|_| takes_keys).filter_map(keys_of).collect();
-        [vec![*invitation], keys].concat()
+        let keys = Vec::from_iter(sites.iter().filter(|_| takes_keys).filter_map(keys_of));
+        let verified: Vec<_> = (keys.into_par_iter().with_min_len(SIGNATURES_PER_THREAD))
+            .filter(|(_, message, key)| verified_key(message, *key).is_some())
+            .collect();
+        let command = |(sender, message, key)| Command::Site {
+            id: rand::random(),
+            sender,
+            message,
+            shares: ShareCheck::Unchecked,
+            verified_key: Some(key),
+        };
+        [*invitation].into_iter().chain(verified.into_iter().map(command)).collect()
     }
 
-    fn keys_sent_ahead(&self, ledger: &Ledger, round: RoundId, site: &Name) -> Option<Command> {
+    /// The site, its message, and the identity key that must have signed it.
+    fn keys_sent_ahead(
+        &self,
+        ledger: &Ledger,
+        round: RoundId,
+        site: &Name,
+    ) -> Option<(Name, SiteMessage, PublicKey)> {
         let enrolment = ledger.roster().get(site)?;
         let key = self.presence.next_key(round.study, enrolment.number, self.log.timing.round_trip());
         let keys = key.filter(|key| key.round == round.number)?.signed_by(site.clone(), round.study);
-        let message = SiteMessage::Keys(keys);
-        let verified_key = Some(verified_key(&message, enrolment.membership.body.key)?);
-        Some(Command::Site {
-            id: rand::random(),
-            sender: site.clone(),
-            message,
-            shares: ShareCheck::Unchecked,
-            verified_key,
-        })
+        Some((site.clone(), SiteMessage::Keys(keys), enrolment.membership.body.key))
     }
 }
