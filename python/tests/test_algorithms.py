@@ -156,7 +156,7 @@ def test_boosted_trees_are_those_that_xgboost_grows_on_the_pooled_records(stays)
     count, depth = map(int, os.environ.get("TREES", "8x3").split("x"))
     data = [(own.inputs, own.labels) for own in map(records.Records.of_stays, stays)]
     keys = trees.terms(
-        features.COUNT, trees=count, depth=depth, total_bins=9000, nodes_per_round=16 if depth > 3 else 3
+        features.COUNT, trees=count, depth=depth, total_bins=10_000, nodes_per_round=16 if depth > 3 else 3
     )
     forest, _, _ = run("trees.boost(*data)", data, keys)
     trees.save_for_xgboost(forest, "forest.json")
@@ -188,18 +188,22 @@ def test_boosted_trees_are_those_that_xgboost_grows_on_the_pooled_records(stays)
 
 
 def test_small_sites_agree_on_the_bins_of_columns_of_any_size_and_say_if_those_need_more_room():
-    inputs = np.random.default_rng(0).normal(size=(40, 20)).astype(np.float32) * np.logspace(-2, 9, 20)
+    inputs = np.random.default_rng(0).normal([0, -1000] * 10, size=(1000, 20)) * np.logspace(-9, 7, 20)
+    # The 600 other records should have all bins but one, with about 10 in each.
+    inputs = inputs.astype(np.float32) * (np.arange(1000) >= 400)[:, None]
     np.save("inputs", inputs)
-    boost = "trees.boost(np.load('inputs.npy'), np.arange(40) < 3)"
+    boost = "trees.boost(np.load('inputs.npy'), np.arange(1000) < 3)"
     trainer = [sys.executable, "-c", f"import numpy as np; from wardround.algorithms import trees; {boost}"]
-    study = {"name": "s", "invite": 3, "quorum": 3, "expected_training_s": 60, "rounds": 2}
-    forest = wardround.simulate(trainer, trees.terms(20, trees=1) | study, quiet=True).model
-    expected = np.quantile(inputs, np.arange(1, 64) / 64, axis=0).T
-    assert (np.abs(forest["edges"] - expected).max(axis=1) < 1e-3 * inputs.std(axis=0)).all()
-    assert forest["base_score"] == np.float32(3 / 40)
-    with pytest.raises(wardround.SimulationError, match="need 1280 bins"):
+    study = {"name": "s", "invite": 3, "quorum": 3, "expected_training_s": 60}
+    forest = wardround.simulate(trainer, trees.terms(20, trees=1, depth=1) | study, quiet=True).model
+    for values, edges in zip(inputs.T, forest["edges"], strict=True):
+        counts = np.bincount(np.searchsorted(edges, values[values != 0], "right"))
+        # Beside a wide gap, two bins can run together.
+        assert counts.max() <= 21 and np.count_nonzero(counts) >= 60
+    assert forest["base_score"] == np.float32(3 / 1000)
+    with pytest.raises(wardround.SimulationError, match=r"need 12\d\d bins"):
         wardround.simulate(
-            trainer, trees.terms(20, trees=1, total_bins=1000) | study, dir="trial", quiet=True
+            trainer, trees.terms(20, trees=1, depth=1, total_bins=1000) | study, dir="trial", quiet=True
         )
 
 

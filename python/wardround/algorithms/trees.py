@@ -1,6 +1,6 @@
 """Gradient-boosted trees for a label of 0 or 1, grown from pooled histograms as XGBoost's `hist` method does.
 
-The first round agrees on the bins. Each later one pools a few nodes' histograms, which every site splits
+The first rounds agree on the bins. Each later one pools a few nodes' histograms, which every site splits
 alike. The forest is the model. A tree's root is its node 1, and node n has the children 2n and 2n + 1.
 """
 
@@ -17,10 +17,11 @@ from numpy.typing import ArrayLike, NDArray
 
 import wardround
 
+from . import _bins
+
 Floats = NDArray[np.float64]
 
 _CELLS_IN_CACHE = 2**15
-_DIGIT = 2**16
 
 
 def terms(
@@ -37,19 +38,20 @@ def terms(
 ) -> dict[str, Any]:
     """The study's keys. The last three settings mean what they do in XGBoost.
 
-    A column with few distinct values needs fewer bins. `total_bins` is the room for all columns' bins together,
-    and less room makes shorter uploads of the same trees. If it is too small, trainers say how much they need.
+    A column with few distinct values needs fewer bins. `total_bins` is the room for all columns' bins.
+    Less room gives the same trees with shorter uploads. If it is too small, trainers say how much they need.
     """
     if not (0 < columns < 2**15 and 1 < bins <= 256 and depth > 0 and reg_lambda > 0):
         raise ValueError("use under 32,768 columns, 2 to 256 bins, and a depth and reg_lambda above 0")
     total_bins = total_bins or columns * bins
     if nodes_per_round * total_bins < columns * bins:
         raise ValueError("nodes_per_round times total_bins must be at least columns times bins")
+    rounds_for_bins = _bins.rounds_needed(2 * nodes_per_round * total_bins // (columns * bins))
     rounds_per_tree = sum(math.ceil(2**level / nodes_per_round) for level in range(depth))
     model = {
-        # The tree that is growing, its first node that is not decided, and 1 once the bins are known.
-        "cursor": np.array([0, 1, 0], np.int32),
-        "edges": np.zeros((columns, bins - 1), np.float32),
+        # The tree that is growing, its first node that is not decided, and the rounds left to find the bins.
+        "cursor": np.array([0, 1, rounds_for_bins], np.int32),
+        "edges": _bins.first_edges(columns, bins),
         "base_score": np.zeros(1, np.float32),
         # Records below this `bin` of this `column` go left. A node whose bin is 0 is not split.
         "column": np.zeros((trees, 2**depth), np.int16),
@@ -59,7 +61,7 @@ def terms(
     }
     return {
         "model": model,
-        "rounds": trees * rounds_per_tree + 2,
+        "rounds": rounds_for_bins + trees * rounds_per_tree + 2,
         # A limit that is far too wide would cost each value a second word in every upload.
         "max_abs_update": {"default": 1, "edges": 1e12, "leaves": 1e10}
         | dict.fromkeys(("cursor", "column", "bin"), max(2**15, trees, 2**depth)),
@@ -82,11 +84,15 @@ def boost(inputs: ArrayLike, labels: ArrayLike) -> None:
     records = _Records(x, y)
     for task in wardround.connect(samples=len(y)):
         forest, sums = task.weights, np.zeros(task.sums["histograms"]["shape"])
-        if task.pooled is None:
-            own = _for_the_bins(x, y, bins=forest["edges"].shape[1] + 1)
-            sums.flat[: own.size] = own
-        else:
+        if task.pooled is not None:
             _grow(forest, task.pooled["histograms"], task.settings)
+        if task.pooled is None:
+            sums.flat[:2] = len(y), y.sum()
+        elif forest["cursor"][2]:
+            counts = _cells_in(sums, forest)
+            for own, values, edges in zip(counts, x.T, forest["edges"], strict=True):
+                own[:] = _bins.count(values, edges, len(own) // (len(edges) + 1))
+        else:
             used = _used_bins(forest, room=sums.shape[-1])
             for slot, node in enumerate(_open_nodes(forest)[: len(sums)]):
                 sums[slot, :, : len(used)] = records.histogram(forest, node).reshape(2, -1)[:, used]
@@ -126,19 +132,10 @@ def _place(forest: wardround.Weights, leaf: int) -> int:
     return leaf - width if leaf >= width else _place(forest, 2 * leaf + 1)
 
 
-def _for_the_bins(inputs: NDArray[np.float32], labels: Floats, bins: int) -> Floats:
-    """A site's quantiles times its records, each as two digits, since one sum has too few places for them.
-
-    Its numbers of records and of positives take the place of the first column's minimum.
-    """
-    weighted = len(labels) * np.quantile(inputs, np.linspace(0, 1, bins, endpoint=False), axis=0).T.astype(
-        float
-    )
-    weighted[:, 0] = 0
-    high = np.round(weighted / _DIGIT)
-    digits = np.stack([high, weighted - high * _DIGIT])
-    digits[:, 0, 0] = len(labels), labels.sum()
-    return digits
+def _cells_in(sums: Floats, forest: wardround.Weights) -> Floats:
+    """The part of `sums` that holds each column's counts, until the bins are known."""
+    columns, edges = forest["edges"].shape
+    return sums.reshape(-1)[: sums.size - sums.size % (columns * (edges + 1))].reshape(columns, -1)
 
 
 def _used_bins(forest: wardround.Weights, room: int) -> NDArray[np.intp]:
@@ -151,14 +148,16 @@ def _used_bins(forest: wardround.Weights, room: int) -> NDArray[np.intp]:
 
 def _grow(forest: wardround.Weights, sums: Floats, settings: dict[str, float]) -> None:
     cursor, (columns, edges) = forest["cursor"], forest["edges"].shape
-    histogram = np.zeros((2, columns, edges + 1))
-    if not cursor[2]:
-        high, low = sums.flat[: histogram.size].reshape(histogram.shape)
-        records, positives = high[0, 0], low[0, 0]
-        forest["edges"][:] = np.sort((high * _DIGIT + low)[:, 1:] / records)
-        forest["base_score"][0], cursor[2] = np.clip(positives / records, 1e-6, 1 - 1e-6), 1
+    if not forest["base_score"][0]:
+        records, positives = sums.flat[:2]
+        forest["base_score"][0] = np.clip(positives / records, 1e-6, 1 - 1e-6)
         return
-    used = _used_bins(forest, room=sums.shape[-1])
+    if cursor[2]:
+        cursor[2] -= 1
+        choose = _bins.narrowed if cursor[2] else _bins.final
+        forest["edges"][:] = list(map(choose, forest["edges"], _cells_in(sums, forest)))
+        return
+    used, histogram = _used_bins(forest, room=sums.shape[-1]), np.zeros((2, columns, edges + 1))
     for node, packed in zip(_open_nodes(forest), sums, strict=False):
         histogram.reshape(2, -1)[:, used] = packed[:, : len(used)]
         _split(forest, node, histogram, **settings)
@@ -218,7 +217,7 @@ class _Records:
         return self._histograms[node]
 
     def _sums_over(self, rows: NDArray[np.intp], bins: int) -> Floats:
-        """It goes record by record. Within a column, most additions would wait for the last to the same bin."""
+        """It goes record by record. Column by column, additions to one bin would wait for each other."""
         sums = np.zeros(self._binned.shape[1] * bins, np.complex128)
         starts = np.arange(0, len(sums), bins)
         for block in np.array_split(rows, 1 + len(rows) * len(starts) // _CELLS_IN_CACHE):
