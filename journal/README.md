@@ -75,6 +75,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [What a node may spend](node-bounds.md)
 - [One setting for a slow network, and fewer timers in the node](timing.md)
 - [The parts of a node](node-parts.md)
+- [The parts of a study, and the size of the product](study-parts.md)
 - [Two numbers that looked alike](index-types.md)
 - [One store of chunks](chunk-store.md)
 - [Stepping in ranges](stepping-in-ranges.md)

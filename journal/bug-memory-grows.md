@@ -15,7 +15,7 @@ In a later run of four sites, two nodes' anonymous memory rose by about 3 kB a v
 | A tree, which we take for the names of the model files | 176,592 | Nodes compare them to find a missing copy |
 
 That is 450 bytes a version, and the list of versions adds 48. Each opened sum also takes a bit for each enrolled site. The profile showed no other growth of that size.
-The rest of the rise is not in blocks that are in use. We suspect freed memory that the allocator keeps, since every round makes a slightly larger snapshot, but have not shown that.
+The rest of the rise is not in blocks that are in use. The later measurements below show that the allocator keeps much freed memory.
 
 **Whether it is bounded.** The record is bounded for one study, by the rounds that it runs. It is not bounded for a cluster, which never forgets a study.
 Several weeks of ten-minute rounds are about 5,000 versions, or 15 MB at the higher rate.
@@ -27,14 +27,49 @@ The list of versions must move too, since its 48 bytes alone fail the test. None
 - The file of records would be state that a node can lose or damage. It would need mending from peers, and a place in snapshots and backups, as the audit log has.
 
 **What has been done.** Steps in a row with the same sites and the same clipping now share one record, so 50,000 such steps take under 100 bytes. That removes the first two rows of the table for a study that counts every site.
-It gains little if the sites vary, or with `clip_norm = "median"`. The chunk store's sweep no longer looks at every version either. We have not measured a node's memory again.
+It gains little if the sites vary, or with `clip_norm = "median"`. The chunk store's sweep no longer looks at every version either.
+
+A node now compares only the files that have changed with the ledger. It used to list all of them twice a second, and copy its own list three times. A `FileWatch` names what a save has added or deleted, and finds a file by its hash in an index of 8 bytes a version.
+The node still looks at every version when it starts, after archiving or a new rule for deleting, and while its disk is full. `model get` now asks for one version's entry, and the store lists its drafts without passing every object.
+
+These times are the best of 30, for the ledger's and the sets' work alone, in a test build:
+
+| Versions | Each second's comparison, before | Now, with 20 changed files | Encoding the list for a snapshot | Its bytes |
+|---|---|---|---|---|
+| 1,000 | 0.19 ms | 0.004 ms | 0.03 ms | 37 kB |
+| 10,000 | 2.7 ms | 0.004 ms | 0.25 ms | 361 kB |
+| 100,000 | 36 ms | 0.009 ms | 2.5 ms | 3.7 MB |
+
+A wrong watch could delete a model, so `file_watch.rs` compares it with the whole list under random saves, deletions, archiving, restores and snapshots. It caught each of four bugs that we planted.
+
+**That did not slow the growth of memory.** We had guessed that those short-lived lists were much of it. We ran four sites with 24 parameters on a busy machine, once before and once after, with other changes in between:
+
+| Anonymous memory | Versions | A follower | The leader |
+|---|---|---|---|
+| Before | 854 to 7,944 | 21 to 29 MB, or 1.1 kB a version | 35 to 56 MB, or 3.0 kB |
+| After | 561 to 2,979 | 16 to 24 MB, or 3.2 kB | 30 to 42 MB, or 4.8 kB |
+
+The second run is shorter, and the first also rose faster early on (1.6 and 3.5 kB up to version 2,634). So we cannot say whether the growth has changed, but it has not fallen.
+Most of it is freed memory that the allocator keeps. At version 8,856, glibc's `malloc_stats` showed 14 MB in use of a follower's 36, and 20 of the leader's 63. `malloc_trim` gave back only 4 and 15 MB.
+In the second run, the bytes in use also rose, by about 2 kB a version from 2,153 to 2,979. They include the threads' caches, and we have not explained them. The leader's live blocks under `heaptrack` came to 3.04 MB at both version 3,299 and 3,458.
 
 **What still grows.**
 
-- The list of versions, by about 37 bytes each in every snapshot. A rule that deletes versions does not shorten it.
-- The node's two lists of its files, and their comparison with the ledger, which runs once a second while a study does.
-- The answer to `model list`, which `model get` fetches too.
+- The list of versions, by about 37 bytes each in every snapshot, which a node writes after rounds end. A rule that deletes versions does not shorten it.
+- The record of opened sums while sites or clipping vary, and the list of best versions while a figure improves.
+- The leader's two copies of the ledger in each quick round. The list of 10,000 versions adds 0.007 ms to each.
+- The store's lists of the files that it keeps. Archiving or deleting versions shortens these.
+- The answer to `model list`.
 
-The audit log already has every version's hash, and is mended and backed up, so an index into it could replace the list. The hard part is `Study::trains_on`, which searches all hashes while the ledger applies a study's start.
+**Why the list stays in the ledger.** The audit log has every version's hash, and is mended and backed up, so an index into it could replace the list. But `Study::trains_on` must show that a hash is *not* among them, while each replica applies a study's start. We weighed four ways, and built none:
+
+| Way | Why not |
+|---|---|
+| Only the proposing node searches the audit log | The other replicas would lose a check that protects updates |
+| Each replica reads an index on its disk | A damaged index would have to be mended from peers in the middle of an entry |
+| A sparse Merkle tree, with a path in each save | No version could be saved without a sound index at the leader |
+| Snapshots without the hashes, or with short ones | That would pass the test, and memory would still grow |
+
+The third is sound, and is the one to build. The chunk store would also have to do without its catalogue in memory. Both changes decide which saved models are deleted, and we could not test them enough before this release.
 
 **The test.** `the_ledger_is_no_larger_for_having_saved_more_versions` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).
