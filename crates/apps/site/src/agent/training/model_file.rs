@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use wardround_identity::Digest;
-use wardround_model::{BaseError, ReadRange, Stored, WriteRange};
+use wardround_model::{BaseError, ReadRange, Stored, WriteRange, hash_range};
 use wardround_protocol::Version;
 
 use crate::agent::space::{Scratch, Space};
@@ -123,7 +123,8 @@ impl ModelFile {
     /// Reads and hashes the bytes that were not hashed as they came.
     pub fn hash_what_is_stored(&mut self) -> io::Result<()> {
         for end in [self.parts.fixed.size(), self.parts.size()] {
-            self.parts.visit(self.hasher.count()..end, &mut |bytes| _ = self.hasher.update(bytes))?;
+            let unhashed = self.hasher.count()..end;
+            hash_range(&mut self.hasher, unhashed, |offset, bytes| self.parts.read_at(offset, bytes))?;
             self.note_end_of_fixed_part();
         }
         Ok(())
@@ -142,7 +143,8 @@ impl ModelFile {
     /// The hash of the file's first bytes.
     pub fn hash_up_to(&self, end: u64) -> io::Result<Digest> {
         let mut hasher = self.after_fixed_part.clone().filter(|it| it.count() <= end).unwrap_or_default();
-        self.parts.visit(hasher.count()..end, &mut |bytes| _ = hasher.update(bytes))?;
+        let unhashed = hasher.count()..end;
+        hash_range(&mut hasher, unhashed, |offset, bytes| self.parts.read_at(offset, bytes))?;
         Ok(hasher.finalize().into())
     }
 
