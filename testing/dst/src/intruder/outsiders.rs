@@ -28,7 +28,7 @@ const FOR_OPERATORS: [Route; 4] = [
     (Method::POST, route::ARCHIVE),
     (Method::POST, route::BACKUP),
 ];
-const FOR_NODES: [Route; 16] = [
+const FOR_NODES: [Route; 24] = [
     (Method::GET, peer_route::ADDRESSES),
     (Method::GET, peer_route::SHARES),
     (Method::PUT, peer_route::SHARES),
@@ -44,6 +44,14 @@ const FOR_NODES: [Route; 16] = [
     (Method::GET, peer_route::COPY),
     (Method::PUT, peer_route::COPY),
     (Method::POST, peer_route::UNMASK_RANGE),
+    (Method::POST, peer_route::SLICES),
+    (Method::POST, peer_route::MAKE_VERSION),
+    (Method::GET, peer_route::RELAY),
+    (Method::PUT, peer_route::RELAY),
+    (Method::GET, peer_route::ECHO),
+    (Method::POST, peer_route::ECHO),
+    (Method::GET, peer_route::FILES),
+    (Method::GET, peer_route::ARCHIVED),
     (Method::GET, peer_route::AUDIT),
 ];
 const FOR_MEMBERS: [Route; 8] = [
