@@ -4,11 +4,14 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_identity::{Name, Signed};
-use wardround_protocol::{Confirm, LockedRelease, Release, SiteEvent, SiteEvents, SiteMessage, Upload};
+use wardround_protocol::{
+    Confirm, Event, LockedRelease, Release, SiteEvent, SiteEvents, SiteMessage, Upload,
+};
 use wardround_secagg::Share;
 use wardround_site::memory_on;
 
 use super::forgery::Makings;
+use crate::Script;
 use crate::env::Env;
 use crate::env::sites::Forgery;
 use crate::plan::Lie;
@@ -69,6 +72,21 @@ impl Env {
 
     pub fn is_liar(&self, site: &Name) -> bool {
         self.cast.number_of(site).is_some_and(|site| self.lie_of(site).is_some())
+    }
+
+    /// Whether an honest holder's release must wait for the forger's. Shares that come after enough others are never checked.
+    pub fn awaits_forged_shares(&self, site: usize, message: &SiteMessage) -> bool {
+        let forger_is_a_holder = || {
+            let round = self.history.study.rounds.get(&message.round());
+            round.and_then(|round| round.committee.as_ref()).is_some_and(|committee| {
+                committee.holders.iter().any(|holder| self.is_liar(&holder.membership.body.name))
+            })
+        };
+        self.plan.script == Some(Script::ForgedShares)
+            && site != LIAR
+            && matches!(message, SiteMessage::Release(_))
+            && forger_is_a_holder()
+            && !self.history.events().any(|event| matches!(event, Event::Convicted { .. }))
     }
 
     /// What a site sends for its agent's message, if it sends anything.

@@ -50,6 +50,9 @@ impl Link for Tap {
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
         let Some(message) = &about(self.study, |env| env.forged(self.site, message)) else { return Ok(()) };
+        while about(self.study, |env| env.awaits_forged_shares(self.site, message)) {
+            sleep(Duration::from_millis(TICK)).await;
+        }
         about(self.study, |env| {
             env.history.sent(&self.name(env), message);
             self.leak_if_planted(message, env);
