@@ -26,11 +26,13 @@ Seeds from 1,000,000,000 on now save eight versions. The older seeds keep their 
 The node now asks the ledger again before it answers, as it does for an offer. The seed failed before that change and passed after it, and it is among the tests. No script pins the path, so a later change may lead the seed elsewhere.
 
 **What the seeds missed.** A quick round that needed a hung trainer was not given up after ten time boxes. The check of the promises found that with real processes, and it was mended after `4d2c83db`.
-The intruder's list of routes also lacks the two by which replicas make a version.
+The intruder's list also lacked eight of the requests between nodes, among them the two by which replicas make a version. It has them now.
 
 The script `forged-shares` was once seen to miss its conviction, on earlier code. With the fourth build, all of its seeds 0 to 159 convicted the holder. A later sweep found the cause in one of 365 seeds, and it is no fault of the product.
 Three of the four holders are enough, and shares that come after those are neither used nor checked. The liar's were the last in all four passes of a study of two versions. It was last in the first pass in 109 seeds, and in the first two in 34.
-So any change that gives the script's four seeds other runs has a chance of about 1% to fail its test. We left the test as it is.
+So any change that gave the script's four seeds other runs had a chance of about 1% to fail its test.
+In that script, the honest holders' releases now wait until the forger is convicted. Seeds 0 to 399 all convict it, and the test has the same seeds and assertion.
+A second reader found it as strict. Confirmations are not held, so a seed that convicts in the first pass is unchanged, and a forger that is not convicted now stalls the study.
 
 ### Changed tests
 
