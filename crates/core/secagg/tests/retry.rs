@@ -209,3 +209,36 @@ fn a_repeated_step_does_without_three_light_sites_rather_than_leave_one_heavy_si
         }
     }
 }
+
+#[test]
+fn with_shown_sites_the_search_finds_the_largest_allowed_set_and_a_waiver_always_helps() {
+    let mut rng = StdRng::seed_from_u64(9);
+    let mut refused_for_figures = 0;
+    for _ in 0..300 {
+        let opened: Vec<_> = (0..rng.random_range(1..=2)).map(|_| random_set(&mut rng, 8, 0.85)).collect();
+        let (shown, online) = (random_set(&mut rng, 8, 0.3), Vec::from_iter(random_set(&mut rng, 8, 0.9)));
+        let plain = Rule::new(opened.clone(), set([])).after_saving(rng.random_range(0..=1));
+        let rule = plain.clone().showing(shown.clone());
+        let subset = |bits: u32| set(online.iter().copied().filter(|site| bits >> site & 1 == 1));
+        let candidates = (0..256).map(subset).filter(|set| set.len() >= 4 && plain.allows(set.clone()));
+        let (allowed, refused): (Vec<_>, Vec<_>) = candidates.partition(|set| rule.allows(set.clone()));
+        refused_for_figures += refused.len();
+        for candidate in &allowed {
+            let pooled = Vec::from_iter(opened.iter().chain([candidate]).map(|set| set - &shown));
+            let mut pairs = (0..8).flat_map(|a| (0..a).map(move |b| set([a, b])));
+            assert!(
+                pairs.all(|pair| exposure(&pooled, &pair, 8) == exposure(&pooled[..opened.len()], &pair, 8))
+            );
+        }
+        let found = rule.allowed_subsets(online.clone(), 4, 8).next();
+        assert_eq!(found.map(|set| set.len()), allowed.iter().map(Set::len).max());
+        let (least, needed) = (online.len(), rule.exemptions_needed(&online, online.len(), 8));
+        assert!(rule.exempting(needed).allowed_subsets(online, least, 8).next().is_some());
+    }
+    assert!(refused_for_figures > 1000, "too few to show much: {refused_for_figures}");
+}
+
+#[test]
+fn a_study_that_shows_every_site_may_repeat_a_saved_step_without_three_of_them() {
+    assert!(Rule::new([set(0..8)], set([])).after_saving(1).showing(0..8).allows(0..5));
+}

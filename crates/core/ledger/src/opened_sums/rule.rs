@@ -37,7 +37,10 @@ impl OpenedSums {
             return Rule::new([], BTreeSet::new());
         }
         let names = |set| names(set, roster);
-        let rule = Rule::new(opened.iter().map(names), names(exempt)).after_saving(*outdated as usize);
+        let shown = roster.sites().map(|(name, _)| name).filter(|&name| charter.shown_sites.contains(name));
+        let rule = Rule::new(opened.iter().map(names), names(exempt))
+            .after_saving(*outdated as usize)
+            .showing(shown);
         if !charter.forbids_lopsided_sums() {
             return rule;
         }

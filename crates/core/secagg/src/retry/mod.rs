@@ -8,6 +8,8 @@
 //! step was saved may not be opened again.
 //!
 //! The difference of two sums is a weighted sum too, so the sites by which they differ must not be lopsided.
+//!
+//! A site whose own figures are shown is in no pooled figure. So the sets must also be safe without such sites.
 
 mod picks;
 mod site_set;
@@ -43,6 +45,8 @@ pub struct Rule<T> {
     next_weights: BTreeMap<T, u32>,
     /// The only set that is allowed, apart from exempt sites.
     kept: Option<BTreeSet<T>>,
+    /// The sites that add nothing to the pooled figures.
+    shown: BTreeSet<T>,
 }
 
 impl<T: Ord + Copy> Rule<T> {
@@ -50,8 +54,13 @@ impl<T: Ord + Copy> Rule<T> {
     pub fn new(opened: impl IntoIterator<Item = BTreeSet<T>>, exempt: BTreeSet<T>) -> Self {
         let whole = Vec::from_iter(opened);
         let opened = whole.iter().map(|set| set - &exempt).collect();
-        let (opened_weights, next_weights) = Default::default();
-        Self { opened, whole, exempt, outdated: 0, opened_weights, next_weights, kept: None }
+        let (opened_weights, next_weights, shown) = Default::default();
+        Self { opened, whole, exempt, outdated: 0, opened_weights, next_weights, kept: None, shown }
+    }
+
+    /// The same rule for a study that shows these sites' own figures. Their updates are still protected.
+    pub fn showing(self, shown: impl IntoIterator<Item = T>) -> Self {
+        Self { shown: shown.into_iter().collect(), ..self }
     }
 
     /// The same rule for a study whose sums hardly change between versions. It allows only the `sites` of the last version.
@@ -108,6 +117,7 @@ impl<T: Ord + Copy> Rule<T> {
             && !self.shows_changed_records(&protected)
             && !self.has_lopsided_difference(&protected)
             && (self.exempt.is_empty() || exposes_only_the_exempt())
+            && (self.shown.is_empty() || self.for_pooled_figures().allows(&whole - &self.shown))
     }
 
     /// Subsets of `sites` that the rule allows and that are not lopsided, of `least` to `most` sites, the largest first.
@@ -157,6 +167,12 @@ impl<T: Ord + Copy> Rule<T> {
         })
     }
 
+    /// Figures are pooled by their numbers of records, so the weights play no part in this rule.
+    fn for_pooled_figures(&self) -> Self {
+        let pooled = self.whole.iter().map(|set| set - &self.shown);
+        Self::new(pooled, self.exempt.clone()).after_saving(self.outdated)
+    }
+
     /// Whether every update cancels in some combination of this set with sums from before the restore, so that only the
     /// changes since then are left. A set that has been opened since the restore shows nothing new.
     fn shows_changed_records(&self, set: &BTreeSet<T>) -> bool {
@@ -182,7 +198,8 @@ impl<T: Ord + Copy> Rule<T> {
         for site in sites {
             let memberships: Vec<bool> =
                 self.opened.iter().chain(&self.whole).map(|set| set.contains(site)).collect();
-            groups.entry((memberships, self.exempt.contains(site))).or_default().push(*site);
+            let kind = (memberships, self.exempt.contains(site), self.shown.contains(site));
+            groups.entry(kind).or_default().push(*site);
         }
         groups.into_values().collect()
     }

@@ -2,7 +2,7 @@
 
 use wardround_audit::Flaw;
 use wardround_identity::{Signed, SigningKey, Time};
-use wardround_protocol::{AbortReason, AllianceEvent, Event, Restoration, RetryWaiver};
+use wardround_protocol::{AbortReason, AllianceEvent, Charter, Event, Restoration, RetryWaiver};
 
 use crate::story::*;
 
@@ -63,6 +63,28 @@ fn a_retry_that_isolates_one_or_two_sites_is_rejected() {
     for opened in ["a b c e", "a b d"] {
         assert_eq!(retry(opened, |_| vec![]).flaw(), None, "{opened}");
     }
+}
+
+#[test]
+fn a_retry_that_differs_by_three_sites_is_rejected_if_one_of_them_is_shown() {
+    let flaw = |shown| {
+        let charter = Charter { shown_sites: [name(shown)].into(), least_quorum: 4, ..charter() };
+        let mut story = Story::new();
+        story.events.truncate(story.position("start"));
+        story.add("enrol f", enrolled(story.root.sign(membership("f"))));
+        story.add("start", started(story.root.sign(charter.clone()), 4));
+        for (round, sites) in [(1, "a b c d"), (2, "a b c e f")] {
+            story.begin_round(round, 0, sites);
+            *story.event(&format!("{round} invite")) =
+                Event::Invited { round, base_version: 0, quorum: 4, sites: names("a b c d e f") };
+            story.end_round(round, 1, sites);
+        }
+        *story.event("1 save") = Event::Aborted { round: 1, reason: AbortReason::Garbage };
+        story.events.push(("end".into(), Step::Sign));
+        story.sign_uploads_for(charter.digest());
+        story.flaw()
+    };
+    assert_eq!((flaw("a"), flaw("d")), (None, Some(Flaw::UnsafeRetry(2))));
 }
 
 #[test]
