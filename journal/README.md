@@ -26,6 +26,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Attacking the encoding](attacking-the-encoding.md)
 - [Attacking the proofs, the encoding and the chunk store](attacking-the-new-crates.md)
 - [Attacking the proven uploads](attacking-the-proven-uploads.md)
+- [Attacking the hidden side, aggregators, shown sites and blurring](attacking-sides-and-aggregators.md)
 - [Attacking the streamed round](attacking-the-streamed-round.md)
 - [Attacking the privacy of proven uploads, as a lying coordinator](attacking-the-proofs-privacy.md)
 - [Clipping a retry alike, whatever a forger reports](clip-mark.md)
@@ -361,6 +362,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
+- [An aggregator that lies can keep the sites that poll it out of every round](bug-aggregator-holds-its-sites.md)
 - [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)

@@ -1,8 +1,8 @@
 //! What the leader takes from an aggregator.
 //!
 //! The replicas trust each other not to lie, as Raft must. An aggregator has no vote, so nothing obliges them to take
-//! its word. It may say that it has started, and pass on what a site has signed. No replica could check a sum that it
-//! made or a refusal that it gave, so it makes and gives none.
+//! its word. It may say that it has started, and pass on what a site has signed. It proposes no batch, since a replica
+//! must check its sum first, and no refusal, which none could check.
 
 use wardround_identity::{Name, PublicKey, Signed};
 use wardround_protocol::{Authorship, SiteMessage};

@@ -45,7 +45,10 @@ impl Seen {
         };
         // A refusal is no answer, so the site stays out of the rounds until it has one.
         let told = loop {
-            match Route::new(nodes).insist(|link| link.version(seen.number).map(unless_lost)).await? {
+            match Route::among_replicas(nodes)
+                .insist(|link| link.version(seen.number).map(unless_lost))
+                .await?
+            {
                 Ok(told) => break told,
                 Err(_) => tokio::time::sleep(nodes.timing.delayed_answer()).await,
             }

@@ -176,12 +176,12 @@ pub(super) async fn check_still_logged(
     Err(evidence.keep(what, serde_json::json!({ "receipt": receipt, "consistency": path })))
 }
 
-/// `None` if a node that is up to date says that the log is not that long. One that lags is merely unavailable.
+/// `None` if a replica that is up to date says that the log is not that long. One that lags is merely unavailable.
 async fn consistency_path(
     nodes: &Nodes<impl Link>,
     query: ConsistencyQuery,
 ) -> Result<Option<Vec<Hash>>, Stopped> {
-    let (mut route, mut warn_at) = (Route::new(nodes), Instant::now() + OVERDUE);
+    let (mut route, mut warn_at) = (Route::among_replicas(nodes), Instant::now() + OVERDUE);
     let unless_too_short = |answer| match answer {
         Err(Error::Rejected(_)) => Ok(None),
         answer => answer.map(Some),

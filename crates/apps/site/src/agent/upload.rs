@@ -99,6 +99,8 @@ impl<L: Link> Uploader<L> {
         loop {
             match self.attempt(&mut route, closed, std::mem::take(&mut may_skip_offer)).await? {
                 None => continue,
+                // An aggregator has the cluster key, so it could sign any receipt. The verdict must come from a replica.
+                Some(Ending::Accepted(_) | Ending::Refused(_)) if route.leave_aggregator() => continue,
                 Some(Ending::Accepted(receipt)) => match self.receipts.verify(*receipt, upload) {
                     Ok(receipt) => {
                         self.nodes.note_upload_time(stopwatch.arrived());

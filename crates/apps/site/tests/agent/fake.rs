@@ -80,6 +80,19 @@ pub struct NodeState {
     /// It says so in answer to polls and takes no other request, but goes on with the transfers that it has.
     pub has_stepped_aside: bool,
     pub staged: Vec<u8>,
+    pub lie: Option<Lie>,
+}
+
+/// What a node in a thief's hands does. It has the cluster key, as every node does.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lie {
+    RefusesUploads,
+    /// It signs receipts for a log of its own.
+    ForgesReceipts,
+    /// It says that the log is shorter than a receipt shows.
+    DeniesReceipts,
+    /// It answers every poll as if nothing had happened.
+    HidesEvents,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -197,10 +210,12 @@ impl Link for FakeNode {
             }
         }
         let state = self.cluster.state();
-        let unheard = state.events.iter().filter(|(at, _)| *at > after && at.round == state.cursor.round);
+        let cursor = if state.nodes[self.id].lie == Some(Lie::HidesEvents) { after } else { state.cursor };
+        let is_told = |at: &Cursor| cursor == state.cursor && at.round == cursor.round;
+        let unheard = state.events.iter().filter(|(at, _)| *at > after && is_told(at));
         let events = unheard.map(|(_, event)| event.clone()).collect();
         Ok(SiteEvents {
-            cursor: state.cursor,
+            cursor,
             events,
             finished: state.finished,
             behind: false,
@@ -228,6 +243,13 @@ impl Link for FakeNode {
         self.arrive(Request::Offer).await?;
         if self.is(|node| node.has_no_room) {
             return Ok(Offer::Wait);
+        }
+        if self.is(|node| node.lie == Some(Lie::RefusesUploads)) {
+            return Err(Error::Refused { reason: Refusal::Late, seq: None });
+        }
+        if self.is(|node| node.lie == Some(Lie::ForgesReceipts)) {
+            let own_log = Cluster { state: Arc::default(), ..self.cluster.clone() };
+            return Ok(Offer::Accepted(own_log.accept(upload.clone()).into()));
         }
         let (staged, mut state) = (self.staged(), self.cluster.state());
         assert_eq!(state.offered.get_or_insert(upload.clone()), upload, "two uploads in one round");
@@ -298,7 +320,7 @@ impl Link for FakeNode {
     async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
         self.arrive(Request::Consistency).await?;
         let tree = Tree::new(&self.cluster.state().audit);
-        if query.new_size > tree.size() {
+        if query.new_size > tree.size() || self.is(|node| node.lie == Some(Lie::DeniesReceipts)) {
             return Err(Error::Rejected("the log is shorter".into()));
         }
         tree.consistency_path(query.old_size, query.new_size).map_err(|_| broken())

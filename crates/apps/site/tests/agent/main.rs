@@ -1,5 +1,6 @@
 //! The agent against fake nodes, in virtual time: every duration here is exact, however busy the machine is.
 
+mod aggregators;
 mod bounds;
 mod credentials;
 mod delays;

@@ -1,8 +1,11 @@
 //! Bugs that are still open. Each test asserts the promise, and `journal/bug-NAME.md` has the cause.
 
 use tokio::time::sleep;
-use wardround_protocol::WithdrawalCause;
+use wardround_protocol::{Stage, WithdrawalCause};
 
+use crate::aggregators::behind_a_liar;
+use crate::fake::Lie;
+use crate::play::Play;
 use crate::rig::*;
 
 /// A coordinator can craft a model on which an update exceeds its limit only if one particular patient is in the records.
@@ -17,4 +20,14 @@ async fn the_coordinator_cannot_tell_that_one_sites_update_was_out_of_range() {
     sleep(10 * SECOND).await;
     let is_told = withdrew(&rig.state(), WithdrawalCause::OutOfRange);
     assert!(!is_told, "known issue: telling-withdrawal: the site says so under its name");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: aggregator-holds-its-sites")]
+async fn a_site_joins_a_round_that_its_aggregator_hides() {
+    let (rig, _) = behind_a_liar(Play::new(), Lie::HidesEvents).await;
+    rig.announce(Stage::Keys, [rig.play.invitation()]);
+    sleep(1800 * SECOND).await;
+    let has_answered = !rig.state().messages.is_empty();
+    assert!(has_answered, "known issue: aggregator-holds-its-sites: it has not heard of it in half an hour");
 }

@@ -177,6 +177,16 @@ impl<'a, L: Link> Route<'a, L> {
         self.here = Visit::to(self.node_after_this());
     }
 
+    /// Moves from an aggregator to a replica, if the route goes on to those and knows one. Returns whether it moved.
+    pub fn leave_aggregator(&mut self) -> bool {
+        let replica = self.first_fit_from(self.here.node);
+        let moves = replica != self.here.node;
+        if moves {
+            self.here = Visit::to(replica);
+        }
+        moves
+    }
+
     /// The link that the next attempt takes.
     pub fn link(&self) -> &L {
         self.nodes.link(self.here.node)
