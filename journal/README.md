@@ -363,6 +363,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [An aggregator that lies can keep the sites that poll it out of every round](bug-aggregator-holds-its-sites.md)
+- [Two evaluations of one model can show one hospital's figures](bug-figures-of-one-model.md)
 - [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)

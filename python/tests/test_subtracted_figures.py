@@ -1,0 +1,50 @@
+"""A reader of the audit log subtracts two pooled losses of one model, to get one hospital's."""
+
+import shutil
+
+import pytest
+
+from cluster import wait_for
+from known_issue import known_issue, promise
+from scripted import SMALL_STEPS
+
+EVALUATES = SMALL_STEPS + '\ntask.evaluate(loss=1.1 + float(given["w"].std()) + site**2 / 7, records=100)'
+
+
+def difference(one: dict, other: dict) -> float | None:
+    """The loss of the records that only the first of two audit lines covers."""
+    a, b = one.get("metrics"), other.get("metrics")
+    return a and b and (a["loss"] * a["records"] - b["loss"] * b["records"]) / (a["records"] - b["records"])
+
+
+def test_a_step_is_not_repeated_without_two_shown_sites_and_one_other(scripted):
+    scripted.open(EVALUATES, samples=[100] * 8)
+    scripted.play(1, quorum=5, expected_training_s=600, disclosure={"shown_sites": ["s0", "s1"]})
+    assert scripted.audit("saved")[0]["sites"] == scripted.sites
+    for site in ("s0", "s1", "s2"):
+        scripted.operate(f"roster revoke {site}")
+    scripted.run(
+        "study sign-restore charter.json --root root --out back.json --from-version 0 --at-version 1"
+    )
+    refused = scripted.attempt("study restore back.json --kit operator --timeout 300s")
+    assert refused.returncode != 0 and "could expose the update of s0, s1, s2" in refused.stderr
+
+
+@known_issue("figures-of-one-model")
+def test_a_study_that_goes_on_from_a_scored_version_without_one_site_does_not_show_its_loss(scripted):
+    scripted.open(EVALUATES, samples=[100] * 5)
+    assert scripted.sign(rounds=1, score_last=True, expected_training_s=600)
+    scripted.operate("study start study.toml --charter charter.json")
+    scripted.start_agents(*scripted.sites)
+    wait_for(lambda: all(map(scripted.has_exited, scripted.sites)), "the first study to end")
+    last, [scored] = scripted.model(1), scripted.audit("scored")
+
+    scripted.sites.remove("s2")
+    assert scripted.sign(last, name="second", rounds=2, expected_training_s=600)
+    scripted.operate("study start study.toml --charter charter.json")
+    for site in scripted.sites:
+        shutil.rmtree(scripted.folder / f"{site}.state")
+    scripted.start_agents(*scripted.sites, options="--study second")
+    wait_for(lambda: len(scripted.audit("saved")) >= 2, "the second study's version")
+    found = difference(scored, scripted.audit("saved")[1])
+    promise(found != pytest.approx(1.1 + float(last["w"].std()) + 4 / 7), f"the loss at s2 is {found}")
