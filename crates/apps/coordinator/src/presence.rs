@@ -57,6 +57,9 @@ struct Seen {
     elsewhere: Option<Instant>,
     /// The peer that named this site last, until its next report does not name it.
     named_by: Option<BootId>,
+    /// The peer that named it before that one, until its next report. The time of that naming is here if the two were naming
+    /// it in turn. A node goes on naming a site that has left it, so the site may be at either.
+    also_named_by: Option<(BootId, Option<Instant>)>,
     /// The last weight that it has announced.
     weight: Option<u32>,
     /// What its last poll here offered, unless it has hung up since.
@@ -149,8 +152,15 @@ impl Presence {
                 // A peer goes on naming a site for a while after it has moved here.
                 seen.weight = weight.filter(|_| seen.open_polls == 0).or(seen.weight);
                 self.announce_if_new(*study, seen, now);
+                if let Some(other) = seen.named_by {
+                    let is_in_turn = seen.also_named_by.is_some_and(|(before, _)| before == peer);
+                    seen.also_named_by = Some((other, seen.elsewhere.filter(|_| is_in_turn)));
+                }
                 (seen.elsewhere, seen.named_by) = (Some(now), Some(peer));
             }
+        }
+        for seen in all.values_mut().flatten() {
+            seen.also_named_by.take_if(|(before, _)| *before == peer);
         }
     }
 
@@ -178,7 +188,11 @@ impl Presence {
         let mut lately = |seen: &Seen| {
             let was_left_there = seen.named_by.is_some() && seen.elsewhere > seen.began_here;
             let linger = if was_left_there { time_to_move } else { self.linger };
-            seen.time_left(linger, now).inspect(|&left| soonest = soonest.min(left)).is_some()
+            let at_the_other =
+                seen.also_named_by.and_then(|(_, at)| at).filter(|&at| Some(at) > seen.began_here);
+            let moving =
+                at_the_other.and_then(|at| time_to_move.checked_sub(now - at)).filter(|left| !left.is_zero());
+            seen.time_left(linger, now).max(moving).inspect(|&left| soonest = soonest.min(left)).is_some()
         };
         let sites = studies.get(&study).into_iter().flatten();
         (sites.map(|seen| seen.open_polls > 0 || lately(seen)).collect(), soonest)
@@ -262,6 +276,20 @@ mod tests {
         presence.linger = Duration::ZERO;
         assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [true, false, false, false]);
         assert_eq!(presence.online_or_moving(None, Duration::ZERO).0, [false; 4]);
+    }
+
+    #[test]
+    fn a_site_gets_time_to_move_from_a_silent_peer_although_the_node_that_it_had_left_named_it_last() {
+        let presence = Presence { linger: Duration::ZERO, ..Presence::new(Timing::default()) };
+        let left = BootId { node: 2, nonce: 0 };
+        for peer in [left, PEER, left, left] {
+            presence.seen_elsewhere(peer, &[(None, unweighed(&[0]))]);
+        }
+        presence.seen_elsewhere(left, &[]);
+        assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [true]);
+        assert_eq!(presence.online_or_moving(None, Duration::ZERO).0, [false]);
+        presence.seen_elsewhere(PEER, &[]);
+        assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [false]);
     }
 
     #[test]

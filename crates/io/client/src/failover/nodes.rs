@@ -69,6 +69,8 @@ pub(super) struct Learned {
     pub times: Option<SiteTimes>,
     /// Whether the poll last moved because the site's first choice was back, and not because a node failed.
     pub failed_back: bool,
+    /// The node that got the last long poll.
+    pub last_polled: Option<usize>,
 }
 
 impl<L: Link> Nodes<L> {
@@ -240,6 +242,7 @@ impl Polls {
             enclosed: None,
             times: None,
             failed_back: false,
+            last_polled: None,
         };
         Self {
             longest_hold,

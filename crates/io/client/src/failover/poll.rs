@@ -23,7 +23,8 @@ impl<L: Link> Nodes<L> {
         self.polls.between_polls.send_replace(None);
         let (mut backoff, mut outage) = (self.backoff(), Outage::new(self.timing.outage()));
         loop {
-            let (node, hold, began) = (self.current(), self.learned().silence.hold(hold), Instant::now());
+            let (node, began) = (self.current(), Instant::now());
+            let hold = self.hold_at(node, hold);
             let answer = tokio::select! {
                 answer = self.poll(node, poll, hold) => answer,
                 never = self.report_if_held_up(node, poll) => match never {},
@@ -57,6 +58,14 @@ impl<L: Link> Nodes<L> {
             self.leave(node);
             sleep(pause).await;
         }
+    }
+
+    /// The first poll at a node to which the site has gone back is short. That node may have frozen since its probe, and then
+    /// no other knows that the site is waiting there.
+    fn hold_at(&self, node: usize, wanted: Duration) -> Duration {
+        let mut learned = self.learned();
+        let has_gone_back = learned.last_polled.replace(node) != Some(node) && learned.failed_back;
+        learned.silence.hold(if has_gone_back { wanted.min(self.timing.suspicion()) } else { wanted })
     }
 
     /// Whether the site's study is quick, and the site talks to the leader.
