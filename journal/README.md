@@ -343,6 +343,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [The time that a site took to mask showed how much of the model it left unmoved](bug-masking-time.md)
 - [The finest plan had an agent hold many times its model](bug-plan-fills-memory.md)
 - [Full links and crowds of handshakes cause needless elections](bug-needless-elections.md)
+- [A node that froze just after its sites had returned had them left out](bug-frozen-after-its-return.md)
 - [Long queues between the replicas pause the log](bug-queues-pause-the-log.md)
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
 

@@ -27,4 +27,5 @@ Peers got no port of their own. A new connection between nodes still waits behin
 `connections_that_stall_cause_no_election` and `queues_that_grow_to_two_seconds_cause_no_election` in [`elections.rs`](../crates/io/replica/tests/cluster/elections.rs) both failed before the fix.
 The second was first written to demand a commit while round trips took 2 s. That was a wrong guess: `openraft` takes no proposal unless a majority has answered a request of the last 0.85 s. Such queues therefore still pause the log, but it goes on in the same term once they drain, which is what the test now demands.
 
-**On real TCP,** with 150 ms, 50 Mbit/s and 18 sites, none of 25 rounds had an election. The stress test saw one in 7 of 10 rounds of release 0.3.0, whose uploads were somewhat longer. We have not run the 100 rounds that the target names.
+**On real TCP,** with 150 ms, 50 Mbit/s and 18 sites, none of 25 rounds had an election. The stress test saw one in 7 of 10 rounds of release 0.3.0, whose uploads were somewhat longer.
+A later run had none in 100 rounds. After [far uploads had become faster](thin-link.md) and [the lease had changed](bug-queues-pause-the-log.md), two runs of 50 rounds had none either. No round was aborted. These were test builds on a busy machine.

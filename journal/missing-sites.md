@@ -93,6 +93,17 @@ Carrying the others' unsent updates into the next round would be safe, but by th
 We first gave them the thin link's allowance for transfers. That let silent sites hold a round for 271 s where an existing test allows 48 s, and a disk is not a thin link.
 We also thought of not looking at all while the log is stalled. But a leader whose every commit takes over a second would then never decide anything.
 
+**On real processes,** we played the scenario twice on a quiet machine of 32 cores without IFMA. Neither run aborted a round in its first three versions, which include the leader's death and the reboots. Our own limit of 420 s then ended each run, so we have no fourth version, no verdict of the checker and no count of the bytes written. The second and third versions took 123 to 139 s each, where release 0.3.0 took about 50 on another machine. The runs kept 17 to 18 cores busy on average, since all 300 sites now prove their uploads.
+
+**The nodes' writes are not cut.** A receipt needs its sum on two disks, and a sum had five or six uploads. That makes about 5.6 GB in a round of 58 MB uploads, by calculation.
+
+| A node's rest after a sum | Sums in versions 1, 2 and 3 | Versions 2 and 3, s |
+|---|---|---|
+| As long as the sum took | 50, 51, 45 | 139, 131 |
+| Six times as long, up to 2 s | 46, 37, 31 | 126, 123 |
+
+The longer rest saved about a fifth of the sums in one run. We did not adopt it, because it can delay a round's last receipts, and we had not timed that in short rounds. A real cut needs sums of far more uploads than fit in memory, so a node would have to add each to a sum in memory, and write that only now and then.
+
 ## Changed tests
 
 `the_long_tail_sets_the_round_unless_training_is_boxed` in `plan` expects 232 holders and a threshold of 124, in place of 128 and 72.

@@ -837,7 +837,7 @@ The eleventh check is that of release 0.4.0. It adds [eight promises](../bench/p
 
 | Fault | How it showed |
 |---|---|
-| **One frozen node had punctual sites left out** (D15, R1) | In `aggregators-in-uploads`, a site had trained after 0.8 s of a box of 90 s, and the round was sealed without it at 9.6 s. It had chosen its first node again while its poll was still open at another. When that first node froze, the leader took the site for offline. We first suspected the aggregators, but `frozen-after-its-return` loses two sites of ten among plain replicas, and does so on release 0.3.0 too |
+| **One frozen node had punctual sites left out** (D15, R1) | In `aggregators-in-uploads`, a site had trained after 0.8 s of a box of 90 s, and the round was sealed without it at 9.6 s. It had chosen its first node again while its poll was still open at another. When that first node froze, the leader took the site for offline. We first suspected the aggregators, but `frozen-after-its-return` loses two sites of ten among plain replicas, and does so on release 0.3.0 too. [It is fixed](bug-frozen-after-its-return.md) |
 | No test forbade an aggregator to take a noised upload | It showed in the second reading of [that change's tests](aggregators-take-uploads.md#changed-tests). The product was right |
 
 ### The rewritten promises
