@@ -34,7 +34,7 @@ impl Workers {
             let spent = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
             PROVING_NANOSECONDS.fetch_add(spent.as_nanos() as u64, Relaxed);
         };
-        run(self, values, work, count).await
+        run(self, values, PROVING_NICENESS, work, count).await
     }
 
     /// Runs `work`, which encodes or masks so many values.
@@ -43,7 +43,7 @@ impl Workers {
         values: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        run(self, values, work, || {}).await
+        run(self, values, ENCODING_NICENESS, work, || {}).await
     }
 }
 
@@ -60,8 +60,10 @@ const VALUES_PER_FIRST_THREAD: u64 = 1 << 16;
 /// Each thread of a proof takes several megabytes, and this many outrun any hospital's link.
 const MOST_THREADS: usize = 16;
 /// Such a thread gets about a tenth of a core that it shares with an ordinary one.
-#[cfg(target_os = "linux")]
-const NICENESS: i32 = 10;
+const PROVING_NICENESS: i32 = 10;
+/// The link is idle until the words are made, whereas a proof has the whole upload's time. So such a thread gets five times
+/// as much as another agent's proof, and half as much as an ordinary one. See `journal/tuning-large-rounds.md`.
+const ENCODING_NICENESS: i32 = 3;
 
 static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
 /// Bounds the threads of large jobs, in a simulator that runs hundreds of agents in one process.
@@ -72,6 +74,7 @@ static PROVING_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 async fn run<T: Send + 'static>(
     workers: Workers,
     values: u64,
+    niceness: i32,
     work: impl FnOnce() -> T + Send + 'static,
     at_exit: fn(),
 ) -> T {
@@ -83,9 +86,8 @@ async fn run<T: Send + 'static>(
     let permits = if threads > 1 { LARGE_JOBS.acquire_many(threads as u32).await.ok() } else { None };
     let each_thread = move |thread: ThreadBuilder| {
         // On other systems this would lower the priority of the whole process.
-        #[cfg(target_os = "linux")]
-        if is_large && !workers.keep_priority {
-            _ = rustix::process::nice(NICENESS);
+        if cfg!(target_os = "linux") && is_large && !workers.keep_priority {
+            _ = rustix::process::nice(niceness);
         }
         thread.run();
         at_exit();
@@ -104,6 +106,9 @@ mod tests {
 
     const EACH: Duration = Duration::from_millis(20);
 
+    /// Held by a test that proves, since the time of proofs is counted for the whole process.
+    static PROVING: Semaphore = Semaphore::const_new(1);
+
     /// Keeps every thread of the job busy for a while, and returns how many there are.
     fn spin() -> u32 {
         let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
@@ -112,11 +117,12 @@ mod tests {
 
     #[tokio::test]
     async fn the_time_of_every_thread_of_a_proof_is_counted_and_that_of_masking_is_not() {
+        let (_alone, before) = (PROVING.acquire().await, proving_time());
         Workers::default().encode(3 * VALUES_PER_FIRST_THREAD, spin).await;
-        assert_eq!(proving_time(), Duration::ZERO);
+        assert_eq!(proving_time(), before);
         let threads = Workers::default().prove(3 * VALUES_PER_FIRST_THREAD, spin).await;
         assert_eq!(threads as usize, CORES.min(3));
-        assert!(proving_time() >= EACH * threads, "{:?} on {threads} threads", proving_time());
+        assert!(proving_time() >= before + EACH * threads, "{:?} on {threads} threads", proving_time());
     }
 
     #[tokio::test]
@@ -124,11 +130,12 @@ mod tests {
     async fn a_small_job_gets_one_thread_and_a_large_one_lowers_the_priority_of_its_own_threads_alone() {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let (usual, of_each) = (niceness(), move || rayon::broadcast(|_| niceness()));
-        let lowered = if *CORES > 1 { (usual + NICENESS).min(19) } else { usual };
-        assert_eq!(
-            Workers::default().encode(u64::MAX, of_each).await,
-            vec![lowered; CORES.min(MOST_THREADS)]
-        );
+        let lowered_by = |steps: i32| {
+            vec![if *CORES > 1 { (usual + steps).min(19) } else { usual }; CORES.min(MOST_THREADS)]
+        };
+        let _alone = PROVING.acquire().await;
+        assert_eq!(Workers::default().prove(u64::MAX, of_each).await, lowered_by(10));
+        assert_eq!(Workers::default().encode(u64::MAX, of_each).await, lowered_by(3));
         assert_eq!(
             Workers { keep_priority: true }.encode(u64::MAX, of_each).await,
             vec![usual; CORES.min(MOST_THREADS)]
