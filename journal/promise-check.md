@@ -871,3 +871,5 @@ We compared `docs/promises.md` with its text at `8c0911a3`.
 | N31 counted all that the switch wrote to a node, and allowed 1 MiB for each restart. | It counts until that node hangs up, and allows 384 KiB. | The old rule failed again, with 3.38 MB against 3.15 MB. A trace of another run showed the cause. The switch held up to 3.3 MB, and emptied 2.62 MB of a total of 3.14 MB into nodes that were stopping. Such a node answers, closes its side, and discards the rest for a second. What that left of the allowance was less than three unfinished chunks, which the promise allows. The tenth check's replacement left out all bytes after the signal, some of which a node might keep. This one leaves out only those that follow the node's own close. |
 | `kept.no_abort` excused only `garbage` in a round with recorded false words. | With over 100,000 values, it also excuses a wrap there. | False narrow words look like a wrap, as `docs/proofs.md` says. The first run of `cheats-behind-aggregators` failed for that. The cheat must still be named, and no older episode has such a round. |
 | Every step had to be within 1e-3, every mark had to name all counted sites, and no agent could exit. | Blurred and noised steps have rules of their own, shown sites are not in the pooled mark, and an agent may exit with 0 once its study has ended by its patience. | Only the new episodes have such studies. |
+
+**A second reader** found these as strict for every older episode. N31 no longer sees bytes that are written after a node's close, but still counts every byte that is sent again to a live node, under a tighter allowance.

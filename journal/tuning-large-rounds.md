@@ -53,3 +53,5 @@ Only the rounding and the masking could overlap the sending, which is about half
 |---|---|---|
 | `a_small_job_gets_one_thread_and_a_large_one_lowers_…` expected a niceness of 10 for masking. | It expects 3 for masking, and now also 10 for a proof. | That is the change. |
 | `the_time_of_every_thread_of_a_proof_is_counted_…` counted from zero. | It counts from the total at its start, under a lock. | The other test now proves too. |
+
+**A second reader** compared both with the diff, and found them as strict. Each priority is still exact, and masking must still add no time.
