@@ -214,7 +214,9 @@ async fn the_study_outlasts_a_false_report(sites: Vec<(Option<Digest>, Vec<u32>)
 
 /// A node's account of itself, in which it works, has applied so many entries, and finds a majority without any lag.
 fn condition(applied_entries: u64) -> Vec<u8> {
-    let (sickness, lag, nothing, hung) = (None::<()>, 0f32, [0u8; 0].as_slice(), 0usize);
+    let (sickness, nothing, hung) = (None::<()>, [0u8; 0].as_slice(), 0usize);
+    let (own_lag, majority_lag, late_links) = (0f32, Some(0f32), 0usize);
+    let lag = (own_lag, majority_lag, late_links);
     codec::encode(&(AGGREGATOR, true, sickness, lag, nothing, nothing, false, applied_entries, nothing, hung))
 }
 
