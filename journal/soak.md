@@ -26,3 +26,33 @@ One check now comes before every chunk of a model, an upload, a batch or a scrat
 `scenarios/full_follower.toml` failed before that change, and is in `make test`. The soak test itself is not, since even its short form takes over a minute.
 
 **Two of our own measures were wrong at first.** The saboteur's training for a second study, which that study rightly refused, was blamed on a node. And the simulated disk counted a file's holes as used room.
+
+## The figures
+
+This is one run of a release build of `d686108c`, on a quiet machine with 32 cores. It took 12 minutes with its checks, and 8.7 GB of disk.
+All 10,020 versions were saved without an operator. The checker found no broken promise, and the largest error of a step was 8.0e-4, against a limit of 1e-3. No accepted upload was sent again, and a fault explained every election.
+
+| Fault | Times | Median cost, s | Worst, s | Finished trainings lost |
+|---|--:|--:|--:|--:|
+| The leader dies (targets 3 s and 8 s) | 100 | 1.1 | 1.7 | 5, but see below |
+| A hospital reboots | 100 | 0.6 | 1.1 | 115 |
+| A follower's disk fills | 1 | 0.0 | 0.0 | 0 |
+| A hospital spoils a sum | 1 | 0.4 | 0.4 | 5 |
+
+The slowest deaths came while the follower's disk was full. The large study's versions took 26 to 30 s, of which about 25 s was training. It lost one round, and that is not in the times above.
+Reboots aborted 25 rounds in all, since [a site that restarts before its upload is on disk must withdraw](missing-sites.md#every-site-is-required).
+
+**That run did not pass,** because it blamed five lost trainings on the nodes. Its record was not kept. What we printed of it showed that every lost round had invited a site that was struck at that time, and that one abort had a reason other than a reboot or the spoiled sum.
+We believe that the saboteur's conviction aborted another study's sealed round, as it must, and with it the training of that round's five honest sites. A short scenario showed the measure blaming the last death for exactly such rounds. We could not confirm it for this run itself.
+
+| The largest node, at the first study's version | 17 to 250 | 250 to 500 | 500 to 750 | 750 to 900 |
+|---|---|---|---|---|
+| Memory, MB | 134 to 283 | 140 to 338 | 155 to 456 | 152 to 357 |
+| Open files | 521 to 651 | 489 to 621 | 438 to 642 | 475 to 640 |
+| Memory when no node dies, MB | 213 to 348 | 327 to 407 | 375 to 408 | 398 to 401 |
+| Open files when no node dies | 596 to 647 | 585 to 640 | 568 to 626 | 522 to 610 |
+
+A node that dies every 15 s cannot show a leak. So the last two rows are from a run of `3f2ed1fa` without the deaths, which passed, in the test build on a busy machine. Its large study saved 12 versions and ended halfway.
+Memory rose while that study ran, and then stayed within 10 MB over 5,000 small versions. We have not shown that it levels off over hundreds of large versions, and this is too coarse to show [the 37 bytes that each version adds to the ledger](bug-memory-grows.md).
+
+An earlier run with the deaths, on a machine with up to 260 runnable processes, also saved all its versions. There a death cost 1.4 s in the median and 14.3 s at worst.
