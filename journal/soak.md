@@ -39,7 +39,7 @@ All 10,020 versions were saved without an operator. The checker found no broken 
 | A follower's disk fills | 1 | 0.0 | 0.0 | 0 |
 | A hospital spoils a sum | 1 | 0.4 | 0.4 | 5 |
 
-The slowest deaths came while the follower's disk was full. The large study's versions took 26 to 30 s, of which about 25 s was training. It lost one round, and that is not in the times above.
+The slowest deaths came while the follower's disk was full. The large study's versions took 26 to 30 s, with a median training of 23 s. It lost one round, and that is not in the times above.
 Reboots aborted 25 rounds in all, since [a site that restarts before its upload is on disk must withdraw](missing-sites.md#every-site-is-required).
 
 **That run did not pass,** because it blamed five lost trainings on the nodes. Its record was not kept. What we printed of it showed that every lost round had invited a site that was struck at that time, and that one abort had a reason other than a reboot or the spoiled sum.
