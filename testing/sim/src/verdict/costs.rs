@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 use wardround_identity::Name;
-use wardround_protocol::Event;
+use wardround_protocol::{AbortReason, Event};
 
 use super::timeline::{Timeline, proposed_us};
 use crate::record::{Entry, Fact};
@@ -27,9 +27,10 @@ pub struct Costs {
     convicted: BTreeSet<Name>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Cost {
-    is_of_nodes: bool,
+    /// `None` for a fault of the nodes.
+    site: Option<Name>,
     seconds: f64,
     trainings_lost: usize,
 }
@@ -49,6 +50,8 @@ struct Round<'a> {
     /// `None` if it was aborted.
     counted: Option<&'a [Name]>,
     is_repeated: bool,
+    /// It was aborted because one of its sealed sites was shut out.
+    lost_a_site: bool,
 }
 
 impl Costs {
@@ -80,7 +83,7 @@ impl Costs {
     }
 
     pub fn trainings_lost_to_nodes(&self) -> usize {
-        self.faults.values().filter(|cost| cost.is_of_nodes).map(|cost| cost.trainings_lost).sum()
+        self.faults.values().filter(|cost| cost.site.is_none()).map(|cost| cost.trainings_lost).sum()
     }
 
     /// A version is charged to the first fault that began while it was made, or else to the last one before it. A fault
@@ -114,6 +117,10 @@ impl Costs {
                 !self.convicted.contains(site) && round.counted.is_none_or(|sites| !sites.contains(site))
             };
             let Some(round) = rounds.get(round).filter(is_lost) else { continue };
+            if let Some(sabotage) = self.sabotage_that_ended(round) {
+                sabotage.trainings_lost += 1;
+                continue;
+            }
             let mut earlier = incidents.iter().rev().filter(|it| it.during_us.start < round.during_us.end);
             let matters = |hit: &Name| hit == site || round.counted.is_none() && round.invited.contains(hit);
             let blow = earlier
@@ -125,9 +132,17 @@ impl Costs {
         }
     }
 
+    /// A conviction in one study aborts every other study's round that has sealed that site and is not yet opened.
+    fn sabotage_that_ended(&mut self, round: &Round) -> Option<&mut Cost> {
+        let is_why =
+            |site: &Name| round.lost_a_site && round.invited.contains(site) && self.convicted.contains(site);
+        let earlier = self.faults.range_mut(..(round.during_us.end, String::new()));
+        earlier.map(|(_, cost)| cost).rfind(|cost| cost.site.as_ref().is_some_and(is_why))
+    }
+
     fn of(&mut self, incident: &Incident) -> &mut Cost {
         let key = (incident.during_us.start, incident.kind.clone());
-        self.faults.entry(key).or_insert(Cost { is_of_nodes: incident.site.is_none(), ..Cost::default() })
+        self.faults.entry(key).or_insert(Cost { site: incident.site.cloned(), ..Cost::default() })
     }
 }
 
@@ -179,7 +194,10 @@ fn rounds<'a>(timeline: &'a Timeline) -> BTreeMap<u64, Round<'a>> {
                 let round = rounds.entry(*round).or_default();
                 (round.during_us.end, round.counted) = (*seen_us, Some(&sites[..]));
             }
-            Event::Aborted { round, .. } => rounds.entry(*round).or_default().during_us.end = *seen_us,
+            Event::Aborted { round, reason } => {
+                let round = rounds.entry(*round).or_default();
+                (round.during_us.end, round.lost_a_site) = (*seen_us, *reason == AbortReason::SiteShutOut);
+            }
             Event::Recalibrated { round, .. } => rounds.entry(*round).or_default().is_repeated = true,
             _ => {}
         }
