@@ -56,3 +56,8 @@ A node that dies every 15 s cannot show a leak. So the last two rows are from a 
 Memory rose while that study ran, and then stayed within 10 MB over 5,000 small versions. We have not shown that it levels off over hundreds of large versions, and this is too coarse to show [the 37 bytes that each version adds to the ledger](bug-memory-grows.md).
 
 An earlier run with the deaths, on a machine with up to 260 runnable processes, also saved all its versions. There a death cost 1.4 s in the median and 14.3 s at worst.
+
+## Changed tests
+
+`max_trainings_lost_to_nodes` used to count a round that was aborted because one of its sealed sites had been convicted in another study. Such a round is now charged to that site, if the scenario had struck it. The limit, the seed and the workload are unchanged.
+With six studies and five saboteurs, the old measure blamed one death for 14 trainings. The new one blamed it for none, in two runs with 11 such rounds.
