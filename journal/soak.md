@@ -61,3 +61,4 @@ An earlier run with the deaths, on a machine with up to 260 runnable processes, 
 
 `max_trainings_lost_to_nodes` used to count a round that was aborted because one of its sealed sites had been convicted in another study. Such a round is now charged to that site, if the scenario had struck it. The limit, the seed and the workload are unchanged.
 With six studies and five saboteurs, the old measure blamed one death for 14 trainings. The new one blamed it for none, in two runs with 11 such rounds.
+A second reader found it as strict for the nodes. It moves only rounds that the log aborts as `site_shut_out`, and that had invited a site which was both struck and convicted.

@@ -42,14 +42,14 @@ The Python package's cycle of `_file` and `_ties` is gone too, but nothing check
 
 ## Lines
 
-These are from `scripts/count.py 21b7af2 fce7916a`, with comments and without tests.
+These are from `scripts/count.py 21b7af2 228019e6`, with comments and without tests.
 
 | | 0.3.0 | Now |
 |---|---|---|
 | The frozen crate `legacy` | 0 | 13,784 |
 | The crate `migration` | 0 | 1,471 |
-| All other crates | 70,940 | 97,849 |
-| Total | 70,940 | 113,104 |
+| All other crates | 70,940 | 98,054 |
+| Total | 70,940 | 113,309 |
 
 So the product is 38% larger without the migration. It has fewer shared fields, but it has not become smaller.
 
