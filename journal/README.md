@@ -105,6 +105,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Fewer bytes for thin links](compact-steps.md)
 - [Frozen tensors, and tensors that stay at a site](frozen-and-local.md)
 - [Named sums, and getting equal values back exactly](named-sums.md)
+- [Timing the algorithms, and growing 200 trees](timing-the-algorithms.md)
 - [The sepsis example's model and settings](sepsis-model.md)
 - [Poison in the sepsis example](poison.md)
 - [Trying a trainer in one command, in a notebook and under a debugger](trying-a-trainer.md)
@@ -147,6 +148,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Small rounds: an append-only log, fewer commits, and keys sent ahead](small-rounds.md)
 - [A commit takes one round trip, and still two syncs](commit-path.md)
 - [A small round commits five times](few-commits.md)
+- [Three changes that did not speed up a small round](small-rounds-again.md)
 
 ## Testing
 

@@ -37,6 +37,8 @@ The noise is 58% of a site's update of that tensor. With PyTorch's AdamW on a La
 | Five steps at 2e-5 | 97 of 100 | 0.6217 | 0.6210 |
 | One step at 2e-4, which blurs all three large tensors | 100 of 100 | 0.5838 | 0.5842 |
 
+The review's own study, on ViT-B's real features, now finishes with 5, 20 and 100 local steps at both its rates, with no withdrawal and no aborted round.
+
 ## Limits
 
 - Signs that stay the same over many versions show in the mean of those versions. A coordinator that lies can also call one model several steps. Both are among [the things that only differential privacy hides](../docs/threat-model.md).
