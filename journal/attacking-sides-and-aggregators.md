@@ -47,3 +47,5 @@ A node's watch over changed files keeps the same files as the full list, given t
 ## Changed tests
 
 Three tests in the alliance suite build an aggregator's report by hand. It lacked two new fields, so one failed and two hung. It now also claims a majority without lag and no late link, and their assertions are the same. The scripted nodes of the agent's tests can now lie.
+
+**A second reader** found the three as strict. Only the forged report has changed, and it claims the best that the new fields allow.
