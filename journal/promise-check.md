@@ -833,6 +833,21 @@ The check has no lying coordinator, real trainer or second machine, and its larg
 
 The eleventh check is that of release 0.4.0. It adds [eight promises](../bench/promises/PROMISES.md#added-with-aggregators-uploads-choosing-a-model-blurring-and-the-hidden-side), N36 to N43. Its maker wrote none of the system and none of the fixes.
 
+**On commit `228019e6`, the runs show 10 of the 61 frozen promises broken. Another 43 held, and 8 held as far as a record shows.** The ten are those of the tenth check, and eleven episodes show them. No step was wrong, and no honest site was convicted.
+Five more runs failed, [for reasons that lie in the check](#the-runs-of-the-eleventh-check), and this count leaves those out. It also leaves out [the known issues](../docs/known-issues.md) that no episode plays. Those break at least D17, D28, D38 and D40 at full strength.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B13, R3 | A restore from a backup withdraws what followed it |
+| **Broken** | B8, D32 | A retry waits for a waiver, which exposes a site |
+| **Broken** | B15, R1, D16 | That wait, and replicas that wait for an operator |
+| **Broken** | D15 | [An honest neighbour of silent cheats is benched](bug-honest-neighbour-benched.md) |
+| Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As before |
+| Held | The other 43 | D34 now in an episode too |
+| Held in episodes | N1, N2, N6, N16 to N18, N21, N23 to N26, N29 to N36, N38 to N42 | N31 under its new rule, and N36 only after [a fix](bug-frozen-after-its-return.md) |
+| Held in part | N19, N20, N22, N37, N43 | No episode has a lying aggregator, or sees a round's side |
+| Not played | N3 to N5, N7 to N15, N27, N28 | As before |
+
 ### What the eleventh check found
 
 | Fault | How it showed |
@@ -873,3 +888,31 @@ We compared `docs/promises.md` with its text at `8c0911a3`.
 | Every step had to be within 1e-3, every mark had to name all counted sites, and no agent could exit. | Blurred and noised steps have rules of their own, shown sites are not in the pooled mark, and an agent may exit with 0 once its study has ended by its patience. | Only the new episodes have such studies. |
 
 **A second reader** found these as strict for every older episode. N31 no longer sees bytes that are written after a node's close, but still counts every byte that is sent again to a live node, under a tighter allowance.
+
+### The runs of the eleventh check
+
+Every node was a process of its own, from a release build, on a machine with up to ten times more work than cores. The new episodes were first tried on a debug build.
+
+| Commit | Run | Seed | Faults of nodes | Versions | Result |
+|---|---|---|---|---|---|
+| `d5632047` | The 100 older episodes | 20001 | 644 kills, 171 freezes, 144 empty disks and 31 old ones | 4,594 | 86 broke no rule. Eleven showed the known faults, and three are below |
+| `91f84075` | A timetable with three replicas | 20010 | 33 | 357 | Every rule held |
+| `91f84075`, `40451e26` | Nine episodes, and four | 20011, 20020 | | | None broke a rule |
+| **`228019e6`** | All 107 episodes | 20100 | 739 kills, 145 freezes, 165 empty disks and 27 old ones | 4,305 | 92 broke no rule. Eleven showed the known faults, and four are below. The worst error of a step was 8.1e-4 |
+| **`228019e6`** | A timetable with three replicas, twice | 20101 | 33 each | 105, and 407 | The first is below. In the second every rule held |
+| **`228019e6`** | A timetable with five replicas | 20102 | 33 | 418 | Every rule held. An earlier start was broken off unjudged, to free the cores |
+
+All timetables had disk images. These runs failed for other reasons than the known faults.
+
+| Commit | What failed | Why | Since then |
+|---|---|---|---|
+| `d5632047` | `rolling-restart-in-an-upload` (N31) | The old rule, as above | The new one counted 0.71 MB with that seed and 0.20 MB on the final code, and allows 1.18 MB |
+| `d5632047` | `hung-trainer` (D17), with 14.3 boxes | The busy machine took 4.5 s to a quorum in a box of 3 s. A round may wait ten times that, as in release 0.3.0, which the frozen promise does not allow | It held on the final code |
+| `d5632047` | `heavy-sites` (D15), for one site in one round | The cohort formed only after the box of 3 s had ended, and one upload was still missing 2 s later | The same |
+| `228019e6` | `migration`, `migration-with-a-lost-leader` and `quick-rounds-of-five` | Each had a node that found its port taken. We had chosen ports among those of the test suites, which ran at the same time. The last lost that node for good, and did not come back from a later power cut of all. It ended with no audit log, so its record cannot be judged | Each was played once more with its seed on other ports, and held |
+| `228019e6` | The first timetable, with up to 72 s between versions | It got one core, and needs eight. Its studies started up to 57 s late, and one version met four faults of the majority. Every other rule held | It was played once more on more cores |
+| `228019e6` | `large-site-leaves-a-retry` (D6) | **The rule is wrong.** A retry rightly left out two sites and voided their batch, just as in the run that passed. But the rule asks whether the set of sites *with receipts* is forbidden, and these two were refused before they had theirs | The rule is unchanged, and can fail again. If it also counts the sites that the log had accepted, the same record breaks no rule |
+
+Twelve spoiled records were each noticed by their new rule, and the timetable's rules noticed all 34 of theirs. The episodes' older spoiled records, and the new one for N31, were not played.
+
+The check still has no lying coordinator, real trainer or second machine, and its largest model has four million values.
