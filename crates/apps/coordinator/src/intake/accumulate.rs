@@ -126,7 +126,7 @@ impl Batcher {
                 continue;
             }
             let pause = if is_sum { rest.after(began.elapsed()) } else { Duration::ZERO };
-            rest_until = Instant::now() + if pause < SHORTEST_REST { Duration::ZERO } else if std::env::var("LONG_REST").is_ok() { (6 * pause).min(OFFER_HOLD) } else { pause };
+            rest_until = Instant::now() + if pause < SHORTEST_REST { Duration::ZERO } else { pause };
             self.settle(uploads, deliveries, verdicts).await;
             self.rest_while_sites_train(round, pause * REST_PER_BATCH_WHILE_TRAINING).await;
         }
