@@ -102,7 +102,7 @@ We also thought of not looking at all while the log is stalled. But a leader who
 | As long as the sum took | 50, 51, 45 | 139, 131 |
 | Six times as long, up to 2 s | 46, 37, 31 | 126, 123 |
 
-The longer rest saved about a fifth of the sums in one run. We did not adopt it, because it can delay a round's last receipts, and we had not timed that in short rounds. A real cut needs sums of far more uploads than fit in memory, so a node would have to add each to a sum in memory, and write that only now and then.
+The longer rest (commit `8669b372`) saved about a fifth of the sums in one run. We did not adopt it, because it can delay a round's last receipts, and we had not timed that in short rounds. A real cut needs sums of far more uploads than fit in memory, so a node would have to add each to a sum in memory, and write that only now and then.
 
 ## Changed tests
 
