@@ -3,6 +3,45 @@
 Most of this ran on one machine of 32 cores that was busy with other work, so times are high and uneven. [bugs.md](bugs.md) has what was found.
 The first long runs led to [bounds on a node's memory and open files](node-bounds.md).
 
+## The last sweeps of release 0.4.0
+
+The target was 30,000 fresh seeds and 300 fresh worlds on the final code. **We played the 300 worlds, but only 10,900 seeds.** These were release builds on one machine of 32 cores, mostly under a load of 100 to 400.
+The final code is `228019e6`. Its programs were built at `40451e26`, which differs only in one test and in the journal.
+
+| Code | Seeds of `wardround-dst` | Ran | Failed |
+|---|---|---|---|
+| `5cfb05ca`, with the changes to the intruder and to `forged-shares` below | 500000 to 501999, and 1000500000 to 1000500479 | 2,480 | none |
+| `96b5941f` | 510000 to 510749, and 1000510000 to 1000510179 | 930 | none |
+| The final code | 600000 to 602499 | 2,500 | 601473 |
+| | 700000 to 701249, 800000 to 801499, and 900000 to 900999 | 3,750 | none |
+| | 1600000 to 1603749, of which some score their last version | 3,750 | none |
+| | 1000600000 to 1000600899, which are long | 900 | none |
+
+**601473 is the checker's mistake, and still fails.** A voided upload must be accepted again within 15 s, whatever its size. This one has named sums and 212,484 bytes, which take 14.2 s on its link.
+In a build without that limit, which we did not keep, the site began to send after 0.12 s and was accepted after 15.1 s. The study then finished with every other promise kept. A better rule would time the site's silence, and not its transfer.
+
+| Code | `wardround sim --any` | Passed | Did not pass |
+|---|---|---|---|
+| `5cfb05ca` | 180000 to 180093 | 92 | 180066 and 180076 |
+| `96b5941f` | 181000 to 181035 | 36 | none |
+| The final code | 182000 to 182299 | 274 | Seven below, and 19 when the machine ran out of threads |
+
+No check found a wrong model. We judge none of these nine to be a fault of the product, and did not play them again.
+
+- **180066, 180076 and 182219** stalled. They move every node's clock past the end of all memberships in every attempt, so the nodes [must abort](../testing/sim/README.md#worlds-that-cannot-end).
+- **182048** stalled. It multiplies a tensor by 20, and the sites [withdraw](bug-few-values.md).
+- **182012** waits for a waiver, because one of its two giants was convicted after their sum was opened. We tried all 988 sets that have a quorum, and each is lopsided or differs lopsidedly from that sum.
+  The simulator's root did not sign. It knows only the weights in the audit log, which lacks two sites', and it takes a set with unknown weights to be safe.
+- **182200** lost a round to a flipped bit, rightly blamed the node, and finished. The flip was recorded by a clock that the world had moved by 13 hours, so the checker found no cause within the round.
+- **182213** saved every version, but dated one audit line wrongly. It has two replicas and moves one's clock, so [no majority has the right time](../docs/operations.md#clocks).
+- **182164 and 182289** saved every version, but one event of each was never played.
+
+The simulator's mistakes in 182012 and 182200 are not mended.
+
+**The 19 were our own mistake.** Near the end we allowed 46 worlds at once, and for a short time no thread or process could be started. They are 182250 to 182253, 182256, 182258, 182260, 182262, 182267, 182269, 182275, 182278, 182282, 182286, 182287, and 182293 to 182296.
+Each was played once more, at most twelve at a time, and all passed. Fifteen had logged "Resource temporarily unavailable". In the other four, a node panicked while `Threads::start` built a runtime, and we infer the same cause.
+That panic says only "Cannot drop a runtime in a context where blocking is not allowed", which hides the real error from an operator. It is not mended.
+
 ## The sweeps of release 0.4.0
 
 The intake, the save, the site's pipeline, the stages, the scheduler and Raft's appends had all been rewritten side by side.

@@ -57,6 +57,20 @@ Memory rose while that study ran, and then stayed within 10 MB over 5,000 small 
 
 An earlier run with the deaths, on a machine with up to 260 runnable processes, also saved all its versions. There a death cost 1.4 s in the median and 14.3 s at worst.
 
+### The final code
+
+One run of a release build of `ef0bbf8e`, which has the changed measure below, **passed.** It shared its 32 cores with the test suite and with sweeps.
+All 10,020 versions were saved in 580 s, with no violation and a largest error of 8.0e-4. The largest node went from 181 to 201 MB, and from 583 to 568 open files.
+
+| Fault | Times | Median cost, s | Worst, s | Finished trainings lost |
+|---|--:|--:|--:|--:|
+| The leader dies | 100 | 1.2 | 2.7 | 0 |
+| A hospital reboots | 100 | 0.6 | 1.6 | 109 |
+| A follower's disk fills | 1 | 0.0 | 0.0 | 0 |
+| A hospital spoils a sum | 1 | 0.5 | 0.5 | 5 |
+
+It aborted 23 rounds, but none as `site_shut_out`. So the changed measure played no part in the pass, and this run neither confirms nor refutes our reading of the five trainings above.
+
 ## Changed tests
 
 `max_trainings_lost_to_nodes` used to count a round that was aborted because one of its sealed sites had been convicted in another study. Such a round is now charged to that site, if the scenario had struck it. The limit, the seed and the workload are unchanged.
