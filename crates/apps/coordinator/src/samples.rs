@@ -160,7 +160,8 @@ fn log_and_snapshot() -> Samples {
         .json::<Milestone>("Milestone")
         .json::<crate::milestone::Record>("Record")
         .binary::<Ledger>("Ledger")
-        .binary::<Snapshot>("backup");
+        .binary::<Snapshot>("backup")
+        .ledgers(&["Ledger", "backup"]);
     samples
 }
 
@@ -226,6 +227,7 @@ fn documents() -> Samples {
         KeyRotated { rotation, by },
         Founded { format },
         Migrated { from_format, format },
+        Upgraded { format },
         Checkpoint { checkpoint, signer }
     );
     let as_a_line = |event: fn(&mut Maker) -> Event| {

@@ -1,11 +1,11 @@
-//! One node's data folder, on its way from an old format to today's.
+//! One node's data folder, on its way from an old format to format 8, on which a node can start.
 //!
 //! | The folder has | Which means |
 //! |---|---|
 //! | the mark of an old format | The old release can run on it. |
 //! | also the mark of the *hold* | No release starts on it. All of the old data are intact, and the hold can be cancelled. |
 //! | also the file `migration` | It has the seed. The old log and model files may be gone, so the only way is forward. |
-//! | today's mark, and no hold | This release can run on it. The file stays, for nodes that are migrated later. |
+//! | the mark of format 8, and no hold | This release can run on it. The file stays, for nodes that are migrated later. |
 
 use std::collections::BTreeSet;
 use std::io;
@@ -66,7 +66,7 @@ impl Folder {
 
     /// Whether this release can run on the folder as it is.
     pub fn is_current(&self) -> io::Result<bool> {
-        Ok(self.formats()?.last() == Some(&formats().newest))
+        Ok(self.formats()?.last().is_some_and(|&format| formats().contains(format)))
     }
 
     /// Makes the last step of an earlier run durable, in case that run ended just before doing so.
@@ -114,7 +114,7 @@ impl Folder {
         }
         replace_log(&self.kit, &self.disk, &seed.snapshot, &seed.summary.replicas, &seed.learners).await?;
         convert_models(&self.disk, &self.progress)?;
-        self.disk.write_atomically(&mark(formats().newest), &[])?;
+        self.disk.write_atomically(&mark(formats().oldest), &[])?;
         FORMATS.into_iter().try_for_each(|old| self.disk.remove(&mark(old)))?;
         Ok(self.release()?)
     }
@@ -136,7 +136,7 @@ impl Folder {
         }
         let content = match self.formats()?.into_iter().rfind(|&format| format != MIGRATING) {
             Some(format) if FORMATS.contains(&format) => self.read_log()?,
-            Some(format) if format == formats().newest => {
+            Some(format) if formats().contains(format) => {
                 bail!("this release has begun new data in it; leave it out, or empty it")
             }
             Some(format) => bail!("it is in format {format}, which this release cannot convert"),

@@ -47,6 +47,7 @@ impl Entry {
             | Command::FinishMove { .. }
             | Command::Archive { .. }
             | Command::RequireValidation
+            | Command::Upgrade
             | Command::Recall { .. } => false,
         };
         is_allowed.then_some(self)

@@ -71,6 +71,7 @@ fn readers_of(event: &AllianceEvent) -> Readers {
         | AllianceEvent::KeyRotated { .. }
         | AllianceEvent::Founded { .. }
         | AllianceEvent::Migrated { .. }
+        | AllianceEvent::Upgraded { .. }
         | AllianceEvent::ClusterRestored
         | AllianceEvent::RestoredClusterFormed => Readers::EverySite,
         AllianceEvent::StaffRevoked { .. }

@@ -1,7 +1,7 @@
-//! A ledger that goes on from an earlier release's.
+//! A ledger of format 8 that goes on from one of release 0.2.0 or 0.3.0.
 
 use wardround_protocol::AllianceEvent;
-use wardround_protocol::release::formats;
+use wardround_protocol::release::Format;
 
 use super::{Applied, Ledger};
 use crate::audit::Tail;
@@ -11,7 +11,7 @@ impl Ledger {
     /// Returns the ledger, and the audit lines that begin with `migrated`. They are the same on any machine and at any
     /// time, so they repeat the time of the old log's last line.
     pub fn import(old: import::Alliance, authority: &Authority) -> (Self, Vec<String>) {
-        let format = formats().newest;
+        let format = Format::OLDEST;
         let mut ledger = Self {
             format: Some(format),
             roster: old.roster.into(),
@@ -23,7 +23,7 @@ impl Ledger {
         };
         ledger.nodes.cluster_config = old.cluster_config;
         let Applied { lines, .. } = ledger.audited(old.last_line_at, authority, |ledger, audit| {
-            audit.record(AllianceEvent::Migrated { from_format: old.from_format, format });
+            audit.record(AllianceEvent::Migrated { from_format: old.from_format, format: format.0 });
             ledger.set_origin(audit);
             for study in old.studies {
                 let name = study.charter.body.name.clone();

@@ -68,6 +68,7 @@ impl Ledger {
             Command::Site { .. }
             | Command::Join { .. }
             | Command::RequireValidation
+            | Command::Upgrade
             | Command::Batch(_)
             | Command::FalseProof { .. }
             | Command::Stored { .. }

@@ -10,6 +10,7 @@ use crate::calibration::Calibration;
 use crate::course::Course;
 use crate::rounds::Rounds;
 use crate::scores::Scores;
+use crate::shared::Shared;
 use crate::{Suspicions, Versions, import};
 
 impl Study {
@@ -34,6 +35,9 @@ impl Study {
         }
         study
     }
+
+    /// Gives each of the study's [`Since9`](crate::format_8::Since9) fields its value, from what format 8 has kept.
+    pub(crate) fn begin_format_9(&mut self, _shared: &mut Shared) {}
 
     /// A backup begins, and the versions that it will fetch must not be deleted meanwhile.
     pub(crate) fn note_backup(&mut self, at: Time) {

@@ -192,6 +192,7 @@ impl Authors {
             | AllianceEvent::RestoredClusterFormed
             | AllianceEvent::Founded { .. }
             | AllianceEvent::Migrated { .. }
+            | AllianceEvent::Upgraded { .. }
             | AllianceEvent::Checkpoint { .. } => return None,
         };
         (!is_ordered).then(|| by.to_string())

@@ -9,7 +9,7 @@ use wardround_identity::{Membership, Name, PublicKey, Rotation, Signed, Time};
 use wardround_legacy::audit as old_rules;
 use wardround_legacy::protocol as old;
 use wardround_merkle::Hash;
-use wardround_protocol::release::formats;
+use wardround_protocol::release::{Format, formats};
 use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line};
 
 use super::authors::Authors;
@@ -117,17 +117,26 @@ impl Rules {
         let (from_format, format) = match line.event {
             Event::Alliance(AllianceEvent::Founded { format }) => (None, format),
             Event::Alliance(AllianceEvent::Migrated { from_format, format }) => (Some(from_format), format),
+            Event::Alliance(AllianceEvent::Upgraded { format }) => return check_format(format),
             _ => return Ok(()),
         };
         *self = match (mem::take(self), from_format) {
-            (Self::Old(..), None) if line.seq == 0 => Self::Present(History::default(), Authors::default()),
-            (Self::Old(history, authors), Some(from_format)) if from_format == history.format() => {
+            (Self::Old(..), None) if line.seq == 0 => {
+                Self::Present(History::new(Format(format)), Authors::default())
+            }
+            (Self::Old(history, authors), Some(from_format))
+                if from_format == history.format() && Format(format).is_8() =>
+            {
                 Self::Present(history.try_into()?, authors.into())
             }
             _ => return Err(Flaw::MisplacedFormat),
         };
-        formats().check(format).map_err(|unknown| Flaw::Unreadable(format!("from here on the log {unknown}")))
+        check_format(format)
     }
+}
+
+fn check_format(format: u32) -> Result<(), Flaw> {
+    formats().check(format).map_err(|unknown| Flaw::Unreadable(format!("from here on the log {unknown}")))
 }
 
 impl Parsed {

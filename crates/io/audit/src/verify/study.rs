@@ -6,6 +6,7 @@ use wardround_identity::{Digest, Name, PublicKey, Signature, Signed};
 use wardround_legacy::audit as old;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
+use wardround_protocol::release::Format;
 use wardround_protocol::{
     AbortReason, CapPermit, Charter, Conviction, Event, Line, Patience, PrivacySpent, Restoration, Retention,
     RetryWaiver, Settings, Upload,
@@ -60,12 +61,18 @@ pub(super) struct Study {
 
 /// What all studies share, as of the line being read.
 pub(super) struct Shared<'a> {
+    /// Says by which rules the line is judged.
+    #[allow(dead_code)]
+    pub format: Format,
     pub root_key: &'a PublicKey,
     pub roster: &'a mut Roster,
     pub tally: &'a mut Tally,
 }
 
 impl Study {
+    /// Takes the `upgraded` line, at which the rules of format 9 begin.
+    pub fn begin_format_9(&mut self) {}
+
     pub fn new(charter: Charter, settings: &Settings) -> Self {
         Self {
             digest: charter.digest(),
@@ -93,7 +100,7 @@ impl Study {
 
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn record(&mut self, line: Line, shared: Shared) -> Result<(), Flaw> {
-        let Shared { root_key, roster, tally } = shared;
+        let Shared { root_key, roster, tally, .. } = shared;
         if let Event::Sealed { round, .. } | Event::Opened { round } = line.event {
             self.round(round)?.check_none_is_shut_out()?;
         }

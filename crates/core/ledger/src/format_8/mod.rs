@@ -1,0 +1,12 @@
+//! What the ledger needs to apply the entries, and read the snapshots, that release 0.4.0 stored.
+//!
+//! A replica that replays its log must write the same audit lines again. So the rules of format 9 begin only at the entry
+//! [`Command::Upgrade`](crate::Command::Upgrade), and a rule that has changed asks [`Format::is_8`] which one holds.
+//! Where the old rule is more than a line or two, it lives in this folder.
+//!
+//! [`Format::is_8`]: wardround_protocol::release::Format::is_8
+
+mod since_9;
+
+#[allow(unused_imports)]
+pub(crate) use self::since_9::{Since9, SnapshotLayout};

@@ -1,0 +1,27 @@
+//! The step from format 8 to format 9, which is one entry of the log.
+
+use wardround_protocol::AllianceEvent;
+use wardround_protocol::release::Format;
+
+use crate::audit::Audit;
+use crate::{Authority, Ledger, Outcome, Study};
+
+impl Ledger {
+    /// Open rounds go on under the new rules.
+    pub(super) fn upgrade(&mut self, authority: &Authority, audit: &mut Audit) -> Outcome {
+        if !self.format.is_some_and(Format::is_8) {
+            return Outcome::NoOp;
+        }
+        // Replicas have begun their replays at different snapshots, so they agree only on what such a snapshot holds.
+        *self = Self::from_snapshot(&self.to_snapshot()).expect("a ledger reads its own snapshot");
+        (self.format, audit.format) = (Some(Format::NEWEST), Format::NEWEST);
+        audit.record(AllianceEvent::Upgraded { format: Format::NEWEST.0 });
+        self.begin_format_9(authority, audit);
+        Outcome::Done
+    }
+
+    /// Gives each [`Since9`](crate::format_8::Since9) field its value.
+    fn begin_format_9(&mut self, authority: &Authority, audit: &mut Audit) {
+        self.in_each_study(authority, audit, Study::begin_format_9);
+    }
+}
