@@ -8,10 +8,10 @@ import subprocess
 import pytest
 
 from agent import ROOT
-from alliance import command
+from alliance import SITES, command
 from cluster import wait_for
 from known_issue import known_issue, promise
-from mishaps import Mishaps
+from mishaps import Mishaps, within
 
 
 @pytest.fixture(scope="module")
@@ -88,3 +88,23 @@ def rescue(mishaps: Mishaps) -> tuple[int, bytes]:
         ["sh", "-ec", script], cwd=mishaps.folder, capture_output=True, text=True, check=True
     )
     return json.loads(run.stdout)["version"], (mishaps.folder / "rescued.safetensors").read_bytes()
+
+
+def test_a_node_that_is_cut_off_tells_no_agent_that_a_reopened_study_has_ended(mishaps):
+    mishaps.put_nodes_behind_relays()
+    mishaps.begin(rounds=1, max_rounds=5)
+    mishaps.operate("study resume")
+    mishaps.finish()
+    wait_for(lambda: (seen := mishaps.ask_afresh(3, "status")) and seen["finished"], "node 3 to know")
+    mishaps.freeze(3)
+    mishaps.write_study(1000, rounds=2, max_rounds=5)
+    mishaps.operate("study amend study.toml")
+    mishaps.freeze(1)
+    mishaps.freeze(2)
+    mishaps.thaw(3)
+    mishaps.start_agents(*SITES)
+    assert not within(5, lambda: any(map(mishaps.has_exited, SITES))), "an agent has left a running study"
+    mishaps.thaw(1)
+    mishaps.thaw(2)
+    mishaps.finish()
+    assert 2 in mishaps.versions()
