@@ -242,3 +242,25 @@ def test_deleted_versions_are_named_as_such_and_missed_by_no_refill_or_backup(mi
     mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
     mishaps.run("audit verify audit.jsonl --kit operator")
     assert not any("no sound copy" in mishaps.log(f"node-{node}") for node in NODES)
+
+
+@needs_small_disks
+def test_a_replica_too_full_for_the_newest_model_hands_the_lead_over(mishaps):
+    mount_disks(mishaps, 450)
+    mishaps.begin()
+    mishaps.end("node-1")
+    mishaps.advance(1)
+    (mishaps.folder / "data-1/reserve").unlink(missing_ok=True)
+    fill(mishaps, 1)
+    filler = mishaps.folder / "disk-1/filler"
+    os.truncate(filler, filler.stat().st_size - 20 * MIB)
+    mishaps.start_node(1)
+    wait_for(lambda: "no sound copy of version 1" in mishaps.log("node-1"), "node 1 to have joined")
+    # Node 3 misses an entry, so only node 1 can follow node 2.
+    mishaps.end("node-3")
+    mishaps.enrol_sites(["late"])
+    mishaps.end("node-2")
+    mishaps.start_node(3)
+    wait_for(lambda: "node 3 has caught up" in mishaps.log("node-3").partition("has caught up")[2], "node 3")
+    mishaps.start_node(2)
+    mishaps.advance(1)

@@ -15,7 +15,7 @@ mod threads;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::{debug, info, warn};
 use wardround_disk::Disk;
 use wardround_protocol::{Sickness, SicknessCause};
@@ -60,6 +60,7 @@ impl Watchdog {
         let (mut judge, mut backlog, mut looked_at) =
             (Judge::new(timing), Backlog::default(), Instant::now());
         let (mut links, mut woke_at) = (Links::default(), None::<Instant>);
+        let mut idle_leader_since = None;
         loop {
             let (mut peers, replicas) =
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
@@ -133,11 +134,27 @@ impl Watchdog {
                 let is_better = |id| better_leaders.contains(&id);
                 leave::hand_over_to(&self.log, &self.replica, &self.gossip, is_better).await;
             }
+            let leads = self.log.raft_status().borrow().leader == Some(node);
+            idle_leader_since =
+                (leads && !is_caught_up).then(|| idle_leader_since.unwrap_or_else(Instant::now));
+            if idle_leader_since.is_some_and(|since| since.elapsed() > timing.suspicion()) {
+                self.leave_the_lead_to_one_of(&peers).await;
+            }
             let next_look = Instant::now() + timing.report_interval();
             sleep_until(next_look).await;
             if next_look.elapsed() > timing.suspicion() {
                 woke_at = Some(Instant::now());
             }
+        }
+    }
+
+    /// For a leader that has not caught up, and so does none of the leader's work. It may never catch up, as when its disk
+    /// is too full for the newest model. It must still be free to stand, since its log may be the only one that can win.
+    async fn leave_the_lead_to_one_of(&self, peers: &[Condition]) {
+        let heirs = peers.iter().filter(|peer| peer.is_working).map(|peer| peer.node).collect();
+        if self.replica.hand_over(&heirs).await.is_ok() {
+            info!("node {} hands the lead over, because it has not caught up", self.log.boot_id.node);
+            sleep(self.log.timing.election()).await;
         }
     }
 
