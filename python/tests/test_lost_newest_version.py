@@ -3,7 +3,11 @@
 import json
 import shutil
 
-from alliance import NODES
+import numpy as np
+
+import study
+import wardround
+from alliance import NODES, STUDY
 from cluster import wait_for
 from mishaps import Mishaps, flip_a_bit, within
 from test_lost_versions import damage_every_copy
@@ -72,3 +76,21 @@ def test_status_names_an_optimizer_state_that_is_damaged_on_every_node(mishaps):
     assert f"the optimizer's state for version 1 of test (file {file})" in (advice or "")
     put_back(mishaps, f"backup/{state.name}", file)
     mishaps.advance(1)
+
+
+def test_one_studys_lost_model_keeps_no_restarted_node_from_serving_another_study(mishaps):
+    mishaps.begin()
+    mishaps.advance(1)
+    file = mishaps.versions()[1]
+    wardround.save_model({"other": np.ones(5, np.float32)}, mishaps.folder / "other.safetensors")
+    study.write(mishaps.folder, STUDY | {"name": "other", "model": "other.safetensors"})
+    mishaps.run("study sign study.toml --root root --out other.json")
+    mishaps.operate("study start study.toml --charter other.json")
+    copies = [mishaps.folder / f"data-{node}/models/{file}" for node in NODES]
+    wait_for(lambda: all(copy.exists() for copy in copies), "every node to have version 1")
+    mishaps.end(*(f"node-{node}" for node in NODES))
+    for copy in copies:
+        copy.unlink()
+    mishaps.start_nodes()
+    mishaps.operate("model get --study other --out got")
+    assert within(15, lambda: file in mishaps.attempt("status --study test --kit operator").stdout)

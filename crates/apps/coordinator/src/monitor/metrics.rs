@@ -172,6 +172,11 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
         ),
         ("node_silent_peers", "Other nodes that do not answer this one", silent as f64),
         ("node_disk_free_bytes", "Room left for the data folder", free),
+        (
+            "node_lacking_files",
+            "Files of the newest versions that the node could not fetch",
+            monitor.lifecycle.lacking().len() as f64,
+        ),
         ("node_bytes_to_come", "What the studies' remaining versions will take", health.bytes_to_come as f64),
         ("node_membership_end_seconds", "When its own or the cluster key's ends", seconds(membership_ends)),
         ("node_clock_seconds", "The time by this node's clock", seconds(health.clock)),
