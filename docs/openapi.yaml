@@ -1037,7 +1037,7 @@ components:
           type: object
           additionalProperties: {type: [object, "null"]}
     Recovery:
-      description: The list `waiting_for` is empty once the node has heard enough replicas. The list `foreign` has the replicas whose data folders belong to another cluster than its own. The list `kits_ahead` has the nodes whose kits record entries that no answering replica has. The list `kits_unsure` has the nodes, of a majority with empty folders, whose kits cannot rule that out. The list `lacks` has the files of the newest versions of the caller's studies that the node does not have.
+      description: The list `waiting_for` is empty once the node has heard enough replicas. The list `foreign` has the replicas whose data folders belong to another cluster than its own. The list `kits_ahead` has the nodes whose kits record entries that no answering replica has. The list `kits_unsure` has the nodes, of a majority with empty folders, whose kits cannot rule that out. The list `kits_foreign` has the nodes whose kits have served another cluster, or have a damaged milestone. The list `lacks` has the files of the newest versions of the caller's studies that the node does not have.
       type: object
       properties:
         node: {$ref: "#/components/schemas/Count"}
@@ -1045,6 +1045,8 @@ components:
         foreign: {type: array, items: {$ref: "#/components/schemas/Count"}}
         kits_ahead: {type: array, items: {$ref: "#/components/schemas/Count"}}
         kits_unsure: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        kits_foreign: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Count"}}
         lacks:
           type: array
           items:

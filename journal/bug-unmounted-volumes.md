@@ -23,7 +23,7 @@ The burden is now reversed. A majority with empty folders starts only if each of
 - A restored or migrated log now has term 0, which no leader has. Nothing can have been confirmed on it, so a restore needs no new step, even with read-only kits.
 - The shipped unit has `RequiresMountsFor=`. In `compose.yaml` the kit is on the data's volume, so a node without that volume does not start at all.
 
-A writable kit whose note is replaced by an older one of the same boot still passes for exact. The operator's guide says to leave the file out of copies.
+A writable kit whose note was replaced by an older one of the same boot still passed for exact. [A later fix](bug-milestones-miss-cases.md) closed that.
 
 **What we have considered.** None of these was built. The third was begun, until we saw that the frozen check of the promises wipes two disks beside a current one and expects no operator.
 
@@ -33,7 +33,7 @@ A writable kit whose note is replaced by an older one of the same boot still pas
 | A returning node stops whenever its log has entries that a later history lacks | After a truthful `--trust-disk`, such entries may never have been committed, and that replica must rejoin as it is. The cluster would also have gone on from the older version by then. |
 | Empty folders on a majority wait for an option, which says that the disks are lost | This would fix it. But it changes the documented steps for lost disks, so scripts that follow them would wait for good. The second fix asks for this only where a kit cannot know. |
 
-**The test.** [`test_unmounted_volumes.py`](../python/tests/test_unmounted_volumes.py) has the wait and the way to give versions up, each with kits that can and cannot be written, and a restore. The unit tests in `milestone.rs` have the reboot and the fresh copy.
+**The test.** [`test_unmounted_volumes.py`](../python/tests/test_unmounted_volumes.py) has the wait and the way to give versions up, each with kits that can and cannot be written, and a restore. The unit tests in `milestone/tests.rs` have the reboot and the fresh copy.
 
 **Changed tests.** Four tests give entries up on purpose: two in `test_damaged_logs.py`, the `lagging_disk` case in `test_same_model.py`, and `models_and_audit_lines_that_the_cluster_has_forgotten_are_set_aside`. The milestones now stopped them, so each first takes the runbook's step, which was to delete those files and is now to write `accept-loss`. So does `test_lost_newest_version.py`. Their assertions are unchanged.
 The expected failure for read-only kits waited for the cluster to start from the third disk. It now demands that it does not, and still that version 2 survives.

@@ -1,4 +1,4 @@
-"""Two of three replicas start on empty folders, while the third disk lags by a version."""
+"""Replicas start on empty folders, and their kits show that the other disks lack something."""
 
 import pytest
 
@@ -6,6 +6,8 @@ from alliance import NODES, SITES
 from cluster import wait_for
 from mishaps import hashes
 from test_disks import who_waits
+
+NAMES = [f"node-{node}" for node in NODES]
 
 
 def test_a_saved_version_outlasts_a_start_without_two_volumes(mishaps):
@@ -46,6 +48,42 @@ def test_a_backup_is_restored_with_no_further_step_if_the_kits_cannot_be_written
     mishaps.operate("cluster backup backup")
     mishaps.restore()
     assert 1 in mishaps.versions()
+
+
+def test_with_no_volume_mounted_the_nodes_found_no_second_cluster(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    mishaps.end(*NAMES)
+    for node in NODES:
+        (mishaps.folder / f"data-{node}").rename(mishaps.folder / f"volume-{node}")
+    mishaps.start_nodes()
+    waiting = wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(1, "status"), "an outcome")
+    assert "has served a cluster whose data is not in these folders" in waiting.get("advice", "")
+    for node in NODES:
+        mishaps.lose(node)
+        (mishaps.folder / f"volume-{node}").rename(mishaps.folder / f"data-{node}")
+        mishaps.start_node(node)
+    mishaps.operate("cluster wait")
+    assert [line["site"] for line in mishaps.audit("enrolled")] == list(SITES)
+
+
+def test_a_forced_start_is_undone_as_the_runbook_says_even_after_it_has_logged_something(mishaps):
+    start_without_two_volumes(mishaps)
+    mishaps.end(*NAMES)
+    mishaps.accept_loss(1, 2)
+    mishaps.start_nodes()
+    mishaps.forget_versions("operator")
+    mishaps.operate("cluster wait")
+    mishaps.enrol_sites(["late"])
+    assert 2 not in mishaps.versions()
+
+    mishaps.lose(*NODES)
+    for node in 1, 2:
+        (mishaps.folder / f"volume-{node}").rename(mishaps.folder / f"data-{node}")
+        mishaps.start_node(node, "--trust-disk")
+    mishaps.start_node(3)
+    mishaps.operate("cluster wait")
+    assert 2 in mishaps.versions()
 
 
 def make_unwritable(mishaps, nodes) -> None:

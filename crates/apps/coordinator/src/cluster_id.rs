@@ -73,15 +73,22 @@ pub fn mend_logs(logs: &[Disk]) -> io::Result<Vec<Mending>> {
     })
 }
 
+/// Whether a file of this name marks a node's folder.
+pub fn is_mark(name: &str) -> bool {
+    name.strip_prefix(MARK).is_some_and(|id| id == UNDECIDED || is_an_id(id))
+}
+
 impl ClusterId {
     /// Reads the folder's id, and refuses a folder of another alliance or of two clusters. It writes only to a folder
     /// that holds no data. Call it before the replicated log is opened.
-    pub fn open(disk: &Disk, kit: &Kit, audit: &AuditStore) -> io::Result<Self> {
+    pub fn open(disk: &Disk, kit: &Kit, witness: Option<&Disk>, audit: &AuditStore) -> io::Result<Self> {
+        let with =
+            |state| Ok(Self { state: Mutex::new(state), milestones: Milestones::open(disk, kit, witness)? });
         let log = disk.sub("log")?;
         let has_log = log.list()?.iter().any(|name| !name.starts_with(MARK));
         if !has_log && audit.is_empty() && disk.sub("models")?.list()?.is_empty() {
             // A mark that outlived its data must not give a new cluster the id of an old one.
-            return mark(disk, UNDECIDED).and_then(|()| Self::new(disk, kit, State::default()));
+            return mark(disk, UNDECIDED).and_then(|()| with(State::default()));
         }
         let (outer, inner) = (marks(disk)?, marks(&log)?);
         let mut ids = outer.union(&inner).filter(|mark| *mark != UNDECIDED);
@@ -102,7 +109,7 @@ impl ClusterId {
                 )));
             }
             None if audit.is_empty() && (!has_log || !outer.is_empty()) => {
-                return Self::new(disk, kit, State::default());
+                return with(State::default());
             }
             None => {
                 return Err(io::Error::other(format!(
@@ -114,11 +121,7 @@ impl ClusterId {
         };
         let hold = if outer.contains(&id) && inner.contains(&id) { Hold::Marked } else { Hold::Unmarked };
         let own = Some(Claim { id, is_running: false });
-        Self::new(disk, kit, State { own, hold, heard: BTreeMap::new() })
-    }
-
-    fn new(disk: &Disk, kit: &Kit, state: State) -> io::Result<Self> {
-        Ok(Self { state: Mutex::new(state), milestones: Milestones::open(disk, kit)? })
+        with(State { own, hold, heard: BTreeMap::new() })
     }
 
     /// The id, if this node has one yet.
@@ -145,7 +148,7 @@ impl ClusterId {
         let mut state = self.state.lock();
         let State { own, hold, heard } = &mut *state;
         let Some(Claim { id, .. }) = own.clone() else {
-            if founds && heard.is_empty() {
+            if logs.is_new && self.milestones.allow(None, logs) && founds && heard.is_empty() {
                 (*own, *hold) = (Some(Claim { id: draw(kit), is_running: false }), Hold::Unmarked);
             }
             return Ok(false);
@@ -154,7 +157,7 @@ impl ClusterId {
             *hold = Hold::Borrowed;
             return Ok(false);
         }
-        if !self.milestones.allow(&id, logs) {
+        if !self.milestones.allow(Some(&id), logs) {
             return Ok(false);
         }
         if *hold != Hold::Marked {
@@ -219,9 +222,12 @@ impl Claim {
         let text = String::from_utf8_lossy(headers.get(HEADER)?.as_bytes());
         let id = text.strip_suffix(RUNNING).unwrap_or(&text);
         // The id may become a file's name.
-        let is_sound = id.len() <= 64 && id.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
-        is_sound.then(|| Self { id: id.to_owned(), is_running: id.len() < text.len() })
+        is_an_id(id).then(|| Self { id: id.to_owned(), is_running: id.len() < text.len() })
     }
+}
+
+fn is_an_id(text: &str) -> bool {
+    text.len() <= 64 && text.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
 }
 
 fn complaint(own: &Claim, hold: Hold, peer: NodeId, theirs: &Claim) -> String {

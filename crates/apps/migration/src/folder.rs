@@ -203,7 +203,7 @@ impl Folder {
             cluster: String,
             index: u64,
         }
-        let milestone: Milestone = serde_json::from_str(&self.kit.milestone()?).ok()?;
+        let milestone: Milestone = serde_json::from_str(&self.kit.milestone().ok()??).ok()?;
         (Some(&*milestone.cluster) == cluster).then_some(milestone.index / old_log::MAX_COMMANDS_PER_ENTRY)
     }
 

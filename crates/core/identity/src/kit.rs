@@ -194,8 +194,9 @@ impl Kit {
     }
 
     /// A node's note of how far the log has come. It outlives the node's data folder.
-    pub fn milestone(&self) -> Option<String> {
-        self.folder()?.read(MILESTONE, str::parse::<String>).ok()
+    pub fn milestone(&self) -> Result<Option<String>, KitError> {
+        let dir = self.dir.as_deref().filter(|dir| dir.join(MILESTONE).is_file());
+        dir.map(|dir| Folder::at(dir).read(MILESTONE, str::parse::<String>)).transpose()
     }
 
     /// Only the first note waits for the disk. A later one outlasts a power cut once [`Self::sync_milestone`] has returned.

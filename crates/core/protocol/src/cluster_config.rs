@@ -82,6 +82,12 @@ pub struct Recovery {
     /// The nodes, of a majority with empty folders, whose kits cannot show that the other logs lack nothing.
     #[serde(default)]
     pub kits_unsure: Vec<u64>,
+    /// The nodes whose kits have served another cluster than that of the data folders, or have a damaged milestone.
+    #[serde(default)]
+    pub kits_foreign: Vec<u64>,
+    /// The replicas, as far as it knows.
+    #[serde(default)]
+    pub replicas: Vec<u64>,
     /// The files that it does not have, although it has tried to fetch what it needs.
     #[serde(default)]
     pub lacks: Vec<NewestFile>,

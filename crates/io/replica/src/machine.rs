@@ -19,6 +19,13 @@ pub struct Place {
     pub index: u64,
 }
 
+impl Place {
+    /// The id of the log's history at this place. It is 0 at first, and each forced start raises it.
+    pub fn history(self) -> u64 {
+        crate::history::history_of(self.term)
+    }
+}
+
 /// What a round of the recovery gate's probes has found, on this node and on the voters that answered.
 #[derive(Clone, Debug, Default)]
 pub struct Logs {
@@ -29,6 +36,8 @@ pub struct Logs {
     /// The voters with empty folders, if they are a majority and this node is one of them. The best log may then lack
     /// entries that were committed, and only the owner can know.
     pub emptied: Vec<NodeId>,
+    /// If an operator has had this node trust its disk: the term in which it would go on.
+    pub trusted_in_term: Option<u64>,
 }
 
 /// State in memory, rebuilt at each start from a snapshot and the log. One method runs at a time, and an error

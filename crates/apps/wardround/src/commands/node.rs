@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
-use wardround_coordinator::{Config, UpkeepConfig, check_unopened_folder, witness_of};
+use wardround_coordinator::{
+    Config, UpkeepConfig, check_that_it_is_for_a_node, check_unopened_folder, witness_of,
+};
 use wardround_disk::Disk;
 use wardround_identity::{Kit, Role, Time};
 
@@ -69,6 +71,7 @@ pub async fn run(args: Args) -> Result<()> {
     let url = own_url(&kit)?;
     let listen =
         listen.or_else(|| default_listen(url)).with_context(|| format!("no port in {url}; give --listen"))?;
+    check_that_it_is_for_a_node(&data)?;
     check_unopened_folder(&data)?;
     let disk = Disk::open(&data).with_context(|| format!("cannot use {} for --data", data.display()))?;
     let validate =

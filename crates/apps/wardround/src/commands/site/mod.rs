@@ -57,6 +57,11 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
     let kit = Kit::load(&kit_dir)?;
     wardround_net::check_proxy(&kit)?;
     ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
+    ensure!(
+        !wardround_coordinator::holds_a_clusters_data(&state),
+        "{} holds a node's data or a backup, and is left as it is; give --state a folder of its own",
+        state.display()
+    );
     let vitals = Arc::new(Vitals::default());
     vitals.change(|now| now.membership_ends = Some(kit.membership().body.not_after));
     if let Some(address) = monitor {

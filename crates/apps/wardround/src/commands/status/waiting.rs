@@ -29,10 +29,16 @@ impl Waiting {
         let lost = Self::for_lost_files(&answers);
         let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
         let (mut mismatch, mut kits_ahead, mut kits_unsure) = (None, BTreeSet::new(), BTreeSet::new());
+        let (mut kits_foreign, mut replicas) = (BTreeSet::new(), BTreeSet::new());
+        let answering = BTreeSet::from_iter(answers.iter().map(|answer| answer.node));
         let waits = |it: &Recovery| {
-            !(it.waiting_for.is_empty() && it.kits_ahead.is_empty() && it.kits_unsure.is_empty())
+            [&it.waiting_for, &it.kits_ahead, &it.kits_unsure, &it.kits_foreign]
+                .iter()
+                .any(|it| !it.is_empty())
         };
         for answer in answers.into_iter().filter(waits) {
+            replicas.extend(answer.replicas);
+            kits_foreign.extend(answer.kits_foreign);
             kits_ahead.extend(answer.kits_ahead);
             kits_unsure.extend(answer.kits_unsure);
             if !answer.foreign.is_empty() {
@@ -44,8 +50,9 @@ impl Waiting {
         let advice = match mismatch {
             Some(advice) => advice,
             None if !kits_ahead.is_empty() => advice_on_lost_entries(&kits_ahead),
+            None if !kits_foreign.is_empty() => advice_on_foreign_kits(&kits_foreign),
             None if !kits_unsure.is_empty() => advice_on_empty_folders(&kits_unsure),
-            None => advice(&restarted, &silent),
+            None => advice(&restarted, &silent, &answering, &replicas),
         };
         (!restarted.is_empty()).then_some(Self { advice, restarted, silent, lost: Vec::new() }).or(lost)
     }
@@ -84,13 +91,33 @@ fn advice_on_lost_files(lost: &[NewestFile], asked: &BTreeSet<u64>) -> String {
     )
 }
 
-fn advice(restarted: &BTreeSet<u64>, silent: &BTreeSet<u64>) -> String {
+/// Trusting disks is safe only if the replicas that then go on are a majority, and none of them has lost anything.
+fn advice(
+    restarted: &BTreeSet<u64>,
+    silent: &BTreeSet<u64>,
+    answering: &BTreeSet<u64>,
+    replicas: &BTreeSet<u64>,
+) -> String {
+    let heard = &(answering & replicas) - silent;
+    let to_trust = restarted & &heard;
+    let last_resort = if heard.len() > replicas.len() / 2 && !to_trust.is_empty() {
+        format!(
+            "Only if that is impossible, check the disk of each of {0}. If none was ever wiped or put back from a copy, \
+             start {0} once with --trust-disk. On an old disk, that loses saved versions.\n\
+             Then replace {1}, or reboot each such machine before it is reconnected. See NoLeader in docs/runbook.md.",
+            names(&to_trust),
+            names(silent)
+        )
+    } else {
+        "Do not use --trust-disk, because the other replicas are no majority. If those disks are gone for good, see \
+         \"When most disks are lost\" in docs/runbook.md."
+            .to_owned()
+    };
     let (restarted, silent) = (names(restarted), names(silent));
     format!(
         "The cluster waits for an operator: {restarted} restarted, and cannot rule out an old disk without hearing from {silent}.\n\
          Start or reconnect {silent}, and the cluster goes on by itself. A node that has lost its disk counts as silent, even while it runs.\n\
-         If you cannot, and a majority runs on disks that were neither wiped nor restored, start {restarted} once with --trust-disk.\n\
-         Then replace {silent}, or reboot each such machine before it is reconnected. See NoLeader in docs/runbook.md."
+         {last_resort}"
     )
 }
 
@@ -98,8 +125,17 @@ fn advice_on_lost_entries(kits_ahead: &BTreeSet<u64>) -> String {
     format!(
         "The cluster waits for an operator: it had confirmed more than the logs of the replicas that answer hold, as milestone.json shows in the kit of {}.\n\
          Check that every replica runs, that its volume is mounted and that --data names its own folder. Do not use --trust-disk.\n\
-         If those disks are gone for good, see \"When most disks are lost\" in docs/runbook.md.",
+         If those disks are gone for good, see \"When most disks are lost\" in docs/runbook.md. To undo a forced start, see \"A forced start gave entries up\".",
         names(kits_ahead)
+    )
+}
+
+fn advice_on_foreign_kits(kits_foreign: &BTreeSet<u64>) -> String {
+    format!(
+        "The cluster waits for an operator: the kit of {} has served a cluster whose data is not in these folders, or its milestone.json is damaged.\n\
+         Check that every replica's volume is mounted and that --data names its own folder, and restart it.\n\
+         If every disk is gone for good, restore a backup. See \"The kits have served another cluster\" in docs/runbook.md.",
+        names(kits_foreign)
     )
 }
 
@@ -125,4 +161,26 @@ fn advice_on_folders(node: u64, foreign: &BTreeSet<u64>) -> String {
 
 fn names(nodes: &BTreeSet<u64>) -> String {
     nodes.iter().map(|id| format!("node {id}")).collect::<Vec<_>>().join(" and ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn advice_among_three(restarted: &[u64], silent: &[u64], answering: &[u64]) -> String {
+        let set = |nodes: &[u64]| BTreeSet::from_iter(nodes.iter().copied());
+        advice(&set(restarted), &set(silent), &set(answering), &set(&[1, 2, 3]))
+    }
+
+    #[test]
+    fn trusting_a_disk_is_advised_only_for_an_intact_majority_and_with_its_risk() {
+        let said = advice_among_three(&[2, 3], &[1], &[2, 3]);
+        assert!(said.contains("each of node 2 and node 3. If none was ever wiped or put back"), "{said}");
+        assert!(said.contains("loses saved versions"), "{said}");
+        // Node 1 runs on an empty disk, so it is both waiting and waited for.
+        assert!(
+            advice_among_three(&[1, 2], &[1], &[1, 2, 3]).contains("start node 2 once with --trust-disk")
+        );
+        assert!(advice_among_three(&[1, 2], &[1, 3], &[1, 2]).contains("Do not use --trust-disk"));
+    }
 }

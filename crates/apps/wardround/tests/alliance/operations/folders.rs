@@ -36,9 +36,27 @@ async fn a_folder_from_before_a_restore_changes_nothing_and_its_node_says_so() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_folder_of_another_cluster_under_the_same_root_changes_nothing_and_its_node_says_so() {
     let mut cluster = cluster_with_a_backup().await;
-    retire_folders(&mut cluster).await;
-    start_all(&mut cluster).await;
+    found_another_cluster(&mut cluster).await;
     an_old_folder_stays_out(&mut cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_is_refused_as_a_nodes_or_a_sites_folder_and_left_as_it_is() {
+    let mut cluster = Cluster::start("1h").await;
+    cluster.enrol("a").await;
+    cluster.run("cluster backup backup --kit operator").await;
+    cluster.kill(3).await;
+    let before = contents(&cluster.office.path("backup"));
+    let mut node = cluster.office.command("node --kit node-3 --data backup");
+    let mut node = node.stderr(File::create(cluster.office.path("said")).unwrap()).spawn().unwrap();
+    eventually("the node stops", async || {
+        assert!(contents(&cluster.office.path("backup")) == before, "the backup was changed");
+        node.try_wait().unwrap()
+    })
+    .await;
+    assert!(cluster.office.read("said").contains("holds a backup"));
+    cluster.office.fails("site --kit a --state backup -- true", "a node's data or a backup").await;
+    assert!(contents(&cluster.office.path("backup")) == before);
 }
 
 /// Such a folder could be any cluster's, so it must not borrow its peers' id.
@@ -107,8 +125,7 @@ async fn a_restored_cluster_forms_once_a_survivor_that_was_left_running_is_empti
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_folder_with_a_part_of_another_clusters_is_refused_and_left_as_it_is() {
     let mut cluster = cluster_with_a_backup().await;
-    retire_folders(&mut cluster).await;
-    start_all(&mut cluster).await;
+    found_another_cluster(&mut cluster).await;
     kill_all(&mut cluster).await;
     fs::remove_dir_all(data(&cluster, 2).join("log")).unwrap();
     fs::rename(cluster.office.path("old-2/log"), data(&cluster, 2).join("log")).unwrap();
@@ -234,8 +251,7 @@ async fn models_and_audit_lines_that_the_cluster_has_forgotten_are_set_aside() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_is_not_replaced_by_that_of_a_cluster_which_lacks_its_history() {
     let mut cluster = cluster_with_a_backup().await;
-    retire_folders(&mut cluster).await;
-    start_all(&mut cluster).await;
+    found_another_cluster(&mut cluster).await;
     // The new log is the longer of the two, so its length alone does not give it away.
     for name in ["x", "y", "z"] {
         cluster.enrol(name).await;
@@ -298,6 +314,16 @@ async fn retire_folders(cluster: &mut Cluster) {
     for id in 1..=3 {
         fs::rename(data(cluster, id), cluster.office.path(&format!("old-{id}"))).unwrap();
     }
+}
+
+/// Takes the runbook's steps to start from nothing with kits that have served a cluster.
+async fn found_another_cluster(cluster: &mut Cluster) {
+    retire_folders(cluster).await;
+    for id in 1..=3 {
+        fs::create_dir(data(cluster, id)).unwrap();
+        File::create(data(cluster, id).join("accept-loss")).unwrap();
+    }
+    start_all(cluster).await;
 }
 
 async fn kill_all(cluster: &mut Cluster) {

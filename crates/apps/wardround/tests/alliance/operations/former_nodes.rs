@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use wardround_client::Client;
+use wardround_disk::Disk;
 use wardround_identity::Kit;
 
 use super::nodes;
@@ -152,7 +153,12 @@ async fn copy_while_stopped(cluster: &mut Cluster, folders: &[&str]) {
     (1..=3).for_each(|id| cluster.start_node(id));
 }
 
+/// A machine whose kit is put back has been rebooted too, so it no longer has its milestone in memory.
 fn put_back(cluster: &Cluster, folders: &[&str]) {
+    for id in folders.iter().filter_map(|folder| folder.strip_prefix("node-")) {
+        let data = Disk::look_at(cluster.office.path(&format!("data-{id}")));
+        data.in_memory().unwrap().remove("milestone").unwrap();
+    }
     for folder in folders {
         _ = fs::remove_dir_all(cluster.office.path(folder));
         fs::rename(cluster.office.path(&format!("old-{folder}")), cluster.office.path(folder)).unwrap();
