@@ -84,6 +84,13 @@ def test_the_proxy_starts_although_one_nodes_name_does_not_resolve():
     assert run.returncode == 0, run.stderr
 
 
+def test_the_service_lets_a_trainer_list_the_network_interfaces():
+    """Gloo and NCCL do that through netlink before they join their ranks."""
+    unit = (ROOT / "deploy/systemd/wardround-site.service").read_text().splitlines()
+    (families,) = [line for line in unit if line.startswith("RestrictAddressFamilies=")]
+    assert "AF_NETLINK" in families.split()
+
+
 def sign_series(mishaps: Mishaps, runs: int) -> None:
     mishaps.start_nodes()
     mishaps.enrol_sites(SITES)
