@@ -65,9 +65,14 @@ def test_rules_under_another_name_stop_the_approval_and_the_agent(alliance):
         ("policy.toml~", "utf-8"),
         ("polcy.toml", "utf-8-sig"),
         ("rules", "utf-8"),
+        ("rules.txt", "utf-16"),
+        ("config/policy.toml", "utf-8"),
+        ("policy.d/rules.toml", "utf-8"),
+        ("../policy.toml", "utf-8"),
     ]:
+        (kit / name).parent.mkdir(exist_ok=True)
         (kit / name).write_text("require_privacy = true\n", encoding)
-        assert f"{name}: rules count only in" in complaint(alliance, approve)
+        assert f"{name.removeprefix('..')}: rules count only in" in complaint(alliance, approve)
         assert not list(kit.glob("approved-*"))
         (kit / name).unlink()
 
@@ -80,6 +85,16 @@ def test_rules_under_another_name_stop_the_approval_and_the_agent(alliance):
     for line in (approve, AGENT, "report --kit a --offline", "doctor --kit a"):
         run = alliance.attempt(line)
         assert run.returncode == 1 and "policy.toml.txt" in run.stdout + run.stderr
+
+
+def test_a_study_may_have_the_word_policy_in_its_name(alliance):
+    alliance.admit("a")
+    alliance.write_study(name="sepsis-policy")
+    alliance.run("study sign study.toml --root root --out a/sepsis-policy.json")
+    alliance.run("budget --kit a --data-set policy-holders --epsilon 1")
+    (alliance.folder / "a/seen-version-sepsis-policy").write_text("1")
+    for line in ("approve a/sepsis-policy.json --kit a", "report --kit a --offline"):
+        alliance.run(line)
 
 
 def test_approve_and_report_state_each_rule_of_the_policy(alliance):

@@ -90,8 +90,8 @@ impl Policy {
             misnamed.map_err(|error| UnreadablePolicy { file: kit.into(), why: error.to_string() })?
         {
             let why = format!(
-                "rules count only in a file that is named exactly {}. Rename this one, or move it out of the kit",
-                Self::FILE
+                "rules count only in the file {}. Move this one there, or else away",
+                kit.join(Self::FILE).display()
             );
             return Err(UnreadablePolicy { file, why });
         }
@@ -112,6 +112,14 @@ impl Policy {
             broken.push(format!(
                 "it allows sums over only {} hospitals, and least_quorum is {}",
                 charter.least_quorum, self.least_quorum
+            ));
+        }
+        // The hospitals whose own figures are shown can be subtracted from the others' pooled ones.
+        let pooled = charter.least_pooled_sites();
+        if pooled < self.least_quorum.min(charter.least_quorum) && !charter.shown_sites.contains(site) {
+            broken.push(format!(
+                "it pools this hospital's figures over as few as {pooled} hospitals, and least_quorum is {}",
+                self.least_quorum
             ));
         }
         if charter.colluders < self.least_colluders {
