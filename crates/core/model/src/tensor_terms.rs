@@ -103,6 +103,11 @@ impl TensorTerms {
     pub fn arrange_file(&mut self, model: Base) -> Result<Base, BaseError> {
         let averaged = self.averaged_layout(model.layout());
         let model = if averaged.parameters() > 0 { model.with_statistics_noted(&averaged)? } else { model };
+        self.reorder(model)
+    }
+
+    /// The part of [`Self::arrange_file`] that moves the tensors which no round changes to the front.
+    pub fn reorder(&mut self, model: Base) -> Result<Base, BaseError> {
         if model.layout().tensors().iter().all(|tensor| self.is_stepped(tensor)) {
             return Ok(model);
         }

@@ -4,9 +4,9 @@
 //! the digest that `approve` stored for each run, and the charter. Together they have every variant of every term.
 
 use serde_json::{Value, json};
-use wardround_identity::{Digest, PublicKey, Signed, codec};
-use wardround_model::Disclosure;
-use wardround_protocol::{Charter, OldCharter, Risk, runs_of};
+use wardround_identity::{Digest, PublicKey, Signed, Time, codec};
+use wardround_model::{DType, Disclosure, Model, Tensor};
+use wardround_protocol::{Charter, OldCharter, Risk, StudyFile, runs_of};
 
 struct Stored {
     root: PublicKey,
@@ -70,5 +70,28 @@ fn an_old_text_can_neither_hide_a_risk_nor_show_a_term_that_was_not_signed() {
         let mut text: Value = serde_json::from_str(stored()[0].text).unwrap();
         text["body"][key] = value;
         assert!(serde_json::from_value::<Signed<Charter>>(text).is_err(), "{key}");
+    }
+}
+
+/// Release 0.2.0 signed a first model as it was, where later ones note its running statistics in its header.
+#[test]
+fn a_first_model_with_unnamed_statistics_is_prepared_as_its_charters_release_did() {
+    let vector = |name, value: f32| (Tensor::new(name, [8], DType::F32), value.to_le_bytes().repeat(8));
+    let model = Model::from_tensors([vector("0", 1.0), vector("1", 0.0), vector("2", 0.0), vector("3", 1.0)])
+        .unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("first.safetensors"), model.bytes()).unwrap();
+    let keys = "name = 'a'\nmodel = 'first.safetensors'\nrounds = 1\ninvite = 3\nquorum = 3\n\
+                expected_training_s = 1\nmax_samples = 1\nmax_abs_update = 1";
+    std::fs::write(folder.path().join("study.toml"), keys).unwrap();
+    let file = StudyFile::load(&folder.path().join("study.toml")).unwrap();
+    let hash_of = |file: &StudyFile| file.define_as_signed(Time(0)).unwrap().charter.first_model;
+    let (plain, noted) = (Digest::of(model.bytes()), hash_of(&file));
+    assert_ne!(plain, noted);
+    for signed in [plain, noted] {
+        let mut text: Value = serde_json::from_str(stored()[0].text).unwrap();
+        text["body"]["first_model"] = json!(signed);
+        let charter = serde_json::from_value::<Signed<Charter>>(text).unwrap().body;
+        assert_eq!(hash_of(&file.clone().as_read_for(&charter).unwrap()), signed);
     }
 }

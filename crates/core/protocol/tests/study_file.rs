@@ -19,11 +19,18 @@ max_abs_update = 1.0
 "#;
 
 fn define(text: &str, weight: f32) -> Result<Definition, StudyFileError> {
+    let (_folder, file) = load(text, weight);
+    file?.define(Time(0))
+}
+
+/// The folder holds the first model.
+fn load(text: &str, weight: f32) -> (tempfile::TempDir, Result<StudyFile, StudyFileError>) {
     let folder = tempfile::tempdir().unwrap();
     let model = Model::from_tensors([(Tensor::new("w", [1], DType::F32), weight.to_le_bytes())]).unwrap();
     fs::write(folder.path().join("first.safetensors"), model.bytes()).unwrap();
     fs::write(folder.path().join("study.toml"), text).unwrap();
-    StudyFile::load(&folder.path().join("study.toml"))?.define(Time(0))
+    let file = StudyFile::load(&folder.path().join("study.toml"));
+    (folder, file)
 }
 
 #[test]
@@ -383,4 +390,37 @@ fn a_series_of_single_rounds_blurs_its_counts_unless_it_asks_for_exact_ones() {
         let run = StudyFile::load(&path).unwrap().of_run(1).unwrap();
         assert_eq!(run.metric_terms().unwrap().exact, is_exact);
     }
+}
+
+#[test]
+fn a_key_of_the_study_below_settings_is_refused_unless_the_study_is_signed_already() {
+    for line in [
+        "readers = ['stroke-team']",
+        "readers = 'stroke-team'",
+        "sites = ['a', 'b']",
+        "privacy = { unit = 'patient', epsilon = 3, delta = 1e-6, clip = 1.0 }",
+        "quorum = 10",
+        "colluders = 3",
+        "frozen = ['base.*']",
+        "local = ['*bn*']",
+        "clip_norm = 1.0",
+        "max_abs_update = 0.1",
+        "least_weight_cap = 100",
+        "exact_metrics = false",
+        "least_cell = 11",
+        "disclosure = { least_cell = 11 }",
+        "[settings.data]\nreaders = ['stroke-team']",
+    ] {
+        let text = format!("{SMALLEST}[settings]\nsteps = 5\n{line}");
+        assert!(matches!(define(&text, 0.0), Err(StudyFileError::MisplacedKey(_))), "{line}");
+        let (_folder, file) = load(&text, 0.0);
+        assert!(file.unwrap().define_as_signed(Time(0)).is_ok(), "{line}");
+    }
+}
+
+#[test]
+fn a_trainers_setting_may_have_the_name_of_a_key_that_it_cannot_be_meant_as() {
+    let settings = "model = 'resnet'\nname = 'x'\noptimizer = 'adam'\nprecision = 16\nsites = 4\nrounds = 100\n\
+                    metrics = ['f1']\ntarget = 'death'\ntrain = 'a.csv'\nsgd = { clip_norm = 1.0 }";
+    define(&format!("{SMALLEST}[settings]\n{settings}"), 0.0).unwrap();
 }

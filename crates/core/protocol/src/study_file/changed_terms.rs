@@ -91,6 +91,16 @@ impl StudyFile {
         Ok(changes.into_iter().filter_map(|(key, is_changed)| is_changed.then_some(key)).collect())
     }
 
+    /// This file, with its first model prepared as it was for this charter. Release 0.2.0 noted no running statistics in
+    /// the model's header, and its charters look like those of 0.3.0, so only the signed hash tells them apart.
+    pub fn as_read_for(self, signed: &Charter) -> Result<Self, StudyFileError> {
+        if signed.as_old().is_none() {
+            return Ok(self);
+        }
+        let unnoted = Self { leaves_statistics_unnoted: true, ..self.clone() };
+        Ok(if unnoted.has_other_model_than(signed.first_model)? { self } else { unnoted })
+    }
+
     /// An operator need not keep the first model's file once the study has started.
     fn has_other_model_than(&self, signed: Digest) -> Result<bool, StudyFileError> {
         match self.first_model() {

@@ -72,7 +72,9 @@ impl StudyFile {
             None => model,
         };
         self.sums.check()?;
-        let model = terms.arrange_file(self.sums.add_to(model)?)?;
+        let model = self.sums.add_to(model)?;
+        let model =
+            if self.leaves_statistics_unnoted { terms.reorder(model)? } else { terms.arrange_file(model)? };
         Ok((terms, model))
     }
 }
