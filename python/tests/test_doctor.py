@@ -263,3 +263,40 @@ def test_it_names_the_tensor_that_moves_too_far_and_a_limit_that_would_do(health
         assert examine(healthy, options) == {}
     finally:
         healthy.write_study()
+
+
+def test_it_starts_no_trainer_that_it_cannot_confine_by_a_sites_kit(alliance):
+    alliance.admit("a")
+    (alliance.folder / "a/cluster.toml").write_text("pinned = True")
+    alliance.run("enrol request --kit half --name half --out half.request")
+    for kit in ("a", "half", "operator"):
+        found = examine(alliance, f"--kit {kit} --timeout 1s -- touch started")
+        assert "trainer_not_started" in found and not (alliance.folder / "started").exists()
+
+
+def test_it_finds_another_studys_state_folder_and_a_policy_that_forbids_the_study(alliance):
+    alliance.start_nodes()
+    alliance.enrol()
+    alliance.start_study(rounds=1)
+    alliance.start_sites()
+    alliance.finish()
+    alliance.write_study(name="next")
+    alliance.run("study sign study.toml --root root --out next.json")
+    alliance.operate("study start study.toml --charter next.json")
+    alliance.run("approve next.json --kit a")
+    assert examine(alliance, "--kit a --study next --state a.state") == {"disk_of_another_agent": "problem"}
+
+    # The agent refuses that folder too, and its receipts stay those of the first study.
+    assert alliance.attempt("site --kit a --study next --state a.state -- true").returncode == 1
+    studies = alliance.run("report --kit a --offline")["studies"]
+    assert studies["test"]["rounds"] and not studies["next"]["rounds"]
+
+    (alliance.folder / "a/policy.toml").write_text("least_quorum = 10")
+    assert examine(alliance, "--kit a --study next --state new") == {"policy_refuses_study": "problem"}
+
+
+def test_it_finds_a_renewal_that_the_operator_has_not_added(healthy):
+    healthy.admit("late", "--member-for 0s")
+    healthy.operate("roster add late.admission")
+    healthy.admit("late")
+    wait_for(lambda: "cluster_not_renewed" in examine(healthy, "--kit late"), "the missing step to be named")

@@ -97,7 +97,7 @@ def test_the_root_renews_no_key_that_it_did_not_admit_or_has_replaced(mishaps):
     sites = roster(mishaps)
     mishaps.write("roster.json", json.dumps(list(sites.values())))
     (mishaps.folder / "b").rename(mishaps.folder / "stolen")
-    mishaps.admit("b")
+    mishaps.admit("b", "--new-key b")
     assert mishaps.run("alliance renew roster.json --root root --out renewed")["left_out"] == ["b"]
 
     sites["a"]["membership"]["key"] = sites["b"]["membership"]["key"]

@@ -168,6 +168,17 @@ def test_dev_overwrites_no_model_of_the_users_and_a_failed_run_keeps_the_last_ru
     assert earlier == results and not Path("trial/test.safetensors").exists()
 
 
+def test_dev_keeps_the_rest_of_the_last_runs_results_after_its_model_was_moved_away():
+    prepare()
+    run(command(DEV))
+    history = Path("trial/test.history.jsonl").read_bytes()
+    Path("trial/test.safetensors").rename("final.safetensors")
+    prepare(during="task.settings['typo']")
+    for _ in range(2):
+        run(command(DEV), status=1)
+        assert Path("trial/test.earlier.history.jsonl").read_bytes() == history
+
+
 def test_dev_starts_no_round_while_a_trainer_is_loading_even_if_the_others_are_a_quorum():
     prepare("if site == 3: time.sleep(5); open('loaded', 'w')", "assert os.path.exists('loaded')", invite=4)
     assert "failed" not in run(command(DEV.replace("--sites 3", "--sites 4"))).stdout

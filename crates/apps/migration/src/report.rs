@@ -37,12 +37,14 @@ pub(crate) enum Content {
     Seed(Seed),
 }
 
-const FIRST_LINE: &[u8] = b"wardround migration report 1\n";
-
 impl Report {
+    /// How a report's file begins.
+    pub const FIRST_LINE: &[u8] = b"wardround migration report 1\n";
+
     /// Reads a report, which a node of this root's alliance must have signed.
     pub fn from_file(bytes: &[u8], root: &PublicKey) -> Result<Self> {
-        let body = bytes.strip_prefix(FIRST_LINE).context("it was not made by `wardround migrate --out`")?;
+        let body =
+            bytes.strip_prefix(Self::FIRST_LINE).context("it was not made by `wardround migrate --out`")?;
         let damaged = "it is damaged; copy it again";
         let (signer, report): (Signed<Membership>, Signed<Self>) =
             codec::decode(body).ok().context(damaged)?;
@@ -53,7 +55,7 @@ impl Report {
     }
 
     pub(crate) fn into_file(self, kit: &Kit) -> Vec<u8> {
-        [FIRST_LINE, &codec::encode(&(kit.membership(), kit.key.sign(self)))].concat()
+        [Self::FIRST_LINE, &codec::encode(&(kit.membership(), kit.key.sign(self)))].concat()
     }
 
     /// The nodes that vote, as far as this one knows.

@@ -1,13 +1,14 @@
 //! The `wardround` command: the list of subcommands, and what they share.
 
-// These replace the standard printing macros in every command. The standard ones panic when a reader such as `head` has
-// closed the pipe. These drop the text, so the command finishes its work and its exit status stays true.
+// These replace the standard printing macros in every command, since those panic when they cannot write.
 #[macro_use(eprintln, print, println)]
-extern crate anstream;
+extern crate wardround_program;
 
+mod assignment;
 mod commands;
 mod confined_trainer;
 mod confinement;
+mod model_file;
 mod plain_words;
 mod pretrained;
 mod session;

@@ -66,16 +66,18 @@ impl Session {
 
     /// Call it before showing what `client` saw, so that the next command cannot show anything older.
     pub fn remember(&self, client: &Client) -> Result<()> {
+        client.seen().iter().try_for_each(|(study, &version)| self.remember_version(study, version))
+    }
+
+    /// The same for a version that the command has found in the audit log.
+    pub fn remember_version(&self, study: &Name, version: u64) -> Result<()> {
         if self.can_remember.get() == Some(&false) {
             return Ok(());
         }
-        for (study, version) in client.seen() {
-            let path = self.path_of_seen(&study);
-            raise_seen(&path, version).with_context(|| {
-                format!("cannot write {}; make room there, or make the kit read-only", path.display())
-            })?;
-        }
-        Ok(())
+        let path = self.path_of_seen(study);
+        raise_seen(&path, version).with_context(|| {
+            format!("cannot write {}; make room there, or make the kit read-only", path.display())
+        })
     }
 
     pub fn timeout(&self) -> Duration {
@@ -144,6 +146,16 @@ pub fn obvious_study(status: &Status) -> Result<Option<Name>> {
         list(&status.studies)
     );
     Ok(status.study.clone())
+}
+
+/// For a command that shows a list, and not the status that says the same.
+pub fn warn_if_stale(status: &Status) {
+    if !status.in_touch {
+        eprintln!(
+            "warning: node {} is not in touch with a majority, so this may be out of date",
+            status.node
+        );
+    }
 }
 
 /// The beginning of a file's name in the kit. The study's name follows.

@@ -2,7 +2,8 @@
 //!
 //! The root's signature shows that the alliance agreed to a charter, but not that this hospital did, and it never
 //! expires. So a site's kit has a file `approved-NAME` for each study that the hospital has approved, which holds the
-//! digest of that study's charter.
+//! digest of that study's charter. If the name ends in a number, as a run of a series does, a second line says whether
+//! it is one.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -23,7 +24,17 @@ pub struct Approval {
     pub study: Name,
     /// The digest of the study's charter.
     pub charter: Digest,
+    series: InSeries,
     source: Approvals,
+}
+
+/// What an approval's file says about the charter's series.
+#[derive(Clone, Debug, PartialEq)]
+enum InSeries {
+    Yes(Name),
+    No,
+    /// Releases before 0.5.0 did not record it.
+    Unrecorded,
 }
 
 /// Why a kit does not say which study to work for.
@@ -51,49 +62,81 @@ pub enum NoApproval {
 }
 
 const FILE_PREFIX: &str = "approved-";
+const SERIES: &str = "series ";
+const NO_SERIES: &str = "no series";
 
 impl Approvals {
     pub fn in_kit(dir: impl AsRef<Path>) -> Self {
         Self { kit: dir.as_ref().into() }
     }
 
-    /// Replaces any earlier approval of a study with this name. The caller has checked the root's signature.
+    /// Approves a study that is in no series, in place of any earlier one with this name. The caller has checked the
+    /// root's signature.
     pub fn add(&self, study: &Name, charter: Digest) -> Result<(), KitError> {
-        self.folder().write(&file_name(study), &format!("{charter}\n"))
+        let note = if as_run(study).is_some() { format!("{NO_SERIES}\n") } else { String::new() };
+        self.folder().write(&file_name(study), &format!("{charter}\n{note}"))
     }
 
-    /// The same as [`Self::add`], for thousands of throwaway kits, which need not outlast a power cut.
+    /// Approves these runs, and withdraws from any other run of a series with this name. It returns those.
+    pub fn add_series(&self, series: &Name, runs: &[(Name, Digest)]) -> Result<Vec<Name>, KitError> {
+        let mut others = self.runs_of(series)?;
+        others.retain(|other| runs.iter().all(|(run, _)| run != other));
+        for other in &others {
+            self.folder().remove(&file_name(other))?;
+        }
+        for (run, charter) in runs {
+            self.folder().write(&file_name(run), &format!("{charter}\n{SERIES}{series}\n"))?;
+        }
+        Ok(others)
+    }
+
+    /// Like [`Self::add`], for thousands of throwaway kits, which need not outlast a power cut.
     pub fn add_unsynced(&self, study: &Name, charter: Digest) -> Result<(), KitError> {
         self.folder().unsynced().write(&file_name(study), &format!("{charter}\n"))
     }
 
-    /// `name` is that of a study, or of a series to withdraw all its runs.
-    pub fn withdraw(&self, name: &Name) -> Result<(), NoApproval> {
-        for study in self.called(name)? {
-            self.folder().remove(&file_name(&study))?;
-        }
-        Ok(())
-    }
-
-    /// The approved study of this name or else, if it is a series, its approved runs in their order.
-    pub fn called(&self, name: &Name) -> Result<Vec<Name>, NoApproval> {
-        let mut studies = self.studies()?;
-        if studies.contains(name) {
-            return Ok(vec![name.clone()]);
-        }
-        let run =
-            |study: &Name| study.as_str().strip_prefix(name.as_str())?.strip_prefix('-')?.parse::<u32>().ok();
-        studies.retain(|study| run(study).is_some());
-        studies.sort_by_key(run);
+    /// Withdraws from the study of this name, and from every run of the series of this name. It returns them.
+    pub fn withdraw(&self, name: &Name) -> Result<Vec<Name>, NoApproval> {
+        let own = self.studies()?.into_iter().filter(|study| study == name);
+        let studies = Vec::from_iter(own.chain(self.runs_of(name)?));
         if studies.is_empty() {
             return Err(NoApproval::NotThisStudy { study: name.clone(), kit: self.kit.clone() });
+        }
+        for study in &studies {
+            self.folder().remove(&file_name(study))?;
         }
         Ok(studies)
     }
 
+    /// The approved runs of a series, in their order.
+    ///
+    /// An approval that does not record its series, or is damaged, is judged by its name. But beside a study `sepsis`,
+    /// a `sepsis-2` without a `sepsis-1` is a study of its own.
+    pub fn runs_of(&self, series: &Name) -> Result<Vec<Name>, KitError> {
+        let (studies, mut runs, mut unrecorded) = (self.studies()?, Vec::new(), Vec::new());
+        for study in &studies {
+            let Some((_, number)) = as_run(study).filter(|(stem, _)| *stem == series.as_str()) else {
+                continue;
+            };
+            match self.get(study).ok().flatten().map(|approval| approval.series) {
+                Some(InSeries::Yes(recorded)) if recorded == *series => runs.push((number, study)),
+                Some(InSeries::Yes(_) | InSeries::No) => {}
+                Some(InSeries::Unrecorded) | None => unrecorded.push((number, study)),
+            }
+        }
+        let has_first_run = runs.iter().chain(&unrecorded).any(|&(number, _)| number == 1);
+        if has_first_run || !studies.contains(series) {
+            runs.append(&mut unrecorded);
+        }
+        runs.sort();
+        Ok(runs.into_iter().map(|(_, study)| study.clone()).collect())
+    }
+
     pub fn get(&self, study: &Name) -> Result<Option<Approval>, KitError> {
-        match self.folder().read(&file_name(study), str::parse) {
-            Ok(charter) => Ok(Some(Approval { study: study.clone(), charter, source: self.clone() })),
+        match self.folder().read(&file_name(study), parse) {
+            Ok((charter, series)) => {
+                Ok(Some(Approval { study: study.clone(), charter, series, source: self.clone() }))
+            }
             Err(KitError::Unreadable { cause, .. }) if cause.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }
@@ -137,10 +180,27 @@ impl Approval {
 
     /// Whether the kit still holds this approval. The hospital may have withdrawn or replaced it since it was read.
     pub fn still_stands(&self) -> Result<bool, KitError> {
-        Ok(self.source.get(&self.study)?.as_ref() == Some(self))
+        Ok(self.source.get(&self.study)?.is_some_and(|now| now.charter == self.charter))
     }
 }
 
 fn file_name(study: &Name) -> String {
     format!("{FILE_PREFIX}{study}")
+}
+
+/// The series and the number, if this is a name that a run could have.
+fn as_run(study: &Name) -> Option<(&str, u32)> {
+    let (series, number) = study.as_str().rsplit_once('-')?;
+    Some((series, number.parse().ok().filter(|_| !number.starts_with('0'))?))
+}
+
+fn parse(text: &str) -> Result<(Digest, InSeries), String> {
+    let (charter, note) = text.split_once('\n').unwrap_or((text, ""));
+    let series = match note.strip_prefix(SERIES).map(str::parse) {
+        Some(Ok(series)) => InSeries::Yes(series),
+        _ if note == NO_SERIES => InSeries::No,
+        _ if note.is_empty() => InSeries::Unrecorded,
+        _ => return Err("its second line names no series".into()),
+    };
+    Ok((charter.trim().parse::<Digest>().map_err(|error| error.to_string())?, series))
 }

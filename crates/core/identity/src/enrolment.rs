@@ -6,8 +6,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{CLUSTER_FILE, ClusterFile};
-use crate::files::Folder;
-use crate::kit::{IDENTITY_KEY, ROOT};
+use crate::files::{Folder, IDENTITY_KEY, ROOT_KEY};
+use crate::kit::{CERTIFICATE, ROOT};
 use crate::{
     BadSignature, Certificate, Kit, KitError, Membership, Name, NodeAddress, PublicKey, Role, Root,
     RoundTrip, Signed, SigningKey, Statement, Terms, Time,
@@ -15,6 +15,7 @@ use crate::{
 
 /// Signed by the key that it names, so that nobody enrols another's key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct EnrolmentRequest {
     pub name: Name,
     pub key: PublicKey,
@@ -50,7 +51,7 @@ impl EnrolmentRequest {
         let folder = Folder::at(kit_dir);
         let key =
             if folder.has(IDENTITY_KEY) { folder.read_key(IDENTITY_KEY)? } else { SigningKey::generate() };
-        folder.write_key(IDENTITY_KEY, &key)?;
+        folder.claim_with_key(IDENTITY_KEY, &key, ROOT_KEY)?;
         Ok(key.sign(Self { name, key: key.public() }))
     }
 }
@@ -81,6 +82,7 @@ impl Admission {
         let folder = Folder::at(kit_dir);
         let mut kit = Kit::new(self.root, folder.read_key(IDENTITY_KEY)?, self.certificate, self.nodes)?;
         kit.round_trip = self.round_trip;
+        check_same_member(folder, &kit)?;
         let is_renewal = folder.has(CLUSTER_FILE) && folder.read(ROOT, str::parse).ok() == Some(kit.root);
         if is_renewal {
             kit.write_credentials(folder)?;
@@ -92,5 +94,23 @@ impl Admission {
             kit.save(kit_dir)?;
         }
         Kit::load(kit_dir)
+    }
+}
+
+/// A kit's approvals, budgets and running agents are those of one member of one alliance.
+fn check_same_member(folder: Folder, new: &Kit) -> Result<(), KitError> {
+    let certificate = folder.read(CERTIFICATE, Certificate::from_pem).ok();
+    let member = certificate.as_ref().map(|certificate| certificate.verify(&new.root));
+    let is_other_alliance = match folder.read(ROOT, str::parse::<PublicKey>) {
+        // A flipped bit in `root.pub` makes no other alliance, and accepting again mends it.
+        Ok(root) => root != new.root && !matches!(member, Some(Ok(_))),
+        Err(_) => matches!(member, Some(Err(_))),
+    };
+    match member {
+        _ if is_other_alliance => Err(KitError::OtherAlliance),
+        Some(Ok(member)) if (&member.name, member.role) != (&new.name(), new.role()) => {
+            Err(KitError::OtherMember(member.name.clone()))
+        }
+        _ => Ok(()),
     }
 }

@@ -10,7 +10,7 @@ use rustix::process::geteuid;
 use serde::Serialize;
 use zeroize::Zeroizing;
 
-use crate::{BadCertificate, SigningKey};
+use crate::{BadCertificate, Name, SigningKey};
 
 #[derive(Debug, thiserror::Error)]
 pub enum KitError {
@@ -28,9 +28,21 @@ pub enum KitError {
     Unfit(BadCertificate),
     #[error("the certificate is for another key or member; use the folder in which the request was made")]
     NotOurs,
+    #[error(
+        "this kit belongs to an alliance with another root key. Each alliance needs a kit of its own, so make a request \
+         in a new folder. If the earlier admission was a false one, delete root.pub and certificate.pem from the kit"
+    )]
+    OtherAlliance,
+    #[error(
+        "this is the kit of {0}, and the admission is for another member; make a request in a new folder"
+    )]
+    OtherMember(Name),
     #[error("the rotation is not signed by this alliance's root key; ask the alliance for the right file")]
     ForeignRotation,
 }
+
+pub(crate) const IDENTITY_KEY: &str = "identity.key";
+pub(crate) const ROOT_KEY: &str = "root.key";
 
 /// Opens a kit's file to change it in place. A missing one is made, for the user who owns its folder.
 pub fn open_in_kit(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::File> {
@@ -88,7 +100,7 @@ impl<'a> Folder<'a> {
     }
 
     pub fn has(self, name: &str) -> bool {
-        self.path.join(name).exists()
+        self.path.join(name).symlink_metadata().is_ok()
     }
 
     pub fn read<T, E: Display>(
@@ -152,6 +164,15 @@ impl<'a> Folder<'a> {
         } else {
             Err(KitError::Occupied { path: self.path.join(name) })
         }
+    }
+
+    /// Like [`Self::write_key`], for the key that makes the folder a root's or a kit. Those have other files of the same
+    /// names, so a folder that has the `other` one's key is refused.
+    pub fn claim_with_key(self, name: &str, key: &SigningKey, other: &str) -> Result<(), KitError> {
+        if self.has(other) && !self.has(name) {
+            return Err(KitError::Occupied { path: self.path.join(other) });
+        }
+        self.write_key(name, key)
     }
 
     pub fn damaged(self, name: &str, problem: impl Display) -> KitError {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 
 use crate::cluster::ClusterFile;
-use crate::files::Folder;
+use crate::files::{Folder, IDENTITY_KEY, ROOT_KEY};
 use crate::{
     BadCertificate, Certificate, Clock, ClusterKey, FIRST_EPOCH, Keyring, KitError, Membership, Name,
     NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Time,
@@ -245,7 +245,7 @@ impl Kit {
 
     /// Writes all but the addresses.
     pub(crate) fn write_credentials(&self, folder: Folder) -> Result<(), KitError> {
-        folder.write_key(IDENTITY_KEY, &self.key)?;
+        folder.claim_with_key(IDENTITY_KEY, &self.key, ROOT_KEY)?;
         folder.write(ROOT, &format!("{}\n", self.root))?;
         if let Some(keyring) = &self.cluster {
             keyring.save(folder)?;
@@ -261,8 +261,7 @@ fn epoch_of(newest_key: &Option<Signed<Membership>>) -> u32 {
     newest_key.as_ref().and_then(|newest| newest.body.role.epoch()).unwrap_or(FIRST_EPOCH)
 }
 
-pub(crate) const IDENTITY_KEY: &str = "identity.key";
-const CERTIFICATE: &str = "certificate.pem";
+pub(crate) const CERTIFICATE: &str = "certificate.pem";
 pub(crate) const ROOT: &str = "root.pub";
 const REMOVED: &str = "removed.txt";
 const MILESTONE: &str = "milestone.json";

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use crate::cluster::ClusterFile;
-use crate::files::Folder;
+use crate::files::{Folder, IDENTITY_KEY, ROOT_KEY};
 use crate::{
     Anchor, Certificate, ClusterKey, EncryptedKeys, FIRST_EPOCH, Keyring, Kit, KitError, Membership, Name,
     NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Statement, Time,
@@ -81,7 +81,7 @@ impl Root {
     pub fn save(&self, dir: impl AsRef<Path>) -> Result<(), KitError> {
         let folder = Folder::at(dir.as_ref());
         let folder = if folder.has(ROOT_KEY) { folder } else { folder.kept_by_the_writer() };
-        folder.write_key(ROOT_KEY, &self.key)?;
+        folder.claim_with_key(ROOT_KEY, &self.key, IDENTITY_KEY)?;
         self.cluster.save(folder)?;
         if let Some(newest) = &self.newest_key {
             ClusterKey::save_newest(newest, folder)?;
@@ -183,4 +183,3 @@ fn cluster_membership(epoch: u32, key: &SigningKey) -> Membership {
 }
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
-const ROOT_KEY: &str = "root.key";

@@ -1,7 +1,10 @@
 //! The files that commands take and give.
+//!
+//! A file is replaced whole or not at all, by a rename. Where the user names it, it is replaced only by one of its own
+//! kind, so that a wrong `--out` destroys no key, budget or study file.
 
 use std::fs;
-use std::io::{self, Seek, Write};
+use std::io::{self, BufReader, ErrorKind, Read, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -13,7 +16,11 @@ use tempfile::{Builder, NamedTempFile};
 /// `what` says where such a file comes from, for someone who gave the wrong one.
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&bytes).with_context(|| format!("{} is not {what}", path.display()))
+    // Windows PowerShell's `>` writes UTF-16.
+    let text = str::from_utf8(&bytes)
+        .with_context(|| format!("{} is not {what}, or was not saved as UTF-8", path.display()))?;
+    serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .with_context(|| format!("{} is not {what}", path.display()))
 }
 
 /// The path itself or, if it is a folder, the files in it in order of name. Hidden files are left out, since file managers
@@ -31,43 +38,80 @@ pub fn file_or_files_in(path: &Path) -> Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    write(path, format!("{}\n", serde_json::to_string_pretty(value)?).as_bytes())
+/// Writes a value, unless the path has a file that holds something else than a `T`.
+pub fn write_json<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<()> {
+    NewFile::with_json(path, value)?.finish()
 }
 
 /// Writes the file durably, and whole or not at all, so that whoever waits for it never sees half of it.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
-    if is_special(path) {
-        return naming(path, fs::write(path, bytes));
-    }
     let mut file = NewFile::create(path)?;
     file.append(bytes)?;
     file.finish()
+}
+
+/// Fails if the path has a file that is not empty, and that `is_same_kind` does not recognize.
+pub fn check_replaceable(path: &Path, is_same_kind: impl FnOnce(BufReader<fs::File>) -> bool) -> Result<()> {
+    let Some(target) = naming(path, file_behind(path))? else { return Ok(()) };
+    if target.metadata().is_ok_and(|existing| existing.len() > 0) {
+        let existing = naming(path, fs::File::open(target))?;
+        ensure!(
+            is_same_kind(BufReader::new(existing)),
+            "{} is another kind of file than this command writes, and would be lost; choose another name",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+/// Like [`check_replaceable`], for a kind of file that always begins with these bytes.
+pub fn check_begins_with(path: &Path, start: &[u8]) -> Result<()> {
+    let mut found = vec![0; start.len()];
+    check_replaceable(path, |mut file| file.read_exact(&mut found).is_ok() && found == start)
 }
 
 /// Like [`write()`], for a file that is too long to hold in memory. If it is dropped, the path stays as it was.
 pub struct NewFile {
     path: PathBuf,
     draft: NamedTempFile,
-    /// The path is a link or a device such as /dev/stdout, which must not be replaced. It gets the bytes only at the end,
+    /// The file that is replaced. There is none for a device such as /dev/stdout, which gets the bytes only at the end,
     /// when they have been checked.
-    is_special: bool,
+    target: Option<PathBuf>,
 }
 
 impl NewFile {
     /// How the name of a file begins until it is finished.
     pub const UNFINISHED: &str = ".wardround-unfinished-";
 
+    /// The new file gets the permissions of any that it replaces.
     pub fn create(path: &Path) -> Result<Self> {
-        let is_special = is_special(path);
-        let create = || match is_special {
-            true => NamedTempFile::new(),
-            false => Builder::new()
+        let existing = path.metadata().ok().map(|existing| existing.permissions().mode() & 0o777);
+        Self::with_mode(path, existing.unwrap_or(0o666))
+    }
+
+    /// For a file that only its owner may read.
+    pub fn secret(path: &Path) -> Result<Self> {
+        Self::with_mode(path, 0o600)
+    }
+
+    /// All of [`write_json`] but its last step, for a caller that must first know that the file can be written.
+    pub fn with_json<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<Self> {
+        check_replaceable(path, |existing| serde_json::from_reader::<_, T>(existing).is_ok())?;
+        let mut file = Self::create(path)?;
+        file.append(format!("{}\n", serde_json::to_string_pretty(value)?).as_bytes())?;
+        Ok(file)
+    }
+
+    fn with_mode(path: &Path, mode: u32) -> Result<Self> {
+        let target = naming(path, file_behind(path))?;
+        let draft = match &target {
+            None => NamedTempFile::new(),
+            Some(target) => Builder::new()
                 .prefix(Self::UNFINISHED)
-                .permissions(fs::Permissions::from_mode(0o666))
-                .tempfile_in(folder_of(path)?),
+                .permissions(fs::Permissions::from_mode(mode))
+                .tempfile_in(folder_of(target)),
         };
-        Ok(Self { draft: naming(path, create())?, path: path.into(), is_special })
+        Ok(Self { draft: naming(path, draft)?, path: path.into(), target })
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
@@ -83,27 +127,47 @@ impl NewFile {
     }
 
     pub fn finish(self) -> Result<()> {
-        let Self { path, mut draft, is_special } = self;
+        let Self { path, mut draft, target } = self;
         let finish = || {
-            if is_special {
+            let Some(target) = target else {
                 draft.rewind()?;
-                return io::copy(draft.as_file_mut(), &mut fs::File::create(&path)?).map(drop);
-            }
+                let mut device = fs::File::options().append(true).open(&path)?;
+                return io::copy(draft.as_file_mut(), &mut device).map(drop);
+            };
             draft.as_file().sync_all()?;
-            draft.persist(&path)?;
-            fs::File::open(folder_of(&path)?)?.sync_all()
+            draft.persist(&target)?;
+            fs::File::open(folder_of(&target))?.sync_all()
         };
         naming(&path, finish())
     }
 }
 
-fn is_special(path: &Path) -> bool {
-    fs::symlink_metadata(path).is_ok_and(|existing| !existing.is_file())
+/// As many symbolic links as Linux follows.
+const MOST_LINKS: usize = 40;
+
+/// The file that a path names once its symbolic links are followed, which need not exist. It is `None` for a device, a
+/// pipe, or a stream that the caller has opened, such as /dev/stdout.
+pub fn file_behind(path: &Path) -> io::Result<Option<PathBuf>> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MOST_LINKS {
+        match path.symlink_metadata() {
+            Ok(found) if found.is_symlink() => {
+                let folder = folder_of(&path).canonicalize()?;
+                if folder.starts_with("/proc") {
+                    return Ok(None);
+                }
+                path = folder.join(path.read_link()?);
+            }
+            Ok(found) if found.is_dir() => return Err(ErrorKind::IsADirectory.into()),
+            Ok(found) if !found.is_file() => return Ok(None),
+            _ => return Ok(Some(path)),
+        }
+    }
+    Err(rustix::io::Errno::LOOP.into())
 }
 
-fn folder_of(path: &Path) -> io::Result<PathBuf> {
-    let path = std::path::absolute(path)?;
-    Ok(path.parent().unwrap_or(&path).into())
+fn folder_of(absolute: &Path) -> &Path {
+    absolute.parent().unwrap_or(absolute)
 }
 
 fn naming<T>(path: &Path, written: io::Result<T>) -> Result<T> {

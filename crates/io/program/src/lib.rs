@@ -20,7 +20,7 @@ pub fn main(body: impl FnOnce() -> Result<()>) -> ExitCode {
     #[cfg(target_os = "linux")]
     allocator::limit_hoarding();
     start_logging();
-    let outcome = body();
+    let outcome = body().and_then(|()| output::check_printed());
     log_queue::drain();
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     if logs_json() {

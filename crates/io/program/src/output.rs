@@ -1,10 +1,10 @@
 //! What a command prints: sentences for people, or JSON for scripts. Progress, warnings and errors go to stderr.
 
-use std::fmt::Display;
-use std::io;
+use std::fmt::{self, Display};
+use std::io::{self, Write};
+use std::sync::OnceLock;
 
-use anstream::println;
-use anyhow::Result;
+use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
@@ -18,11 +18,55 @@ pub struct Output {
 impl Output {
     pub fn print(self, value: impl Serialize, text: impl Display) -> Result<()> {
         if self.json {
-            println!("{}", serde_json::to_string(&value)?);
+            crate::println!("{}", serde_json::to_string(&value)?);
         } else {
-            println!("{text}");
+            crate::println!("{text}");
         }
-        Ok(())
+        check_printed()
+    }
+}
+
+/// Replaces the standard macro, which panics if stdout is closed or full. A command finishes its work all the same, and
+/// [`main`](crate::main) then reports the failure, unless only a reader such as `head` has left.
+#[macro_export]
+macro_rules! print {
+    ($($text:tt)*) => { $crate::output::to_stdout(format_args!($($text)*)) };
+}
+
+/// Like [`print!`], with a line break.
+#[macro_export]
+macro_rules! println {
+    ($($text:tt)*) => { $crate::output::to_stdout(format_args!("{}\n", format_args!($($text)*))) };
+}
+
+/// Replaces the standard macro, which panics if stderr is closed or full.
+#[macro_export]
+macro_rules! eprintln {
+    ($($text:tt)*) => { $crate::output::to_stderr(format_args!("{}\n", format_args!($($text)*))) };
+}
+
+/// The first failure to write to stdout.
+static UNPRINTED: OnceLock<io::Error> = OnceLock::new();
+
+#[doc(hidden)]
+pub fn to_stdout(text: fmt::Arguments) {
+    let mut stdout = anstream::stdout().lock();
+    if let Err(error) = stdout.write_fmt(text).and_then(|()| stdout.flush())
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        _ = UNPRINTED.set(error);
+    }
+}
+
+#[doc(hidden)]
+pub fn to_stderr(text: fmt::Arguments) {
+    _ = anstream::stderr().write_fmt(text);
+}
+
+pub(crate) fn check_printed() -> Result<()> {
+    match UNPRINTED.get() {
+        Some(error) => bail!("cannot write the output: {error}; any change that the command made stands"),
+        None => Ok(()),
     }
 }
 

@@ -15,15 +15,19 @@ use crate::policy::{AgainstPolicy, Policy};
 
 pub(super) struct PolicyFilter {
     policy: Policy,
+    /// The series that the agent was started for, if any.
+    series: Option<Name>,
     me: Name,
     approved: Digest,
     refusal: Option<AgainstPolicy>,
+    /// Whether the approved charter has turned out to be no run of that series.
+    is_outside_series: bool,
     was_resting: bool,
 }
 
 impl PolicyFilter {
-    pub fn new(policy: Policy, me: Name, approved: Digest) -> Self {
-        Self { policy, me, approved, refusal: None, was_resting: false }
+    pub fn new(policy: Policy, series: Option<Name>, me: Name, approved: Digest) -> Self {
+        Self { policy, series, me, approved, refusal: None, is_outside_series: false, was_resting: false }
     }
 
     /// Drops a forbidden invitation. A round that the site joined within its hours is finished, also after a reboot.
@@ -32,6 +36,14 @@ impl PolicyFilter {
             let SiteEvent::Invited(invitation) = event else { return true };
             let charter = &invitation.charter.body;
             // The state machine deals with any other charter.
+            let its_series = charter.series.as_ref().map(|series| &series.name);
+            if self.series.is_some()
+                && self.series.as_ref() != its_series
+                && charter.digest() == self.approved
+            {
+                self.is_outside_series = true;
+                return false;
+            }
             if let Err(refusal) = self.policy.check(charter, &self.me)
                 && charter.digest() == self.approved
             {
@@ -55,6 +67,9 @@ impl PolicyFilter {
 
     /// Ends the agent if the study is refused. Leaving while it owes an answer would make the site a suspect.
     pub fn check(&self, site: &Site) -> Result<(), Stopped> {
+        if let Some(series) = self.series.as_ref().filter(|_| self.is_outside_series) {
+            return Err(Stopped::NotInSeries(series.clone()));
+        }
         self.refusal.clone().filter(|_| !site.may_owe_answers()).map_or(Ok(()), |refusal| Err(refusal.into()))
     }
 

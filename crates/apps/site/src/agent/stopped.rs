@@ -30,6 +30,10 @@ pub enum Stopped {
          and start the agent again"
     )]
     ApprovalWithdrawn(Name),
+    #[error(
+        "this study is no run of the series {0}; start an agent of its own for it, with its name as --study"
+    )]
+    NotInSeries(Name),
     #[error("the site cannot tell whether its study is still approved: {0}")]
     ApprovalUnreadable(KitError),
     #[error(transparent)]

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use wardround_identity::{Approvals, Kit, Name, Role, Signed};
+use wardround_identity::{Approvals, Digest, Kit, Name, Role, Signed};
 use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{Charter, runs_of};
@@ -34,27 +34,33 @@ pub struct Args {
     budget: ChargeArgs,
 }
 
-pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output: Output) -> Result<()> {
-    let (kit, approvals) = (Kit::load(&kit_dir)?, Approvals::in_kit(&kit_dir));
-    if let Some(study) = withdraw {
-        approvals.withdraw(&study)?;
-        let text = format!(
-            "Withdrew the approval of {study}. A running agent joins no further round; stop it to leave the one under way."
-        );
-        return output.print(json!({ "study": study, "approved": false }), text);
+pub fn run(
+    Args { charter, kit: kit_dir, show, withdraw: study, budget }: Args,
+    output: Output,
+) -> Result<()> {
+    let approvals = Approvals::in_kit(&kit_dir);
+    if let Some(study) = study {
+        return withdraw(&approvals, &study, output);
     }
+    let kit = Kit::load(&kit_dir)?;
     let signed = read_charter(&charter.expect("clap requires a charter or --withdraw"), &kit)?;
     let (charter, runs) = (&signed.body, runs_of(&signed));
     let (study, digest) = (&charter.name, charter.digest());
-    // An unreadable approval counts as none, so that approving again mends it.
-    let before = approvals.get(study).ok().flatten().map(|approval| approval.charter);
+    let runs = Vec::from_iter(runs.iter().map(|run| &run.body));
+    let approved_before = runs.iter().filter(|run| approved_as(&approvals, &run.name) == Some(run.digest()));
+    let approved_before = Vec::from_iter(approved_before.map(|run| run.name.clone()));
     let policy = Policy::in_kit(&kit_dir)?;
     let verdict = policy.check(charter, &kit.name());
     let outcome = if show {
-        match before {
-            _ if let Err(refusal) = &verdict => format!("Nothing was approved, and {refusal}."),
-            Some(before) if before == digest => "This hospital has approved these terms.".into(),
-            _ => "Nothing was approved. To approve these terms, run this again without --show.".into(),
+        let standing = match approved_before.len() {
+            0 => "Nothing was approved".into(),
+            all if all == runs.len() => "This hospital has approved these terms".into(),
+            _ => format!("This hospital has approved these terms only for {}", list(&approved_before)),
+        };
+        match verdict {
+            Err(refusal) => format!("{standing}, and {refusal}."),
+            Ok(()) if approved_before.len() == runs.len() => format!("{standing}."),
+            Ok(()) => format!("{standing}. To approve these terms, run this again without --show."),
         }
     } else {
         let role = kit.role();
@@ -68,26 +74,15 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output:
             kit.name()
         );
         verdict?;
-        let mut charged = Vec::new();
-        for run in &runs {
-            charged.push(budget.charge(&kit_dir, &run.body)?);
-            approvals.add(&run.body.name, run.body.digest())?;
-        }
-        let study = charter.series.as_ref().map_or(study, |series| &series.name);
-        let approved = match before.filter(|&before| before != digest) {
-            Some(before) => {
-                format!("Approved {study}, in place of its charter {before}. Start the agent again.")
-            }
-            None => format!("Approved {study}. To undo this, run `wardround approve --withdraw {study}`."),
-        };
-        approved + &charged[0]
+        let charged = budget.charge(&kit_dir, &runs)?;
+        approve(&approvals, &runs)? + &charged
     };
     let consent = if kit.role() == Role::Site && charter.shown_sites.contains(&kit.name()) {
         format!("{}\n\n", plain_words::choosing::consent(&kit.name()))
     } else {
         String::new()
     };
-    let approved = !show || before == Some(digest);
+    let approved = !show || !approved_before.is_empty();
     output.print(
         json!({ "study": study, "digest": digest, "approved": approved, "shows_own_figures": !consent.is_empty(), "terms": charter }),
         format!(
@@ -96,6 +91,49 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output:
             kit_dir.join(Policy::FILE).display()
         ),
     )
+}
+
+/// It needs nothing else of the kit, so that no damage there keeps a hospital in a study.
+fn withdraw(approvals: &Approvals, name: &Name, output: Output) -> Result<()> {
+    let (withdrawn, others) = (approvals.withdraw(name)?, approvals.studies()?);
+    let mut text = format!(
+        "Withdrew the approval of {}. A running agent joins no further round; stop it to leave the one under way.",
+        list(&withdrawn)
+    );
+    if !others.is_empty() {
+        text += &format!("\nStill approved: {}.", list(&others));
+    }
+    output.print(json!({ "study": name, "approved": false, "withdrawn": withdrawn }), text)
+}
+
+/// Approves one study, or all runs of a series. Returns what to tell the hospital.
+fn approve(approvals: &Approvals, runs: &[&Charter]) -> Result<String> {
+    let wanted = Vec::from_iter(runs.iter().map(|run| (run.name.clone(), run.digest())));
+    let replaced =
+        wanted.iter().find_map(|(run, digest)| approved_as(approvals, run).filter(|before| before != digest));
+    let (name, dropped) = match &runs[0].series {
+        Some(series) => (&series.name, approvals.add_series(&series.name, &wanted)?),
+        None => (&runs[0].name, approvals.add(&runs[0].name, wanted[0].1).map(|()| Vec::new())?),
+    };
+    let dropped = match list(&dropped) {
+        none if none.is_empty() => none,
+        dropped => format!(" That ends the approval of {dropped}."),
+    };
+    Ok(match replaced {
+        Some(before) => {
+            format!("Approved {name}, in place of its charter {before}.{dropped} Start the agent again.")
+        }
+        None => format!("Approved {name}.{dropped} To undo this, run `wardround approve --withdraw {name}`."),
+    })
+}
+
+/// An unreadable approval counts as none, so that approving again mends it.
+fn approved_as(approvals: &Approvals, study: &Name) -> Option<Digest> {
+    approvals.get(study).ok().flatten().map(|approval| approval.charter)
+}
+
+fn list(studies: &[Name]) -> String {
+    Vec::from_iter(studies.iter().map(Name::as_str)).join(", ")
 }
 
 fn read_charter(path: &Path, kit: &Kit) -> Result<Signed<Charter>> {

@@ -8,7 +8,7 @@ use serde::Serialize;
 use wardround_identity::{Approvals, Kit, Name};
 use wardround_program::output::Output;
 use wardround_protocol::Charter;
-use wardround_protocol::privacy::Unit;
+use wardround_protocol::privacy::{Privacy, Unit};
 use wardround_site::budget::{Account, Budget, BudgetError, Limit};
 
 #[derive(clap::Args)]
@@ -95,13 +95,41 @@ impl fmt::Display for Report {
 }
 
 impl ChargeArgs {
-    /// Has a study that is about to be approved charged to one of the kit's budgets. Returns what to tell the hospital.
-    pub fn charge(&self, kit: &Path, charter: &Charter) -> Result<String> {
-        let Some(terms) = charter.privacy else {
+    /// Has a study or the runs of a series, which are about to be approved, charged to one of the kit's budgets. Returns
+    /// what to tell the hospital.
+    pub fn charge(&self, kit: &Path, runs: &[&Charter]) -> Result<String> {
+        let Some(terms) = runs[0].privacy else {
             let has_budget = !Budget::all(kit)?.is_empty();
             let warning = "\nThis study adds no noise, so this hospital's privacy budget does not limit what it reveals.";
             return Ok(if has_budget { warning.into() } else { String::new() });
         };
+        let had_budget = !reports(&Budget::all(kit)?)?.is_empty();
+        let mut account = self.charge_run(kit, runs[0], terms)?;
+        for run in &runs[1..] {
+            account = self.charge_run(kit, run, terms)?;
+        }
+        let made = |run: &&Charter| account.study(run.digest()).map_or(0, |study| study.uploads);
+        let wanted: u64 = runs.iter().map(|run| u64::from(terms.uploads).saturating_sub(made(run))).sum();
+        let mut text = format!("\n\n{}", describe(&account));
+        if !had_budget {
+            text += "\nThe kit had no budget for these records, so this study's epsilon is now the limit for all studies on them. \
+                     It counts nothing that was spent under an earlier kit. `wardround budget --epsilon` changes it.";
+        }
+        let (affordable, is_series) = (account.uploads_affordable(&terms), runs[0].series.is_some());
+        if affordable < wanted {
+            let whose = if is_series { "series'" } else { "study's" };
+            text += &format!(
+                "\nThe limit leaves room for only {affordable} of this {whose} {wanted} uploads, and the agent will then \
+                 stop. `wardround budget --epsilon` raises it."
+            );
+        }
+        if is_series {
+            text += "\nEach run of the series is charged by itself.";
+        }
+        Ok(text)
+    }
+
+    fn charge_run(&self, kit: &Path, charter: &Charter, terms: Privacy) -> Result<Account> {
         let (digest, known) = (charter.digest(), Budget::charged_for(kit, charter.digest())?);
         let approval = Approvals::in_kit(kit).get(&charter.name).ok().flatten();
         let was_approved = approval.is_some_and(|approval| approval.charter == digest);
@@ -123,25 +151,7 @@ impl ChargeArgs {
             "this hospital has set no limit for the data set {name}, only for {others}. Name the study's records with \
              --data-set. If they share no patient with those, first run `wardround budget --data-set {name} --epsilon E`"
         );
-        let account = budget.add_study(&charter.name, digest, terms, self.uploads_made.unwrap_or(0))?;
-        let made = account.study(digest).map_or(0, |study| study.uploads);
-        let (wanted, affordable) =
-            (u64::from(terms.uploads).saturating_sub(made), account.uploads_affordable(&terms));
-        let advice = if is_new {
-            "\nThe kit had no budget for these records, so this study's epsilon is now the limit for all studies on them. \
-             It counts nothing that was spent under an earlier kit. `wardround budget --epsilon` changes it."
-                .into()
-        } else if affordable < wanted {
-            format!(
-                "\nThe limit leaves room for only {affordable} of this study's {wanted} uploads, and the agent will then \
-                 stop. `wardround budget --epsilon` raises it."
-            )
-        } else {
-            String::new()
-        };
-        let runs =
-            if charter.series.is_some() { "\nEach run of the series is charged by itself." } else { "" };
-        Ok(format!("\n\n{}{advice}{runs}", describe(&account)))
+        Ok(budget.add_study(&charter.name, digest, terms, self.uploads_made.unwrap_or(0))?)
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use wardround_disk::Disk;
 use wardround_identity::{Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, RequestFile};
 use wardround_program::files;
 use wardround_program::output::Output;
+use wardround_site::is_state_folder;
 
 use crate::commands::alliance::read_rotation;
 
@@ -60,15 +61,7 @@ pub enum Command {
 
 pub fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::AcceptRestore { state } => {
-            let [evidence, receipts] = wardround_site::accept_restore(&Disk::open(state)?)?;
-            let text = format!(
-                "Start the site again. Give {} and {} to the auditor.",
-                evidence.display(),
-                receipts.display()
-            );
-            output.print(json!({ "evidence": evidence, "receipts": receipts }), text)
-        }
+        Command::AcceptRestore { state } => accept_restore(&state, output),
         Command::AcceptRotation { rotation, kit } => accept_rotation(&rotation, &kit, output),
         Command::Request { kit, name, out } => {
             let request = EnrolmentRequest::create(&kit, name)?;
@@ -87,6 +80,21 @@ pub fn run(command: Command, output: Output) -> Result<()> {
 
 pub fn read_admission(path: &Path) -> Result<Admission> {
     files::read_json(path, "an admission from `wardround alliance admit`")
+}
+
+/// The folder of a series has a subfolder for each run, and its agent has stopped over one of them.
+fn accept_restore(state: &Path, output: Output) -> Result<()> {
+    let runs = std::fs::read_dir(state).with_context(|| format!("cannot read {}", state.display()))?;
+    let runs = runs.flatten().map(|run| run.path()).filter(|_| !is_state_folder(state));
+    let stopped = runs.filter(|run| is_state_folder(run) && run.join("evidence.json").exists()).min();
+    let [evidence, receipts] =
+        wardround_site::accept_restore(&Disk::open(stopped.as_deref().unwrap_or(state))?)?;
+    let text = format!(
+        "Start the site again. Give {} and {} to the auditor.",
+        evidence.display(),
+        receipts.display()
+    );
+    output.print(json!({ "evidence": evidence, "receipts": receipts }), text)
 }
 
 fn accept_rotation(path: &Path, dir: &Path, output: Output) -> Result<()> {

@@ -26,6 +26,8 @@ pub struct Args {
 
 pub async fn run(Args { session }: Args, output: Output) -> Result<()> {
     let (study, client) = session.open().await?;
+    // This settles on a node that is no older than what the kit has been shown.
+    client.status().await?;
     let (mut started, mut rows) = (None, Vec::new());
     let mut read = |line: &[u8]| {
         let Logged::Line(line) = Logged::read(line)? else { return Ok(()) };
@@ -40,6 +42,9 @@ pub async fn run(Args { session }: Args, output: Output) -> Result<()> {
         started.is_some(),
         "this kit belongs to no study called {study}; `wardround study list` shows its studies"
     );
+    if let Some(newest) = rows.iter().rev().find_map(|row| row.version) {
+        session.session.remember_version(&study, newest)?;
+    }
     rows.iter().try_for_each(|row| output.print(row, row))
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +13,7 @@ use serde_json::json;
 use wardround_disk::Disk;
 use wardround_identity::Kit;
 use wardround_migration::{Folder, Report, Summary};
+use wardround_program::files::{self, NewFile};
 use wardround_program::output::{Output, progress_in_files};
 
 #[derive(clap::Args)]
@@ -64,10 +65,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let [folder] = &folders[..] else {
             bail!("a report is of one node; give --out one --kit and one --data")
         };
-        let report = wardround_migration::prepare(folder, &lost)?;
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(out);
-        file.and_then(|mut file| file.write_all(&report))
-            .with_context(|| format!("cannot write {}", out.display()))?;
+        files::check_begins_with(out, Report::FIRST_LINE)?;
+        let mut file = NewFile::secret(out)?;
+        file.append(&wardround_migration::prepare(folder, &lost)?)?;
+        file.finish()?;
         let text = format!(
             "{} is the report of node {}. Keep it as secret as the data folder.\n\
              Copy the replicas' reports to every node's machine, and run this command there with --with in place of --out.",

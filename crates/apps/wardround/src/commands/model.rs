@@ -12,6 +12,7 @@ use wardround_program::files::NewFile;
 use wardround_program::output::{self, Output};
 use wardround_protocol::{ListedVersion, Version};
 
+use crate::model_file;
 use crate::pretrained::Original;
 use crate::session::StudySession;
 use crate::shown_model::check_and_record;
@@ -59,7 +60,10 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Get { session, version, best, out, like } => {
             get(session, version, best, out, like.as_deref().map(Original::at).transpose()?, output).await
         }
-        Command::Rescue { data, hash, out } => rescue(&data, hash, &out, output),
+        Command::Rescue { data, hash, out } => {
+            model_file::check_replaceable(&out, hash)?;
+            rescue(&data, hash, &out, output)
+        }
     }
 }
 
@@ -140,7 +144,10 @@ async fn get(
     let write = async {
         match &like {
             Some(original) => original.download(&client, version, &out, progress).await,
-            None => download(&client, version, &out, progress).await,
+            None => {
+                model_file::check_replaceable(&out, version.hash)?;
+                download(&client, version, &out, progress).await
+            }
         }
     };
     // Dropping the download removes what it has written.

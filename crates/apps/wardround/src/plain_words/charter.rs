@@ -50,6 +50,7 @@ pub fn describe(charter: &Charter) -> String {
     );
     let (members, series) =
         (describe_members(members), series.as_ref().map(describe_series).unwrap_or_default());
+    let trainer_settings = printable(trainer_settings);
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
     let round_limits = round_limits.map(describe_round_limits).unwrap_or_default();
     let lowering =
@@ -147,6 +148,15 @@ pub fn describe(charter: &Charter) -> String {
         sums = sums::describe(charter),
         tensors = describe_tensors(tensors, *fixed_part),
     )
+}
+
+/// Escapes every character with which text could move a terminal's cursor, or be shown in another order.
+fn printable(text: &str) -> String {
+    let escaped = |character: char| match character {
+        '"' | '\'' | '\\' => character.to_string(),
+        _ => character.escape_debug().to_string(),
+    };
+    text.chars().map(escaped).collect()
 }
 
 fn describe_round_limits(RoundLimits { max_wait_s, max_deadline_boxes }: RoundLimits) -> String {

@@ -108,7 +108,8 @@ async fn a_revoked_name_returns_with_a_new_key_but_the_old_key_never_does() {
     office.fails("roster add mercy.admission --kit operator", "request a new one").await;
 
     std::fs::remove_dir_all(office.path("mercy")).unwrap();
-    cluster.enrol("mercy").await;
+    office.admit("mercy", "--new-key mercy").await;
+    cluster.run("roster add mercy.admission --kit operator").await;
     cluster.run("status --kit mercy").await;
     for node in Node::all(&stolen) {
         assert_eq!(standing(&node).await, Err(Refusal::Revoked));

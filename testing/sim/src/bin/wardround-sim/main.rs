@@ -1,8 +1,8 @@
 //! The simulator's program. `wardround sim` and `wardround fleet` hand their command lines over to it.
 
-// Unlike the standard printing macro, this one does not panic when a reader such as `head` has closed the pipe.
+// Unlike the standard printing macro, this one does not panic when it cannot write.
 #[macro_use(print)]
-extern crate anstream;
+extern crate wardround_program;
 
 mod fleet;
 mod interpose;

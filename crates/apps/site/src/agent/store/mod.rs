@@ -15,7 +15,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wardround_disk::{Disk, File};
-use wardround_identity::{Digest, Name, PublicKey, codec};
+use wardround_identity::{Digest, Kit, Name, PublicKey, codec};
 use wardround_protocol::release::STATE_FORMATS;
 use zeroize::Zeroizing;
 
@@ -66,9 +66,25 @@ pub fn charter_served_by(folder: &Path) -> Option<Digest> {
     newest(std::fs::read(folder.join(FILE)).ok()?).map(|it| it.owner.study)
 }
 
+/// Fails if an agent of this kit and charter would refuse the folder as another's.
+pub fn check_state_owner(folder: &Path, kit: &Kit, study: Digest) -> Result<(), Stopped> {
+    let owner = Owner { root: kit.root, site: kit.name(), study };
+    match std::fs::read(folder.join(FILE)).ok().and_then(newest) {
+        Some(saved) if saved.is_foreign_to(&owner) => Err(Stopped::ForeignState(folder.into())),
+        _ => Ok(()),
+    }
+}
+
 /// Like [`stored_memory`], for a state folder that is open already.
 pub fn memory_on(disk: &Disk) -> Option<Memory> {
     newest(disk.read(FILE).ok()?).map(|it| it.memory)
+}
+
+impl Saved {
+    /// One start with the wrong kit, which joined no round, does not spoil the folder.
+    fn is_foreign_to(&self, owner: &Owner) -> bool {
+        self.owner != *owner && self.memory != Memory::default()
+    }
 }
 
 impl MemoryFile {
@@ -83,12 +99,11 @@ impl MemoryFile {
             }
             read => read,
         };
-        let Saved { serial, owner: found, memory } =
-            newest(bytes?).ok_or_else(|| Stopped::DamagedState(disk.path().join(FILE)))?;
-        // One start with the wrong kit, which joined no round, does not spoil the folder.
-        if found != owner && memory != Memory::default() {
+        let saved = newest(bytes?).ok_or_else(|| Stopped::DamagedState(disk.path().join(FILE)))?;
+        if saved.is_foreign_to(&owner) {
             return Err(Stopped::ForeignState(disk.path().into()));
         }
+        let Saved { serial, memory, .. } = saved;
         // The last run may have died between a write and its sync, and this one is about to act on that write.
         let store = Self { file: Arc::new(disk.open_file(FILE)?), owner, serial: Arc::new(serial.into()) };
         store.file.sync()?;

@@ -23,6 +23,9 @@ pub struct Args {
     /// A CSV file with the column `name`, and optionally `key` and `region`. It must list exactly the sites that ask
     #[arg(long, value_name = "FILE")]
     list: Option<PathBuf>,
+    /// The members that are to have a new key, such as after losing their kits. Their old keys can never return
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    new_key: Vec<Name>,
     /// Sites that one outage could cut off together should share a region
     #[arg(long, value_name = "NAME")]
     region: Option<Name>,
@@ -34,7 +37,10 @@ pub struct Args {
 }
 
 /// Writes nothing unless every request is in order.
-pub fn run(Args { request, expect_key, list, region, grant, out }: Args, output: Output) -> Result<()> {
+pub fn run(
+    Args { request, expect_key, list, new_key, region, grant, out }: Args,
+    output: Output,
+) -> Result<()> {
     let is_folder = request.is_dir();
     ensure!(!(is_folder && expect_key.is_some()), "--expect-key is for one request; give the keys in --list");
     let requests = read_requests(&request)?;
@@ -56,10 +62,11 @@ pub fn run(Args { request, expect_key, list, region, grant, out }: Args, output:
             "the request of {name} is for another key, {key}; do not admit it"
         );
         let earlier = admitter.record_of(&name)?.or_else(|| admitter.own_membership(&name, &renews?));
-        // Among hundreds of lines, nobody would notice that one hospital's name has gone to another key.
+        // A confirmed key shows who is asking, but not that the name is theirs.
         ensure!(
-            !is_folder || row.key.is_some() || earlier.as_ref().is_none_or(|earlier| earlier.key == key),
-            "{name} is a member with another key than {} asks for; if it has a new one, give that in --list",
+            new_key.contains(&name) || earlier.as_ref().is_none_or(|earlier| earlier.key == key),
+            "{name} is a member with another key than {} asks for. Another hospital must ask for a name of its own. If \
+             {name} itself has a new key, give `--new-key {name}`",
             path.display()
         );
         let region = row.region.or_else(|| region.clone()).or_else(|| earlier?.region);

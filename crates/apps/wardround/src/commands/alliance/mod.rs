@@ -16,7 +16,7 @@ use wardround_identity::{
     Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, RoundTrip, Signed, Terms, Time,
 };
 use wardround_migration::backup;
-use wardround_program::files;
+use wardround_program::files::{self, NewFile};
 use wardround_program::output::Output;
 use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line};
 
@@ -199,13 +199,15 @@ fn issue(role: Staff, name: Name, url: Option<String>, grant: &Grant) -> Result<
     })
 }
 
-/// The root is saved first, so that it never makes two rotations of one key epoch for different nodes.
+/// The root is saved before the rotation takes its name, so that it never makes two rotations of one key epoch for
+/// different nodes. The rotation is written before that, since kits that the saved root issues trust only its key.
 fn rotate_key(dir: &Path, nodes: Vec<u64>, export: &Path, out: &Path, output: Output) -> Result<()> {
     let mut root = Root::load(dir)?;
     let (checkpoint, at) = last_checkpoint(export, &root.public())?;
     let rotation = root.rotate(nodes.clone(), checkpoint.into());
+    let file = NewFile::with_json(out, &rotation)?;
     root.save(dir)?;
-    files::write_json(out, &rotation)?;
+    file.finish().context("the root has a new key epoch, so run this again before you admit anybody")?;
     let (epoch, out) = (rotation.body.epoch(), out.display());
     let text = format!(
         "Made the cluster key of key epoch {epoch}, for the nodes {nodes:?}.\n\

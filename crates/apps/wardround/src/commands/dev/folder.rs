@@ -40,6 +40,9 @@ struct Record {
     files: BTreeMap<PathBuf, SystemTime>,
     /// The places of all runs' models and histories. They stay until a study of the same name replaces them.
     results: BTreeSet<PathBuf>,
+    /// The studies whose last run finished. The user may since have moved any of its results away.
+    #[serde(default)]
+    finished: BTreeSet<Name>,
 }
 
 impl Folder {
@@ -74,10 +77,10 @@ impl Folder {
             );
         }
         last.make_room(path, &results).context("cannot remove the last run's cluster")?;
-        let Record { mut files, results: mut all_results, .. } = last;
+        let Record { mut files, results: mut all_results, finished, .. } = last;
         files.retain(|name, _| all_results.iter().any(|result| name.starts_with(result)));
         all_results.extend(results.iter().cloned());
-        let record = Record { cluster: cluster.into_iter().collect(), files, results: all_results };
+        let record = Record { cluster: cluster.into_iter().collect(), files, results: all_results, finished };
         files::write_json(&path.join(RECORD), &record)?;
         let studies = studies.iter().map(|&study| study.clone()).collect();
         Ok(Self { path: path.into(), record, studies, results, _lock: lock })
@@ -87,6 +90,7 @@ impl Folder {
     ///
     /// A run without a trainer makes no results, so whatever has come to lie in their places is the user's.
     pub fn release(mut self, has_trainer: bool) -> Result<()> {
+        self.record.finished = Record::read(&self.path.join(RECORD))?.finished;
         for place in &self.record.cluster {
             list_files(&self.path, place, &mut self.record.files)?;
         }
@@ -102,12 +106,18 @@ impl Folder {
 /// for its best version. Those of the last finished run get other names,
 /// so that a run which fails neither loses the old model nor leaves it beside the new history.
 pub fn make_room_for_results(folder: &Path, study: &Name) -> Result<([PathBuf; 3], [PathBuf; 2])> {
-    let claimed = Record::read(&folder.join(RECORD))?.results;
+    let mut record = Record::read(&folder.join(RECORD))?;
+    let has_finished = record.finished.remove(study);
+    files::write_json(&folder.join(RECORD), &record)?;
+    let claimed = record.results;
     let [new, earlier] = ["", EARLIER].map(|kind| {
         let names = results_of(study, kind).into_iter().chain(best_of(study, kind));
         Vec::from_iter(names.filter(|name| claimed.contains(name)).map(|name| folder.join(name)))
     });
-    if new.first().is_some_and(|model| model.exists()) {
+    // A run that failed leaves only its history. Earlier releases did not record whether it had finished.
+    if has_finished
+        || new.iter().any(|result| result.exists() && !result.to_string_lossy().ends_with(HISTORY))
+    {
         for (from, to) in new.iter().zip(earlier) {
             // Claiming the folder has set this one aside if it had any file of the user's.
             if to.exists() {
@@ -123,15 +133,22 @@ pub fn make_room_for_results(folder: &Path, study: &Name) -> Result<([PathBuf; 3
     Ok((results_of(study, "").map(in_folder), best_of(study, "").map(in_folder)))
 }
 
+/// Records that this run's results are whole, so that the next run keeps them.
+pub fn note_finished(folder: &Path, study: &Name) -> Result<()> {
+    let mut record = Record::read(&folder.join(RECORD))?;
+    record.finished.insert(study.clone());
+    files::write_json(&folder.join(RECORD), &record)
+}
+
 const EARLIER: &str = ".earlier";
+const HISTORY: &str = "history.jsonl";
 
 fn best_of(study: &Name, kind: &str) -> [PathBuf; 2] {
     ["safetensors", "pretrained"].map(|extension| format!("{study}{kind}.best.{extension}").into())
 }
 
 fn results_of(study: &Name, kind: &str) -> [PathBuf; 3] {
-    ["safetensors", "history.jsonl", "pretrained"]
-        .map(|extension| format!("{study}{kind}.{extension}").into())
+    ["safetensors", HISTORY, "pretrained"].map(|extension| format!("{study}{kind}.{extension}").into())
 }
 
 /// All that a run makes apart from its results. That includes the state folders of sites that are started by hand.

@@ -19,7 +19,7 @@ use wardround_protocol::{
     AbortReason, AuditQuery, Coverage, Event, NewStudy, Operation, Status, Steering, Timing,
 };
 
-use super::folder::make_room_for_results;
+use super::folder::{make_room_for_results, note_finished};
 use super::sites::{Failure, Report, Sites};
 use crate::commands::metrics::Row;
 use crate::commands::model::download;
@@ -112,6 +112,7 @@ impl Trial {
             self.study,
             self.keep(last, &model, &pretrained).await?
         );
+        note_finished(folder, &self.study)?;
         let Status { coverage, weight_cap, best, .. } = self.final_status().await?;
         if let Some(best) = &best {
             let places = self.keep(best.version, &best_model, &best_pretrained).await?;

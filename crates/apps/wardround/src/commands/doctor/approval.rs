@@ -1,46 +1,90 @@
-//! Whether a hospital has approved the study that its agent would be invited to.
+//! Whether a hospital has approved the study that its agent would be invited to, and the agent would take part in it.
 
-use std::path::Path;
+use std::path::PathBuf;
 
-use wardround_identity::{Approvals, Name, NoApproval};
+use anyhow::Result;
+use wardround_client::Client;
+use wardround_identity::{Approval, Approvals, Kit, NoApproval};
 use wardround_protocol::Status;
+use wardround_site::check_state_owner;
+use wardround_site::policy::Policy;
 
-use super::Finding;
+use super::{Args, Finding};
+use crate::assignment::{Assignment, folder_of_run};
+use crate::commands::study::signed_terms;
 
 const APPROVE: &str =
     "Get the study's charter from the alliance, and read it with `wardround approve --show`.";
+const WILL_NOT_START: &str = "The agent will not start until then.";
 
 /// `studies` are those that the cluster has started for this site, if it answered.
-pub fn check(kit: &Path, study: Option<&Name>, studies: &[Status]) -> Finding {
-    let approvals = Approvals::in_kit(kit);
-    // The first run stands for a series.
-    let first_run = study.and_then(|name| approvals.called(name).ok()?.into_iter().next());
-    let approval = approvals.choose(first_run.as_ref().or(study));
-    let is_approved =
-        |status: &&Status| approval.as_ref().is_ok_and(|it| status.study.as_ref() == Some(&it.study));
+pub async fn check(args: &Args, kit: &Kit, studies: &[Status]) -> Vec<Finding> {
     // A study that was asked for by name may be yet to start, beside others that are running.
-    let any_running = studies.iter().rfind(|status| !status.finished).filter(|_| study.is_none());
-    let running = studies.iter().find(is_approved).or(any_running);
-    let running = running.and_then(|status| status.study.as_ref().zip(status.charter));
-    match (approval, running) {
-        (Ok(approval), Some((name, charter))) if charter != approval.charter => Finding::problem(
-            "approval_other_study",
-            format!(
-                "the cluster runs {name} with the charter {charter:.16}, but the agent would work for {} with {:.16}",
-                approval.study, approval.charter
-            ),
-            APPROVE,
-        ),
-        (Ok(approval), _) => Finding::ok(
-            "approval_ok",
-            format!("the agent works for {}, with the charter {:.16}", approval.study, approval.charter),
-        ),
+    let any_running = studies.iter().rfind(|status| !status.finished).filter(|_| args.study.is_none());
+    let work = match work_of_the_agent(args) {
+        Ok(work) => work,
         // A hospital usually enrols before there is a study to approve.
-        (Err(NoApproval::None { .. }), None) => {
-            Finding::warning("approval_missing", "this hospital has approved no study yet", APPROVE)
+        Err(error)
+            if matches!(error.downcast_ref(), Some(NoApproval::None { .. })) && any_running.is_none() =>
+        {
+            return vec![Finding::warning(
+                "approval_missing",
+                "this hospital has approved no study yet",
+                APPROVE,
+            )];
         }
-        (Err(error), _) => {
-            Finding::problem("approval_missing", error, "The agent will not start until then.")
+        Err(error) => return vec![Finding::problem("approval_missing", error, WILL_NOT_START)],
+    };
+    let mut findings = Vec::new();
+    for (approval, folder) in &work {
+        let started = studies.iter().find(|status| status.study.as_ref() == Some(&approval.study));
+        findings.extend(other_charter(approval, started.or(any_running)));
+        if let Some(Err(error)) =
+            folder.as_ref().map(|folder| check_state_owner(folder, kit, approval.charter))
+        {
+            findings.push(Finding::problem("disk_of_another_agent", error, WILL_NOT_START));
         }
     }
+    // The kit has only the digest of a charter, so the terms of a study can be had once it has started.
+    let is_started =
+        |approval: &&Approval| studies.iter().any(|status| status.charter == Some(approval.charter));
+    if let Some(approval) = work.iter().map(|(approval, _)| approval).find(is_started)
+        && let Ok(policy) = Policy::in_kit(&args.kit)
+        && let Ok(charter) =
+            signed_terms(&Client::new(kit).with_timeout(args.timeout).about(&approval.study)).await
+        && let Err(refusal) = policy.check(&charter, &kit.name())
+    {
+        findings.push(Finding::problem(
+            "policy_refuses_study",
+            refusal,
+            "The agent will stop when it is invited.",
+        ));
+    }
+    if let Some((first, _)) = work.first().filter(|_| findings.is_empty()) {
+        let found = format!("the agent works for {}, with the charter {:.16}", first.study, first.charter);
+        findings.push(Finding::ok("approval_ok", found));
+    }
+    findings
+}
+
+/// The approval of the agent's study, or of each run of its series, with the state folder for it.
+fn work_of_the_agent(Args { kit, state, study, .. }: &Args) -> Result<Vec<(Approval, Option<PathBuf>)>> {
+    let series = match Assignment::of(kit, study.as_ref(), state.as_deref())? {
+        Assignment::Study(approval) => return Ok(vec![(approval, state.clone())]),
+        Assignment::Series(series) => series,
+    };
+    let (approvals, mut work) = (Approvals::in_kit(kit), Vec::new());
+    for run in approvals.runs_of(&series)? {
+        work.push((approvals.choose(Some(&run))?, state.as_ref().map(|state| folder_of_run(state, &run))));
+    }
+    Ok(work)
+}
+
+fn other_charter(approval: &Approval, running: Option<&Status>) -> Option<Finding> {
+    let (name, charter) = running?.study.as_ref().zip(running?.charter)?;
+    let found = format!(
+        "the cluster runs {name} with the charter {charter:.16}, but the agent would work for {} with {:.16}",
+        approval.study, approval.charter
+    );
+    (charter != approval.charter).then(|| Finding::problem("approval_other_study", found, APPROVE))
 }

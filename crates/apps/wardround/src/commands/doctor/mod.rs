@@ -54,7 +54,8 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         found.iter().filter(|_| !output.json).for_each(|finding| println!("{finding}"));
         findings.extend(found);
     };
-    let mut trainer = Ok(args.trainer.clone());
+    // A trainer is started only as the agent would start it, and so never without a plan for its confinement.
+    let mut trainer = Ok(Vec::new());
     let (kit, found) = kit::check(&args.kit);
     report(found);
     if let Some(kit) = &kit {
@@ -64,11 +65,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
             let client = Client::new(kit).with_timeout(args.timeout);
             let studies =
                 if status.is_some() { client.studies().await.unwrap_or_default() } else { Vec::new() };
-            report(vec![approval::check(&args.kit, args.study.as_ref(), &studies)]);
+            report(approval::check(&args, kit, &studies).await);
             report(budget::check(&args.kit));
             let (found, plan) = policy::check(&args.kit, args.state.as_deref());
             report(found);
-            // A trainer that the agent would not start is not started here either.
             trainer = plan
                 .filter(|_| !args.trainer.is_empty())
                 .map_or(Ok(Vec::new()), |plan| plan.command(&args.trainer));
@@ -81,9 +81,13 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         report(vec![trainer::missing(error)]);
         Vec::new()
     });
+    if trainer.is_empty() && !args.trainer.is_empty() && kit.is_none_or(|kit| kit.role() != Role::Site) {
+        let fix = "Run this again with a site's whole kit, whose policy says how to confine the trainer.";
+        report(vec![Finding::warning("trainer_not_started", "the trainer was not started", fix)]);
+    }
     if !trainer.is_empty() {
-        let study =
-            args.study_file.map(|path| crate::study_file::load(&path)?.define(Time::now())).transpose()?;
+        let study = args.study_file.map(|path| crate::study_file::load(&path)?.define_as_signed(Time::now()));
+        let study = study.transpose()?;
         let found = trainer::check(&trainer, args.start_within, study.as_ref()).await?;
         let trains = found.iter().all(|finding| finding.level != Level::Problem);
         report(found);

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use wardround_client::{Client, Error};
-use wardround_identity::Kit;
+use wardround_identity::{Kit, Role, Time};
 use wardround_net::reqwest::{self, Response, header};
 use wardround_protocol::{Refusal, Status, route};
 
@@ -86,7 +86,7 @@ pub async fn check(kit: &Kit, timeout: Duration) -> (Vec<Finding>, Option<Status
         findings.extend(skews.into_iter().flatten().min_by_key(|skew| skew.size).map(judge_clock));
         // It asks for the status only. A poll would make the site count as online, and get it invited.
         let answer = Client::new(kit).with_timeout(timeout).status().await;
-        findings.push(standing(&answer));
+        findings.push(standing(kit, &answer));
         status = answer.ok();
     }
     (findings, status)
@@ -142,7 +142,7 @@ fn judge_clock(Skew { size, is_ahead }: Skew) -> Finding {
     }
 }
 
-fn standing(answer: &Result<Status, Error>) -> Finding {
+fn standing(kit: &Kit, answer: &Result<Status, Error>) -> Finding {
     const OPERATORS: &str = "Nothing is wrong here. Tell the operator.";
     match answer {
         Ok(status) if status.in_touch => Finding::ok("cluster_ok", "it has a majority, and accepts this kit"),
@@ -152,6 +152,15 @@ fn standing(answer: &Result<Status, Error>) -> Finding {
             "this site is not on its roster",
             "Ask the operator to run `wardround roster add` with this site's admission.",
         ),
+        Err(Error::Refused { reason: Refusal::MembershipEnded, .. })
+            if kit.role() == Role::Site && kit.membership().body.not_after > Time::now() =>
+        {
+            Finding::problem(
+                "cluster_not_renewed",
+                "its roster has an earlier membership of this site, which has ended",
+                "Ask the operator to run `wardround roster add` with this site's newest admission.",
+            )
+        }
         Err(refusal @ Error::Refused { .. }) => {
             Finding::problem("cluster_refuses", refusal, "Ask the operator; the audit log says why.")
         }

@@ -29,7 +29,7 @@ pub fn run(Args { dir }: &Args, output: Output) -> Result<()> {
     ];
     for (path, _) in &contents {
         ensure!(
-            !path.exists(),
+            path.symlink_metadata().is_err(),
             "{} exists; name a new folder, as in `wardround init my-study`",
             path.display()
         );

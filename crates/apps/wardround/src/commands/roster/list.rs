@@ -9,10 +9,20 @@ use wardround_identity::{Membership, Name};
 use wardround_program::output::Output;
 use wardround_protocol::{Absence, AbsenceCause, Participation, SiteStatus, Standing};
 
-use crate::session::Session;
+use crate::session::{Session, obvious_study, warn_if_stale};
 
-pub async fn run(session: &Session, only_offline: bool, output: Output) -> Result<()> {
-    let client = session.client()?;
+pub async fn run(session: &Session, study: Option<Name>, only_offline: bool, output: Output) -> Result<()> {
+    let client = study.iter().fold(session.client()?, Client::about);
+    let status = client.status().await?;
+    warn_if_stale(&status);
+    if let (None, Some(shown), 2..) = (&study, &status.study, status.unfinished.len()) {
+        if only_offline {
+            obvious_study(&status)?;
+        }
+        eprintln!(
+            "Who is online and how often each was counted is for {shown}. Choose another study with --study."
+        );
+    }
     let mut sites = client.sites().await?;
     if sites.iter().any(|site| !site.online) {
         hear_every_node(&client, &mut sites).await;

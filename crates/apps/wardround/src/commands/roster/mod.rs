@@ -1,32 +1,24 @@
 //! `wardround roster`: who may take part.
 
+mod add;
 mod list;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use wardround_identity::{Name, Role};
-use wardround_program::files;
+use wardround_identity::{Name, Role, Time};
 use wardround_program::output::Output;
 use wardround_protocol::{Operation, SiteStatus, Standing};
 
 use crate::commands::alliance::Staff;
 use crate::commands::cluster;
-use crate::commands::enrol::read_admission;
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Let admitted sites take part, from the next round on
-    Add {
-        #[command(flatten)]
-        session: Session,
-        /// Files or folders, made by `wardround alliance admit` or `renew`
-        #[arg(required = true)]
-        admissions: Vec<PathBuf>,
-    },
+    Add(add::Args),
     /// Shut a member out, at once and for good; a site can return only with a new key
     ///
     /// A site's update is taken out of the round under way, unless that round's sum has been opened. The command says which versions have its last updates.
@@ -52,6 +44,9 @@ pub enum Command {
     List {
         #[command(flatten)]
         session: Session,
+        /// Show only this study's sites, and their part in it. While several studies run, --offline needs it
+        #[arg(long, value_name = "NAME")]
+        study: Option<Name>,
         /// Show only the sites that are offline
         #[arg(long)]
         offline: bool,
@@ -60,26 +55,36 @@ pub enum Command {
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Add { session, admissions } => add(&session, &admissions, output).await,
+        Command::Add(args) => add::run(args, output).await,
         Command::Revoke { session, name, role } => revoke(&session, name, role, output).await,
-        Command::Reinstate { session, name } => {
-            session.operate(Operation::Reinstate(name.clone())).await?;
-            output.print(json!({ "reinstated": name }), format!("Reinstated {name}."))
-        }
-        Command::List { session, offline } => list::run(&session, offline, output).await,
+        Command::Reinstate { session, name } => reinstate(&session, name, output).await,
+        Command::List { session, study, offline } => list::run(&session, study, offline, output).await,
     }
 }
 
-async fn add(session: &Session, admissions: &[PathBuf], output: Output) -> Result<()> {
-    let mut memberships = Vec::new();
-    for place in admissions {
-        for path in files::file_or_files_in(place)? {
-            memberships.push(read_admission(&path)?.certificate.membership().clone());
-        }
-    }
-    let added = memberships.len();
-    session.operate(Operation::Enrol(memberships)).await?;
-    output.print(json!({ "added": added }), format!("Added {added} site(s)."))
+/// The whole roster, from a node that has just made sure that it is up to date.
+async fn current(session: &Session) -> Result<Vec<SiteStatus>> {
+    let client = session.client()?.through_a_majority();
+    client.status().await?;
+    Ok(client.sites().await?)
+}
+
+/// A site that is revoked, or whose membership has ended, stays out whatever is pardoned.
+async fn reinstate(session: &Session, name: Name, output: Output) -> Result<()> {
+    let sites = current(session).await?;
+    let standing = sites.iter().find(|site| site.membership.name == name).map(|site| site.standing);
+    ensure!(
+        standing != Some(Standing::Revoked),
+        "{name} is revoked, and can return only with a new key; have it enrol again with a new kit"
+    );
+    session.operate(Operation::Reinstate(name.clone())).await?;
+    let ended = " But its membership has ended, so it is not invited until the root renews that.";
+    let has_ended =
+        sites.iter().any(|site| site.membership.name == name && site.membership.not_after < Time::now());
+    output.print(
+        json!({ "reinstated": name }),
+        format!("Reinstated {name}.{}", if has_ended { ended } else { "" }),
+    )
 }
 
 async fn revoke(session: &Session, name: Name, staff: Option<Staff>, output: Output) -> Result<()> {

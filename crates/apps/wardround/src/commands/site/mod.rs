@@ -17,8 +17,9 @@ use wardround_site::activity::Activity;
 use wardround_site::budget::Budget;
 use wardround_site::policy::Policy;
 use wardround_site::vitals::Vitals;
-use wardround_site::{Agent, Stopped};
+use wardround_site::{Agent, Stopped, check_state_owner};
 
+use crate::assignment::{Assignment, folder_of_run};
 use crate::confined_trainer::{self, Recipe};
 use crate::spent_by_the_log::charge_forgotten_uploads;
 use crate::state_folders::StateFolder;
@@ -68,8 +69,10 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         monitor::start(address, vitals.clone(), longest_poll).await?;
     }
     let approvals = Approvals::in_kit(&kit_dir);
-    let work_for = async |study: Option<&Name>, folder: &Path| -> Result<()> {
-        let (study, policy) = (approvals.choose(study)?.study, Policy::in_kit(&kit_dir)?);
+    let work_for = async |study: &Name, series: Option<&Name>, folder: &Path| -> Result<()> {
+        let policy = Policy::in_kit(&kit_dir)?;
+        // This comes before the kit lists the folder, or `report` would give its receipts to this study.
+        check_state_owner(folder, &kit, approvals.choose(Some(study))?.charter)?;
         Disk::open(folder)?;
         // The agent follows no symbolic link from here on, since the trainer could point it elsewhere.
         let (kit_dir, folder) = (kit_dir.canonicalize()?, folder.canonicalize()?);
@@ -78,13 +81,14 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
             Recipe { command: &trainer, rules: policy.trainer.clone(), kit: &kit_dir, state: &state };
         recipe.check()?;
         confined_trainer::claim(&kit_dir, &StateFolder::new(study.clone(), folder.clone())?).await?;
-        let (approval, disk) = (Approvals::in_kit(&kit_dir).choose(Some(&study))?, Disk::open(&folder)?);
+        let (approval, disk) = (Approvals::in_kit(&kit_dir).choose(Some(study))?, Disk::open(&folder)?);
         let activity = Activity::open(&folder, vitals.clone())?;
         let (trainer, keep_confined) = recipe.start()?;
         let has_budget = Budget::charged_for(&kit_dir, approval.charter)?.is_some();
         let agent = Agent::new(Kit::load(&kit_dir)?, approval, disk, trainer)
             .map_links(|link| activity.watch(link))
             .with_policy(policy)
+            .only_in_series(series.cloned())
             .with_record_of_models()
             .with_longest_hold(longest_poll);
         let work = async {
@@ -107,25 +111,12 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
             failed = keep_confined => failed,
         }
     };
-    match study {
-        None => work_for(study_served_by(&state, &approvals)?.as_ref(), &state).await,
-        Some(name) if approvals.called(&name)? == [name.clone()] => work_for(Some(&name), &state).await,
-        Some(name) => {
-            series::work_through(&kit_dir, &name, async |run| {
-                work_for(Some(run), &state.join(run.as_str())).await
-            })
-            .await
+    match Assignment::of(&kit_dir, study.as_ref(), Some(&state))? {
+        Assignment::Study(approval) => work_for(&approval.study, None, &state).await,
+        Assignment::Series(name) => {
+            let work_for_run =
+                async |run: &Name| work_for(run, Some(&name), &folder_of_run(&state, run)).await;
+            series::work_through(&kit_dir, &name, work_for_run).await
         }
     }
-}
-
-/// The approved study that this state folder already serves. Approving a later one must not keep a service from restarting.
-fn study_served_by(state: &Path, approvals: &Approvals) -> Result<Option<Name>> {
-    let Some(charter) = wardround_site::charter_served_by(state) else { return Ok(None) };
-    for study in approvals.studies()? {
-        if approvals.get(&study)?.is_some_and(|approval| approval.charter == charter) {
-            return Ok(Some(study));
-        }
-    }
-    Ok(None)
 }

@@ -20,7 +20,7 @@ pub async fn run(study: &Path, run: Run, session: &Session, output: Output) -> R
     let settings = file.operator_settings()?;
     let client = session.client()?.about(&file.name);
     let signed = signed_terms(&client).await?;
-    let mut changed = file.changed_terms(&signed)?;
+    let mut changed = file.clone().as_read_for(&signed)?.changed_terms(&signed)?;
     if runs != signed.series.map(|series| series.first_models.len()) {
         changed.push("runs");
     }
@@ -35,7 +35,7 @@ pub async fn run(study: &Path, run: Run, session: &Session, output: Output) -> R
 }
 
 /// Reads the audit log as far as the line that started the client's study.
-async fn signed_terms(client: &Client) -> Result<Charter> {
+pub async fn signed_terms(client: &Client) -> Result<Charter> {
     let status = client.status().await?;
     let wanted =
         status.charter.context("no study of this name has been started; see `wardround study list`")?;

@@ -3,12 +3,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use wardround_identity::{Name, Root, Time};
+use anyhow::{Context, Result, ensure};
+use wardround_identity::{Name, Root, Signed, Time};
 use wardround_plan::ClipNorm;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{CapPermit, Definition, Restoration, RetryWaiver};
+use wardround_protocol::{CapPermit, Charter, Definition, Restoration, RetryWaiver};
 
 use super::series::Run;
 use crate::plain_words::weight_cap::TypicalSite;
@@ -90,6 +90,7 @@ pub fn charter(
     let (root, definition) = (Root::load(root)?, crate::study_file::load(study)?.define(Time::now())?);
     let cap = describe_cap_for(&definition, samples)?;
     let charter = root.sign(definition.charter);
+    keep_earlier_charter(out, &charter.body)?;
     files::write_json(out, &charter)?;
     let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
     heaviest.warn_if_it_carries_most();
@@ -110,19 +111,54 @@ pub fn charter(
     output.print(&charter.body, text)
 }
 
-/// A line on the cap that hospitals with these samples would call for, if any.
+/// Copies a charter that `out` holds already to a name of its own. Its study may be running, and needs it for every
+/// later waiver and rule, since signing again gives another digest.
+fn keep_earlier_charter(out: &Path, new: &Charter) -> Result<()> {
+    let Some(path) = files::file_behind(out).ok().flatten() else { return Ok(()) };
+    let Ok(earlier) = files::read_json::<Signed<Charter>>(&path, "a charter") else { return Ok(()) };
+    let [old, new] =
+        [&earlier.body, new].map(|it| it.series.as_ref().map_or(&it.name, |series| &series.name));
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+    // Whoever later takes such a file would believe it to be that study's.
+    ensure!(
+        old == new || !stem.contains(old.as_str()) || stem.contains(new.as_str()),
+        "{} is the charter of {old}; choose another name, such as {new}.json",
+        out.display()
+    );
+    let copy = path.with_file_name(format!("{stem}.earlier-{:.12}.json", earlier.body.digest()));
+    files::write_json(&copy, &earlier)?;
+    eprintln!("note: the charter of {old} that was in {} is now {}", out.display(), copy.display());
+    Ok(())
+}
+
+/// Parses one hospital's number of samples.
+pub fn samples(text: &str) -> Result<u64> {
+    let samples = text.trim().parse().ok().filter(|_| !text.trim().starts_with('0'));
+    samples.context("give whole numbers above 0, with commas only between hospitals, as in 18250,4100,800")
+}
+
+/// A line on the cap that hospitals with these samples would call for.
 fn describe_cap_for(Definition { charter, settings, .. }: &Definition, samples: &[u64]) -> Result<String> {
     ensure!(
         samples.is_empty() || samples.len() >= settings.quorum as usize,
         "--samples has fewer numbers than the quorum; give one for each hospital"
     );
     let weights = samples.iter().map(|&samples| charter.weight_of(samples));
-    let Some(cap) = charter.needed_cap(None, weights) else { return Ok(String::new()) };
+    // A comma between thousands makes two hospitals of one, so this says what it has read.
+    let hospitals = match (samples.iter().min(), samples.iter().max()) {
+        (Some(least), Some(most)) => {
+            format!("\n- --samples names {} hospitals, with {least} to {most} samples.", samples.len())
+        }
+        _ => return Ok(String::new()),
+    };
+    let Some(cap) = charter.needed_cap(None, weights) else {
+        return Ok(format!("{hospitals} A round with all of them keeps the cap on weights."));
+    };
     ensure!(
         charter.check_cap(cap, None).is_ok(),
         "nothing was signed, because these hospitals need a cap of {cap} on weights; lower least_weight_cap to that"
     );
-    Ok(format!("\n- A round with all of these hospitals lowers the cap on weights to {cap}."))
+    Ok(format!("{hospitals} A round with all of these hospitals lowers the cap on weights to {cap}."))
 }
 
 pub fn cap(CapArgs { charter, run, least, root, out }: CapArgs, output: Output) -> Result<()> {

@@ -70,6 +70,13 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         return Ok(());
     }
     let name = wardround_sim::scenario::Scenario::parse(&scenario)?.name;
+    args.report.iter().try_for_each(|path| {
+        files::check_replaceable(path, |file| {
+            serde_json::from_reader::<_, serde_json::Value>(file)
+                .is_ok_and(|it| it.get("violations").is_some())
+        })
+    })?;
+    args.html.iter().try_for_each(|path| files::check_begins_with(path, b"<!DOCTYPE html>"))?;
     let folder = match &args.keep {
         Some(folder) => folder.clone(),
         None => tempfile::Builder::new().prefix("wardround-sim-").tempdir()?.keep(),
@@ -126,7 +133,7 @@ fn check(folder: &Path, output: Output) -> Result<()> {
 
 fn write(report: &Report, path: &Path) -> Result<()> {
     let json = serde_json::to_string_pretty(report)? + "\n";
-    fs::write(path, json).with_context(|| format!("cannot write the report to {}", path.display()))
+    files::write(path, json.as_bytes())
 }
 
 fn summary(report: &Report) -> String {
