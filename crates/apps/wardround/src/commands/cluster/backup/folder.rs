@@ -1,0 +1,198 @@
+//! A backup's folder, whose ledger is replaced only by a later one that lacks no more versions.
+//!
+//! Several runs may fill one folder at once, so that one which hangs holds up no other. Only the step that replaces the
+//! ledger is taken in turn.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tempfile::{Builder, NamedTempFile};
+use tokio::time::{Instant, sleep};
+use wardround_coordinator::backup::{AUDIT, LEDGER, MODELS, OPTIMIZER_STATE, Snapshot};
+use wardround_identity::Digest;
+use wardround_program::files::{self, NewFile};
+
+/// Every run holds a shared lock on this file.
+const RUNNING: &str = ".running";
+/// The run that replaces the ledger holds the lock on this file.
+const REPLACING: &str = ".replacing";
+/// How long a run waits for that lock. Its holder only syncs and renames a few files.
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
+
+pub struct Folder {
+    path: PathBuf,
+    /// The hash of the ledger that was there when this run began.
+    first_ledger: Option<Digest>,
+    _running: File,
+}
+
+/// All of a new backup but its models, in files that have yet to take their names.
+pub struct Draft {
+    pub snapshot: Snapshot,
+    pub optimizer_states: Vec<NewFile>,
+    pub audit: NamedTempFile,
+}
+
+/// The backup that the folder holds, compared with a draft.
+enum Held {
+    Nothing,
+    /// An earlier one. Its ledger is `None` if it is damaged, or of an earlier format.
+    Earlier(Option<Snapshot>),
+    /// That of a run which began after this one, and has ended.
+    Later(Snapshot),
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> Result<Self> {
+        ensure!(
+            !(path.join("log").is_dir() && path.join("audit").is_dir()),
+            "{} is a node's data folder; back up into a folder of its own",
+            path.display()
+        );
+        let open = || {
+            wardround_disk::create_folder(&path.join(MODELS))?;
+            let running = lock_file(&path.join(RUNNING))?;
+            if running.try_lock().is_ok() {
+                remove_unfinished_files(path)?;
+            }
+            running.lock_shared()?;
+            let first_ledger = read_ledger(path)?.map(|bytes| Digest::of_large(&bytes));
+            io::Result::Ok(Self { path: path.into(), first_ledger, _running: running })
+        };
+        open().with_context(|| format!("cannot use {} for a backup", path.display()))
+    }
+
+    pub fn model(&self, hash: Digest) -> PathBuf {
+        self.path.join(MODELS).join(hash.to_string())
+    }
+
+    pub fn new_optimizer_state(&self, hash: Digest) -> Result<NewFile> {
+        NewFile::create(&self.path.join(format!("{OPTIMIZER_STATE}{hash}")))
+    }
+
+    pub fn new_audit(&self) -> io::Result<NamedTempFile> {
+        Builder::new().prefix(NewFile::UNFINISHED).tempfile_in(&self.path)
+    }
+
+    /// Fails if the folder holds another history than the draft's.
+    pub fn check(&self, draft: &Draft) -> Result<()> {
+        self.held(draft).map(drop)
+    }
+
+    /// Makes the draft the folder's backup, and returns the snapshot that the folder then has. `lacking` are the draft's
+    /// versions that could not be fetched.
+    pub async fn replace(&self, draft: Draft, lacking: &BTreeSet<Digest>) -> Result<Snapshot> {
+        let _turn = self.turn_to_replace().await?;
+        let is_no_worse = match self.held(&draft)? {
+            Held::Later(snapshot) => return Ok(snapshot),
+            Held::Nothing => true,
+            Held::Earlier(None) => lacking.is_empty(),
+            Held::Earlier(Some(earlier)) => draft.snapshot.lacks_no_more_than(&earlier, lacking),
+        };
+        ensure!(
+            is_no_worse,
+            "{} of the versions could not be fetched, so the earlier backup in {} stays as it is. Back up again. If \
+             the cluster has lost those versions for good, back up into a new folder",
+            lacking.len(),
+            self.path.display()
+        );
+        let Draft { snapshot, optimizer_states, audit } = draft;
+        optimizer_states.into_iter().try_for_each(NewFile::finish)?;
+        audit.persist(self.path.join(AUDIT))?;
+        // The ledger comes last, since it makes the folder a backup. An earlier, killed run may have left names unsynced.
+        File::open(self.path.join(MODELS))?.sync_all()?;
+        File::open(&self.path)?.sync_all()?;
+        files::write(&self.path.join(LEDGER), &snapshot.to_bytes())?;
+        self.remove_other_optimizer_states(&snapshot)?;
+        Ok(snapshot)
+    }
+
+    fn held(&self, draft: &Draft) -> Result<Held> {
+        let (ledger, audit) = (read_ledger(&self.path)?, self.path.join(AUDIT));
+        let has_changed = ledger.as_deref().map(Digest::of_large) != self.first_ledger;
+        let held = match ledger.as_deref().and_then(|bytes| Snapshot::from_bytes(bytes).ok()) {
+            Some(held) if held.audit_lines() <= draft.snapshot.audit_lines() => {
+                held.is_continued_by(draft.audit.path())?.then(|| Held::Earlier(Some(held)))
+            }
+            Some(held) => (has_changed && draft.snapshot.is_continued_by(&audit)?).then(|| Held::Later(held)),
+            // Without a ledger that can be read, the audit log is all that says which models were saved.
+            None if audit.try_exists()? => begins_with(draft.audit.path(), &audit)?
+                .then(|| if ledger.is_some() { Held::Earlier(None) } else { Held::Nothing }),
+            None => ledger.is_none().then_some(Held::Nothing),
+        };
+        held.with_context(|| {
+            format!(
+                "{} holds a backup that this cluster does not go on from, so it is left as it is. If the cluster has \
+                 lost its data, restore that backup. Otherwise back up into another folder",
+                self.path.display()
+            )
+        })
+    }
+
+    async fn turn_to_replace(&self) -> Result<File> {
+        let (file, deadline) = (lock_file(&self.path.join(REPLACING))?, Instant::now() + LONGEST_WAIT);
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    sleep(LONGEST_WAIT / 1000).await
+                }
+                Err(TryLockError::WouldBlock) => {
+                    bail!("another backup into {} hangs; end it, and back up again", self.path.display())
+                }
+            }
+        }
+    }
+
+    fn remove_other_optimizer_states(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let states = snapshot.optimizer_states();
+        remove_files(&self.path, |name| {
+            let state = name.strip_prefix(OPTIMIZER_STATE).and_then(|hash| hash.parse().ok());
+            state.is_some_and(|hash| !states.contains(&hash))
+        })
+    }
+}
+
+fn lock_file(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+fn read_ledger(folder: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(folder.join(LEDGER)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// Removes what runs have left that were killed. Call it only while no other is running.
+fn remove_unfinished_files(folder: &Path) -> io::Result<()> {
+    let is_unfinished = |name: &str| name.starts_with(NewFile::UNFINISHED);
+    remove_files(folder, is_unfinished)?;
+    remove_files(&folder.join(MODELS), is_unfinished)
+}
+
+fn remove_files(folder: &Path, is_unwanted: impl Fn(&str) -> bool) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if is_unwanted(&entry.file_name().to_string_lossy()) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether the file `new` begins with all the lines of the file `earlier`.
+fn begins_with(new: &Path, earlier: &Path) -> io::Result<bool> {
+    let mut new = BufReader::new(File::open(new)?).split(b'\n');
+    for line in BufReader::new(File::open(earlier)?).split(b'\n') {
+        if new.next().transpose()? != Some(line?) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

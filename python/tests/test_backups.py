@@ -1,0 +1,66 @@
+"""Whatever happens to a run of `cluster backup`, its folder restores the earlier state or a whole newer one."""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Iterator
+
+from alliance import NODES, command
+from cluster import TIMEOUT_S, wait_for
+from mishaps import Mishaps
+
+
+@contextlib.contextmanager
+def stalled_backup(mishaps: Mishaps, at_version: int, options: str = "--timeout 300s") -> Iterator[None]:
+    """Begins a backup, and holds it up for the `with` block when it comes to this version's file."""
+    pipe = mishaps.folder / "backup/models" / mishaps.versions()[at_version]
+    pipe.parent.mkdir(parents=True, exist_ok=True)
+    pipe.unlink(missing_ok=True)
+    os.mkfifo(pipe)
+    mishaps.start("backup", command(f"cluster backup backup --kit operator {options}"))
+
+    def open_if_read():
+        assert not mishaps.has_exited("backup"), mishaps.log("backup")
+        with contextlib.suppress(OSError):
+            return os.fdopen(os.open(pipe, os.O_WRONLY | os.O_NONBLOCK), "wb")
+
+    with wait_for(open_if_read, "the backup to come to that file"):
+        pipe.unlink()
+        yield
+    mishaps.processes["backup"].wait(TIMEOUT_S)
+
+
+def restored_version(mishaps: Mishaps) -> int:
+    shutil.rmtree(mishaps.folder / "restored", ignore_errors=True)
+    return mishaps.run("cluster restore backup --kit node-1 --data restored")["newest"]["test"]
+
+
+def test_a_backup_that_is_cut_off_leaves_the_earlier_one_whole(mishaps):
+    mishaps.begin()
+    mishaps.advance(1)
+    mishaps.operate("cluster backup backup")
+    mishaps.advance(2)
+    # The run has the newest version, as if an earlier one had been killed after fetching it.
+    mishaps.operate(f"model get --out backup/models/{mishaps.versions()[3]}")
+    with stalled_backup(mishaps, at_version=2, options="--timeout 5s"):
+        mishaps.end(*(f"node-{node}" for node in NODES))
+    assert mishaps.processes["backup"].returncode != 0
+    assert restored_version(mishaps) == 1
+    assert "stays as it is" in mishaps.log("backup")
+
+
+def test_a_backup_that_is_overtaken_leaves_the_later_one(mishaps):
+    mishaps.begin(optimizer={"name": "FedAdam"})
+    mishaps.advance(1)
+    with stalled_backup(mishaps, at_version=0):
+        mishaps.advance(1)
+        assert mishaps.operate("cluster backup backup")["newest"] == {"test": 2}
+    assert restored_version(mishaps) == 2
+    assert mishaps.processes["backup"].returncode == 0, mishaps.log("backup")
+
+
+def test_no_backup_is_written_into_a_nodes_data_folder(mishaps):
+    mishaps.begin()
+    refused = mishaps.attempt("cluster backup data-1 --kit operator --timeout 300s")
+    assert refused.returncode != 0 and "data folder" in refused.stderr
+    assert not (mishaps.folder / "data-1/ledger").exists()
