@@ -40,6 +40,32 @@ def test_one_flipped_bit_in_the_archive_loses_no_version(mishaps, harm):
     assert mishaps.versions()[3] == first.stem
 
 
+@pytest.mark.parametrize("harm", [flip_a_bit, Path.unlink])
+def test_reading_a_version_mends_the_copy_that_was_not_read(mishaps, harm):
+    first, second = use_two_folders(mishaps)
+    harm(second)
+    get_version_1(mishaps)
+    wait_for(lambda: second.exists() and second.read_bytes() == first.read_bytes(), "the second copy")
+
+
+def test_no_version_leaves_the_nodes_for_folders_that_only_one_machine_has(mishaps):
+    use_two_folders(mishaps)
+    # Version 3, which is the last to be archived, is in the shared folders already.
+    mishaps.run("study sign-restore charter.json --from-version 1 --at-version 2 --root root --out back.json")
+    mishaps.run("study sign-waiver charter.json --at-version 3 --same-sites --root root --out waiver.json")
+    mishaps.operate("study restore back.json --waiver waiver.json")
+    mishaps.advance(1)
+    for folder in FOLDERS:
+        (mishaps.folder / f"local-{folder}").mkdir()
+    mishaps.end("node-1")
+    mishaps.node_options = "--archive local-archive --second-archive local-second"
+    mishaps.start_node(1)
+    mishaps.operate("cluster wait")
+    run = mishaps.attempt("cluster archive --before 4 --replica 1 --kit operator --timeout 300s")
+    assert run.returncode != 0 and "does not find the archived versions" in run.stderr, run.stderr
+    assert len(mishaps.audit("archived")) == 1
+
+
 def test_a_new_leader_mends_a_copy_that_nobody_reads(mishaps):
     first, second = use_two_folders(mishaps)
     flip_a_bit(second)

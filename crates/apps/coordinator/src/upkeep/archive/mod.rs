@@ -6,6 +6,7 @@
 pub mod scrub;
 mod store;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -34,14 +35,16 @@ struct Shared {
     helpful: AtomicUsize,
     /// One version is mended at a time.
     mending: tokio::sync::Mutex<()>,
+    /// The files that were read, and wait for their turn to have the other copy checked.
+    to_check: parking_lot::Mutex<BTreeSet<Digest>>,
 }
 
 impl Archive {
     pub fn open(config: &UpkeepConfig, node: NodeId, timing: Timing) -> Result<Self> {
         let locations = config.archive.iter().chain(&config.second_archive);
         let stores = locations.map(|location| ArchiveStore::open(location, timing)).collect::<Result<_>>()?;
-        let (helpful, mending) = Default::default();
-        Ok(Self(Arc::new(Shared { node, stores, helpful, mending })))
+        let (helpful, mending, to_check) = Default::default();
+        Ok(Self(Arc::new(Shared { node, stores, helpful, mending, to_check })))
     }
 
     /// The stores' locations, for the audit log.
@@ -133,8 +136,8 @@ impl Archive {
             match read(&stores[index]).await {
                 Ok(found) => {
                     helpful.store(index, Ordering::Relaxed);
-                    if errors.iter().any(is_loss) {
-                        self.begin_mending(hash);
+                    if errors.iter().all(is_loss) {
+                        self.check_other_copy(hash, index);
                     }
                     return Ok(found);
                 }
@@ -144,11 +147,18 @@ impl Archive {
         Err(io::Error::other(Vec::from_iter(errors.iter().map(io::Error::to_string)).join("; ")))
     }
 
-    /// Does nothing while another version is being mended, so that readers cannot pile work up. The scrub comes later.
-    fn begin_mending(&self, hash: Digest) {
+    /// Checks the copy that a reader did not get, after that of the store `sound`. A file waits for its turn only once, so
+    /// readers cannot pile work up.
+    fn check_other_copy(&self, hash: Digest, sound: usize) {
+        if self.0.stores.len() < 2 || !self.0.to_check.lock().insert(hash) {
+            return;
+        }
         let archive = self.clone();
         tokio::spawn(async move {
-            if let Ok(_only_one) = archive.0.mending.try_lock()
+            let Shared { stores, mending, to_check, .. } = &*archive.0;
+            let _only_one = mending.lock().await;
+            to_check.lock().remove(&hash);
+            if stores[1 - sound].check(hash).await.is_err_and(|error| is_loss(&error))
                 && let Err(error) = archive.mend_in_turn(hash).await
             {
                 warn!("the archive has lost a copy of {hash}, and it cannot be made again yet: {error}");

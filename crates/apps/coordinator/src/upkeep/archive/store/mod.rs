@@ -41,6 +41,8 @@ const PART_BYTES: usize = 5 << 20;
 const MOST_PARTS: u64 = 10_000;
 /// A write that is slower than this counts as stalled.
 const STALLED_BYTES_PER_S: usize = 16 << 10;
+/// How much faster than that a bucket must join a file's parts. It gets a second for each 64 MiB, or 17 minutes for 64 GiB.
+const JOINING_SPEEDUP: u64 = 4096;
 
 #[derive(Clone)]
 pub struct ArchiveStore {
@@ -173,8 +175,9 @@ impl ArchiveStore {
         if Digest::from(hasher.finalize()) != hash {
             return Err(files::mismatch());
         }
-        // A folder may write all the parts only now, when the file is synced.
-        self.step(len as usize, unfinished.complete()).await
+        // A folder may write all the parts only now, when the file is synced. A bucket has them, and only joins them.
+        let bytes = if self.threads.is_some() { len } else { len / JOINING_SPEEDUP };
+        self.step(bytes as usize, unfinished.complete()).await
     }
 
     /// Makes one request, which writes `bytes`, and gives it up if it stalls.

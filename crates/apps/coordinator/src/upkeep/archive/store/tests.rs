@@ -84,6 +84,23 @@ async fn a_part_that_fails_late_is_sent_again_alone() {
 }
 
 #[tokio::test]
+async fn a_bucket_that_never_answers_the_last_request_is_soon_given_up() {
+    let (s3, (hash, bytes)) = (FakeS3::start().await, model());
+    s3.state.lock().hangs_at_the_end = true;
+    let store = s3.store("first");
+    let skip_the_wait = async {
+        while s3.state.lock().hangs_at_the_end {
+            sleep(Duration::from_millis(10)).await;
+        }
+        tokio::time::pause();
+        Instant::now()
+    };
+    let (hung, began) = tokio::join!(put(&store, hash, &bytes), skip_the_wait);
+    assert_eq!(hung.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    assert!(began.elapsed() < 2 * Timing::default().give_up());
+}
+
+#[tokio::test]
 async fn no_parts_stay_after_a_write_that_fails_or_is_dropped() {
     let (s3, (hash, bytes)) = (FakeS3::start().await, model());
     let has_parts = || !s3.state.lock().parts.is_empty();
@@ -122,6 +139,8 @@ struct Buckets {
     fails_part_after: Option<Duration>,
     refuses_reads: bool,
     refuses_to_complete: bool,
+    /// It is unset when that request has come.
+    hangs_at_the_end: bool,
 }
 
 impl FakeS3 {
@@ -137,6 +156,10 @@ impl FakeS3 {
                     sleep(delay).await;
                     return StatusCode::SERVICE_UNAVAILABLE.into_response();
                 }
+            }
+            let is_the_end = method == Method::POST && uri.query().is_some_and(|it| it.contains("uploadId"));
+            if is_the_end && std::mem::take(&mut buckets.lock().hangs_at_the_end) {
+                std::future::pending::<()>().await;
             }
             buckets.lock().answer(method.as_str(), &uri, body)
         };
